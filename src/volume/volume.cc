@@ -68,7 +68,7 @@ Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std
 }
 
 void Volume::abandon_chunk(const Chunk& chunk) {
-  context_->services.chunks.delete_chunk(chunk.id);
+  delete_chunks({&chunk.id, 1});
   get_runtime().count_event("volume.chunk_abandoned");
 }
 
@@ -76,6 +76,11 @@ void Volume::apply_acknowledged(uint64_t sequence) { delete_chunks(state_.apply_
 
 void Volume::delete_chunks(std::span<const ChunkId> ids) {
   for (const ChunkId& id : ids) {
+    if (is_chunk_shared(id)) {
+      shared_chunks_.release_chunk(id);
+      get_runtime().count_event("snapshot.chunk_kept");
+      continue;
+    }
     context_->services.chunks.delete_chunk(id);
     ++chunk_change_count_;
   }

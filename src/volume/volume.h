@@ -11,6 +11,7 @@
 #include "volume/chunk_write_group.h"
 #include "volume/journal.h"
 #include "volume/read_ahead.h"
+#include "volume/shared_chunks.h"
 #include "volume/volume_state.h"
 
 namespace strew {
@@ -57,6 +58,9 @@ class Volume {
   Runtime& get_runtime() const { return context_->services.runtime; }
   VolumeState& get_state() { return state_; }
   ChunkWriteQueue& get_chunk_writes() { return chunk_writes_; }
+  SharedChunks& get_shared_chunks() { return shared_chunks_; }
+  // True if a snapshot or the parent may need the chunk. Moving its blocks for this volume alone would free nothing.
+  bool is_chunk_shared(const ChunkId& id) const { return shared_chunks_.contains(id); }
   SequentialStream& get_read_stream() { return read_stream_; }
   // Held while the checkpoint is rewritten or carried forward.
   Semaphore& get_checkpoint_lock() { return checkpoint_lock_; }
@@ -97,12 +101,14 @@ class Volume {
   void abandon_chunk(const Chunk& chunk);
   // Called for each of the volume's records, in order, when it is acknowledged.
   void apply_acknowledged(uint64_t sequence);
+  // For chunks that the index no longer refers to. Those that are shared stay.
   void delete_chunks(std::span<const ChunkId> ids);
   // No batch below this is needed by the volume.
   uint64_t get_needed_sequence() const;
 
   Task<Result<UncommittedChunk>> write_chunk(BufferChain data, wire::TrafficClass traffic_class);
-  // Every chunk below this serial that the volume does not refer to is unreferenced for ever.
+  uint64_t get_next_serial() const { return ChunkId{.epoch = epoch_, .sequence = next_chunk_sequence_}.get_serial(); }
+  // Every chunk below this serial that the volume and its snapshots do not refer to is unreferenced for ever.
   uint64_t get_sweep_watermark();
   // A former owner may have died before it reported that a chunk lacks fragments. So the chunks from the root's settled
   // serial on are checked after an attach, and the serial advances only after that.
@@ -110,7 +116,8 @@ class Volume {
   void check_inherited_chunks(std::span<const Chunk> chunks);
   void set_inherited_chunks_checked() { has_unchecked_chunks_ = false; }
   bool has_unchecked_chunks() const { return has_unchecked_chunks_; }
-  // Counts up when a chunk is written or deleted.
+  // Counts up when a chunk is written or deleted, or stops being shared.
+  void count_chunk_change() { ++chunk_change_count_; }
   uint64_t get_chunk_change_count() const { return chunk_change_count_; }
   bool has_uncommitted_chunks() { return static_cast<uint32_t>(get_sweep_watermark()) != next_chunk_sequence_; }
 
@@ -121,6 +128,7 @@ class Volume {
   Phase phase_ = Phase::kLoading;
   Condition progress_;
   VolumeState state_;
+  SharedChunks shared_chunks_{id_};
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;
   BlockSet undecided_blocks_;

@@ -1,0 +1,26 @@
+// The steps of moving live blocks to new chunks, for GC and for the compaction of snapshots.
+#pragma once
+
+#include <vector>
+
+#include "volume/volume.h"
+
+namespace strew {
+
+struct LiveExtent {
+  Extent extent;
+  Buffer data;  // Empty until it has been read.
+};
+
+// Requires extents in chunk and offset order. The data of those that cannot be read stays empty.
+Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live);
+
+// Cuts the extents into groups of exactly group_blocks, apart from the last.
+std::vector<std::vector<LiveExtent>> split_into_groups(const std::vector<LiveExtent>& live, uint64_t group_blocks);
+
+// Appends the parts of target whose blocks the index still maps as source does, and that are not in pending. Requires
+// that the base of the index has not been replaced since source was looked up.
+void append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
+                            std::vector<Extent>& extents);
+
+}  // namespace strew
