@@ -9,11 +9,13 @@ SOURCE_DIRECTORIES := src tests bench
 PROFILE ?= small
 # About a minute on up to 10 cores.
 SEED_COUNT ?= $(shell echo $$(( $(JOBS) < 10 ? 30 * $(JOBS) : 300 )))
+SEED ?= 1
+DURATION ?= 600
 FUZZ_SECONDS ?= 600
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 
 .NOTPARALLEL:
-.PHONY: test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
+.PHONY: test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
 
 build: ## Build the optimized build/bin/strew
@@ -25,7 +27,7 @@ package: build ## Build the Debian package in build/
 	cpack --config build/CPackConfig.cmake -B build
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-15s %s\n", $$1, $$2}' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' Makefile
 
 demo: build ## Start a local cluster, fail a disk under load, show the rebuild, verify and stop
 	$(PYTHON) -m bench.demo
@@ -89,6 +91,9 @@ fuzz: ## Run the fuzzers on the corpora in build-fuzz/corpus: make fuzz FUZZ_SEC
 
 test-faults: test-dependencies ## Inject random faults into 4 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
 	$(PYTEST) -m long tests/cluster/test_random_faults.py $(PYTEST_OPTIONS)
+
+test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=600
+	$(PYTHON) -m tests.independent.driver --seed $(SEED) --duration $(DURATION)
 
 bench-stalls: build ## Measure client stalls under single faults, and gateway failover: BENCH_OPTIONS=...
 	$(PYTHON) -m bench.stalls $(BENCH_OPTIONS)
