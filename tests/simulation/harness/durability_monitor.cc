@@ -14,9 +14,7 @@ constexpr size_t kPromisedMachineCount = 10;
 // A slice that has not reached a device by then was refused or lost.
 constexpr Duration kSliceTimeout = 120s;
 
-bool contains_bytes(Bytes data, Bytes pattern) {
-  return memmem(data.data(), data.size(), pattern.data(), pattern.size()) != nullptr;
-}
+bool contains_bytes(Bytes data, Bytes pattern) { return to_string_view(data).contains(to_string_view(pattern)); }
 
 // A fragment ends with the checksum of its last block, and its last device write pads that with zeros.
 uint32_t get_last_nonzero_word(Bytes data) {

@@ -14,8 +14,11 @@ void fill_sector(VolumeId volume, uint64_t offset, uint32_t request_id, MutableB
   std::array<uint64_t, kTestSectorBytes / sizeof(uint64_t)> words{};
   if (request_id != 0) {
     const uint64_t address = SeededRandom((uint64_t{std::to_underlying(volume)} << 48U) ^ offset).generate();
+    // An arithmetic progression, which the compiler vectorizes. Its first term and its difference are random.
     SeededRandom random(address ^ request_id);
-    for (uint64_t& word : words) word = random.generate();
+    uint64_t value = random.generate();
+    const uint64_t difference = random.generate();
+    for (uint64_t& word : words) word = value += difference;
     std::memcpy(words.data(), &request_id, sizeof(request_id));
   }
   std::memcpy(sector.data(), words.data(), kTestSectorBytes);

@@ -1,16 +1,17 @@
-// strew_simulate: runs random simulations, each seed in a process of its own, so that an abort names its seed.
+// strew_simulate: runs random simulations in child processes, so that an abort names its seed and ends no other.
 #include <fmt/ranges.h>
-#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <fstream>
 
+#include "cli/allocator.h"
 #include "runtime/units.h"
 #include "tests/simulation/harness/campaign_summary.h"
 
@@ -18,6 +19,9 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxListedErrorBytes = 300;
+// A child reuses its heap, which saves a fifth of a seed's time. A sanitizer's leak check needs an exit after each
+// seed.
+constexpr size_t kSeedsPerChild = __has_feature(address_sanitizer) ? 1 : 32;
 
 struct CampaignOptions {
   uint64_t first_seed = 1;
@@ -33,6 +37,34 @@ struct CampaignOptions {
   RandomRunSettings run;
 };
 
+// What a child has done so far.
+struct ChildReport {
+  CampaignSummary summary;
+  uint64_t last_started_seed = 0;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(ChildReport, summary, last_started_seed)
+};
+
+void write_report(int descriptor, const ChildReport& report) {
+  const std::string text = nlohmann::json(report).dump();
+  STREW_CHECK(ftruncate(descriptor, 0) == 0 &&
+              std::cmp_equal(pwrite(descriptor, text.data(), text.size(), 0), text.size()));
+}
+
+ChildReport read_report(int descriptor) {
+  std::string text(lseek(descriptor, 0, SEEK_END), '\0');
+  STREW_CHECK(std::cmp_equal(pread(descriptor, text.data(), text.size(), 0), text.size()));
+  return nlohmann::json::parse(text);
+}
+
+// The process gets SIGXCPU once it has used seconds more of CPU time.
+void limit_cpu_time(unsigned seconds) {
+  rlimit limit{};
+  STREW_CHECK(getrlimit(RLIMIT_CPU, &limit) == 0);
+  limit.rlim_cur = std::min<rlim_t>(limit.rlim_max, (std::clock() / CLOCKS_PER_SEC) + 1 + seconds);
+  STREW_CHECK(setrlimit(RLIMIT_CPU, &limit) == 0);
+}
+
 class Campaign {
  public:
   explicit Campaign(CampaignOptions options) : options_(std::move(options)) {}
@@ -40,20 +72,25 @@ class Campaign {
   int run();
 
  private:
-  struct Child {
-    uint64_t seed = 0;
-    int report_descriptor = -1;
+  // In memory that all processes share.
+  struct SharedState {
+    std::atomic<size_t> next_seed_index;
+    std::atomic<bool> is_stopped;
   };
 
   void run_seeds();
-  void start_child(uint64_t seed);
-  [[noreturn]] void run_child(const Child& child) const;
+  bool has_remaining_seeds() const;
+  void start_child();
+  [[noreturn]] void run_child(int report_descriptor) const;
   void collect_child();
   void add_summary(const CampaignSummary& summary);
   bool is_single_seed() const { return options_.seed_count == 1 && options_.merged_paths.empty(); }
 
   CampaignOptions options_;
-  std::map<pid_t, Child> children_;
+  std::vector<uint64_t> seeds_;
+  std::chrono::steady_clock::time_point deadline_;
+  SharedState* shared_ = nullptr;
+  std::map<pid_t, int> report_descriptors_;
   CampaignSummary summary_;
   bool has_failed_ = false;
 };
@@ -76,55 +113,67 @@ int Campaign::run() {
 }
 
 void Campaign::run_seeds() {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options_.time_limit_seconds);
-  std::vector<uint64_t> seeds = options_.extra_seeds;
-  std::erase_if(seeds, [this](uint64_t seed) { return seed - options_.first_seed < options_.seed_count; });
-  for (uint64_t index = 0; index < options_.seed_count; ++index) seeds.push_back(options_.first_seed + index);
-  for (const uint64_t seed : seeds) {
-    if (children_.size() == options_.job_count) collect_child();
-    if ((has_failed_ && options_.stops_on_failure) || std::chrono::steady_clock::now() >= deadline) break;
-    start_child(seed);
-  }
-  while (!children_.empty()) collect_child();
+  deadline_ = std::chrono::steady_clock::now() + std::chrono::seconds(options_.time_limit_seconds);
+  seeds_ = options_.extra_seeds;
+  std::erase_if(seeds_, [this](uint64_t seed) { return seed - options_.first_seed < options_.seed_count; });
+  for (uint64_t index = 0; index < options_.seed_count; ++index) seeds_.push_back(options_.first_seed + index);
+  void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  STREW_CHECK(memory != MAP_FAILED);
+  shared_ = new (memory) SharedState();
+  do {
+    while (report_descriptors_.size() < std::min<size_t>(options_.job_count, seeds_.size()) && has_remaining_seeds())
+      start_child();
+    collect_child();
+    shared_->is_stopped = has_failed_ && options_.stops_on_failure;
+  } while (!report_descriptors_.empty() || has_remaining_seeds());
 }
 
-void Campaign::start_child(uint64_t seed) {
-  const Child child{seed, memfd_create("report", 0)};
-  STREW_CHECK(child.report_descriptor >= 0 && std::fflush(stdout) == 0);
+bool Campaign::has_remaining_seeds() const {
+  return shared_->next_seed_index < seeds_.size() && !shared_->is_stopped &&
+         std::chrono::steady_clock::now() < deadline_;
+}
+
+void Campaign::start_child() {
+  const int report_descriptor = memfd_create("report", 0);
+  STREW_CHECK(report_descriptor >= 0 && std::fflush(stdout) == 0);
   const pid_t pid = fork();
   STREW_CHECK(pid >= 0);
-  if (pid == 0) run_child(child);
-  children_.emplace(pid, child);
+  if (pid == 0) run_child(report_descriptor);
+  report_descriptors_.emplace(pid, report_descriptor);
 }
 
-void Campaign::run_child(const Child& child) const {
-  const rlimit cpu_limit{options_.cpu_limit_seconds, options_.cpu_limit_seconds + 1};
-  STREW_CHECK(setrlimit(RLIMIT_CPU, &cpu_limit) == 0);
-  // Freed buffers stay in the heap, which saves their page faults.
-  mallopt(M_TRIM_THRESHOLD, kGiB);
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  const RunReport report = run_random_simulation(child.seed, options_.run);
-  if (is_single_seed()) fmt::print("trace hash {:016x}\n", report.trace_hash);
-  const std::string text = nlohmann::json(CampaignSummary::make_for_seed(child.seed, report)).dump();
-  STREW_CHECK(write(child.report_descriptor, text.data(), text.size()) == static_cast<ssize_t>(text.size()));
+// It ends after a failed seed, so that the parent reports the failure at once.
+void Campaign::run_child(int report_descriptor) const {
+  delay_page_release();
+  reserve_huge_page_heap(kGiB);
+  ChildReport report;
+  for (size_t count = 0; count < kSeedsPerChild && has_remaining_seeds(); ++count) {
+    const size_t index = shared_->next_seed_index++;
+    if (index >= seeds_.size()) break;
+    report.last_started_seed = seeds_[index];
+    write_report(report_descriptor, report);
+    limit_cpu_time(options_.cpu_limit_seconds);
+    const RunReport run = run_random_simulation(seeds_[index], options_.run);
+    if (is_single_seed()) fmt::print("trace hash {:016x}\n", run.trace_hash);
+    report.summary.add(CampaignSummary::make_for_seed(seeds_[index], run));
+    if (!run.result) break;
+  }
+  write_report(report_descriptor, report);
   std::exit(EXIT_SUCCESS);  // Runs the leak check of a sanitized build.
 }
 
 void Campaign::collect_child() {
+  if (report_descriptors_.empty()) return;
   int status = 0;
   rusage usage{};
-  const Child child = children_.extract(wait4(-1, &status, 0, &usage)).mapped();
-  CampaignSummary summary;
+  const int report_descriptor = report_descriptors_.extract(wait4(-1, &status, 0, &usage)).mapped();
+  auto [summary, last_started_seed] = read_report(report_descriptor);
+  close(report_descriptor);
   if (WIFSIGNALED(status)) {
-    summary.errors[child.seed] = strsignal(WTERMSIG(status));
+    summary.errors[last_started_seed] = strsignal(WTERMSIG(status));
   } else if (WEXITSTATUS(status) != 0) {
-    summary.errors[child.seed] = fmt::format("exit code {}", WEXITSTATUS(status));
-  } else {
-    std::string text(lseek(child.report_descriptor, 0, SEEK_END), '\0');
-    STREW_CHECK(pread(child.report_descriptor, text.data(), text.size(), 0) == static_cast<ssize_t>(text.size()));
-    summary = nlohmann::json::parse(text);
+    summary.errors[last_started_seed] = fmt::format("exit code {}", WEXITSTATUS(status));
   }
-  close(child.report_descriptor);
   for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
     summary.cpu_seconds += static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_usec) / 1e6);
   }
