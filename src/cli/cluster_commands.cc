@@ -20,6 +20,17 @@ Result<Json> call_volume(ApiClient& api, const std::string& method, const std::s
   return api.call(method, "/v1/volumes/" + escape_url_component(name), body);
 }
 
+Result<Json> make_limit_fields(const VolumeOptions& options) {
+  Json fields = Json::object();
+  if (options.iops_limit) {
+    ASSIGN_OR_RETURN(fields["iops_limit"], parse_count(*options.iops_limit, 0, UINT32_MAX));
+  }
+  if (options.bandwidth_limit) {
+    ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_size(*options.bandwidth_limit));
+  }
+  return fields;
+}
+
 // Prefers the gateway that serves the volume, and otherwise spreads volumes over the gateways that are up.
 Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name) {
   std::vector<Json> candidates;
@@ -46,8 +57,9 @@ std::string join_addresses(const std::vector<std::string>& hosts, uint16_t port,
 
 Result<> create_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(options.size));
-  return print_reply(
-      ApiClient(config).call("POST", "/v1/volumes", {{"name", options.name}, {"size_bytes", size_bytes}}), format);
+  ASSIGN_OR_RETURN(Json body, make_limit_fields(options));
+  body.update({{"name", options.name}, {"size_bytes", size_bytes}});
+  return print_reply(ApiClient(config).call("POST", "/v1/volumes", body), format);
 }
 
 Result<> list_volumes(const Config& config, OutputFormat format) {
@@ -66,6 +78,13 @@ Result<> resize_volume(const Config& config, const VolumeOptions& options, Outpu
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(options.size));
   ApiClient api(config);
   return print_reply(call_volume(api, "PATCH", options.name, {{"size_bytes", size_bytes}}), format);
+}
+
+Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json body, make_limit_fields(options));
+  if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
+  ApiClient api(config);
+  return print_reply(call_volume(api, "PATCH", options.name, body), format);
 }
 
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {

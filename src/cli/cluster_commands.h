@@ -12,6 +12,8 @@ namespace strew {
 struct VolumeOptions {
   std::string name;
   std::string size;
+  std::optional<std::string> iops_limit;
+  std::optional<std::string> bandwidth_limit;
   std::string gateway_name;
   bool force = false;
 };
@@ -20,6 +22,7 @@ Result<> create_volume(const Config& config, const VolumeOptions& options, Outpu
 Result<> list_volumes(const Config& config, OutputFormat format);
 Result<> show_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
+Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> print_volume_uri(const Config& config, const VolumeOptions& options, OutputFormat format);
 

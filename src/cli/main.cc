@@ -169,10 +169,17 @@ class CommandLine {
     const auto add_size = [&](CLI::App& command) {
       command.add_option("--size", volume_.size, "Such as 10G; units are binary")->type_name("SIZE")->required();
     };
-    add_size(add_named("create", "Create a thin volume", create_volume));
+    const auto add_limits = [&](CLI::App& command) -> CLI::App& {
+      command.add_option("--iops", volume_.iops_limit, "Requests per second; 0 is unlimited")->type_name("N");
+      command.add_option("--bandwidth", volume_.bandwidth_limit, "Read and written per second; 0 is unlimited")
+          ->type_name("SIZE");
+      return command;
+    };
+    add_size(add_limits(add_named("create", "Create a thin volume", create_volume)));
     add_command(volume, "list", "List the volumes", bind_config(list_volumes, format_));
     add_named("show", "Show one volume", show_volume);
     add_size(add_named("resize", "Grow a volume", resize_volume));
+    add_limits(add_named("limit", "Limit a volume's requests and bandwidth, for all its connections", limit_volume));
     add_named("delete", "Delete a volume and its data", delete_volume)
         .add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
     add_named("uri", "Print the NBD URI of a volume", print_volume_uri)

@@ -5,6 +5,7 @@
 
 #include "controller/client_reports.h"
 #include "controller/health.h"
+#include "controller/limits_api.h"
 #include "controller/membership_api.h"
 
 namespace strew {
@@ -76,6 +77,7 @@ Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& vol
                       {"gateway", serving != nullptr ? serving->record.gateway_name() : ""},
                       {"live_bytes", volume.live_bytes},
                       {"stored_bytes", volume.stored_bytes}};
+  description.update(api::describe_limits(record.limits()));
   description.update(clients.describe_clients(VolumeId{record.id()}));
   return description;
 }
@@ -106,19 +108,27 @@ Result<uint64_t> get_size_field(Json& body) {
 }
 
 Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"name", "size_bytes"}));
+  ASSIGN_OR_RETURN(Json body,
+                   parse_body(request.json(), {"name", "size_bytes", api::kIopsLimitField, api::kBandwidthLimitField}));
+  ASSIGN_OR_RETURN(const auto limits, api::parse_limits(body, {}));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
   if (!body["name"].is_string()) return make_error(ErrorCode::kInvalidArgument, "name must be a string");
   ASSIGN_OR_RETURN(const auto* volume, state.catalog.create_volume(body["name"], size_bytes, request.request_id()));
+  if (limits) RETURN_IF_ERROR(state.catalog.set_limits(body["name"], *limits));
   return describe_volume(state, *volume);
 }
 
 Result<Json> handle_volume_request(ControlState& state, const wire::ApiRequest& request, const std::string& name) {
   ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
   if (request.method() == "PATCH") {
-    ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"size_bytes"}));
-    ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
-    RETURN_IF_ERROR(state.catalog.grow_volume(name, size_bytes));
+    ASSIGN_OR_RETURN(Json body,
+                     parse_body(request.json(), {"size_bytes", api::kIopsLimitField, api::kBandwidthLimitField}));
+    ASSIGN_OR_RETURN(const auto limits, api::parse_limits(body, volume->get_record().limits()));
+    if (!limits || body.contains("size_bytes")) {
+      ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
+      RETURN_IF_ERROR(state.catalog.grow_volume(name, size_bytes));
+    }
+    if (limits) RETURN_IF_ERROR(state.catalog.set_limits(name, *limits));
   }
   return describe_volume(state, *volume);
 }

@@ -119,6 +119,15 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::grow_volume(const std::strin
   return found;
 }
 
+Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLimits& limits) {
+  ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
+  Volume& volume = volumes_.at(VolumeId{found->get_record().id()});
+  *volume.durable.mutable_record()->mutable_limits() = limits;
+  record_change(volume);
+  save_volume(volume);
+  return {};
+}
+
 Result<> VolumeCatalog::delete_volume(const std::string& name) {
   ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
   const uint32_t id = volume->get_record().id();

@@ -47,6 +47,7 @@ class VolumeCatalog {
   // Repeating it with the same non-zero request_id returns the volume.
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
   Result<const Volume*> grow_volume(const std::string& name, uint64_t size_bytes);
+  Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   Result<> delete_volume(const std::string& name);
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);

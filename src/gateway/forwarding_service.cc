@@ -58,6 +58,12 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   Volume& volume = owned->get_volume();
   const TimePoint now = volume.get_runtime().now();
   ForwardReply reply;
+  reply.body.set_has_limits(owned->get_limiter().has_limits());
+  if (body.operation() == wire::ForwardRequest::RESERVE) {
+    reply.body.set_delay_ns(
+        owned->get_limiter().reserve_request(std::min(body.size_bytes(), kMaxReadBytes), now).count());
+    co_return reply;
+  }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) owned->open_session();
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION || body.operation() == wire::ForwardRequest::GET_TOKEN) {
     reply.body.set_token(owned->get_token());

@@ -261,6 +261,7 @@ Task<> JournalOwner::follow_catalog() {
       install_volume(record);  // Its attach may have had an unknown outcome.
       auto entry = unlisted.extract(VolumeId{record.id()});
       if (entry) entry.mapped()->get_record().set_size_bytes(record.size_bytes());
+      if (entry) entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
     }
     for (const auto& [id, owned] : unlisted) {
       if (owned->get_volume().get_phase() != Volume::Phase::kServing) continue;

@@ -13,6 +13,7 @@ OwnedVolume::OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord reco
       token_(volume_->get_runtime().generate_random()),
       last_use_time_(volume_->get_runtime().now()) {
   record_.clear_root();
+  limiter_.set_limits(record_.limits(), last_use_time_);
 }
 
 void OwnedVolume::open_session() {

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "gateway/io_limiter.h"
 #include "protocol/controller.pb.h"
 #include "volume/volume_writer.h"
 
@@ -20,6 +21,7 @@ class OwnedVolume {
   bool is_closed() const { return volume_->get_phase() == Volume::Phase::kClosed; }
   // Only its names and size are kept current.
   wire::VolumeRecord& get_record() { return record_; }
+  IoLimiter& get_limiter() { return limiter_; }
 
   uint64_t get_token() const { return token_; }
   void open_session();
@@ -38,6 +40,7 @@ class OwnedVolume {
 
   std::shared_ptr<Volume> volume_;
   wire::VolumeRecord record_;
+  IoLimiter limiter_;
   uint64_t token_;
   size_t current_write_count_ = 0;
   size_t older_write_count_ = 0;

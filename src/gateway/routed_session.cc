@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kTokenTimeout = 1s;
 // The time for an owner's refusal to arrive before the forwarder's deadline.
 constexpr Duration kReplyAllowance = 2s;
+constexpr Duration kReservationTimeout = 1s;
+constexpr uint64_t kReservationSlotBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -84,6 +86,35 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
   co_return result;
 }
 
+Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
+  const TimePoint start_time = runtime_.now();
+  const Semaphore::Permit slots = co_await route_->reservation_slots.acquire(1 + size_bytes / kReservationSlotBytes);
+  // A failed reservation releases the whole queue, or each request would wait for the timeouts of all before it.
+  if (!has_limits() || route_->reservation_failure_time > start_time) co_return;
+  const Result<Duration> delay = co_await route_request<Duration>(
+      kReservationTimeout,
+      [&](const Destination& destination, TimePoint /*deadline*/) { return reserve_request(destination, size_bytes); });
+  if (!delay) {
+    // The request itself waits for the owner, or fails with the cause.
+    runtime_.count_event("limits.reservation_failed");
+    route_->reservation_failure_time = runtime_.now();
+  } else if (*delay > Duration::zero()) {
+    runtime_.count_event("limits.request_delayed");
+    co_await sleep_for(*delay);
+  }
+}
+
+Task<Result<Duration>> RoutedSession::reserve_request(Destination destination, uint64_t size_bytes) {
+  const TimePoint now = runtime_.now();
+  if (destination.local != nullptr) co_return destination.local->get_limiter().reserve_request(size_bytes, now);
+  runtime_.count_event("limits.reservation_forwarded");
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await forward_query(destination.remote_address, make_request(wire::ForwardRequest::RESERVE, 0, size_bytes),
+                             now + kReservationTimeout));
+  co_return Duration(reply.body.delay_ns());
+}
+
 wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
                                                  uint64_t size_bytes) const {
   wire::ForwardRequest request;
@@ -103,6 +134,7 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const 
       has_error(reply, ErrorCode::kBusy)) {
     reply.error().code = ErrorCode::kNotOwner;
   }
+  if (reply) route_->has_limits = reply->body.has_limits();
   co_return reply;
 }
 

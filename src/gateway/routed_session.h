@@ -19,12 +19,19 @@ class RoutedSession final : public Session {
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override;
   Event& get_end_event() override { return end_.event; }
 
+  bool has_limits() const {
+    return route_->local != nullptr ? route_->local->get_limiter().has_limits() : route_->has_limits;
+  }
+  // Waits until the volume's limits admit a request of size_bytes.
+  Task<> wait_for_admission(uint64_t size_bytes);
+
  private:
   // Runs attempt(destination, deadline) until it gives anything but kNotOwner.
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
   bool has_ended(TimePoint now);
   Task<Result<>> route_write(WriteRequest request);
+  Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
 
   wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
                                     uint64_t size_bytes) const;

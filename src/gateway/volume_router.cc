@@ -1,6 +1,6 @@
 #include "gateway/volume_router.h"
 
-#include "gateway/routed_session.h"
+#include "gateway/limited_session.h"
 #include "gateway/volume_moves.h"
 
 namespace strew {
@@ -81,7 +81,9 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   route->record = std::move(record);
   CO_RETURN_IF_ERROR(co_await fence_forwarded_writes(*route, deadline));
   check_for_pause(services_.runtime.now());
-  co_return meter_.meter_session(VolumeId{route->record.id()}, std::make_unique<RoutedSession>(*this, route));
+  auto session = std::make_unique<RoutedSession>(*this, route);
+  RoutedSession& routed = *session;
+  co_return limit_session(meter_.meter_session(VolumeId{route->record.id()}, std::move(session)), routed);
 }
 
 Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
@@ -110,6 +112,7 @@ Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint
   const VolumeId id{route.record.id()};
   Result<> lookup = make_error(ErrorCode::kUnavailable, "volume {} is being taken over", route.record.name());
   while (true) {
+    if (route.local != nullptr) route.has_limits = route.local->get_limiter().has_limits();
     route.local = owner_ == nullptr ? nullptr : owner_->find_volume(id);
     if (route.local != nullptr) {
       route.needs_lookup = true;
@@ -144,8 +147,12 @@ Task<Result<>> VolumeRouter::fence_forwarded_writes(Route& route, TimePoint dead
       destination.local->open_session();
       co_return {};
     }
-    if (co_await services_.rpc.call(kForward, destination.remote_address, request, {.timeout = kLookupTimeout}))
+    const auto reply =
+        co_await services_.rpc.call(kForward, destination.remote_address, request, {.timeout = kLookupTimeout});
+    if (reply) {
+      route.has_limits = reply->body.has_limits();
       co_return {};
+    }
     route.needs_lookup = true;
   }
 }

@@ -22,6 +22,10 @@ struct Route {
   TimePoint locate_time;               // When the last lookup ended.
   bool needs_lookup = true;
   Semaphore lookup_lock{1};
+  bool has_limits = false;  // As last known. It is not used while local is set.
+  // Bounds the requests that hold a start time, so that gateways take turns and new limits soon apply to the queue.
+  Semaphore reservation_slots{16};
+  TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;
 };
 

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from collections import Counter
 
 import nbd
@@ -71,6 +72,27 @@ def test_volume_grows_and_never_shrinks(cluster):
     assert_refused(cluster, "volume", "resize", "volume", "--size", "1M", cause="shrink")
     assert json.loads(cluster.run_command("volume", "show", "volume", "--json"))["size_bytes"] == 2 * MIB
     assert connect_nbd(uri).pread(2 * MIB, 0) == (b"a" * 4 * KIB).ljust(2 * MIB, b"\0")
+
+
+def test_volume_limits_hold_back_clients_and_survive_a_restart(cluster):
+    def get_limits():
+        volume = json.loads(cluster.run_command("volume", "show", "volume", "--json"))
+        return volume["iops_limit"], volume["bandwidth_limit_bytes"]
+
+    cluster.run_command("volume", "create", "volume", "--size", "8M", "--iops", 50, "--bandwidth", "1G")
+    assert get_limits() == (50, GIB)
+    assert_refused(cluster, "volume", "limit", "volume", cause="--iops")
+    assert_refused(cluster, "volume", "limit", "volume", "--bandwidth", 100, cause="1048576")
+    assert_refused(cluster, "volume", "limit", "volume", "--iops", "many", cause="many")
+    cluster.run_command("volume", "limit", "volume", "--bandwidth", 0)
+    cluster.stop()
+    cluster.start()
+    assert get_limits() == (50, None)
+    handle = connect_nbd(cluster.get_uri("volume"))
+    start_time = time.monotonic()
+    for _ in range(106):
+        handle.pread(4 * KIB, 0)
+    assert time.monotonic() - start_time >= 2  # A slow machine cannot fail a lower bound.
 
 
 def test_uri_of_deleted_volume_never_resolves_to_its_successor(cluster):

@@ -53,6 +53,7 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
 
 void FaultSchedule::run_phase(size_t fault_count) {
   take_snapshots();
+  if (random_.generate_bool(0.3)) operator_.change_limits();
   simulator_.run_for(kMinSnapshotAge);
   for (size_t injected_count = 0; injected_count < fault_count * density_ && cluster_.check_no_violation();) {
     ClusterMember& member = wait_for_target();
@@ -61,6 +62,7 @@ void FaultSchedule::run_phase(size_t fault_count) {
     cluster_.get_admin().get_logger().info("{} target={}", kind.name, member.process.name);
     cluster_.get_admin().count_event(kind.name);
     ++injected_count;
+    if (random_.generate_bool(0.03)) operator_.change_limits();
   }
   const bool have_faults_ended = simulator_.run_until([this] { return active_count_ == 0; });
   STREW_CHECK(have_faults_ended);

@@ -47,6 +47,15 @@ bool OperatorSchedule::change_membership() {
   }
 }
 
+void OperatorSchedule::change_limits() {
+  const TestVolume& volume = cluster_.get_volumes()[random_.generate_below(cluster_.get_volumes().size())];
+  const Json limits = {{"iops_limit", random_.generate_below(4) * 10},
+                       {"bandwidth_limit_bytes", random_.generate_below(3) * kMiB}};
+  if (cluster_.call_api("PATCH", "/v1/volumes/" + volume.name, limits)) {
+    cluster_.get_admin().count_event("operator.limits_changed");
+  }
+}
+
 Result<> OperatorSchedule::add_disk() {
   const size_t node_index = random_.generate_below(kMaxNodesWithAddedDisks);
   ClusterMember& node = cluster_.get_node(node_index);

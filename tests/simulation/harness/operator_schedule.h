@@ -14,6 +14,8 @@ class OperatorSchedule {
 
   // Makes one random change. Returns false if the API refused it or did not answer.
   bool change_membership();
+  // Sets or removes the I/O limits of a random volume.
+  void change_limits();
   // Called when all faults have ended. Ends each maintenance, and cancels or completes each drain.
   Result<> finish_changes();
   // Whether a disk that seemed replaced was removed by force since finish_changes. It may only have been moved.

@@ -1,0 +1,35 @@
+// A volume's limits on requests and bytes per second, as two token buckets that hand out start times.
+//
+// Invariant: the requests whose start times lie in any interval cost no more than the interval plus kMaxBurst, plus one
+// request. The buckets start empty, so a change of owner or of limits grants no burst.
+#pragma once
+
+#include "protocol/controller.pb.h"
+#include "runtime/units.h"
+
+namespace strew {
+
+class IoLimiter {
+ public:
+  // An idle volume saves up its rate for this long.
+  static constexpr Duration kMaxBurst = 100ms;
+
+  bool has_limits() const { return requests_.rate != 0 || bytes_.rate != 0; }
+  void set_limits(const wire::VolumeLimits& limits, TimePoint now);
+  // Charges one request of size_bytes, which is below 2^32, and returns how long it must wait.
+  Duration reserve_request(uint64_t size_bytes, TimePoint now);
+
+ private:
+  struct Bucket {
+    void set_rate(uint64_t new_rate, TimePoint now);
+    void charge_units(uint64_t unit_count, TimePoint start_time);
+
+    uint64_t rate = 0;     // Units per second. 0 is unlimited.
+    TimePoint paid_until;  // No request starts before it.
+  };
+
+  Bucket requests_;
+  Bucket bytes_;
+};
+
+}  // namespace strew
