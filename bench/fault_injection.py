@@ -2,11 +2,10 @@
 
 import contextlib
 import json
-import os
 import signal
 from collections.abc import Iterator, Sequence
 
-from bench.local_cluster import JsonObject, LocalCluster
+from bench.local_cluster import JsonObject, LocalCluster, open_processes
 
 
 def get_status(cluster: LocalCluster) -> JsonObject:
@@ -15,15 +14,12 @@ def get_status(cluster: LocalCluster) -> JsonObject:
 
 @contextlib.contextmanager
 def pause_processes(cluster: LocalCluster, names: Sequence[str]) -> Iterator[None]:
-    pids = cluster.get_pids()
-    for name in names:
-        os.kill(pids[name], signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for name in names:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pids[name], signal.SIGCONT)
+    with open_processes(names, cluster.get_pids) as processes:
+        processes.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            processes.send_signal(signal.SIGCONT)
 
 
 @contextlib.contextmanager

@@ -59,20 +59,36 @@ def reserve_ports(port_count: int) -> Iterator[int]:
     raise RuntimeError(f"no {port_count} consecutive ports are free in {PORTS}")
 
 
-def kill_pids(pids: Iterable[int]) -> None:
-    """Sends SIGKILL to all processes, then waits until they have exited."""
-    with contextlib.ExitStack() as stack:
-        descriptors = []
-        for pid in pids:
+@dataclass(frozen=True)
+class ProcessGroup:
+    """Processes that are held by pidfd, so that a signal never reaches another process that has reused a PID."""
+    descriptors: list[int]
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        for descriptor in self.descriptors:
             with contextlib.suppress(ProcessLookupError):
-                descriptor = os.pidfd_open(pid)
-                stack.callback(os.close, descriptor)
-                signal.pidfd_send_signal(descriptor, signal.SIGKILL)
-                descriptors.append(descriptor)
-        for descriptor in descriptors:
+                signal.pidfd_send_signal(descriptor, signal_number)
+
+    def wait_for_exit(self) -> None:
+        for descriptor in self.descriptors:
             poller = select.poll()
             poller.register(descriptor, select.POLLIN)
             poller.poll()
+
+
+@contextlib.contextmanager
+def open_processes(names: Iterable[str], get_pids: Callable[[], dict[str, int]]) -> Iterator[ProcessGroup]:
+    """`get_pids` maps names to the PIDs of the caller's running processes. It is called again with the pidfds open."""
+    running_pids = get_pids()
+    pids = {name: running_pids[name] for name in names}
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for pid in pids.values():
+            descriptors.append(os.pidfd_open(pid))
+            stack.callback(os.close, descriptors[-1])
+        if exited := pids.items() - get_pids().items():
+            raise ProcessLookupError(f"processes exited while they were being opened: {sorted(exited)}")
+        yield ProcessGroup(descriptors)
 
 
 @dataclass(frozen=True)
@@ -154,8 +170,13 @@ class LocalCluster:
         return {entry["name"]: entry["pid"] for entry in processes if entry["pid"] and role in (None, entry["role"])}
 
     def kill_processes(self, names: Iterable[str]) -> None:
-        pids = self.get_pids()
-        kill_pids([pids[name] for name in names])
+        self.end_processes(names, signal.SIGKILL)
+
+    def end_processes(self, names: Iterable[str], signal_number: signal.Signals) -> None:
+        """Signals all processes, then waits until they have exited."""
+        with open_processes(names, self.get_pids) as processes:
+            processes.send_signal(signal_number)
+            processes.wait_for_exit()
 
     def start_processes(self, names: Iterable[str]) -> None:
         self.run_command("local", "start", self.directory, *names)

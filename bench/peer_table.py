@@ -3,7 +3,6 @@
 import argparse
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -13,6 +12,7 @@ from functools import partial
 
 from bench.client_measurement import (LoadResult, add_cluster_options, create_volumes, measure_load, parse_report,
                                       run_benchmark_cluster, run_through_rebuild)
+from bench.fault_injection import pause_processes
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, JsonObject, LocalCluster
 
@@ -74,14 +74,10 @@ def run_fio(uris: list[str], workload: Workload, seconds: float) -> LoadResult:
 def run_through_pause(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace) -> LoadResult:
     """Stops the node of a disk in a journal's first lane for `pause_seconds`, and resumes it."""
     machine = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
-    pid = cluster.get_pids()[machine]
     with load.start("--rate", options.fault_iops, *FAULT_LOAD_OPTIONS) as run:
         run.wait_for_increase("write_count", 1)
-        os.kill(pid, signal.SIGSTOP)
-        try:
+        with pause_processes(cluster, [machine]):
             time.sleep(options.pause_seconds)
-        finally:
-            os.kill(pid, signal.SIGCONT)
         time.sleep(2)
         return parse_report(run.stop())
 

@@ -67,8 +67,10 @@ class MainJob:
                          (self.fault != "kill" or name != victim["machine"])]
 
             def inject_fault() -> None:
-                if self.fault == "kill":
-                    os.kill(pids[victim["machine"]], signal.SIGKILL)
+                if self.fault == "kill" and self.links:
+                    os.kill(pids[victim["machine"]], signal.SIGKILL)  # An unreaped child keeps its PID.
+                elif self.fault == "kill":
+                    cluster.kill_processes([victim["machine"]])
                 else:
                     cluster.run_command("local", "fault", cluster.directory, victim["path"], self.fault)
 

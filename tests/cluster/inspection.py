@@ -1,11 +1,10 @@
 """Reads what a local cluster's processes log and count."""
 
-import os
 import re
 import signal
 
 from bench.fault_injection import get_status
-from bench.local_cluster import wait_until
+from bench.local_cluster import open_processes, wait_until
 
 
 def find_log_events(cluster, role, event):
@@ -20,7 +19,8 @@ def get_event_count(cluster, name, event):
         return re.findall(r"event_counts.*\n", (cluster.directory / "logs" / f"{name}.log").read_text())
 
     report_count = len(read_reports())
-    os.kill(cluster.get_pids()[name], signal.SIGUSR1)
+    with open_processes([name], cluster.get_pids) as process:
+        process.send_signal(signal.SIGUSR1)
     wait_until(lambda: len(read_reports()) > report_count, f"{name} logs its counters")
     match = re.search(rf" {re.escape(event)}=(\d+)", read_reports()[-1])
     return int(match.group(1)) if match else 0

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import shutil
 import signal
@@ -155,11 +154,10 @@ def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(s
     uri = cluster.create_volume("guest", 128 * MIB)
     guest = start_guest(uri)
     guest.read_console_until("filling")
-    for name, pid in cluster.get_pids().items():
+    for name in cluster.get_pids():
         if name.startswith("node"):
             cluster.run_command("machine", "check-stop", name, "--wait")
-        os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: name not in cluster.get_pids(), f"{name} has exited")
+        cluster.end_processes([name], signal.SIGTERM)
         cluster.start_processes([name])
         guest.wait_for_writes(256 * KIB)
     guest.reboot_and_check_files()
