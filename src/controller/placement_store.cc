@@ -25,6 +25,7 @@ PlacementStore::PlacementStore(Runtime& runtime, LeaderStore& store, const Place
     : runtime_(runtime), store_(store), settings_(settings) {}
 
 Task<Result<>> PlacementStore::load() {
+  const TimePoint start_time = runtime_.now();
   CO_ASSIGN_OR_RETURN(const auto headers, co_await store_.load<stored::MapHeader>(std::string(kHeaderKey)));
   if (headers.empty()) co_return {};
   const stored::MapHeader& header = headers.front();
@@ -49,6 +50,8 @@ Task<Result<>> PlacementStore::load() {
   }
   co_await visit_ranges(map_, [&](const Range& range) { count_references(range, 1); });
   header_ = header;
+  runtime_.get_logger().info("placement_map_loaded range_count={} seconds={:.2f}", map_.get_range_count(),
+                             to_seconds(runtime_.now() - start_time));
   co_return {};
 }
 
@@ -63,6 +66,7 @@ Task<Result<>> PlacementStore::apply_batch(const stored::RangeBatch& batch) {
 }
 
 Task<Result<>> PlacementStore::create_map(const Ring& ring) {
+  const TimePoint start_time = runtime_.now();
   InitialMapBuilder builder(ring, choose_range_count(ring, settings_.ranges_per_disk));
   while (!builder.is_finished()) {
     const Range range = builder.build_next_range();
@@ -70,9 +74,12 @@ Task<Result<>> PlacementStore::create_map(const Ring& ring) {
     count_references(range, 1);
     if (range.version % kBuiltRangesPerYield == 0) co_await yield_to_io();
   }
+  const TimePoint build_end_time = runtime_.now();
   CO_RETURN_IF_ERROR(co_await write_checkpoint());
-  runtime_.get_logger().info("placement_map_created range_count={} disk_count={}", map_.get_range_count(),
-                             ring.get_disks().size());
+  runtime_.get_logger().info(
+      "placement_map_created range_count={} disk_count={} build_seconds={:.2f} store_seconds={:.2f}",
+      map_.get_range_count(), ring.get_disks().size(), to_seconds(build_end_time - start_time),
+      to_seconds(runtime_.now() - build_end_time));
   co_return {};
 }
 
