@@ -16,6 +16,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 
 .NOTPARALLEL:
 .PHONY: test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
+.PHONY: bench-rebalance bench-control-plane bench-catalog
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
 
 build: ## Build the optimized build/bin/strew
@@ -97,6 +98,17 @@ test-independent: test-dependencies ## Check the promises from outside, under ra
 
 bench-stalls: build ## Measure client stalls under single faults, and gateway failover: BENCH_OPTIONS=...
 	$(PYTHON) -m bench.stalls $(BENCH_OPTIONS)
+
+bench-rebalance: build ## Measure moved bytes and client latency while disks are added, drained and fail: BENCH_OPTIONS=...
+	$(PYTHON) -m bench.rebalance $(BENCH_OPTIONS)
+
+bench-control-plane: build ## Measure a controller and a gateway with the full-size map: BENCH_OPTIONS="--machines 1000"
+	$(PYTHON) -m bench.control_plane $(BENCH_OPTIONS)
+
+bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
+	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
+	rm -f build/catalog-disk && truncate --size 8T build/catalog-disk
+	build/bin/strew_catalog_bench build/catalog-disk; status=$$?; rm build/catalog-disk; exit $$status
 
 bench: build ## Run the main job: make bench PROFILE=small|latency|spread|literal|wide|... BENCH_OPTIONS=...
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)

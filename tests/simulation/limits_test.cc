@@ -118,8 +118,9 @@ TEST_F(LimitsTest, IdleVolumeSavesUpOnlyAShortBurst) {
   set_limits({{"iops_limit", 200}});
   ASSERT_TRUE(write_blocks(0, 0, 'a'));
   simulator.run_for(60s);
-  start_client(0);
-  EXPECT_NEAR(measure_rate(1s), 220, 6);
+  const Client& client = start_client(0);
+  simulator.run_for(1s);
+  EXPECT_NEAR(static_cast<double>(client.request_count), 220, 4);
 }
 
 TEST_F(LimitsTest, OtherVolumesAreNotDelayed) {
