@@ -53,8 +53,8 @@ IoRing::Request::~Request() {
 Result<std::unique_ptr<IoRing>> IoRing::create() {
   std::unique_ptr<IoRing> ring(new IoRing);
   io_uring_params parameters{};
-  parameters.flags =
-      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
+  parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG |
+                     IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
   parameters.cq_entries = kCompletionEntryCount;
   const int result = io_uring_queue_init_params(kSubmissionEntryCount, &ring->ring_, &parameters);
   if (result < 0) {
@@ -87,14 +87,16 @@ void IoRing::poll(Duration timeout) {
 }
 
 bool IoRing::poll_without_sleeping(Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  ++poll_count_;
   check_enter_result(io_uring_submit_and_get_events(&ring_));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (io_uring_cq_ready(&ring_) == 0) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     std::this_thread::yield();
-    check_enter_result(io_uring_get_events(&ring_));
+    if ((IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0) {
+      check_enter_result(io_uring_get_events(&ring_));
+    }
   }
-  ++poll_count_;
   reap_completions();
   return true;
 }

@@ -43,11 +43,20 @@ void LinuxRuntime::run_loop(Task<> task) {
   while (true) {
     run_until_idle();
     if (scope.get_task_count() == 0) break;
-    if (busy_poll_time_ > 0s && ring_->poll_without_sleeping(std::min(get_next_deadline() - now(), busy_poll_time_))) {
-      continue;
-    }
-    ring_->poll(std::min(get_next_deadline() - now(), kMaxPollTimeout));
+    wait_for_event();
   }
+}
+
+void LinuxRuntime::wait_for_event() {
+  const TimePoint start_time = now();
+  const TimePoint deadline = std::min(get_next_deadline(), start_time + kMaxPollTimeout);
+  if (deadline <= start_time) return ring_->poll(Duration::zero());
+  const Duration poll_time = poll_policy_.get_poll_time(start_time);
+  const bool must_sleep =
+      poll_time == 0s ||
+      (!ring_->poll_without_sleeping(std::min(deadline - start_time, poll_time)) && deadline > start_time + poll_time);
+  if (must_sleep) ring_->poll(deadline - now());
+  poll_policy_.record_idle_period(start_time, now(), must_sleep);
 }
 
 Task<> LinuxRuntime::wait_until_readable(std::shared_ptr<void> owner, int descriptor) {

@@ -10,6 +10,7 @@
 #include "runtime/linux/address.h"
 #include "runtime/linux/io_ring.h"
 #include "runtime/linux/mailbox.h"
+#include "runtime/linux/poll_policy.h"
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
 
@@ -34,9 +35,8 @@ class LinuxRuntime : public Runtime {
     }
   }
 
-  // The loop polls for this long before it sleeps. 60 us takes a fifth off the latency of a lone read, but doubles the
-  // processor time of a lone write, so it is off. Turn it on where cores are spare (journal/client-path.md).
-  void set_busy_poll_time(Duration time) { busy_poll_time_ = time; }
+  // Under load, the loop polls for up to this long before it sleeps.
+  void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
 
   // For other threads to post functions to this loop.
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
@@ -57,6 +57,8 @@ class LinuxRuntime : public Runtime {
 
  private:
   void run_loop(Task<> task);
+  // Returns after a completion or at the next timer.
+  void wait_for_event();
   Task<> wait_until_readable(std::shared_ptr<void> owner, int descriptor);
   Task<> run_posted_functions();
 
@@ -64,7 +66,7 @@ class LinuxRuntime : public Runtime {
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   spdlog::logger logger_;
   std::mt19937_64 random_;
-  Duration busy_poll_time_{};
+  PollPolicy poll_policy_;
   TaskScope scope_{*this};
 };
 
