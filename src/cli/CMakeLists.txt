@@ -12,6 +12,7 @@ target_compile_definitions(strew PRIVATE STREW_VERSION="${PROJECT_VERSION}")
 if(NOT STREW_SANITIZERS)
   # First in the link order, so that its malloc replaces that of libc.
   target_link_libraries(strew PRIVATE mimalloc)
+  target_sources(strew PRIVATE allocation/block_cache.cc)
   target_link_libraries(strew_cli PRIVATE mimalloc)
   set_source_files_properties(allocator.cc PROPERTIES COMPILE_DEFINITIONS STREW_USES_MIMALLOC)
 endif()

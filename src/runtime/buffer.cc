@@ -10,16 +10,15 @@ namespace strew {
 
 Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
-  buffer.storage_ = new (::operator new(sizeof(Storage) + size)) Storage{1, nullptr};
+  buffer.storage_ = new (::operator new(sizeof(Storage) + size)) Storage{1, size};
   buffer.data_ = reinterpret_cast<uint8_t*>(buffer.storage_ + 1);
   buffer.size_ = size;
   return buffer;
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  Buffer buffer = allocate(0);
-  buffer.storage_->aligned_bytes = ::operator new(size, std::align_val_t{kBlockBytes});
-  buffer.data_ = static_cast<uint8_t*>(buffer.storage_->aligned_bytes);
+  Buffer buffer = allocate(size + kBlockBytes - sizeof(Storage));
+  buffer.data_ += -reinterpret_cast<uintptr_t>(buffer.data_) % kBlockBytes;
   buffer.size_ = size;
   return buffer;
 }
@@ -36,10 +35,7 @@ Buffer Buffer::copy_from(Bytes bytes) {
   return buffer;
 }
 
-void Buffer::free_storage() {
-  if (storage_->aligned_bytes != nullptr) ::operator delete(storage_->aligned_bytes, std::align_val_t{kBlockBytes});
-  ::operator delete(storage_);
-}
+void Buffer::free_storage() { ::operator delete(storage_, sizeof(Storage) + storage_->capacity_bytes); }
 
 size_t get_total_size(const BufferChain& chain) {
   size_t size = 0;

@@ -67,7 +67,7 @@ class Buffer {
  private:
   struct alignas(16) Storage {
     size_t reference_count;
-    void* aligned_bytes;  // Null when the bytes follow this header.
+    size_t capacity_bytes;  // They follow this header.
   };
 
   void free_storage();
