@@ -16,15 +16,15 @@ constexpr size_t kMaxCopiedBytes = 256;
 
 Task<Result<>> StreamReader::fill(size_t size) {
   while (end_ - begin_ < size) {
-    const size_t preferred_size = std::min(buffer_.size() * (was_filled_ ? 2 : 1), kMaxReadBufferBytes);
-    const size_t capacity = std::max({size, preferred_size, kMinReadBufferBytes});
-    Buffer target = capacity == buffer_.size() ? buffer_ : Buffer::allocate(capacity);
+    const size_t capacity = std::max({size, receive_bytes_, kMinReadBufferBytes});
+    Buffer target =
+        capacity <= buffer_.size() && buffer_.size() <= kMaxReadBufferBytes ? buffer_ : Buffer::allocate(capacity);
     if (end_ > begin_) std::memmove(target.data(), buffer_.data() + begin_, end_ - begin_);
     buffer_ = std::move(target);
     end_ -= std::exchange(begin_, 0);
     CO_ASSIGN_OR_RETURN(const size_t received, co_await socket_.receive(buffer_.slice(end_, capacity - end_)));
     end_ += received;
-    was_filled_ = end_ == capacity;
+    if (end_ == capacity) receive_bytes_ = std::min(2 * capacity, kMaxReadBufferBytes);
   }
   co_return {};
 }
@@ -36,6 +36,7 @@ Task<Result<Buffer>> StreamReader::read(size_t size) {
   size_t offset = std::min(size, end_ - begin_);
   std::copy_n(buffer_.data() + begin_, offset, result.data());
   consume(offset);
+  if (size >= kMaxReadBufferBytes) receive_bytes_ = 0;
   while (offset < size) {
     CO_ASSIGN_OR_RETURN(const size_t received, co_await socket_.receive(result.slice(offset, size - offset)));
     offset += received;

@@ -28,7 +28,9 @@ class StreamReader {
   Buffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
-  bool was_filled_ = false;  // The last receive used all free space, so a larger buffer would save calls.
+  // Doubles when a receive fills it, which saves calls. A large item resets it, because the next one is probably large
+  // too, and its buffered part would be copied.
+  size_t receive_bytes_ = 0;
 };
 
 // Sends all that is appended during one loop iteration with one system call.
