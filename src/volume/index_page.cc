@@ -22,6 +22,9 @@ void IndexPage::create(IndexCache& cache, std::unique_ptr<IndexPage>& slot, std:
       page.entries_.push_back({first, count, kLostChunkIndex, 0});
     }
   }
+  if (!page.entries_.empty()) {
+    page.blocks_ = {page.entries_.front().end - page.entries_.front().block_count, page.entries_.back().end};
+  }
   page.chunks_.shrink_to_fit();
   cache.page_bytes_ += page.get_memory_bytes();
   cache.pages_.push_back(page);
@@ -33,9 +36,22 @@ uint64_t IndexPage::get_memory_bytes() const {
   return sizeof(IndexPage) + entries_.capacity() * sizeof(Entry) + chunks_.capacity() * sizeof(Chunk);
 }
 
+// Starts at the interpolated index, because each step of a binary search over the whole page would miss the cache.
+std::vector<IndexPage::Entry>::const_iterator IndexPage::find_entry(uint64_t block) const {
+  if (block < blocks_.first || block >= blocks_.end) return block < blocks_.first ? entries_.begin() : entries_.end();
+  size_t first = std::min((block - blocks_.first) * entries_.size() / blocks_.get_count(), entries_.size() - 1);
+  size_t end = first + 1;
+  for (size_t step = 4; first > 0 && entries_[first - 1].end > block; step *= 2)
+    end = std::exchange(first, first - std::min(first, step));
+  for (size_t step = 4; entries_[end - 1].end <= block; step *= 2)
+    first = std::exchange(end, std::min(entries_.size(), end + step));
+  return std::ranges::upper_bound(entries_.begin() + static_cast<ptrdiff_t>(first),
+                                  entries_.begin() + static_cast<ptrdiff_t>(end), block, {}, &Entry::end);
+}
+
 bool IndexPage::visit_extents(BlockRange range, ExtentVisitor visit) {
   is_referenced_ = true;
-  for (auto next = std::ranges::upper_bound(entries_, range.first, {}, &Entry::end); next != entries_.end(); ++next) {
+  for (auto next = find_entry(range.first); next != entries_.end(); ++next) {
     const uint64_t first = next->end - next->block_count;
     if (first >= range.end) break;
     if (range.first < first && !visit({.blocks = {range.first, first}})) return false;

@@ -34,9 +34,12 @@ class IndexPage : public ListHook {
   };
 
   uint64_t get_memory_bytes() const;
+  // Returns the first entry that ends after block.
+  std::vector<Entry>::const_iterator find_entry(uint64_t block) const;
 
   IndexCache& cache_;
   std::unique_ptr<IndexPage>& slot_;
+  BlockRange blocks_;  // From the first entry to the last.
   std::vector<Entry> entries_;
   std::vector<Chunk> chunks_;
   bool is_referenced_ = true;
