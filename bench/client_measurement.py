@@ -84,16 +84,33 @@ def run_through_rebuild(cluster: LocalCluster, load: LoadGenerator, *options: ob
         return parse_report(run.stop(), "marked", times.detection_seconds + times.transfer_seconds)
 
 
+def parse_pinning(text: str) -> tuple[str, range]:
+    role, cores = text.split("=")
+    first_core, last_core = map(int, cores.split("-"))
+    if role not in ("node", "gateway", "client"):
+        raise ValueError(role)
+    return role, range(first_core, last_core + 1)
+
+
+def pin_processes(cluster: LocalCluster, role: str, cores: range) -> None:
+    if role == "client":
+        os.sched_setaffinity(0, cores)
+        return
+    for index, pid in enumerate(cluster.get_pids(role).values()):
+        os.sched_setaffinity(pid, [cores[index % len(cores)]])
+
+
 def add_cluster_options(parser: argparse.ArgumentParser, gateway_count: int) -> None:
     parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
     parser.add_argument("--strew-load", type=Path, default=BINARY_DIRECTORY / "strew_load")
     parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--disk-mib", type=int, default=2048, help="the size of each of the 16 disks")
-    # Processes are the default, because Linux's autogroup scheduling gives all threads of a daemon one share together.
     parser.add_argument("--gateways", type=int, default=gateway_count, help="gateway processes")
     parser.add_argument("--threads", type=int, default=1, help="of each gateway")
     parser.add_argument("--nbd-transport", choices=("unix", "tcp"), default="unix")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
+    parser.add_argument("--pin", action="append", default=[], type=parse_pinning, metavar="ROLE=FIRST-LAST",
+                        help="pins each node or gateway to one of these cores, or the client to all of them")
     parser.add_argument("--seconds", type=float, default=15, help="the duration of each measurement")
     parser.add_argument("--output", type=Path, help="file for all results as JSON")
 
@@ -116,6 +133,8 @@ def run_benchmark_cluster(options: argparse.Namespace) -> Iterator[LocalCluster]
         with run_local_cluster(options.strew, directory / "cluster", shape) as cluster:
             with ThreadPoolExecutor(16) as pool:
                 list(pool.map(preallocate_file, cluster.directory.glob("node*/disk*")))
+            for role, cores in options.pin:
+                pin_processes(cluster, role, cores)
             yield cluster
     except (CommandError, TimeoutError) as error:
         sys.exit(f"error: {error}")

@@ -20,17 +20,23 @@ uint64_t mix_bits(uint64_t value) {
   return value ^ (value >> 32);
 }
 
-}  // namespace
-
-void encode_block(uint64_t volume_tag, uint64_t block_index, Version version, std::byte* block) {
-  const Header header{volume_tag, block_index, version};
-  std::memcpy(block, header.data(), sizeof(header));
-  uint64_t counter = mix_bits(mix_bits(mix_bits(volume_tag) + block_index) + version);
-  for (size_t offset = sizeof(header); offset < kBlockBytes; offset += sizeof(uint64_t)) {
+#ifdef __x86_64__
+[[gnu::target_clones("arch=x86-64-v4", "default")]]
+#endif
+void fill_words(uint64_t counter, std::byte* block) {
+  for (size_t offset = 0; offset < kBlockBytes; offset += sizeof(uint64_t)) {
     counter += kOddMultiplier;
     const uint64_t word = mix_bits(counter);
     std::memcpy(block + offset, &word, sizeof(word));
   }
+}
+
+}  // namespace
+
+void encode_block(uint64_t volume_tag, uint64_t block_index, Version version, std::byte* block) {
+  const Header header{volume_tag, block_index, version};
+  fill_words(mix_bits(mix_bits(mix_bits(volume_tag) + block_index) + version), block);
+  std::memcpy(block, header.data(), sizeof(header));
 }
 
 Result<Version> decode_block(uint64_t volume_tag, uint64_t block_index, const std::byte* block) {

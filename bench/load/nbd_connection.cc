@@ -17,7 +17,8 @@ constexpr uint32_t kSimpleReplyMagic = 0x67446698;
 constexpr uint16_t kReadCommand = 0;
 constexpr uint16_t kWriteCommand = 1;
 constexpr uint16_t kDisconnectCommand = 2;
-constexpr size_t kReceiveBytes = 64 * 1024;
+constexpr size_t kReceiveBytes = 128 * 1024;
+constexpr size_t kMinUnbufferedBytes = 32 * 1024;
 constexpr int kUnixSendBufferBytes = 1024 * 1024;  // Only TCP grows its buffer by itself.
 
 // Fields are big-endian, except the cookie, which the server echoes unchanged.
@@ -124,16 +125,18 @@ Result<> NbdConnection::send_commands() {
 }
 
 Result<> NbdConnection::receive_replies(CompletionHandler handler) {
-  for (size_t missing_bytes = 0;;) {
-    const auto space = input_.reserve(std::max(missing_bytes, kReceiveBytes));
+  while (true) {
+    // Stopping at the end of a large reply empties the queue, so that nothing has to be moved to its front.
+    const size_t size_bytes = missing_bytes_ >= kMinUnbufferedBytes ? missing_bytes_ : kReceiveBytes;
+    const auto space = input_.reserve(size_bytes).first(size_bytes);
     const ssize_t received_bytes = recv(descriptor_, space.data(), space.size(), MSG_DONTWAIT);
     if (received_bytes < 0) return errno == EAGAIN ? Result<>() : std::unexpected(strerrordesc_np(errno));
     if (received_bytes == 0) return std::unexpected("closed by the server");
     input_.commit(received_bytes);
     const auto parsed = parse_replies(handler);
     if (!parsed) return std::unexpected(parsed.error());
+    missing_bytes_ = *parsed;
     if (static_cast<size_t>(received_bytes) < space.size()) return {};  // A short read has emptied the socket.
-    missing_bytes = *parsed;
   }
 }
 

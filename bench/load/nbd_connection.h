@@ -47,6 +47,7 @@ class NbdConnection {
 
   int get_descriptor() const { return descriptor_; }
   uint64_t get_size_bytes() const { return size_bytes_; }
+  size_t get_unsent_bytes() const { return output_.get_data().size(); }
 
   // For a write, the caller must fill in the returned payload before any other call.
   std::byte* enqueue_command(const Command& command);
@@ -65,6 +66,7 @@ class NbdConnection {
   absl::flat_hash_map<uint64_t, Command> commands_by_cookie_;
   ByteQueue output_;
   ByteQueue input_;
+  size_t missing_bytes_ = 0;  // Of the reply at the front of input_.
 };
 
 }  // namespace strew::load

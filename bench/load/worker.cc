@@ -19,6 +19,7 @@ constexpr Duration kMaintenanceInterval = 10ms;
 constexpr Duration kReconnectTimeout = 15s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr size_t kMaxBacklog = 1 << 20;
+constexpr size_t kMaxUnsentBytes = 256 * 1024;
 constexpr int kMaxArrivalsPerPoll = 4096;  // Keeps I/O going when the rate exceeds what the thread can schedule.
 constexpr uint64_t kMaxLoggedBlocks = 20;
 
@@ -120,16 +121,28 @@ void Worker::schedule_arrivals() {
 
 void Worker::serve_volume(Volume& volume) {
   volume.is_ready = false;
-  while (volume.in_flight_count < settings_.depth && is_connected(volume)) {
-    if (!schedule_ && accepts_requests(volume)) schedule_request(volume, Clock::now());
-    if (volume.backlog.empty()) break;
-    issue_request(select_endpoint(volume), volume.backlog.front());
+  while (!schedule_ && volume.in_flight_count + volume.backlog.size() < settings_.depth && is_connected(volume) &&
+         accepts_requests(volume)) {
+    schedule_request(volume, Clock::now());
+  }
+  while (volume.in_flight_count < settings_.depth && is_connected(volume) && !volume.backlog.empty()) {
+    Endpoint& endpoint = select_endpoint(volume);
+    // A large payload is generated only when the previous one has been sent, so that it is still in the cache.
+    if (volume.endpoints.size() == 1 && endpoint.connection->get_unsent_bytes() >= kMaxUnsentBytes) {
+      send_commands(endpoint);
+      if (!endpoint.connection) continue;
+      if (endpoint.connection->get_unsent_bytes() > 0) return;  // EPOLLOUT makes the volume ready again.
+    }
+    issue_request(endpoint, volume.backlog.front());
     volume.backlog.pop_front();
   }
   for (Endpoint& endpoint : volume.endpoints) {
-    if (!endpoint.connection) continue;
-    if (const auto sent = endpoint.connection->send_commands(); !sent) handle_connection_loss(endpoint, sent.error());
+    if (endpoint.connection) send_commands(endpoint);
   }
+}
+
+void Worker::send_commands(Endpoint& endpoint) {
+  if (const auto sent = endpoint.connection->send_commands(); !sent) handle_connection_loss(endpoint, sent.error());
 }
 
 void Worker::issue_request(Endpoint& endpoint, const Request& request) {

@@ -76,6 +76,7 @@ class Worker {
   void schedule_request(Volume& volume, TimePoint scheduled_time);
   void schedule_arrivals();
   void serve_volume(Volume& volume);
+  void send_commands(Endpoint& endpoint);
   void issue_request(Endpoint& endpoint, const Request& request);
   void poll_connections(TimePoint deadline);
   void complete_command(Volume& volume, const NbdConnection::Command& command, std::string_view error,
