@@ -107,8 +107,8 @@ bench-control-plane: build ## Measure a controller and a gateway with the full-s
 
 bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
-	rm -f build/catalog-disk && truncate --size 8T build/catalog-disk
-	build/bin/strew_catalog_bench build/catalog-disk; status=$$?; rm build/catalog-disk; exit $$status
+	disk=$$(mktemp --tmpdir=/dev/shm) && trap 'rm "$$disk"' EXIT && truncate --size 8T "$$disk" \
+		&& build/bin/strew_catalog_bench "$$disk"
 
 bench: build ## Run the main job: make bench PROFILE=small|latency|spread|literal|wide|... BENCH_OPTIONS=...
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)

@@ -12,19 +12,23 @@ namespace {
 
 constexpr uint32_t kFragmentTarget = 16'000'000;
 constexpr uint32_t kFragmentsPerSync = 10'000;
+constexpr uint32_t kFirstPacedFragment = 15'000'000;
 constexpr int kStartCount = 3;
 
 size_t get_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 // Adds full-size fragments at random ring positions, in the order of their sectors.
-Task<Result<>> fill_catalog(Runtime& runtime, Catalog& catalog) {
+Task<Result<>> fill_catalog(Runtime& runtime, Catalog& catalog, const SuperblockStore& superblock) {
   for (uint32_t sequence = 1; sequence <= kFragmentTarget; ++sequence) {
     const Chunk chunk{{static_cast<RingPosition>(runtime.generate_random()), VolumeId{1}, 1, sequence},
                       kMaxChunkBlocks};
     std::optional<DiskExtents> extents = catalog.get_allocator().allocate(count_fragment_sectors(chunk));
     if (!extents) co_return make_error(ErrorCode::kNoSpace, "the file is full after {} fragments", sequence - 1);
     catalog.append(FragmentRecord{chunk, 0, 1, std::move(*extents)});
-    if (sequence % kFragmentsPerSync == 0) CO_RETURN_IF_ERROR(co_await catalog.sync());
+    if (sequence % kFragmentsPerSync != 0) continue;
+    CO_RETURN_IF_ERROR(co_await catalog.sync());
+    // A real disk takes 500 fragments per second, so its log never outgrows a running checkpoint as this one would.
+    while (sequence > kFirstPacedFragment && superblock.get().is_other_log_in_use != 0) co_await sleep_for(10ms);
   }
   co_return {};
 }
@@ -40,7 +44,7 @@ Task<Result<>> measure_start(Runtime& runtime, std::string path) {
   CO_RETURN_IF_ERROR(co_await superblock.open(false));
   CO_RETURN_IF_ERROR(co_await catalog.open());
   const bool is_empty = catalog.get_state().fragments.get_fragment_count() == 0;
-  if (is_empty) CO_RETURN_IF_ERROR(co_await fill_catalog(runtime, catalog));
+  if (is_empty) CO_RETURN_IF_ERROR(co_await fill_catalog(runtime, catalog, superblock));
 
   const uint64_t fragment_count = catalog.get_state().fragments.get_fragment_count();
   const Superblock& stored = superblock.get();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "placement/initial_map.h"
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -68,19 +67,19 @@ Task<Result<>> PlacementStore::apply_batch(const stored::RangeBatch& batch) {
 Task<Result<>> PlacementStore::create_map(const Ring& ring) {
   const TimePoint start_time = runtime_.now();
   InitialMapBuilder builder(ring, choose_range_count(ring, settings_.ranges_per_disk));
-  while (!builder.is_finished()) {
+  CO_RETURN_IF_ERROR(co_await write_checkpoint(&builder));
+  runtime_.get_logger().info("placement_map_created range_count={} disk_count={} seconds={:.2f}",
+                             map_.get_range_count(), ring.get_disks().size(), to_seconds(runtime_.now() - start_time));
+  co_return {};
+}
+
+Task<> PlacementStore::build_page(InitialMapBuilder& builder) {
+  for (uint32_t count = 0; count < settings_.ranges_per_page && !builder.is_finished(); ++count) {
+    if (count % kBuiltRangesPerYield == 0) co_await yield_to_io();
     const Range range = builder.build_next_range();
     map_.apply(range);
     count_references(range, 1);
-    if (range.version % kBuiltRangesPerYield == 0) co_await yield_to_io();
   }
-  const TimePoint build_end_time = runtime_.now();
-  CO_RETURN_IF_ERROR(co_await write_checkpoint());
-  runtime_.get_logger().info(
-      "placement_map_created range_count={} disk_count={} build_seconds={:.2f} store_seconds={:.2f}",
-      map_.get_range_count(), ring.get_disks().size(), to_seconds(build_end_time - start_time),
-      to_seconds(runtime_.now() - build_end_time));
-  co_return {};
 }
 
 Task<Result<>> PlacementStore::run_checkpoints() {
@@ -94,22 +93,25 @@ Task<Result<>> PlacementStore::run_checkpoints() {
 }
 
 // The map may change between pages. Those changes are in log entries that this checkpoint does not erase.
-Task<Result<>> PlacementStore::write_checkpoint() {
+Task<Result<>> PlacementStore::write_checkpoint(InitialMapBuilder* builder) {
   const std::vector<uint64_t> covered_versions = std::exchange(log_versions_, {});
   log_range_count_ = 0;
   stored::MapHeader header;
   header.set_generation(header_.generation() + 1);
   for (uint64_t position = 0; position < kRingPositionCount;) {
+    if (builder != nullptr) co_await build_page(*builder);
     stored::RangeBatch page;
     for (const Range& range : map_.list_ranges(static_cast<RingPosition>(position), settings_.ranges_per_page)) {
       *page.add_ranges() = to_wire(range);
       position = uint64_t{range.last} + 1;
     }
+    // The previous page was being committed meanwhile. One page at a time keeps other changes from waiting long.
+    CO_RETURN_IF_ERROR(co_await store_.sync());
     flush();
     store_.stage_put(make_page_key(header.generation(), header.page_count()), page);
     header.set_page_count(header.page_count() + 1);
-    CO_RETURN_IF_ERROR(co_await store_.sync());
   }
+  CO_RETURN_IF_ERROR(co_await store_.sync());
   store_.stage_put(kHeaderKey, header);
   const stored::MapHeader previous = std::exchange(header_, header);
 

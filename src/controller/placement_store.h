@@ -13,6 +13,7 @@
 #include "controller/leader_store.h"
 #include "controller/placement_settings.h"
 #include "controller/placement_state.pb.h"
+#include "placement/initial_map.h"
 #include "placement/placement_map.h"
 #include "placement/ring.h"
 
@@ -41,7 +42,9 @@ class PlacementStore {
 
  private:
   Task<Result<>> apply_batch(const stored::RangeBatch& batch);
-  Task<Result<>> write_checkpoint();
+  Task<> build_page(InitialMapBuilder& builder);
+  // With a builder, each page is first added to the map.
+  Task<Result<>> write_checkpoint(InitialMapBuilder* builder = nullptr);
   void count_references(const Range& range, int64_t increment);
 
   Runtime& runtime_;

@@ -45,10 +45,11 @@ Range InitialMapBuilder::build_next_range() {
               .last = static_cast<RingPosition>(end_index * kRingPositionCount / range_count_ - 1),
               .version = end_index};
   machines_.fill(MachineId{});
+  const Ring::ProbeBatch candidates = ring_.probe_disks(next_index_);
   for (size_t step = 0; step < kFragmentCount; ++step) {
     // The last choices are the most constrained. The rotation spreads them over data and parity fragments.
     const size_t fragment_index = (step + next_index_) % kFragmentCount;
-    const uint32_t disk_index = choose_disk(fragment_index);
+    const uint32_t disk_index = choose_disk(fragment_index, candidates[fragment_index]);
     range.layout[fragment_index] = ring_.get_disks()[disk_index].id;
     machines_[fragment_index] = ring_.get_disks()[disk_index].machine;
     ++loads_[disk_index].range_count;
@@ -59,7 +60,7 @@ Range InitialMapBuilder::build_next_range() {
 }
 
 // The bound grows with the map, so that every prefix is balanced and the last ranges still have many candidates.
-uint32_t InitialMapBuilder::choose_disk(size_t fragment_index) const {
+uint32_t InitialMapBuilder::choose_disk(size_t fragment_index, std::span<const uint32_t> first_candidates) const {
   const float bound_per_share = kLoadBound * static_cast<float>(next_index_ + 1);
   const auto get_excess = [&](const DiskLoad& load) {
     if (last_range_indexes_[load.machine_index] == next_index_ ||
@@ -68,11 +69,16 @@ uint32_t InitialMapBuilder::choose_disk(size_t fragment_index) const {
     }
     return static_cast<float>(load.range_count) - load.share * bound_per_share;
   };
-  uint32_t best = ring_.probe_disk(next_index_, fragment_index, 0);
+  uint32_t best = first_candidates[0];
+  float best_excess = get_excess(loads_[best]);
   for (uint32_t attempt = 1; attempt < kMaxProbeCount; ++attempt) {
-    const uint32_t candidate = ring_.probe_disk(next_index_, fragment_index, attempt);
-    if (get_excess(loads_[candidate]) < get_excess(loads_[best])) best = candidate;
-    if (attempt + 1 >= kMinProbeCount && get_excess(loads_[best]) < 0) return best;
+    const uint32_t candidate = attempt < first_candidates.size()
+                                   ? first_candidates[attempt]
+                                   : ring_.probe_disk(next_index_, fragment_index, attempt);
+    const float excess = get_excess(loads_[candidate]);
+    best = excess < best_excess ? candidate : best;
+    best_excess = std::min(best_excess, excess);
+    if (attempt + 1 >= kMinProbeCount && best_excess < 0) return best;
   }
   return static_cast<uint32_t>(std::ranges::min_element(loads_, {}, get_excess) - loads_.begin());
 }

@@ -29,7 +29,7 @@ class InitialMapBuilder {
     uint32_t machine_index = 0;
   };
 
-  uint32_t choose_disk(size_t fragment_index) const;
+  uint32_t choose_disk(size_t fragment_index, std::span<const uint32_t> first_candidates) const;
 
   const Ring& ring_;
   uint32_t range_count_;

@@ -15,6 +15,10 @@ constexpr uint32_t kProbeCount = 64;
 
 size_t get_bucket(RingPosition position, size_t bucket_count) { return (uint64_t{position} * bucket_count) >> 32; }
 
+RingPosition hash_probe(uint64_t key, size_t fragment_index, uint32_t attempt) {
+  return static_cast<RingPosition>(hash_pair(hash_pair(key, fragment_index), attempt));
+}
+
 }  // namespace
 
 Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
@@ -56,7 +60,28 @@ bool Ring::has_rack_room(MachineId machine, std::span<const MachineId> other_mac
 }
 
 uint32_t Ring::probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const {
-  const auto position = static_cast<RingPosition>(hash_pair(hash_pair(key, fragment_index), attempt));
+  return find_successor_disk(hash_probe(key, fragment_index, attempt));
+}
+
+Ring::ProbeBatch Ring::probe_disks(uint64_t key) const {
+  ProbeBatch batch;  // Holds the positions, and then the disk indexes.
+  for (size_t fragment_index = 0; fragment_index < kFragmentCount; ++fragment_index) {
+    for (uint32_t attempt = 0; attempt < kBatchedProbeCount; ++attempt) {
+      batch[fragment_index][attempt] = hash_probe(key, fragment_index, attempt);
+    }
+  }
+  for (const auto& positions : batch) {
+    for (const RingPosition position : positions) {
+      __builtin_prefetch(points_.data() + bucket_offsets_[get_bucket(position, points_.size())]);
+    }
+  }
+  for (auto& positions : batch) {
+    for (uint32_t& value : positions) value = find_successor_disk(value);
+  }
+  return batch;
+}
+
+uint32_t Ring::find_successor_disk(RingPosition position) const {
   size_t index = bucket_offsets_[get_bucket(position, points_.size())];
   while (index < points_.size() && points_[index].position < position) ++index;
   return points_[index == points_.size() ? 0 : index].disk_index;

@@ -51,6 +51,11 @@ class Ring {
   // Returns an index into get_disks(), which must not be empty. Each attempt hashes to an independent position.
   uint32_t probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const;
 
+  static constexpr uint32_t kBatchedProbeCount = 4;
+  using ProbeBatch = std::array<std::array<uint32_t, kBatchedProbeCount>, kFragmentCount>;
+  // Returns probe_disk for the first attempts of every fragment index. It is faster, because the cache misses overlap.
+  ProbeBatch probe_disks(uint64_t key) const;
+
   // Returns 12 disks on 12 machines, as many of them preferred as possible, or nothing with fewer than 12 machines.
   std::optional<Layout> draw_layout(uint64_t key, const std::function<bool(DiskId)>& is_preferred) const;
 
@@ -59,6 +64,8 @@ class Ring {
     RingPosition position;
     uint32_t disk_index;
   };
+
+  uint32_t find_successor_disk(RingPosition position) const;
 
   std::vector<RingDisk> disks_;
   std::vector<uint32_t> machine_indexes_;
