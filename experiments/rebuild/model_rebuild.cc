@@ -7,8 +7,8 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <deque>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "controller/controller.h"
 #include "gateway/gateway.h"
@@ -18,6 +18,7 @@
 #include "runtime/emulation/emulated_socket.h"
 #include "runtime/simulator/metadata_store.h"
 #include "runtime/simulator/simulator.h"
+#include "sparse_device.h"
 
 namespace strew {
 namespace {
@@ -57,6 +58,7 @@ struct Hardware {
   std::atomic<uint64_t> link_bandwidth = 0;
   std::atomic<uint64_t> disk_bandwidth = 0;
   std::map<std::string, std::atomic<DiskFault>> faults;  // By path.
+  std::map<std::string, SparseDisk> disks;               // By path.
 };
 
 class ThrottledProcess : public SimulatedProcess {
@@ -72,8 +74,12 @@ class ThrottledProcess : public SimulatedProcess {
     co_return std::make_unique<EmulatedSocket>(*this, link_, std::move(socket));
   }
   Task<Result<std::unique_ptr<Device>>> open_device(std::string path) override {
-    CO_ASSIGN_OR_RETURN(auto device, co_await SimulatedProcess::open_device(path));
-    co_return std::make_unique<EmulatedDevice>(std::move(device), hardware_.disk_bandwidth, hardware_.faults[path]);
+    co_return std::make_unique<EmulatedDevice>(std::make_unique<SparseDevice>(hardware_.disks[path]),
+                                               hardware_.disk_bandwidth, hardware_.faults[path]);
+  }
+  // The bytes that have entered the link, outbound and inbound.
+  std::array<uint64_t, 2> get_link_bytes() {
+    return {link_.outbound.enqueue(now(), 0), link_.inbound.enqueue(now(), 0)};
   }
 
  private:
@@ -105,8 +111,8 @@ class Model {
     volume_bytes_ =
         round_up(static_cast<uint64_t>(options_.get("lost_mib", 512)) * kMiB * 8 / kVolumeCount, kChunkBytes);
     for (size_t index = 0; index < options_.get("machines", 24); ++index) {
-      nodes_.push_back(&simulator_.add_process<ThrottledProcess>(fmt::format("node{}", index), hardware_));
-      for (const std::string& path : list_disk_paths(*nodes_.back())) nodes_.back()->add_disk(path, 5 * kGiB);
+      SimulatedProcess& node = simulator_.add_process<ThrottledProcess>(fmt::format("node{}", index), hardware_);
+      nodes_.push_back(static_cast<ThrottledProcess*>(&node));
     }
     for (size_t index = 0; index < kGatewayCount; ++index) {
       gateways_.push_back(&simulator_.add_process(fmt::format("gateway{}", index)));
@@ -142,6 +148,7 @@ class Model {
     hardware_.faults.at(call_api("GET", "/v1/disks").at(kVictimId - 1).at("path")) = DiskFault::kFail;
     STREW_CHECK(simulator_.run_until([this] { return simulator_.get_event_count("controller.disk_failed") > 0; }));
     const Duration start_time = simulator_.get_time();
+    admin_.spawn(trace_utilization());
     const double early_seconds = wait_for_read_fraction(0.25);
     const double steady_seconds = 2 * (wait_for_read_fraction(0.75) - early_seconds);
     wait_until_healthy();
@@ -155,6 +162,12 @@ class Model {
         static_cast<double>(simulator_.get_event_count("repair.read_bytes")) / written_bytes,
         simulator_.get_event_count("repair.read_hedged"), format_percentiles(latencies_[0]),
         format_percentiles(latencies_[1]));
+    if (options_.get("trace_ms", 0) == 0) return;
+    fmt::print("{}", trace_);
+    for (const auto& [name, count] : simulator_.get_event_counts()) {
+      if (name.starts_with("repair.") || name.starts_with("rpc.")) fmt::print("{}={} ", name, count);
+    }
+    fmt::print("\n");
   }
 
  private:
@@ -172,6 +185,9 @@ class Model {
       auto settings = make_settings<ControllerSettings>(controller_);
       settings.initial_machine_count = nodes_.size();
       options_.override<uint64_t>("task_window_mib", settings.placement.task_window_bytes, kMiB);
+      options_.override("min_tasks", settings.placement.min_tasks_per_node);
+      options_.override("max_tasks", settings.placement.max_tasks_per_node);
+      options_.override("ranges_per_disk", settings.placement.ranges_per_disk);
       (void)co_await Controller(controller_, metadata_, settings).run();
     });
     for (SimulatedProcess* node : nodes_) {
@@ -246,6 +262,42 @@ class Model {
     }
   }
 
+  // Records the mean and the highest utilization of the outgoing links, the incoming links and the disks.
+  Task<> trace_utilization() {
+    using Counters = std::array<std::vector<uint64_t>, 3>;
+    const auto read_counters = [this] {
+      Counters counters;
+      for (ThrottledProcess* node : nodes_) {
+        for (const size_t direction : {0, 1}) counters[direction].push_back(node->get_link_bytes()[direction]);
+      }
+      for (const auto& [path, disk] : hardware_.disks) counters[2].push_back(disk.transferred_bytes);
+      return counters;
+    };
+    const auto format_utilization = [&](const Counters& before, const Counters& after, Duration interval) {
+      std::string text;
+      for (size_t kind = 0; kind < before.size(); ++kind) {
+        const double capacity =
+            to_seconds(interval) * (kind == 2 ? hardware_.disk_bandwidth : hardware_.link_bandwidth);
+        std::vector<double> shares;
+        std::ranges::transform(after[kind], before[kind], std::back_inserter(shares),
+                               [&](uint64_t end, uint64_t begin) { return 100 * (end - begin) / capacity; });
+        text += fmt::format("  {} {:3.0f}/{:3.0f}", std::array{"out", "in", "disk"}[kind],
+                            std::reduce(shares.begin(), shares.end()) / shares.size(), std::ranges::max(shares));
+      }
+      return text;
+    };
+    const Duration interval = static_cast<int64_t>(options_.get("trace_ms", 1000)) * 1ms;
+    const Counters first = read_counters();
+    Counters previous = first;
+    for (Duration elapsed = interval;; elapsed += interval) {
+      co_await sleep_for(interval);
+      const Counters current = read_counters();
+      trace_ += fmt::format("{:7.2f} s{}   since the start{}\n", to_seconds(elapsed),
+                            format_utilization(std::exchange(previous, current), current, interval),
+                            format_utilization(first, current, elapsed));
+    }
+  }
+
   nlohmann::json call_api(std::string method, std::string path, std::string body = "") {
     wire::ApiRequest request;
     request.set_method(std::move(method));
@@ -257,13 +309,16 @@ class Model {
   // Returns the time at which repair has read the fraction of its bytes.
   double wait_for_read_fraction(double fraction) {
     const double total_bytes = volume_bytes_ * kVolumeCount * (options_.get("clay", 0) != 0 ? 2.75 / 8 : 1);
-    while (simulator_.get_event_count("repair.read_bytes") < fraction * total_bytes) simulator_.run_for(1ms);
+    while (simulator_.get_event_count("repair.read_bytes") < fraction * total_bytes)
+      simulator_.run_for(get_poll_interval());
     return to_seconds(simulator_.get_time());
   }
 
   void wait_until_healthy() {
-    while (call_api("GET", "/v1/status").at("health") != "ok") simulator_.run_for(5ms);
+    while (call_api("GET", "/v1/status").at("health") != "ok") simulator_.run_for(get_poll_interval());
   }
+
+  Duration get_poll_interval() const { return static_cast<int64_t>(options_.get("divisor", 10)) * 500us; }
 
   Options options_;
   Hardware hardware_;
@@ -273,13 +328,14 @@ class Model {
   SimulatedProcess& admin_ = simulator_.add_process("admin");
   RpcClient rpc_{admin_, ClusterKey{}};
   ControllerClient api_{rpc_, {kControllerAddress}};
-  std::vector<SimulatedProcess*> nodes_;
+  std::vector<ThrottledProcess*> nodes_;
   std::vector<SimulatedProcess*> gateways_;
   std::vector<std::string> export_names_;
   uint64_t volume_bytes_ = 0;
   size_t ready_volume_count_ = 0;
   Buffer data_ = Buffer::allocate_zeroed(kChunkBytes);
   Event is_loading_;
+  std::string trace_;
   std::array<std::vector<Duration>, 2> latencies_;  // Of reads and of writes.
 };
 

@@ -17,10 +17,11 @@ struct PlacementSettings {
   uint64_t max_log_range_count = 262'144;
 
   // For each priority, a node runs min_tasks_per_node tasks, and up to max_tasks_per_node while their ranges hold less
-  // than task_window_bytes per fragment index. A node reads 8 times that, which covers the latency of dispatch.
-  uint32_t min_tasks_per_node = 4;
+  // than task_window_bytes per fragment index. A task reads from 11 disks, so it takes about ten of them to keep a link
+  // busy when some of those disks are shared with clients or with other tasks.
+  uint32_t min_tasks_per_node = 10;
   uint32_t max_tasks_per_node = 32;
-  uint64_t task_window_bytes = 16 * kMiB;
+  uint64_t task_window_bytes = 64 * kMiB;
 
   Duration measure_timeout = 1s;
   Duration reconcile_timeout = 15s;  // For one poll of a task.

@@ -1,7 +1,5 @@
 #include "node/repair_context.h"
 
-#include <numeric>
-
 namespace strew {
 namespace {
 
@@ -24,38 +22,6 @@ std::invoke_result_t<SendRequest> retry_while_busy(SendRequest send_request) {
 }
 
 }  // namespace
-
-RepairBudget::Reservation::Reservation(RepairBudget& budget, Priority priority, size_t size_bytes)
-    : budget_(&budget), priority_(priority), size_bytes_(size_bytes) {
-  budget.reserved_bytes_[std::to_underlying(priority)] += size_bytes;
-}
-
-void RepairBudget::Reservation::release() {
-  if (budget_ == nullptr) return;
-  budget_->reserved_bytes_[std::to_underlying(priority_)] -= size_bytes_;
-  std::exchange(budget_, nullptr)->reorder();
-}
-
-bool RepairBudget::has_room(Priority priority, size_t size_bytes) const {
-  const size_t reserved_bytes =
-      std::reduce(reserved_bytes_.begin(), reserved_bytes_.begin() + std::to_underlying(priority) + 1);
-  return reserved_bytes == 0 || reserved_bytes + size_bytes <= get_capacity_bytes_();
-}
-
-Task<RepairBudget::Reservation> RepairBudget::reserve(const wire::TrafficClass& traffic_class, uint64_t task_sequence,
-                                                      size_t size_bytes) {
-  const ScopeExit wake_next([this] { reorder(); });
-  while (true) {
-    const Priority priority = to_priority(traffic_class);
-    const auto position = waiters_.emplace(priority, task_sequence).first;
-    const ScopeExit leave([&] { waiters_.erase(position); });
-    if (position == waiters_.begin() && has_room(priority, size_bytes)) {
-      co_return Reservation(*this, priority, size_bytes);
-    }
-    co_await changed_.wait();
-    if (to_priority(traffic_class) != priority) reorder();
-  }
-}
 
 RepairContext::RepairContext(Runtime& runtime, RpcClient& rpc, LocalFragmentService& local_disks,
                              const RepairSettings& settings)

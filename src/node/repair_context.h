@@ -1,11 +1,10 @@
 // What the repair tasks of one node share: access to disks, their observed load, and the memory budget.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <set>
 
 #include "chunk/fragment_format.h"
+#include "node/repair_budget.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
@@ -52,40 +51,6 @@ struct RepairSettings {
   // A fixed limit on a node's repair reads, on top of the schedulers. It lowers client latency at the price of a longer
   // rebuild, so it is off (0). Set it only for a link that other services share (journal/rebuild-speed.md).
   uint64_t max_read_bytes_per_second = 0;
-};
-
-// Admits chunks in strict order of traffic class, then of task age. Chunks of a less urgent class that are already in
-// progress do not delay a more urgent one.
-class RepairBudget {
- public:
-  class [[nodiscard]] Reservation {
-   public:
-    Reservation(RepairBudget& budget, Priority priority, size_t size_bytes);
-    Reservation(Reservation&& other) noexcept
-        : budget_(std::exchange(other.budget_, nullptr)), priority_(other.priority_), size_bytes_(other.size_bytes_) {}
-    ~Reservation() { release(); }
-    void release();
-
-   private:
-    RepairBudget* budget_;
-    Priority priority_;
-    size_t size_bytes_;
-  };
-
-  explicit RepairBudget(std::function<size_t()> get_capacity_bytes)
-      : get_capacity_bytes_(std::move(get_capacity_bytes)) {}
-
-  // A task waits for one reservation at a time. traffic_class may change meanwhile; call reorder() when it does.
-  Task<Reservation> reserve(const wire::TrafficClass& traffic_class, uint64_t task_sequence, size_t size_bytes);
-  void reorder() { changed_.notify_all(); }
-
- private:
-  bool has_room(Priority priority, size_t size_bytes) const;
-
-  std::function<size_t()> get_capacity_bytes_;
-  std::array<size_t, kPriorityCount> reserved_bytes_{};
-  std::set<std::pair<Priority, uint64_t>> waiters_;
-  Condition changed_;
 };
 
 class RepairContext {

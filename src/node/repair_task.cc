@@ -22,8 +22,8 @@ FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
 RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence)
     : context_(context),
       range_(std::move(range)),
-      sequence_(sequence),
       traffic_class_(request.traffic_class()),
+      account_{.priority = to_priority(traffic_class_), .sequence = sequence},
       is_scrub_(request.scrub()),
       spare_sources_(request.spare_source_mask()) {
   for (const wire::DiskInfo& disk : request.disks()) disks_[DiskId{disk.id()}] = disk;
@@ -31,7 +31,9 @@ RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& req
 }
 
 void RepairTask::set_traffic_class(wire::TrafficClass traffic_class) {
-  if (std::exchange(traffic_class_, traffic_class) != traffic_class) context_.get_read_budget().reorder();
+  traffic_class_ = traffic_class;
+  account_.priority = to_priority(traffic_class);
+  context_.get_read_budget().admit_waiters();
 }
 
 Task<Result<wire::ReconcileResponse>> RepairTask::run() {
@@ -84,8 +86,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
                                   ? entry.chunk.block_count * kBlockBytes
                                   : estimate_read_bytes(entry.chunk, find_missing_fragments(range_.layout, entry));
     const size_t cost_bytes = std::max(read_bytes, kMinChunkCostBytes);
-    chunks.spawn(
-        repair_chunk(entry, co_await context_.get_read_budget().reserve(traffic_class_, sequence_, cost_bytes)));
+    chunks.spawn(repair_chunk(entry, co_await context_.get_read_budget().reserve(account_, cost_bytes)));
   }
   co_await chunks.join();
   if (is_superseded_) {

@@ -27,8 +27,8 @@ class RepairTask {
 
   RepairContext& context_;
   Range range_;
-  uint64_t sequence_;
   wire::TrafficClass traffic_class_;
+  RepairBudget::Account account_;
   DiskDirectory disks_;
   bool is_scrub_;
   FragmentSet spare_sources_;
