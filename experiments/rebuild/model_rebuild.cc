@@ -45,6 +45,7 @@ struct Options {
   }
   WindowSettings override_window(const std::string& prefix, WindowSettings settings) const {
     override<Duration>(prefix + "_delay_us", settings.target_delay, 1us);
+    override<Duration>(prefix + "_max_delay_ms", settings.max_delay, 1ms);
     override(prefix + "_pieces", settings.pieces_per_window);
     override<size_t>(prefix + "_piece_kib", settings.min_piece_bytes, kKiB);
     override<size_t>(prefix + "_window_kib", settings.min_window_bytes, kKiB);
@@ -185,7 +186,7 @@ class Model {
       auto settings = make_settings<ControllerSettings>(controller_);
       settings.initial_machine_count = nodes_.size();
       options_.override<uint64_t>("task_window_mib", settings.placement.task_window_bytes, kMiB);
-      options_.override("min_tasks", settings.placement.min_tasks_per_node);
+      options_.override("window_factor", settings.placement.repair_window_factor);
       options_.override("max_tasks", settings.placement.max_tasks_per_node);
       options_.override("ranges_per_disk", settings.placement.ranges_per_disk);
       (void)co_await Controller(controller_, metadata_, settings).run();

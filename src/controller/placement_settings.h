@@ -17,11 +17,13 @@ struct PlacementSettings {
   uint64_t max_log_range_count = 262'144;
 
   // For each priority, a node runs min_tasks_per_node tasks, and up to max_tasks_per_node while their ranges hold less
-  // than task_window_bytes per fragment index. A task reads from 11 disks, so it takes about ten of them to keep a link
-  // busy when some of those disks are shared with clients or with other tasks.
-  uint32_t min_tasks_per_node = 10;
+  // than task_window_bytes per fragment index. That covers the latency of dispatch.
+  uint32_t min_tasks_per_node = 4;
   uint32_t max_tasks_per_node = 32;
-  uint64_t task_window_bytes = 64 * kMiB;
+  uint64_t task_window_bytes = 16 * kMiB;
+  // Multiplies min_tasks_per_node and task_window_bytes for ranges that have lost fragments. A task runs at the speed
+  // of its busiest source disk, so a link needs many. In exchange, a disk that returns can cancel fewer moves.
+  uint32_t repair_window_factor = 3;
 
   Duration measure_timeout = 1s;
   Duration reconcile_timeout = 15s;  // For one poll of a task.

@@ -304,9 +304,10 @@ bool RepairQueue::has_task_slot(MachineId machine, uint8_t priority) const {
   if (found == windows_.end()) return true;
   const PlacementSettings& settings = context_.settings;
   const Window& window = found->second;
-  return window.task_count < settings.min_tasks_per_node ||
+  const int64_t factor = priority > kRebalancePriority ? settings.repair_window_factor : 1;
+  return window.task_count < factor * settings.min_tasks_per_node ||
          (window.task_count < settings.max_tasks_per_node &&
-          std::cmp_less(window.stored_bytes, settings.task_window_bytes));
+          std::cmp_less(window.stored_bytes, factor * settings.task_window_bytes));
 }
 
 std::vector<RepairDispatch> RepairQueue::start_tasks() {

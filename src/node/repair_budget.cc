@@ -18,7 +18,7 @@ void RepairBudget::Reservation::release() {
   if (budget_ == nullptr) return;
   budget_->reserved_bytes_[std::to_underlying(priority_)] -= size_bytes_;
   account_->reserved_bytes -= size_bytes_;
-  std::exchange(budget_, nullptr)->admit_waiters();
+  std::exchange(budget_, nullptr)->wake_next_request();
 }
 
 bool RepairBudget::has_room(Priority priority, size_t size_bytes) const {
@@ -27,25 +27,30 @@ bool RepairBudget::has_room(Priority priority, size_t size_bytes) const {
   return reserved_bytes == 0 || reserved_bytes + size_bytes <= get_capacity_bytes_();
 }
 
+// A request takes its reservation only when it runs, so an admitted task asks again before any other is considered.
 Task<RepairBudget::Reservation> RepairBudget::reserve(Account& account, size_t size_bytes) {
-  const ScopeExit admit_next([this] { admit_waiters(); });  // A cancelled request may have blocked smaller ones.
-  Request request{.account = &account, .size_bytes = size_bytes};
+  const ScopeExit wake_next([this] { wake_next_request(); });
+  Request request{.account = &account};
   requests_.push_back(request);
-  admit_waiters();
-  co_await request.admitted.wait();
-  co_return std::move(*request.reservation);
+  while (true) {
+    Request& next = find_next_request();
+    if (&next != &request) {
+      next.is_next.notify_all();
+    } else if (has_room(account.priority, size_bytes)) {
+      co_return Reservation(*this, account, size_bytes);
+    }
+    co_await request.is_next.wait();
+  }
 }
 
-void RepairBudget::admit_waiters() {
-  while (!requests_.empty()) {
-    Request& next = *std::ranges::min_element(requests_, {}, [](const Request& request) {
-      return std::tuple(request.account->priority, request.account->reserved_bytes, request.account->sequence);
-    });
-    if (!has_room(next.account->priority, next.size_bytes)) return;
-    next.unlink();
-    next.reservation.emplace(*this, *next.account, next.size_bytes);
-    next.admitted.set();
-  }
+RepairBudget::Request& RepairBudget::find_next_request() {
+  return *std::ranges::min_element(requests_, {}, [](const Request& request) {
+    return std::tuple(request.account->priority, request.account->reserved_bytes, request.account->sequence);
+  });
+}
+
+void RepairBudget::wake_next_request() {
+  if (!requests_.empty()) find_next_request().is_next.notify_all();
 }
 
 }  // namespace strew

@@ -7,7 +7,6 @@
 
 #include <array>
 #include <functional>
-#include <optional>
 
 #include "rpc/priority.h"
 #include "runtime/sync.h"
@@ -16,7 +15,8 @@ namespace strew {
 
 class RepairBudget {
  public:
-  // One task's use of the budget. It must outlive its reservations. Call admit_waiters() after a change of priority.
+  // One task's use of the budget. It must outlive its reservations. Call wake_next_request() after a change of
+  // priority.
   struct Account {
     Priority priority{};
     uint64_t sequence = 0;
@@ -45,16 +45,15 @@ class RepairBudget {
       : get_capacity_bytes_(std::move(get_capacity_bytes)) {}
 
   Task<Reservation> reserve(Account& account, size_t size_bytes);
-  void admit_waiters();
+  void wake_next_request();
 
  private:
   struct Request : ListHook {
     Account* account = nullptr;
-    size_t size_bytes = 0;
-    std::optional<Reservation> reservation;
-    Event admitted;
+    Condition is_next;
   };
 
+  Request& find_next_request();
   bool has_room(Priority priority, size_t size_bytes) const;
 
   std::function<size_t()> get_capacity_bytes_;

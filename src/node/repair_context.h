@@ -32,8 +32,9 @@ struct RepairSettings {
   Duration suspect_fence_timeout = 1s;
   // Lets writes and deletes in progress finish before a chunk with fewer than 8 fragments is listed again.
   Duration relist_delay = 500ms;
-  // Long, because a transfer may wait behind more urgent ones. Hedging and the RPC layer detect failures sooner.
-  Duration transfer_timeout = 60s;
+  // A read waits behind the whole read budget, which this allows on a link of 140 KB/s, and behind more urgent ones.
+  // Hedging and the RPC layer detect failures sooner.
+  Duration transfer_timeout = 180s;
   // Once half of a chunk's reads have finished, the others get twice that time plus this before they are hedged.
   Duration hedge_delay = 200ms;
   // A disk whose read failed or was hedged is the last choice for this long, doubling until a read is in time. The

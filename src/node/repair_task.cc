@@ -33,7 +33,7 @@ RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& req
 void RepairTask::set_traffic_class(wire::TrafficClass traffic_class) {
   traffic_class_ = traffic_class;
   account_.priority = to_priority(traffic_class);
-  context_.get_read_budget().admit_waiters();
+  context_.get_read_budget().wake_next_request();
 }
 
 Task<Result<wire::ReconcileResponse>> RepairTask::run() {

@@ -53,7 +53,7 @@ struct Connection {
 
   FrameStream stream;
   std::optional<Error> failure;  // Set during the backoff that follows a failure to connect.
-  uint32_t next_call_id = 0;
+  uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
   Condition call_started;
   PendingCall::Table calls_by_id;
@@ -102,9 +102,9 @@ struct RpcClient::State {
     Duration silence{};
     while (silence < settings.silence_timeout) {
       if (connection.unanswered_count == 0) {
-        const uint32_t call_id = connection.next_call_id;
+        const uint64_t call_count = connection.call_count;
         co_await connection.call_started.wait(runtime.now() + settings.idle_timeout);
-        if (connection.next_call_id == call_id) {
+        if (connection.call_count == call_count) {
           connection.stream.close({ErrorCode::kClosed, "the connection is idle"});
           co_return;
         }
@@ -155,6 +155,7 @@ struct RpcClient::State {
   ClusterKey key;
   RpcSettings settings;
   std::array<absl::flat_hash_map<std::string, Connection*>, kChannelCount> pools;
+  uint32_t next_call_id = 0;  // Shared by all connections, because the payload pacer orders responses by it.
   TaskScope scope;
 };
 
@@ -185,8 +186,9 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
   const FrameHeader header{.type = FrameType::kRequest,
                            .priority = options.priority,
                            .code = method_number,
-                           .call_id = connection->next_call_id++};
+                           .call_id = state_->next_call_id++};
   CO_RETURN_IF_ERROR(connection->stream.append_message(header, request, std::move(options.payload)));
+  ++connection->call_count;
   ++connection->unanswered_count;
   connection->call_started.notify_all();
   PendingCall call(connection->calls_by_id, header.call_id, response);

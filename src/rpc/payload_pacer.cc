@@ -8,6 +8,9 @@ namespace {
 // Far above what a sender offers within its own limits. A payload takes memory only from its first grant.
 constexpr size_t kMaxExpectedBytes = 2 * kGiB;
 
+// Above the sequence of any request's payload.
+constexpr uint64_t kFirstResponseSequence = uint64_t{1} << 63;
+
 // Holds the permit until counter reaches goal.
 Task<> hold_permit(TrafficScheduler::Permit permit, const uint64_t& counter, uint64_t goal, Condition& changed) {
   TimePoint deadline = permit.get_deadline();
@@ -87,8 +90,10 @@ Result<> PayloadPacer::handle_offer(const FrameHeader& header, Bytes body) {
 
 Task<> PayloadPacer::grant_payload(IncomingTransfer& transfer) {
   const FrameHeader header = transfer.message.header;
-  const TrafficScheduler::Transfer scheduled =
+  TrafficScheduler::Transfer scheduled =
       link_.ingress.start_transfer(header.priority, ingress_flows_[std::to_underlying(header.priority)]);
+  // Responses are served in the order of their calls, so that the reads of one chunk finish together.
+  if (header.type == FrameType::kResponse) scheduled.sequence = kFirstResponseSequence + header.call_id;
   TaskScope pieces(co_await get_executor());
   while (transfer.granted_bytes < header.payload_bytes) {
     TrafficScheduler::Permit permit =

@@ -12,6 +12,8 @@ constexpr size_t kWindowsPerSample = 4;
 constexpr double kGrowthGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
+// A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
+constexpr int kMinLatenciesPerProbe = 200;
 
 }  // namespace
 
@@ -30,8 +32,12 @@ size_t WindowEstimator::get_piece_bytes() const {
   return std::clamp(size / kBlockBytes * kBlockBytes, settings_.min_piece_bytes, settings_.max_piece_bytes);
 }
 
+bool WindowEstimator::is_probe_due(TimePoint now) const {
+  return now >= last_probe_time_ + std::max(settings_.probe_interval, kMinLatenciesPerProbe * mean_latency_);
+}
+
 void WindowEstimator::start_probe(TimePoint now) {
-  next_probe_time_ = now + settings_.probe_interval;
+  last_probe_time_ = now;
   start_sample(now);
 }
 

@@ -42,7 +42,7 @@ class WindowEstimator {
   size_t get_probe_bytes() const { return settings_.min_piece_bytes; }
   // A piece that takes longer is probably stalled at its peer.
   Duration get_piece_timeout() const { return 4 * mean_latency_ + 10 * settings_.target_delay; }
-  bool is_probe_due(TimePoint now) const { return now >= next_probe_time_; }
+  bool is_probe_due(TimePoint now) const;
 
   // Called when background work starts on a resource that had none.
   void start_sample(TimePoint now) { sample_ = {.start_time = now}; }
@@ -74,7 +74,7 @@ class WindowEstimator {
   Sample sample_;
   std::array<LatencyHistory, 2> min_latencies_{};
   Duration mean_latency_{};
-  TimePoint next_probe_time_ = TimePoint::min();
+  TimePoint last_probe_time_ = TimePoint::min();
 };
 
 }  // namespace strew

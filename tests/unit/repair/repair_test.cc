@@ -116,7 +116,9 @@ TEST(RepairTest, SecondFailureAndLeaderCrashWriteNoFragmentTwice) {
 }
 
 TEST(RepairTest, ReturningDiskCancelsUnrecordedMovesAndDropsMovedFragments) {
-  RepairCluster cluster(24, 2, kSmallMap);
+  PlacementSettings settings = kSmallMap;
+  settings.repair_window_factor = 1;  // A node has only about 16 tasks, and most of them must be unrecorded.
+  RepairCluster cluster(24, 2, settings);
   cluster.write_chunks(12000);
   const size_t stored_count = cluster.get_disk(1).fragments.size();
   cluster.fail_disk(1);
