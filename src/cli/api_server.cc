@@ -197,6 +197,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     call.set_method(method);
     call.set_path(path);
     call.set_json(body);
+    call.set_unix_seconds(std::time(nullptr));
     const auto promise = std::make_shared<std::promise<Reply>>();
     std::future<Reply> future = promise->get_future();
     runtime_.get_mailbox()->post([weak_state = weak_from_this(), call = std::move(call), promise]() mutable {
@@ -212,7 +213,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     call.set_request_id(runtime_.generate_random());
     const TimePoint deadline = runtime_.now() + kLeaderSearchTimeout;
     Reply reply = co_await controller_.call(kApi, call, kControllerTimeout);
-    while (has_error(reply, ErrorCode::kUnavailable) && runtime_.now() < deadline) {
+    while ((has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kBusy)) &&
+           runtime_.now() < deadline) {
       co_await sleep_for(kLeaderSearchInterval);
       reply = co_await controller_.call(kApi, call, kControllerTimeout);
     }

@@ -64,8 +64,9 @@ Result<> create_volume(const Config& config, const VolumeOptions& options, Outpu
 
 Result<> list_volumes(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json volumes, ApiClient(config).get("/v1/volumes"));
-  print_rows(format, volumes,
-             {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "gateway", "connection_count"});
+  print_rows(
+      format, volumes,
+      {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "snapshot_count", "gateway", "connection_count"});
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "cli/local_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/roles.h"
+#include "cli/snapshot_commands.h"
 #include "cli/verify_command.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -23,6 +24,7 @@ class CommandLine {
     add_common_options(app_);
     add_local_commands();
     add_volume_commands();
+    add_snapshot_commands();
     add_disk_commands();
     add_machine_commands();
     add_inspection_commands();
@@ -180,11 +182,34 @@ class CommandLine {
     add_named("show", "Show one volume", show_volume);
     add_size(add_named("resize", "Grow a volume", resize_volume));
     add_limits(add_named("limit", "Limit a volume's requests and bandwidth, for all its connections", limit_volume));
-    add_named("delete", "Delete a volume and its data", delete_volume)
+    add_named("delete", "Delete a volume, its snapshots and its data", delete_volume)
         .add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
+    CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot",
+                                  bind_config(clone_volume, snapshot_, format_));
+    clone.add_option("VOLUME", snapshot_.volume_name, "The volume that has the snapshot")->required();
+    clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "The name of the snapshot")->required();
+    clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone")->required();
     add_named("uri", "Print the NBD URI of a volume", print_volume_uri)
         .add_option("--gateway", volume_.gateway_name, "[default: the gateway that serves the volume, or any]")
         ->type_name("NAME");
+  }
+
+  void add_snapshot_commands() {
+    CLI::App& snapshot = *add_command(app_, "snapshot", "Manage snapshots").require_subcommand(0, 1);
+    const auto add_for_volume = [&](const char* name, const char* description, auto function) -> CLI::App& {
+      CLI::App& command = add_command(snapshot, name, description, bind_config(function, snapshot_, format_));
+      command.add_option("VOLUME", snapshot_.volume_name, "The name of the volume")->required();
+      return command;
+    };
+    const auto add_named = [&](const char* name, const char* description, auto function) {
+      add_for_volume(name, description, function)
+          .add_option("NAME", snapshot_.snapshot_name, "The name of the snapshot")
+          ->required();
+    };
+    add_named("create", "Take a crash-consistent snapshot, also of a volume in use", create_snapshot);
+    add_for_volume("list", "List a volume's snapshots, oldest first", list_snapshots);
+    add_named("delete", "Delete a snapshot that has no clones", delete_snapshot);
+    add_named("rollback", "Replace the content of a volume without connections by a snapshot", roll_back_volume);
   }
 
   void add_disk_commands() {
@@ -316,6 +341,7 @@ class CommandLine {
   OutputFormat format_ = OutputFormat::kTable;
   LocalOptions local_;
   VolumeOptions volume_;
+  SnapshotOptions snapshot_;
   MembershipOptions membership_;
   InitOptions init_;
   RoleOptions role_;

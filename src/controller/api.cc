@@ -7,6 +7,7 @@
 #include "controller/health.h"
 #include "controller/limits_api.h"
 #include "controller/membership_api.h"
+#include "controller/snapshot_api.h"
 
 namespace strew {
 namespace {
@@ -18,9 +19,6 @@ using api::serialize;
 
 constexpr std::string_view kVolumePathPrefix = "/v1/volumes/";
 constexpr size_t kVolumesPerYield = 1000;
-// How long a deletion waits for the report that the last client has left.
-constexpr Duration kDisconnectTimeout = 1500ms;
-constexpr Duration kDisconnectPollInterval = 20ms;
 
 Json describe_status(const ControlState& state) {
   const HealthReport report = assess_health(state);
@@ -78,12 +76,9 @@ Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& vol
                       {"live_bytes", volume.live_bytes},
                       {"stored_bytes", volume.stored_bytes}};
   description.update(api::describe_limits(record.limits()));
+  description.update(api::describe_lineage(state, volume));
   description.update(clients.describe_clients(VolumeId{record.id()}));
   return description;
-}
-
-Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
-  return describe_volume(state, volume, ClientReports(state, VolumeId{volume.get_record().id()}));
 }
 
 // Yields to other requests, so the list is no snapshot. It has every volume that exists throughout.
@@ -136,25 +131,20 @@ Result<Json> handle_volume_request(ControlState& state, const wire::ApiRequest& 
 Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, api::get_boolean_field(body, "force"));
-  std::string name = request.path().substr(kVolumePathPrefix.size());
-  for (Duration waited{};; waited += kDisconnectPollInterval) {
-    CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
-    name = volume->get_record().export_name();  // The wait must not end on a successor of the same name.
-    const VolumeId id{volume->get_record().id()};
-    const ClientReports clients(state, id);
-    const std::vector<std::string> gateways = clients.list_gateways(id);
-    if (force == true || (gateways.empty() && (clients.is_complete() || waited >= kDisconnectTimeout))) {
-      Json description = describe_volume(state, *volume, clients);
-      CO_RETURN_IF_ERROR(state.catalog.delete_volume(name));
-      co_return description;
-    }
-    if (waited >= kDisconnectTimeout) {
-      co_return make_error(ErrorCode::kConflict,
-                           "volume {} has client connections on gateway {}: close them, or use --force",
-                           volume->get_record().name(), fmt::join(gateways, ", "));
-    }
-    co_await sleep_for(kDisconnectPollInterval);
+  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
+  const std::string name =
+      volume->get_record().export_name();  // The wait must not end on a successor of the same name.
+  std::vector<std::string> gateways;
+  if (force != true) gateways = co_await api::wait_for_disconnection(state, volume->get_id());
+  CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(name));
+  if (!gateways.empty()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "volume {} has client connections on gateway {}: close them, or use --force",
+                         volume->get_record().name(), fmt::join(gateways, ", "));
   }
+  Json description = describe_volume(state, *volume);
+  CO_RETURN_IF_ERROR(state.catalog.delete_volume(name));
+  co_return description;
 }
 
 Result<Json> route_request(ControlState& state, const wire::ApiRequest& request) {
@@ -172,10 +162,19 @@ Result<Json> route_request(ControlState& state, const wire::ApiRequest& request)
     return Json::object();
   }
   if (std::optional<Result<Json>> reply = api::route_membership_request(state, request)) return *reply;
-  return make_error(ErrorCode::kNotFound, "the API has no route {}", serialize((method + ' ' + path).substr(0, 200)));
+  return make_route_error(request);
 }
 
 }  // namespace
+
+Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  return describe_volume(state, volume, ClientReports(state, VolumeId{volume.get_record().id()}));
+}
+
+std::unexpected<Error> make_route_error(const wire::ApiRequest& request) {
+  return make_error(ErrorCode::kNotFound, "the API has no route {}",
+                    serialize((request.method() + ' ' + request.path()).substr(0, 200)));
+}
 
 Task<Result<wire::ApiResponse>> handle_api_request(ControlState& state, const wire::ApiRequest& request) {
   wire::ApiResponse response;
@@ -186,6 +185,9 @@ Task<Result<wire::ApiResponse>> handle_api_request(ControlState& state, const wi
   } else if ((request.method() == "GET" || request.method() == "PATCH") &&
              request.path().starts_with(api::kMachinePathPrefix)) {
     CO_ASSIGN_OR_RETURN(const Json body, co_await api::handle_machine_request(state, request));
+    response.set_json(serialize(body));
+  } else if (request.path().starts_with(api::kSnapshotPathPrefix)) {
+    CO_ASSIGN_OR_RETURN(const Json body, co_await api::handle_snapshot_request(state, request));
     response.set_json(serialize(body));
   } else if (request.method() == "DELETE" && request.path().starts_with(kVolumePathPrefix)) {
     CO_ASSIGN_OR_RETURN(const Json body, co_await delete_volume(state, request));

@@ -3,22 +3,28 @@
 
 #include "controller/journal_table.h"
 #include "controller/placement_service.h"
+#include "controller/snapshot_catalog.h"
 
 namespace strew {
 
 struct ControlState {
-  ControlState(Runtime& runtime, const ControllerSettings& controller_settings, MetadataStore& metadata, RpcClient& rpc,
-               Leadership leadership)
-      : settings(controller_settings),
+  ControlState(Runtime& process_runtime, const ControllerSettings& controller_settings, MetadataStore& metadata,
+               RpcClient& rpc_client, Leadership leadership)
+      : runtime(process_runtime),
+        rpc(rpc_client),
+        settings(controller_settings),
         store(runtime, metadata, std::move(leadership)),
         registry(runtime, store, disks),
         detector(runtime, settings, rpc, registry, disks),
         catalog(runtime, settings, store, sweep_board),
+        snapshots(runtime, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
         placement(runtime, store, disks, rpc, settings.get_placement_settings()) {}
 
   bool is_disk_needed(DiskId disk) const { return placement.holds_data(disk) || journals.uses_disk(disk); }
 
+  Runtime& runtime;
+  RpcClient& rpc;
   const ControllerSettings& settings;
   LeaderStore store;
   DiskTable disks;
@@ -26,6 +32,7 @@ struct ControlState {
   FailureDetector detector;
   SweepBoard sweep_board;
   VolumeCatalog catalog;
+  SnapshotCatalog snapshots;
   JournalTable journals;
   PlacementService placement;
 };

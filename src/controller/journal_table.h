@@ -55,13 +55,14 @@ class JournalTable {
   const std::map<JournalId, stored::PossibleLoss>& get_possible_losses() const { return possible_losses_; }
   // The journal if it is open, or else its recoverer. Null if there is none.
   const Journal* find_serving_journal(JournalId id) const;
+  // Gives kFenced unless the journal is open.
+  Result<Journal*> get_open_journal(uint64_t id);
   bool is_gateway_up(const Journal& journal) const;
   // Whether a lane of any journal, open or not, has the disk.
   bool uses_disk(DiskId disk) const { return lanes_.has_live_lane(disk); }
 
  private:
   const Journal* find_journal(JournalId id) const;
-  Result<Journal*> get_open_journal(uint64_t id);
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
   bool has_lost_lease(const Journal& journal) const;
   const Journal* choose_recoverer() const;

@@ -275,6 +275,12 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRe
   return confirm(state_.journals.decide_journal(request));
 }
 
+Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {
+  return confirm(state_.journals.get_open_journal(request.journal()).and_then([&](const auto* /*journal*/) {
+    return state_.snapshots.sync_snapshots(request);
+  }));
+}
+
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
   co_return co_await confirm(co_await handle_api_request(state_, request));
 }

@@ -16,22 +16,8 @@ constexpr size_t kExportClusterIdBytes = 4;
 constexpr size_t kMaxOfferCount = 16;
 constexpr size_t kListPageBytes = 256 * kKiB;
 
-std::string quote_name(const std::string& name) {
-  return '"' + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameBytes)) + '"';
-}
-
-Result<> validate_name(const std::string& name) {
-  const auto is_valid = [](char symbol) {
-    return absl::ascii_isalnum(symbol) || std::string_view("._-").contains(symbol);
-  };
-  if (!name.empty() && name.size() <= kMaxVolumeNameBytes && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_valid)) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "volume name {} is invalid: use 1 to {} ASCII letters, digits, '.', '_' and '-', and start with a "
-                    "letter or digit",
-                    quote_name(name), kMaxVolumeNameBytes);
+std::pair<VolumeId, std::string> get_parent(const VolumeCatalog::Volume& volume) {
+  return {VolumeId{volume.durable.parent_volume()}, volume.durable.parent_snapshot()};
 }
 
 Result<> validate_size(uint64_t size_bytes) {
@@ -42,6 +28,24 @@ Result<> validate_size(uint64_t size_bytes) {
 }
 
 }  // namespace
+
+std::string quote_name(const std::string& name) {
+  return '"' + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameBytes)) + '"';
+}
+
+Result<> validate_name(std::string_view kind, const std::string& name) {
+  const auto is_valid = [](char symbol) {
+    return absl::ascii_isalnum(symbol) || std::string_view("._-").contains(symbol);
+  };
+  if (!name.empty() && name.size() <= kMaxVolumeNameBytes && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_valid)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} name {} is invalid: use 1 to {} ASCII letters, digits, '.', '_' and '-', and start with a "
+                    "letter or digit",
+                    kind, quote_name(name), kMaxVolumeNameBytes);
+}
 
 Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
@@ -79,7 +83,38 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::strin
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::create_volume(const std::string& name, uint64_t size_bytes,
                                                                   uint64_t request_id) {
-  RETURN_IF_ERROR(validate_name(name));
+  stored::Volume durable;
+  durable.set_request_id(request_id);
+  durable.mutable_record()->set_name(name);
+  durable.mutable_record()->set_size_bytes(size_bytes);
+  return add_volume(std::move(durable));
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::string& name, const Volume& parent,
+                                                                 const stored::Snapshot& snapshot,
+                                                                 uint64_t request_id) {
+  stored::Volume durable;
+  durable.set_request_id(request_id);
+  durable.set_parent_volume(parent.get_record().id());
+  durable.set_parent_snapshot(snapshot.name());
+  wire::VolumeRecord& record = *durable.mutable_record();
+  record.set_name(name);
+  record.set_size_bytes(snapshot.size_bytes());
+  record.set_root(snapshot.root());
+  record.set_epoch(parent.get_record().epoch() + 1);
+  record.set_snapshot_revision(1);
+  if (get_clones(parent.get_id(), snapshot.name()).empty()) change_snapshots(parent.get_id(), [](stored::Volume&) {});
+  ASSIGN_OR_RETURN(const Volume* clone, add_volume(std::move(durable)));
+  volumes_.at(clone->get_id()).live_bytes = snapshot.live_bytes();
+  runtime_.count_event("snapshot.cloned");
+  return clone;
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume durable) {
+  const std::string name = durable.record().name();
+  const uint64_t size_bytes = durable.record().size_bytes();
+  const uint64_t request_id = durable.request_id();
+  RETURN_IF_ERROR(validate_name("volume", name));
   RETURN_IF_ERROR(validate_size(size_bytes));
   if (const auto existing = find_volume(name)) {
     if (request_id != 0 && (*existing)->durable.request_id() == request_id) return existing;
@@ -90,13 +125,10 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_volume(const std::str
   }
   const uint32_t id = counter_.last_volume() + 1;
   counter_.set_last_volume(id);
-  Volume& volume = volumes_[VolumeId{id}];
-  volume.durable.set_request_id(request_id);
+  Volume& volume = volumes_[VolumeId{id}] = {std::move(durable)};
   wire::VolumeRecord& record = *volume.durable.mutable_record();
   record.set_id(id);
-  record.set_name(name);
   record.set_export_name(fmt::format("{}{}{}-{}", name, kExportSeparator, id, export_suffix_));
-  record.set_size_bytes(size_bytes);
   add_to_indexes(volume);
   // One group, because an allocated ID without a record counts as deleted.
   store_.stage(
@@ -130,6 +162,12 @@ Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLi
 
 Result<> VolumeCatalog::delete_volume(const std::string& name) {
   ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
+  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
+    RETURN_IF_ERROR(check_no_clones(*volume, snapshot.name()));
+  }
+  const VolumeId parent{volume->durable.parent_volume()};
+  if (get_clones(parent, volume->durable.parent_snapshot()).size() == 1)
+    change_snapshots(parent, [](stored::Volume&) {});
   const uint32_t id = volume->get_record().id();
   runtime_.get_logger().info("volume_deleted volume={} name={}", id, volume->get_record().name());
   record_change(*volume);
@@ -138,6 +176,29 @@ Result<> VolumeCatalog::delete_volume(const std::string& name) {
   sweep_board_.add_deleted_volumes(id, id);
   store_.stage(std::move(ChangeGroup().erase(make_numbered_key(kVolumePrefix, id))));
   return {};
+}
+
+void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  Volume& volume = volumes_.at(id);
+  remove_from_indexes(volume);
+  change(volume.durable);
+  volume.durable.mutable_record()->set_snapshot_revision(volume.get_record().snapshot_revision() + 1);
+  add_to_indexes(volume);
+  record_change(volume);
+  save_volume(volume);
+}
+
+const std::set<std::string>& VolumeCatalog::get_clones(VolumeId parent, const std::string& snapshot_name) const {
+  const auto found = clones_.find({parent, snapshot_name});
+  return found == clones_.end() ? no_clones_ : found->second;
+}
+
+Result<> VolumeCatalog::check_no_clones(const Volume& volume, const std::string& snapshot_name) const {
+  const std::set<std::string>& clones = get_clones(volume.get_id(), snapshot_name);
+  if (clones.empty()) return {};
+  return make_error(ErrorCode::kConflict, "snapshot {} of volume {} has clones ({}{}): delete them first",
+                    snapshot_name, volume.get_record().name(), *clones.begin(),
+                    clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
 }
 
 void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
@@ -159,6 +220,7 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
   if (found == volumes_.end() || JournalId{found->second.get_record().journal()} != reporter) return;
   found->second.live_bytes = usage.live_bytes();
   found->second.stored_bytes = usage.stored_bytes();
+  found->second.snapshot_bytes = usage.snapshot_bytes();
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {
@@ -204,6 +266,7 @@ void VolumeCatalog::add_to_indexes(Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
   ids_by_name_[record.name()] = id;
+  if (volume.durable.parent_volume() != 0) clones_[get_parent(volume)].insert(record.name());
   if (record.journal() != 0) {
     ids_by_journal_[JournalId{record.journal()}].insert(id);
   } else if (!record.root().empty()) {
@@ -217,6 +280,10 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
   ids_by_name_.erase(record.name());
+  if (const auto clones = clones_.find(get_parent(volume)); clones != clones_.end()) {
+    clones->second.erase(record.name());
+    if (clones->second.empty()) clones_.erase(clones);
+  }
   offers_.erase({volume.offer_at, id});
   const auto siblings = ids_by_journal_.find(JournalId{record.journal()});
   if (siblings == ids_by_journal_.end()) return;

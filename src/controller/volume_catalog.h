@@ -1,9 +1,12 @@
-// The volumes: their names, sizes, owners and roots.
+// The volumes: their names, sizes, owners, roots and parents.
 //
 // Invariants:
 // - A volume ID is never reused, and an export name contains it. An export name is never a valid volume name.
 // - Each change of a volume's journal advances its epoch.
+// - A clone's epochs are above those of all chunks that it inherits, so the serials in one index are distinct.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <set>
@@ -21,15 +24,22 @@ inline constexpr uint64_t kMaxVolumeBytes = 16 * kTiB;
 inline constexpr size_t kMaxVolumeNameBytes = 64;
 inline constexpr size_t kMaxVolumeCount = 1'000'000;
 
+// For an error message, from any input.
+std::string quote_name(const std::string& name);
+// kind is "volume" or "snapshot".
+Result<> validate_name(std::string_view kind, const std::string& name);
+
 class VolumeCatalog {
  public:
   struct Volume {
     stored::Volume durable;
-    uint64_t live_bytes = 0;  // Both as last reported in this term.
+    uint64_t live_bytes = 0;  // These three as last reported in this term.
     uint64_t stored_bytes = 0;
+    uint64_t snapshot_bytes = 0;
     TimePoint offer_at;       // While it is detached with a root: when it is next offered to a gateway.
     bool is_offered = false;  // Since its record last changed.
 
+    VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }
   };
 
@@ -46,9 +56,17 @@ class VolumeCatalog {
 
   // Repeating it with the same non-zero request_id returns the volume.
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
+  Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
+                                     uint64_t request_id);
   Result<const Volume*> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
+  // Deletes its snapshots too.
   Result<> delete_volume(const std::string& name);
+  // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
+  void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // Returns the names of the snapshot's clones.
+  const std::set<std::string>& get_clones(VolumeId parent, const std::string& snapshot_name) const;
+  Result<> check_no_clones(const Volume& volume, const std::string& snapshot_name) const;
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
@@ -61,12 +79,13 @@ class VolumeCatalog {
   void offer_now(VolumeId id);
 
   uint64_t get_cursor() const { return cursor_; }
-  // Whether a volume of the journal was deleted or resized after the cursor.
+  // Whether a volume of the journal was deleted or changed after the cursor.
   bool has_changes(JournalId journal, uint64_t cursor) const;
   // The journal's recoverer inherits its changes, which it may not have heard of yet.
   void forget_journal(JournalId journal, JournalId recoverer);
 
  private:
+  Result<const Volume*> add_volume(stored::Volume durable);
   void add_to_indexes(Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void record_change(const Volume& volume);
@@ -80,7 +99,9 @@ class VolumeCatalog {
   stored::VolumeCounter counter_;
   std::map<VolumeId, Volume> volumes_;
   std::map<std::string, VolumeId> ids_by_name_;
-  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
+  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
+  std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
+  const std::set<std::string> no_clones_;
   std::set<std::pair<TimePoint, VolumeId>> offers_;
   uint64_t cursor_ = 0;
   std::map<JournalId, uint64_t> change_cursors_;

@@ -2,12 +2,14 @@
 
 #include "protocol/conversions.h"
 #include "volume/index_scan.h"
+#include "volume/snapshot_capture.h"
 #include "volume/volume_reader.h"
 
 namespace strew {
 namespace {
 
 constexpr int kChunksPerPage = 262144;
+constexpr Duration kCaptureStartTimeout = 1s;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kMaxVolumeBytes = kBlockAddressLimit * kBlockBytes;
 
@@ -64,7 +66,15 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
         owned->get_limiter().reserve_request(std::min(body.size_bytes(), kMaxReadBytes), now).count());
     co_return reply;
   }
-  if (body.operation() == wire::ForwardRequest::OPEN_SESSION) owned->open_session();
+  if (body.operation() == wire::ForwardRequest::HAND_OFF) {
+    owner->offer_handoff(owned);
+    co_return reply;
+  }
+  if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
+    owned->open_session();
+  } else if (owned->is_rolled_back_since(body.rollback_count())) {
+    co_return make_error(ErrorCode::kSessionEnded, "volume {} was rolled back", body.volume());
+  }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION || body.operation() == wire::ForwardRequest::GET_TOKEN) {
     reply.body.set_token(owned->get_token());
     reply.body.set_clock_ns(now.time_since_epoch().count());
@@ -102,12 +112,31 @@ Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* o
   co_return reply;
 }
 
+Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner* owner,
+                                                                   wire::CaptureSnapshotRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  Volume& volume = owned->get_volume();
+  if (volume.get_epoch() != request.epoch()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), volume.get_epoch());
+  }
+  owner->watch_snapshots(*owned);
+  CO_ASSIGN_OR_RETURN(const Buffer root,
+                      co_await capture_snapshot(volume, volume.get_runtime().now() + kCaptureStartTimeout));
+  Message<wire::CaptureSnapshotResponse> reply;
+  reply.body.set_root(std::string(to_string_view(root.span())));
+  reply.body.set_live_bytes(get_usage(volume).live_bytes);
+  co_return reply;
+}
+
 }  // namespace
 
 void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner,
                           const GatewaySettings& settings) {
   server.add_handler(kForward, [&](Message<wire::ForwardRequest> request) {
     return serve_forwarded(owner.get(), settings, std::move(request));
+  });
+  server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
+    return serve_capture(owner.get(), std::move(request.body));
   });
   server.add_handler(kListChunks, [&](Message<wire::ListChunksRequest> request) {
     return serve_chunk_list(owner.get(), std::move(request.body));

@@ -45,7 +45,17 @@ std::shared_ptr<OwnedVolume> JournalOwner::find_volume(const std::string& name) 
 std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& record, uint32_t epoch) {
   const VolumeId id{record.id()};
   used_epochs_[id] = epoch;
-  return volumes_[id] = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  const auto owned = volumes_[id] = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  if (record.snapshot_revision() != 0) {
+    owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
+    watch_snapshots(*owned, record.snapshot_revision());
+  }
+  return owned;
+}
+
+void JournalOwner::watch_snapshots(const OwnedVolume& owned, uint64_t revision) {
+  if (owned.is_closed()) return;
+  engine_.get_snapshot_maintainer().watch_volume(engine_.get_volumes().at(owned.get_volume().get_id()), revision);
 }
 
 void JournalOwner::remove_volume(const OwnedVolume& owned) {
@@ -205,15 +215,14 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   meter_.fill_heartbeat(request);
   for (const auto& [id, volume] : engine_.get_volumes()) {
     if (volume->get_phase() != Volume::Phase::kServing) continue;
-    const VolumeState& state = volume->get_state();
-    const std::pair usage((state.get_index().get_live_blocks() + state.get_memtable().size()) * kBlockBytes,
-                          (state.get_index().get_stored_blocks() + state.get_memtable().size()) * kBlockBytes);
+    const VolumeUsage usage = get_usage(*volume);
     const auto [reported, is_new] = reported_usages_.try_emplace(id, usage);
     if (std::exchange(reported->second, usage) == usage && !is_new) continue;
     wire::GatewayHeartbeatRequest::VolumeUsage& entry = *request.add_usages();
     entry.set_volume(std::to_underlying(id));
-    entry.set_live_bytes(usage.first);
-    entry.set_stored_bytes(usage.second);
+    entry.set_live_bytes(usage.live_bytes);
+    entry.set_stored_bytes(usage.stored_bytes);
+    entry.set_snapshot_bytes(usage.snapshot_bytes);
     if (request.usages_size() == kMaxUsagesPerHeartbeat) break;
   }
   return request;
@@ -260,8 +269,10 @@ Task<> JournalOwner::follow_catalog() {
     for (const wire::VolumeRecord& record : records) {
       install_volume(record);  // Its attach may have had an unknown outcome.
       auto entry = unlisted.extract(VolumeId{record.id()});
-      if (entry) entry.mapped()->get_record().set_size_bytes(record.size_bytes());
-      if (entry) entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
+      if (!entry) continue;
+      entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
+      entry.mapped()->get_record().set_size_bytes(record.size_bytes());
+      if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
     }
     for (const auto& [id, owned] : unlisted) {
       if (owned->get_volume().get_phase() != Volume::Phase::kServing) continue;

@@ -13,6 +13,7 @@
 #include "gateway/settings.h"
 #include "volume/journal_recovery.h"
 #include "volume/volume_engine.h"
+#include "volume/volume_usage.h"
 
 namespace strew {
 
@@ -35,12 +36,15 @@ class JournalOwner {
   void check_catalog() { catalog_changed_.set(); }
   // Starts to release the volume, unless it is in local use or no controller is reachable.
   void offer_handoff(const std::shared_ptr<OwnedVolume>& owned);
+  // Called before a capture.
+  void watch_snapshots(const OwnedVolume& owned) { watch_snapshots(owned, 0); }
   // Starts to release every volume. is_empty tells when that is done.
   void release_all();
   bool is_empty() const { return volumes_.empty(); }
 
  private:
   std::shared_ptr<OwnedVolume> add_volume(const wire::VolumeRecord& record, uint32_t epoch);
+  void watch_snapshots(const OwnedVolume& owned, uint64_t revision);
   void remove_volume(const OwnedVolume& owned);
   Task<Result<>> load_root(std::shared_ptr<OwnedVolume> owned, std::string root, std::vector<Record> records);
   Task<> load_attached_volume(wire::VolumeRecord record);
@@ -72,7 +76,7 @@ class JournalOwner {
   uint64_t term_ = 0;
   uint64_t catalog_cursor_ = 0;
   TimePoint last_heartbeat_time_;
-  std::map<VolumeId, std::pair<uint64_t, uint64_t>> reported_usages_;
+  std::map<VolumeId, VolumeUsage> reported_usages_;
   Event catalog_changed_;
   TaskScope tasks_;
 };

@@ -23,6 +23,8 @@ class OwnedVolume {
   wire::VolumeRecord& get_record() { return record_; }
   IoLimiter& get_limiter() { return limiter_; }
 
+  // A session that began before a rollback has ended.
+  bool is_rolled_back_since(uint32_t rollback_count) const { return record_.rollback_count() > rollback_count; }
   uint64_t get_token() const { return token_; }
   void open_session();
 

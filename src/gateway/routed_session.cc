@@ -17,7 +17,8 @@ RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route)
     : router_(router),
       runtime_(router.get_services().runtime),
       route_(std::move(route)),
-      size_bytes_(route_->record.size_bytes()) {
+      size_bytes_(route_->record.size_bytes()),
+      rollback_count_(route_->record.rollback_count()) {
   route_->sessions.push_back(end_);
 }
 
@@ -36,6 +37,7 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
       CO_ASSIGN_OR_RETURN(destination, co_await router_.find_destination(*route_, deadline));
       now = runtime_.now();
     }
+    if (destination.local != nullptr && destination.local->is_rolled_back_since(rollback_count_)) end_.event.set();
     if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
     if (destination.local != nullptr) destination.local->defer_handoff(now);
     Result<T> result = co_await attempt(destination, deadline);
@@ -120,6 +122,7 @@ wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation
   wire::ForwardRequest request;
   request.set_volume(route_->record.id());
   request.set_operation(operation);
+  request.set_rollback_count(rollback_count_);
   request.set_offset(offset);
   request.set_size_bytes(size_bytes);
   return request;

@@ -47,6 +47,7 @@ class RoutedSession final : public Session {
   Runtime& runtime_;
   std::shared_ptr<Route> route_;
   uint64_t size_bytes_;
+  uint32_t rollback_count_;
   SessionEnd end_;
 };
 

@@ -35,9 +35,11 @@ inline constexpr Method<wire::LocateVolumeRequest, wire::LocateVolumeResponse> k
 inline constexpr Method<wire::MoveVolumesRequest, wire::MoveVolumesResponse> kMoveVolumes{210};
 inline constexpr Method<wire::DecideJournalRequest, wire::JournalRecord> kDecideJournal{211};
 inline constexpr Method<wire::ApiRequest, wire::ApiResponse> kApi{212};
+inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse> kSyncSnapshots{220};
 
 // Gateway.
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};
 inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{301};
+inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};
 
 }  // namespace strew

@@ -15,8 +15,6 @@ constexpr size_t kMaxShortRunCount = 16;
 constexpr size_t kRecordsPerYield = 1024;
 constexpr Duration kLoadRetryDelay = 250ms;
 
-using Pins = std::vector<std::shared_ptr<const void>>;
-
 size_t get_extents_per_run(Volume& volume) { return volume.get_context().settings.chunk_blocks * kExtentsPerBlock; }
 
 std::span<const Extent> take_front(std::span<const Extent>& extents, size_t max_count) {
@@ -26,7 +24,7 @@ std::span<const Extent> take_front(std::span<const Extent>& extents, size_t max_
 }
 
 // A checkpoint may use the GC reserve, because the journal cannot be truncated without it.
-Task<Result<Chunk>> write_index_chunk(Volume& volume, Buffer data, Pins& pins) {
+Task<Result<Chunk>> write_index_chunk(Volume& volume, Buffer data, ChunkPins& pins) {
   Result<UncommittedChunk> written = co_await volume.write_chunk({data}, wire::TRAFFIC_FLUSH);
   if (has_error(written, ErrorCode::kNoSpace)) written = co_await volume.write_chunk({data}, wire::TRAFFIC_GC);
   CO_RETURN_IF_ERROR(written);
@@ -35,10 +33,10 @@ Task<Result<Chunk>> write_index_chunk(Volume& volume, Buffer data, Pins& pins) {
   co_return written->chunk;
 }
 
-Task<Result<>> commit_root(Volume& volume, wire::VolumeRoot root, Pins pins) {
+Task<Result<>> commit_root(Volume& volume, wire::VolumeRoot root, ChunkPins pins) {
   root.set_settled_serial(volume.get_settled_serial());
   return volume.commit({.type = RecordType::kRoot, .blocks = kAllBlocks, .payload = encode_root(std::move(root))},
-                       std::make_shared<Pins>(std::move(pins)));
+                       std::make_shared<ChunkPins>(std::move(pins)));
 }
 
 bool should_rewrite_runs(Volume& volume) {
@@ -66,18 +64,8 @@ Task<Result<>> write_runs(Volume& volume) {
   if (is_rewrite) root.clear_runs();
   const ExtentMap& overlay = state.get_index().get_overlay();
   const std::vector<Extent> extents = is_rewrite ? overlay.list_extents() : overlay.list_extents(changes.blocks);
-  Pins pins;
-  for (std::span<const Extent> remaining = extents; !remaining.empty();) {
-    const std::span<const Extent> part = take_front(remaining, get_extents_per_run(volume));
-    const Buffer encoded = encode_extents(part);
-    const Buffer padded = Buffer::allocate_zeroed(round_up(encoded.size(), kBlockBytes));
-    std::ranges::copy(encoded, padded.data());
-    CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, padded, pins));
-    wire::VolumeRoot::Run& run = *root.add_runs();
-    *run.mutable_chunk() = to_wire(chunk);
-    run.set_size_bytes(encoded.size());
-    run.set_extent_count(part.size());
-  }
+  ChunkPins pins;
+  CO_RETURN_IF_ERROR(co_await append_runs(volume, extents, root, pins));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, std::move(pins)));
   changes = {};
   state.set_index_sequence(root.first_sequence());
@@ -85,12 +73,10 @@ Task<Result<>> write_runs(Volume& volume) {
   co_return {};
 }
 
-void install_base(Volume& volume) {
-  const wire::IndexBase& base = volume.get_state().get_root().base();
+std::shared_ptr<IndexBase> open_base(Volume& volume, const wire::IndexBase& base) {
   VolumeContext& context = volume.get_context();
-  volume.get_state().get_index().replace_base(
-      base.chunks().empty() ? nullptr
-                            : std::make_shared<IndexBase>(context.services.chunks, context.index_cache, base));
+  if (base.chunks().empty()) return nullptr;
+  return std::make_shared<IndexBase>(context.services.chunks, context.index_cache, base);
 }
 
 Task<Result<std::vector<Extent>>> read_run(Volume& volume, const wire::VolumeRoot::Run& run) {
@@ -106,6 +92,30 @@ Task<Result<std::vector<Extent>>> read_run(Volume& volume, const wire::VolumeRoo
 }
 
 }  // namespace
+
+Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins) {
+  for (std::span<const Extent> remaining = extents; !remaining.empty();) {
+    const std::span<const Extent> part = take_front(remaining, get_extents_per_run(volume));
+    const Buffer encoded = encode_extents(part);
+    const Buffer padded = Buffer::allocate_zeroed(round_up(encoded.size(), kBlockBytes));
+    std::ranges::copy(encoded, padded.data());
+    CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, padded, pins));
+    wire::VolumeRoot::Run& run = *root.add_runs();
+    *run.mutable_chunk() = to_wire(chunk);
+    run.set_size_bytes(encoded.size());
+    run.set_extent_count(part.size());
+  }
+  co_return {};
+}
+
+Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index) {
+  index.replace_base(open_base(volume, root.base()));
+  for (const wire::VolumeRoot::Run& run : root.runs()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await read_run(volume, run));
+    index.assign(extents);
+  }
+  co_return {};
+}
 
 Task<Result<>> write_checkpoint(Volume& volume) {
   const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
@@ -150,7 +160,7 @@ Task<Result<>> merge_overlay(Volume& volume) {
   const int merged_run_count = state.get_root().runs_size();
   lock = {};
 
-  Pins pins;
+  ChunkPins pins;
   const std::shared_ptr<IndexBase> old_base = state.get_index().get_base();
   CO_ASSIGN_OR_RETURN(
       const MergedBase merged,
@@ -164,7 +174,7 @@ Task<Result<>> merge_overlay(Volume& volume) {
   *root.mutable_base() = merged.description;
   root.mutable_runs()->DeleteSubrange(0, merged_run_count);
   CO_RETURN_IF_ERROR(co_await commit_root(volume, std::move(root), std::move(pins)));
-  install_base(volume);
+  state.get_index().replace_base(open_base(volume, merged.description));
   volume.delete_chunks(merged.unreferenced);
   volume.get_runtime().count_event("checkpoint.merged");
   co_return {};
@@ -177,11 +187,7 @@ Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record
   if (last_root == records.rend()) root.clear_first_sequence();
   VolumeState& state = volume.get_state();
   state.set_root(root);
-  install_base(volume);
-  for (const wire::VolumeRoot::Run& run : root.runs()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await read_run(volume, run));
-    state.get_index().assign(extents);
-  }
+  CO_RETURN_IF_ERROR(co_await load_index(volume, root, state.get_index()));
   for (size_t index = 0; index < records.size(); ++index) {
     CO_RETURN_IF_ERROR(state.replay(records[index]));
     if ((index + 1) % kRecordsPerYield == 0) co_await yield_to_io();

@@ -7,6 +7,14 @@
 
 namespace strew {
 
+using ChunkPins = std::vector<std::shared_ptr<const void>>;
+
+// Writes ascending extents into chunks, and adds those to the root as runs. It commits nothing.
+Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins);
+
+// Loads a root's base and runs into an empty index. It retries until they can be read or the volume closes.
+Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index);
+
 // Writes the index changes as a new run, or the whole overlay if the runs have grown too many, and commits the root.
 Task<Result<>> write_checkpoint(Volume& volume);
 

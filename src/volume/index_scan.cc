@@ -7,10 +7,14 @@ namespace {
 
 constexpr size_t kExtentsPerYield = 8192;
 
+Result<> check_snapshots_known(Volume& volume) {
+  if (volume.get_shared_chunks().is_known()) return {};
+  return make_error(ErrorCode::kBusy, "the snapshots of volume {} have not been scanned yet", volume.get_id());
+}
+
 }  // namespace
 
-Task<Result<>> scan_index(Volume& volume, absl::FunctionRef<void(const Extent&)> visit) {
-  const VolumeIndex& index = volume.get_state().get_index();
+Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit) {
   size_t visited_count = 0;
   for (uint64_t cursor = 0; cursor < kBlockAddressLimit;) {
     bool needs_page = false;
@@ -33,12 +37,20 @@ Task<Result<>> scan_index(Volume& volume, absl::FunctionRef<void(const Extent&)>
 }
 
 Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume) {
+  CO_RETURN_IF_ERROR(check_snapshots_known(volume));
   std::vector<Chunk> chunks = list_root_chunks(volume.get_state().get_root());
   absl::flat_hash_set<uint64_t> serials;
   CO_RETURN_IF_ERROR(co_await scan_index(volume, [&](const Extent& extent) {
     if (serials.insert(extent.chunk.id.get_serial()).second) chunks.push_back(extent.chunk);
   }));
+  // The snapshots come last, because one that is taken during the scan keeps chunks that the scan may miss.
+  CO_RETURN_IF_ERROR(check_snapshots_known(volume));
+  for (const auto& [serial, entry] : volume.get_shared_chunks().get_retained().get_entries()) {
+    chunks.push_back(entry.usage.chunk);
+  }
+  std::erase_if(chunks, [&](const Chunk& chunk) { return chunk.id.volume != volume.get_id(); });
   std::ranges::sort(chunks, {}, [](const Chunk& chunk) { return chunk.id.get_serial(); });
+  chunks.erase(std::ranges::unique(chunks).begin(), chunks.end());
   co_return chunks;
 }
 

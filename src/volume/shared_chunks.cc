@@ -33,12 +33,12 @@ void SharedChunks::end_capture(uint64_t end_serial) {
   set_unknown(end_serial);
 }
 
-void SharedChunks::set_retained(RetainedChunks retained) {
+void SharedChunks::set_retained(RetainedChunks retained, uint64_t generation) {
   for (const auto& [serial, entry] : retained_.get_entries()) {
-    if (!retained.contains(entry.usage.chunk.id)) deletion_candidates_.emplace(serial, entry.usage.chunk.id);
+    if (!retained.contains(entry.usage.chunk.id)) add_deletion_candidate(entry.usage.chunk.id);
   }
   retained_ = std::move(retained);
-  unknown_end_serial_ = 0;
+  if (generation == generation_) unknown_end_serial_ = 0;
 }
 
 void SharedChunks::release_chunk(const ChunkId& id) {
@@ -46,10 +46,21 @@ void SharedChunks::release_chunk(const ChunkId& id) {
     get_indexed_blocks(id) -= indexed.mapped().block_count;
   }
   // A retained chunk becomes a candidate when its last snapshot is gone.
-  if (id.volume == volume_ && !retained_.contains(id)) deletion_candidates_.emplace(id.get_serial(), id);
+  if (id.volume == volume_ && !retained_.contains(id)) add_deletion_candidate(id);
+}
+
+std::vector<ChunkId> SharedChunks::take_deletion_candidates(uint64_t end_serial) {
+  const auto end = deletion_candidates_.lower_bound(end_serial);
+  std::vector<ChunkId> ids;
+  for (auto entry = deletion_candidates_.begin(); entry != end; ++entry) ids.push_back(entry->second);
+  deletion_candidates_.erase(deletion_candidates_.begin(), end);
+  return ids;
 }
 
 void SharedChunks::set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks) {
+  absl::erase_if(chunks, [this](const auto& entry) {
+    return entry.second.id.volume == volume_ && !retained_.contains(entry.second.id);
+  });
   indexed_chunks_ = std::move(chunks);
   indexed_blocks_ = inherited_blocks_ = 0;
   for (const auto& [serial, chunk] : indexed_chunks_) get_indexed_blocks(chunk.id) += chunk.block_count;

@@ -59,17 +59,18 @@ class SharedChunks {
   bool is_capturing() const { return capture_count_ > 0; }
   // Advances with set_unknown and end_capture.
   uint64_t get_generation() const { return generation_; }
-  // Requires the chunks of a listing that was requested in this generation and showed no capture.
-  void set_retained(RetainedChunks retained);
+  // Requires the chunks of a listing that was requested in the generation and showed no capture.
+  void set_retained(RetainedChunks retained, uint64_t generation);
   // Called before a snapshot is changed to refer to the chunk.
   void retain_chunk(const Chunk& chunk, bool is_index) { retained_.add_chunk(chunk, is_index); }
 
   // Called for a shared chunk that the volume's index does not refer to, instead of deleting it.
   void release_chunk(const ChunkId& id);
-  // The chunks that may have lost their last reference, by serial.
-  absl::btree_map<uint64_t, ChunkId>& get_deletion_candidates() { return deletion_candidates_; }
+  // A candidate is a chunk that may have lost its last reference.
+  void add_deletion_candidate(const ChunkId& id) { deletion_candidates_.emplace(id.get_serial(), id); }
+  std::vector<ChunkId> take_deletion_candidates(uint64_t end_serial);
 
-  // For the usage figures: the shared data chunks that the volume's index refers to.
+  // For the usage figures: the data chunks that the volume's index refers to.
   void set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks);
   // The data blocks that only snapshots refer to, and those that belong to the parent.
   uint64_t get_snapshot_blocks() const;
@@ -84,7 +85,7 @@ class SharedChunks {
   uint64_t unknown_end_serial_ = 0;
   uint64_t generation_ = 0;
   absl::btree_map<uint64_t, ChunkId> deletion_candidates_;
-  absl::btree_map<uint64_t, Chunk> indexed_chunks_;
+  absl::btree_map<uint64_t, Chunk> indexed_chunks_;  // Only those that are retained or inherited.
   uint64_t indexed_blocks_ = 0;
   uint64_t inherited_blocks_ = 0;
 };

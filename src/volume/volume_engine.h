@@ -4,6 +4,7 @@
 #include "volume/garbage_collector.h"
 #include "volume/index_maintainer.h"
 #include "volume/journal_truncator.h"
+#include "volume/snapshot_maintainer.h"
 #include "volume/sweep_publisher.h"
 
 namespace strew {
@@ -21,6 +22,7 @@ class VolumeEngine {
 
   Journal& get_journal() { return context_->journal; }
   SweepPublisher& get_sweep_publisher() { return sweep_publisher_; }
+  SnapshotMaintainer& get_snapshot_maintainer() { return snapshot_maintainer_; }
   const VolumeMap& get_volumes() const { return volumes_; }
 
   // Adds a volume in the loading phase, and closes the one that it replaces. An epoch may be used again only if the
@@ -38,6 +40,7 @@ class VolumeEngine {
   GarbageCollector garbage_collector_;
   IndexMaintainer index_maintainer_;
   SweepPublisher sweep_publisher_;
+  SnapshotMaintainer snapshot_maintainer_{context_->services.runtime};
 };
 
 }  // namespace strew

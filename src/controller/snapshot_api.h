@@ -1,0 +1,16 @@
+// The API's routes for snapshots, rollbacks and clones (docs/api.md).
+#pragma once
+
+#include "controller/api_json.h"
+#include "controller/control_state.h"
+
+namespace strew::api {
+
+inline constexpr std::string_view kSnapshotPathPrefix = "/v1/snapshots/";
+
+Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiRequest& request);
+
+// Returns the fields of a volume that describe its snapshots and its parent.
+Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume);
+
+}  // namespace strew::api

@@ -1,0 +1,17 @@
+// GC for the chunks that snapshots retain. It moves each live block once, and points every snapshot and the volume at
+// the new copy, so that they go on sharing it.
+//
+// Invariant: it deletes nothing. It retains every chunk that it writes, and the next full scan of the snapshots finds
+// which of the old and new chunks are unreferenced, whatever the outcome was.
+#pragma once
+
+#include "volume/volume.h"
+
+namespace strew {
+
+// Requires victims that no cloned snapshot of the listing refers to. It fails if the snapshots have changed since the
+// listing. When it returns, no request of its own can still change the catalog, or the volume is closed.
+Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                 const std::vector<ChunkUsage>& victims);
+
+}  // namespace strew

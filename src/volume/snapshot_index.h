@@ -1,0 +1,16 @@
+// A volume's snapshots as its owner sees them: their roots in the catalog, and their indexes.
+#pragma once
+
+#include "volume/volume.h"
+
+namespace strew {
+
+// Lists the snapshots, after one attempt to apply the request's replacements. Gives kNotOwner unless the catalog still
+// shows this attachment of the volume.
+Task<Result<wire::SyncSnapshotsResponse>> sync_snapshots(Volume& volume, wire::SyncSnapshotsRequest request = {});
+
+// Loads a snapshot into the empty index, visits its stored extents in address order, and returns its root.
+Task<Result<wire::VolumeRoot>> scan_snapshot(Volume& volume, const wire::SnapshotRoot& snapshot, VolumeIndex& index,
+                                             absl::FunctionRef<void(const Extent&)> visit);
+
+}  // namespace strew
