@@ -276,9 +276,8 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRe
 }
 
 Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {
-  return confirm(state_.journals.get_open_journal(request.journal()).and_then([&](const auto* /*journal*/) {
-    return state_.snapshots.sync_snapshots(request);
-  }));
+  const auto journal = state_.journals.get_open_journal(request.journal());
+  return confirm(journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error()));
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {

@@ -89,7 +89,7 @@ void SimulatedCluster::add_members(Role role, std::string_view name_prefix, size
 }
 
 Result<> SimulatedCluster::bring_up(GatewayClient client) {
-  client_ = std::move(client);
+  add_gateway_client(std::move(client));
   for (ClusterMember& member : members_) start(member);
   RETURN_IF_ERROR(wait_until(
       [this]() -> Result<> {
@@ -212,7 +212,7 @@ Task<> SimulatedCluster::run_gateway(ClusterMember& member) {
   settings.nbd_advertised_address = settings.name + ":10809";
   Gateway gateway(member.process, std::move(settings));
   TaskScope clients(member.process);
-  clients.spawn(client_(member.process, gateway.get_session_provider()));
+  for (const GatewayClient& client : clients_) clients.spawn(client(member.process, gateway.get_session_provider()));
   handle_exit(member, co_await gateway.run());
 }
 

@@ -62,6 +62,8 @@ class SimulatedCluster {
   SimulatedCluster& operator=(const SimulatedCluster&) = delete;
   ~SimulatedCluster();
 
+  // Adds a client to those of later starts of the gateways.
+  void add_gateway_client(GatewayClient client) { clients_.push_back(std::move(client)); }
   // Starts all members and creates the volumes.
   Result<> bring_up(GatewayClient client);
   void start(ClusterMember& member);
@@ -113,7 +115,7 @@ class SimulatedCluster {
   DurabilityMonitor monitor_;
   std::deque<ClusterMember> members_;
   std::vector<TestVolume> volumes_;
-  GatewayClient client_;
+  std::deque<GatewayClient> clients_;
   bool is_controller_exit_allowed_ = false;
   Result<> violation_;
   SimulatedProcess& admin_;

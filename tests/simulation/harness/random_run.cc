@@ -2,6 +2,7 @@
 
 #include "tests/simulation/harness/fault_schedule.h"
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/harness/snapshot_workload.h"
 
 namespace strew {
 namespace {
@@ -52,15 +53,18 @@ WorkloadSettings generate_workload_settings(SeededRandom& random, size_t volume_
   return settings;
 }
 
-Result<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultSchedule& faults, SeededRandom& random) {
+Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkload* snapshots, FaultSchedule& faults,
+                    SeededRandom& random) {
   RETURN_IF_ERROR(workload.start());
   const bool is_filled = cluster.get_settings().disk_bytes == kSmallDiskBytes;
   do {
     workload.resume();
+    if (snapshots != nullptr) snapshots->resume();
     if (is_filled) RETURN_IF_ERROR(workload.create_filler_volume());
     faults.run_phase(random.generate_between(kMinFaultCount, kMaxFaultCount));
     if (is_filled) RETURN_IF_ERROR(workload.delete_filler_volume());
     RETURN_IF_ERROR(faults.finish_membership_changes());
+    if (snapshots != nullptr) RETURN_IF_ERROR(snapshots->suspend_and_check());
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));
   return {};
@@ -81,10 +85,11 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
     excluded_kinds.insert("fault.bit_rot");
   }
   SimulatedCluster cluster(random.generate(), cluster_settings);
+  const auto snapshots = random.generate_bool(0.5) ? std::make_unique<SnapshotWorkload>(cluster) : nullptr;
   Workload workload(cluster, generate_workload_settings(random, cluster_settings.volume_count));
   FaultSchedule faults(cluster, excluded_kinds, settings.fault_density);
 
-  RunReport report{.result = run_phases(cluster, workload, faults, random)};
+  RunReport report{.result = run_phases(cluster, workload, snapshots.get(), faults, random)};
   report.trace_hash = cluster.get_simulator().get_trace_hash();
   report.simulated_seconds = to_seconds(cluster.get_simulator().get_time());
   for (const auto& [name, count] : cluster.get_simulator().get_event_counts()) report.event_counts.emplace(name, count);

@@ -13,6 +13,13 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 300s;
 
+Result<std::vector<VolumeId>> list_volume_ids(SimulatedCluster& cluster) {
+  ASSIGN_OR_RETURN(const nlohmann::json volumes, cluster.call_api("GET", "/v1/volumes"));
+  std::vector<VolumeId> ids;
+  for (const nlohmann::json& volume : volumes) ids.push_back(VolumeId{volume.at("id").get<uint32_t>()});
+  return ids;
+}
+
 Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume, std::set<ChunkId>& chunks) {
   wire::LocateVolumeRequest locate_request;
   locate_request.set_volume(std::to_underlying(volume));
@@ -33,8 +40,9 @@ Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume
 
 Result<> check_no_leaked_space(SimulatedCluster& cluster) {
   std::set<ChunkId> referenced_chunks;
-  for (const TestVolume& volume : cluster.get_volumes()) {
-    RETURN_IF_ERROR(cluster.get_admin().run(list_referenced_chunks(cluster, volume.id, referenced_chunks)));
+  ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(cluster));
+  for (const VolumeId volume : volumes) {
+    RETURN_IF_ERROR(cluster.get_admin().run(list_referenced_chunks(cluster, volume, referenced_chunks)));
   }
   ASSIGN_OR_RETURN(const nlohmann::json disks, cluster.call_api("GET", "/v1/disks"));
   FragmentHolders holders;
@@ -93,8 +101,7 @@ Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& d
 }
 
 Result<> verify_chunks(SimulatedCluster& cluster) {
-  std::vector<VolumeId> volumes;
-  for (const TestVolume& volume : cluster.get_volumes()) volumes.push_back(volume.id);
+  ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(cluster));
   const VerifyReport report = cluster.get_admin().run(verify_volumes(
       cluster.get_admin(), cluster.get_admin_rpc(), cluster.get_admin_controller(), volumes, {.recheck_count = 0}));
   if (report.problem_count == 0) return {};

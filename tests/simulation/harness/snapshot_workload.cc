@@ -1,0 +1,248 @@
+#include "tests/simulation/harness/snapshot_workload.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "protocol/methods.h"
+
+namespace strew {
+namespace {
+
+using Kind = ClientRequest::Kind;
+
+constexpr uint64_t kVolumeBlocks = 256;
+constexpr uint64_t kVolumeBytes = kVolumeBlocks * kBlockBytes;
+constexpr size_t kMaxVolumeCount = 4;
+constexpr size_t kMaxSnapshotCount = 4;
+constexpr uint64_t kMaxRequestsPerSession = 80;
+constexpr DurationRange kOperationInterval{0ms, 1500ms};
+constexpr DurationRange kConnectInterval{10ms, 600ms};
+constexpr DurationRange kThinkTime{0ms, 40ms};
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kCheckTimeout = 600s;
+
+Task<> wait_until(std::function<bool()> predicate) {
+  while (!predicate()) co_await sleep_for(kPollInterval);
+}
+
+// Gives nothing if a block holds bytes that no write sent to it.
+std::optional<std::vector<uint32_t>> decode_content(Bytes data) {
+  std::vector<uint32_t> content(kVolumeBlocks);
+  if (data.size() != kVolumeBytes) return std::nullopt;
+  for (uint64_t block = 0; block < kVolumeBlocks; ++block) {
+    const Bytes actual = data.subspan(block * kBlockBytes, kBlockBytes);
+    std::memcpy(&content[block], actual.data(), sizeof(uint32_t));
+    const Buffer expected =
+        generate_write_data({.offset = block * kBlockBytes, .size_bytes = kBlockBytes, .id = content[block]});
+    if (!std::ranges::equal(actual, expected.span())) return std::nullopt;
+  }
+  return content;
+}
+
+}  // namespace
+
+SnapshotWorkload::SnapshotWorkload(SimulatedCluster& cluster)
+    : cluster_(cluster), random_(cluster.get_simulator().get_random()), operator_task_(cluster.get_admin()) {
+  cluster.add_gateway_client(std::bind_front(&SnapshotWorkload::run_gateway_clients, this));
+}
+
+void SnapshotWorkload::resume() {
+  is_enabled_ = true;
+  operator_task_.spawn(run_operator());
+}
+
+Result<> SnapshotWorkload::suspend_and_check() {
+  is_enabled_ = false;
+  const auto check_finished = [this]() -> Result<> {
+    if (operator_task_.get_task_count() == 0) return {};
+    return make_error(ErrorCode::kTimeout, "the snapshot workload makes no progress; last call: {}", current_call_);
+  };
+  return cluster_.wait_until(check_finished, kCheckTimeout, 100ms);
+}
+
+void SnapshotWorkload::apply_write(const ClientRequest& write, Content& content) {
+  std::ranges::fill(std::span(content).subspan(write.offset / kBlockBytes, write.size_bytes / kBlockBytes), write.id);
+}
+
+bool SnapshotWorkload::is_possible_content(const Snapshot& snapshot, const Content& content) {
+  Content before = snapshot.content;
+  for (const ClientRequest& write : snapshot.concurrent_writes) {
+    Content after = before;
+    apply_write(write, after);
+    size_t block = 0;
+    while (block < kVolumeBlocks && (content[block] == before[block] || content[block] == after[block])) ++block;
+    if (block == kVolumeBlocks) return true;
+    before = std::move(after);
+  }
+  return content == before;
+}
+
+bool SnapshotWorkload::has_work(const Volume& volume) const {
+  return !volume.is_paused && (is_enabled_ || volume.needs_scan);
+}
+
+bool SnapshotWorkload::has_clones(const std::shared_ptr<Snapshot>& snapshot) const {
+  return std::ranges::any_of(volumes_, [&](const auto& volume) { return volume->parent == snapshot; });
+}
+
+Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions) {
+  TaskScope clients(process);
+  while (true) {
+    co_await sleep_for(random_.generate_duration(kConnectInterval));
+    if (volumes_.empty()) continue;
+    const std::shared_ptr<Volume> volume = random_.choose_element(volumes_);
+    if (!volume->has_client && has_work(*volume)) clients.spawn(use_volume(sessions, volume));
+  }
+}
+
+Task<> SnapshotWorkload::use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume) {
+  volume->has_client = true;
+  const ScopeExit leave([&] { volume->has_client = false; });
+  const auto session = co_await sessions.open_session(volume->name);
+  if (!session) co_return;
+  for (uint64_t count = random_.generate_between(1, kMaxRequestsPerSession); count > 0 && has_work(*volume); --count) {
+    const bool should_scan = !volume->pending_write && (volume->needs_scan || random_.generate_bool(0.005));
+    if (!co_await (should_scan ? scan_volume(**session, *volume) : send_write(**session, *volume))) co_return;
+    if (random_.generate_bool(0.5)) co_await sleep_for(random_.generate_duration(kThinkTime));
+  }
+}
+
+Task<Result<>> SnapshotWorkload::send_write(Session& session, Volume& volume) {
+  if (!volume.pending_write) {
+    const uint64_t block_count = random_.generate_between(1, random_.generate_bool(0.04) ? kVolumeBlocks / 2 : 3);
+    const bool is_zeros = random_.generate_bool(0.1);
+    volume.pending_write = {.kind = is_zeros ? Kind::kWriteZeros : Kind::kWrite,
+                            .offset = random_.generate_between(0, kVolumeBlocks - block_count) * kBlockBytes,
+                            .size_bytes = block_count * kBlockBytes,
+                            .id = is_zeros ? 0 : ++last_id_};
+    if (volume.open_snapshot != nullptr) volume.open_snapshot->concurrent_writes.push_back(*volume.pending_write);
+  }
+  const ClientRequest write = *volume.pending_write;
+  CO_RETURN_IF_ERROR(co_await (write.kind == Kind::kWrite ? session.write(write.offset, generate_write_data(write))
+                                                          : session.write_zeros(write.offset, write.size_bytes)));
+  apply_write(write, volume.content);
+  volume.pending_write.reset();
+  co_return {};
+}
+
+Task<Result<>> SnapshotWorkload::scan_volume(Session& session, Volume& volume) {
+  CO_ASSIGN_OR_RETURN(const BufferChain data, co_await session.read(0, kVolumeBytes));
+  const std::optional<Content> content = decode_content(flatten(data).span());
+  const std::shared_ptr<Snapshot> source = std::exchange(volume.unread_source, nullptr);
+  volume.needs_scan = false;
+  if (!content || (source != nullptr ? !is_possible_content(*source, *content) : *content != volume.content)) {
+    cluster_.report_violation(fmt::format("volume {} has wrong content; snapshot={}", volume.name,
+                                          source != nullptr ? source->name : "none"));
+  } else if (source != nullptr) {
+    cluster_.get_admin().count_event("client.snapshot_checked");
+    if (*content != source->content) cluster_.get_admin().count_event("client.snapshot_has_concurrent_write");
+    volume.content = source->content = *content;
+    source->concurrent_writes.clear();
+  }
+  co_return {};
+}
+
+// Repeats the request until it succeeds, so that its outcome is always known.
+Task<> SnapshotWorkload::call_api(std::string method, std::string path, nlohmann::json body) {
+  wire::ApiRequest request;
+  request.set_method(method);
+  request.set_path(path);
+  request.set_json(body.dump());
+  request.set_request_id(random_.generate());
+  while (true) {
+    const Result<wire::ApiResponse> reply = co_await cluster_.get_admin_controller().call(kApi, request);
+    current_call_ = fmt::format("{} {} {}: {}", method, path, request.json(), reply ? "ok" : reply.error().message);
+    cluster_.get_admin().get_logger().info("snapshot_call {}", current_call_);
+    if (reply || (method == "DELETE" && has_error(reply, ErrorCode::kNotFound))) co_return;
+    co_await sleep_for(4 * kPollInterval);
+  }
+}
+
+Task<> SnapshotWorkload::create_snapshot(Volume& volume) {
+  co_await wait_until([&] { return volume.unread_source == nullptr; });
+  const auto snapshot = std::make_shared<Snapshot>(fmt::format("snapshot{}", ++last_id_), volume.content);
+  if (volume.pending_write) snapshot->concurrent_writes.push_back(*volume.pending_write);
+  volume.open_snapshot = snapshot;
+  co_await call_api("POST", "/v1/snapshots/" + volume.name, {{"name", snapshot->name}});
+  volume.snapshots.push_back(std::exchange(volume.open_snapshot, nullptr));
+}
+
+Task<std::shared_ptr<SnapshotWorkload::Volume>> SnapshotWorkload::create_clone(Volume& volume,
+                                                                               std::shared_ptr<Snapshot> snapshot) {
+  const auto clone = std::make_shared<Volume>(Volume{
+      .name = fmt::format("clone{}", ++last_id_), .parent = snapshot, .unread_source = snapshot, .needs_scan = true});
+  co_await call_api("POST", fmt::format("/v1/snapshots/{}/{}/clones", volume.name, snapshot->name),
+                    {{"name", clone->name}});
+  if (volume.parent != nullptr) cluster_.get_admin().count_event("client.clone_cloned");
+  volumes_.push_back(clone);
+  co_return clone;
+}
+
+// A write that has failed is not repeated, and must not take effect after the rollback.
+Task<> SnapshotWorkload::roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot) {
+  volume.is_paused = true;
+  co_await wait_until([&] { return !volume.has_client; });
+  co_await call_api("POST", fmt::format("/v1/snapshots/{}/{}/rollback", volume.name, snapshot->name));
+  volume.pending_write.reset();
+  volume.unread_source = snapshot;
+  volume.needs_scan = true;
+  volume.is_paused = false;
+}
+
+Task<> SnapshotWorkload::delete_volume(std::shared_ptr<Volume> volume) {
+  volume->is_paused = true;
+  co_await wait_until([&] { return !volume->has_client; });
+  co_await call_api("DELETE", "/v1/volumes/" + volume->name, {{"force", true}});
+  std::erase(volumes_, volume);
+}
+
+Task<> SnapshotWorkload::check_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot) {
+  const std::shared_ptr<Volume> clone = co_await create_clone(volume, snapshot);
+  co_await wait_until([&] { return !clone->needs_scan; });
+  co_await delete_volume(clone);
+}
+
+Task<> SnapshotWorkload::run_random_operation() {
+  const std::shared_ptr<Volume> volume =
+      random_.generate_bool(0.5) ? volumes_.front() : random_.choose_element(volumes_);
+  if (volume->snapshots.empty() || (volume->snapshots.size() < kMaxSnapshotCount && random_.generate_bool(0.4))) {
+    co_return co_await create_snapshot(*volume);
+  }
+  const std::shared_ptr<Snapshot> snapshot = random_.choose_element(volume->snapshots);
+  const uint64_t choice = random_.generate_below(10);
+  if (choice < 2) {
+    if (volumes_.size() < kMaxVolumeCount) co_await create_clone(*volume, snapshot);
+  } else if (choice < 4) {
+    co_await roll_back_volume(*volume, snapshot);
+  } else if (choice < 5) {
+    co_await check_snapshot(*volume, snapshot);
+  } else if (choice < 7 && volume->parent != nullptr) {
+    const auto is_cloned = std::bind_front(&SnapshotWorkload::has_clones, this);
+    if (std::ranges::none_of(volume->snapshots, is_cloned)) co_await delete_volume(volume);
+  } else if (!has_clones(snapshot)) {
+    co_await call_api("DELETE", fmt::format("/v1/snapshots/{}/{}", volume->name, snapshot->name));
+    std::erase(volume->snapshots, snapshot);
+  }
+}
+
+Task<> SnapshotWorkload::check_all_content() {
+  for (const std::shared_ptr<Volume>& volume : volumes_) volume->needs_scan = true;
+  for (const std::shared_ptr<Volume>& volume : std::vector(volumes_)) {
+    for (const std::shared_ptr<Snapshot>& snapshot : volume->snapshots) co_await check_snapshot(*volume, snapshot);
+    co_await wait_until([&] { return !volume->needs_scan && !volume->has_client; });
+  }
+}
+
+Task<> SnapshotWorkload::run_operator() {
+  if (volumes_.empty()) {
+    co_await call_api("POST", "/v1/volumes", {{"name", "image"}, {"size_bytes", kVolumeBytes}});
+    volumes_.push_back(std::make_shared<Volume>("image", Content(kVolumeBlocks)));
+  }
+  while (is_enabled_) {
+    co_await run_random_operation();
+    co_await sleep_for(random_.generate_duration(kOperationInterval));
+  }
+  co_await check_all_content();
+}
+
+}  // namespace strew

@@ -1,0 +1,76 @@
+// Takes, clones, rolls back to and deletes snapshots of volumes that are being written, and checks their content.
+//
+// These volumes are apart from those of Workload. Each has one request at a time, from any gateway, and a failed write
+// is repeated until it is acknowledged. So a volume has one sequence of states, and a snapshot must equal a state
+// between its request and its reply, with any part of the write that was in progress then.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "tests/simulation/harness/cluster.h"
+#include "tests/simulation/harness/history.h"
+
+namespace strew {
+
+// It outlives the cluster's processes, which run its clients.
+class SnapshotWorkload {
+ public:
+  // Called before the cluster is brought up.
+  explicit SnapshotWorkload(SimulatedCluster& cluster);
+
+  void resume();
+  // Stops all changes, and reads every volume and a new clone of every snapshot.
+  Result<> suspend_and_check();
+
+ private:
+  using Content = std::vector<uint32_t>;  // The ID of the write that each block holds. 0 is zeros.
+
+  struct Snapshot {
+    std::string name;
+    Content content;
+    std::vector<ClientRequest> concurrent_writes;  // Cleared by the first read, which fixes the content.
+  };
+  struct Volume {
+    std::string name;
+    Content content;
+    std::shared_ptr<Snapshot> parent;
+    std::shared_ptr<Snapshot> unread_source;  // After a clone or a rollback, until the content has been compared.
+    std::shared_ptr<Snapshot> open_snapshot;  // Between its request and its reply.
+    std::vector<std::shared_ptr<Snapshot>> snapshots;
+    std::optional<ClientRequest> pending_write;
+    bool needs_scan = false;
+    bool is_paused = false;
+    bool has_client = false;
+  };
+
+  static void apply_write(const ClientRequest& write, Content& content);
+  static bool is_possible_content(const Snapshot& snapshot, const Content& content);
+  bool has_work(const Volume& volume) const;
+  bool has_clones(const std::shared_ptr<Snapshot>& snapshot) const;
+
+  Task<> run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions);
+  Task<> use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume);
+  Task<Result<>> send_write(Session& session, Volume& volume);
+  Task<Result<>> scan_volume(Session& session, Volume& volume);
+
+  Task<> run_operator();
+  Task<> run_random_operation();
+  Task<> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
+  Task<> create_snapshot(Volume& volume);
+  Task<std::shared_ptr<Volume>> create_clone(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> delete_volume(std::shared_ptr<Volume> volume);
+  Task<> check_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> check_all_content();
+
+  SimulatedCluster& cluster_;
+  SeededRandom& random_;
+  std::vector<std::shared_ptr<Volume>> volumes_;
+  uint32_t last_id_ = 0;  // For writes and names.
+  bool is_enabled_ = false;
+  std::string current_call_;
+  TaskScope operator_task_;
+};
+
+}  // namespace strew
