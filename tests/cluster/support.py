@@ -67,4 +67,6 @@ def write_until_full(uris, data):
             for handle in handles:
                 handle.pwrite(data, offset)
     assert refusal.value.errnum == errno.ENOSPC
+    for handle in handles:
+        handle.shutdown()
     return offset

@@ -9,16 +9,21 @@ from bench.local_cluster import MIB, wait_until
 from support import assert_fully_redundant, connect_nbd, create_filled_load, write_until_full
 
 
+def fill_cluster(cluster, uris, data):
+    """Writes until ENOSPC, requires that status reports it, and returns the size that all volumes have reached."""
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_until_full, uris, data)
+        wait_until(lambda: get_status(cluster)["is_full"], "status reports a full cluster", 300)
+    return writer.result()
+
+
 def test_full_cluster_restarts_and_resumes_writes_after_trim_and_delete(start_cluster):
     cluster = start_cluster(disk_size_bytes=64 * MIB)
     load = create_filled_load(cluster, 1, 32 * MIB)
     uris = [cluster.create_volume(name, 512 * MIB) for name in ("trimmed", "deleted")]
     data = os.urandom(MIB)
     with load.start("--depth", 2, *MIXED_LOAD, allow_errors=True) as run:
-        with ThreadPoolExecutor() as executor:
-            writer = executor.submit(write_until_full, uris, data)
-            wait_until(lambda: get_status(cluster)["is_full"], "status reports a full cluster", 300)
-        written_bytes = writer.result()
+        written_bytes = fill_cluster(cluster, uris, data)
         assert set(run.stop()["total"]["errors"]) <= {"write ENOSPC"}
     assert written_bytes > 128 * MIB
 
@@ -27,6 +32,8 @@ def test_full_cluster_restarts_and_resumes_writes_after_trim_and_delete(start_cl
     load.verify_volumes()
     for handle in map(connect_nbd, uris):
         assert all(handle.pread(MIB, offset) == data for offset in range(0, written_bytes, MIB))
+    # The restart may free some space, and the trim and the delete must start on a full cluster.
+    fill_cluster(cluster, uris, data)
 
     handle = connect_nbd(uris[0])
     with load.start("--depth", 2, *MIXED_LOAD, allow_errors=True) as run:

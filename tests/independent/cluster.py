@@ -89,7 +89,13 @@ class Cluster:
     def send_signal(self, names, signal_number):
         for process in self.list_processes():
             if process["name"] in names and process["pid"] is not None:
-                os.kill(process["pid"], signal_number)
+                descriptor = os.pidfd_open(process["pid"])
+                try:
+                    # The PID may have been reused since the listing.
+                    if bytes(self.directory) in Path(f"/proc/{process['pid']}/cmdline").read_bytes():
+                        signal.pidfd_send_signal(descriptor, signal_number)
+                finally:
+                    os.close(descriptor)
 
     def kill_processes(self, names, signal_number=signal.SIGKILL):
         self.stopped_names.update(names)

@@ -201,8 +201,11 @@ TEST_F(ChurnTest, LostMachineIsRebuiltOnce) {
   uint64_t lost_bytes = 0;
   for (const uint32_t disk_id : broken_disks) lost_bytes += count_held_bytes(filled_holders, disk_id);
   cluster.crash(cluster.get_node(0), true);
+  const Duration crash_time = simulator.get_time();
   // This only waits out the grace period. lost_bytes counts a short checkpoint chunk as a full one.
   run_until_written(lost_bytes / 2);
+  ASSERT_TRUE(wait_for_health(cluster, "ok"));
+  EXPECT_LE(simulator.get_time() - crash_time, 600s);
   expect_rebuilt_once(lost_bytes);
 }
 

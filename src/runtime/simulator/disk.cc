@@ -74,7 +74,10 @@ void SimulatedDisk::truncate(uint64_t size_bytes) {
 
 void SimulatedDisk::tear_pending_writes() {
   for (const auto& [operation_id, operation] : std::exchange(pending_, {})) {
-    if (operation->is_write && !faults_.is_missing) tear_write(*operation);
+    if (operation->is_write && !faults_.is_missing) {
+      tear_write(*operation);
+      report_if_stored(operation->offset, flatten(operation->data));
+    }
     operation->result = make_error(ErrorCode::kIo, "the operation was interrupted");
     operation->completed.set();
   }
@@ -154,11 +157,15 @@ Result<> SimulatedDisk::execute(const Operation& operation) {
   }
   const double probability = operation.is_write ? faults_.write_error_probability : faults_.read_error_probability;
   if (events_.get_random().generate_bool(probability)) {
-    if (operation.is_write && probability < 1) tear_write(operation);
+    if (operation.is_write && probability < 1) {
+      tear_write(operation);
+      if (write_observer_) failed_writes_.emplace_back(operation.offset, Buffer::copy_from(data.span()));
+    }
     return make_error(ErrorCode::kIo, "input/output error at offset={}", operation.offset);
   }
   if (!operation.is_write) {
     copy_bytes(operation.offset, data.span());
+    report_failed_writes(operation.offset, data.size());
     read_bytes_ += data.size();
     ++read_count_;
     return {};
@@ -180,10 +187,20 @@ void SimulatedDisk::tear_write(const Operation& operation) {
     if (!random.generate_bool(survival_probability)) continue;
     write_bytes(operation.offset + offset, data.span().subspan(offset, kAtomicSectorBytes));
   }
-  const bool is_inside_device = operation.offset + data.size() <= size_bytes_;
-  if (write_observer_ && is_inside_device && std::ranges::equal(read_bytes(operation.offset, data.size()), data)) {
-    write_observer_(operation.offset, data);
-  }
+}
+
+void SimulatedDisk::report_if_stored(uint64_t offset, const Buffer& data) {
+  if (!write_observer_ || offset + data.size() > size_bytes_) return;
+  if (std::ranges::equal(read_bytes(offset, data.size()), data)) write_observer_(offset, data);
+}
+
+void SimulatedDisk::report_failed_writes(uint64_t read_offset, size_t read_size) {
+  std::erase_if(failed_writes_, [&](const auto& write) {
+    const auto& [offset, data] = write;
+    if (offset >= read_offset + read_size || read_offset >= offset + data.size()) return false;
+    report_if_stored(offset, data);
+    return true;
+  });
 }
 
 }  // namespace strew

@@ -53,7 +53,8 @@ class SimulatedDisk {
   Buffer read_bytes(uint64_t offset, size_t size) const;
   void write_bytes(uint64_t offset, Bytes data);
 
-  // The observer is called when a write has completed successfully, or was interrupted with all of its bytes stored.
+  // The observer is called when a write has completed successfully, or a crash interrupted it with all bytes stored.
+  // A write that returned an error with all bytes stored is reported only when it is read back.
   void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
   uint64_t get_size_bytes() const { return size_bytes_; }
   uint64_t get_read_bytes() const { return read_bytes_; }
@@ -77,6 +78,8 @@ class SimulatedDisk {
   void complete(uint64_t operation_id);
   Result<> execute(const Operation& operation);
   void tear_write(const Operation& operation);
+  void report_if_stored(uint64_t offset, const Buffer& data);
+  void report_failed_writes(uint64_t read_offset, size_t read_size);
   void copy_bytes(uint64_t offset, MutableBytes destination) const;
 
   EventQueue& events_;
@@ -89,6 +92,7 @@ class SimulatedDisk {
   std::vector<uint64_t> hung_operation_ids_;
   uint64_t next_operation_id_ = 0;
   WriteObserver write_observer_;
+  std::vector<std::pair<uint64_t, Buffer>> failed_writes_;  // Offset and data, until they are read back.
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_count_ = 0;

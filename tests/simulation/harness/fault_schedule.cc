@@ -66,13 +66,29 @@ void FaultSchedule::run_phase(size_t fault_count) {
   }
   const bool have_faults_ended = simulator_.run_until([this] { return active_count_ == 0; });
   STREW_CHECK(have_faults_ended);
-  // Only the first disks of the expendable nodes move.
-  if (operator_.has_forced_removal()) rotten_disks_.insert({{0, 0}, {1, 0}});
+  if (std::exchange(has_moved_disks_, false) && operator_.has_forced_removal()) replace_removed_disks();
   replace_unreadable_disks();
 }
 
-// Bit rot in a disk's metadata fails the whole disk when it is next opened, and a removed disk is refused on any
-// machine. An operator would replace them.
+// A disk that was removed by force during a move is refused on its new machine, which then lists no disk at that path.
+// Only the first disks of the expendable nodes move. Any other disk must recover unaided.
+void FaultSchedule::replace_removed_disks() {
+  simulator_.run_for(kFailureReportDelay);
+  const Result<nlohmann::json> disks = operator_.call_until_answered("GET", "/v1/disks");
+  if (!disks) return cluster_.report_violation(disks.error().message);
+  for (ClusterMember* node : expendable_nodes_) {
+    const auto is_registered = [&](const nlohmann::json& disk) {
+      return disk.at("machine") == node->process.name && disk.at("path") == SimulatedCluster::get_disk_path(0) &&
+             disk.at("state") != "failed";
+    };
+    if (std::ranges::any_of(*disks, is_registered)) continue;
+    cluster_.get_admin().count_event("schedule.removed_disk_replaced");
+    cluster_.replace_disk(*node, 0);
+    cluster_.start(*node);
+  }
+}
+
+// Bit rot in a disk's metadata fails the whole disk when it is next opened. An operator would replace it.
 void FaultSchedule::replace_unreadable_disks() {
   if (rotten_disks_.empty()) return;
   for (ClusterMember* node : expendable_nodes_) {
@@ -400,6 +416,7 @@ bool FaultSchedule::move_disks(ClusterMember& /*member*/) {
   stop_temporarily(*first, true, generate_duration());
   stop_temporarily(*second, true, generate_duration());
   cluster_.swap_disks(*first, *second);
+  has_moved_disks_ = true;
   return true;
 }
 

@@ -63,6 +63,7 @@ class FaultSchedule {
   bool change_membership(ClusterMember& /*member*/) { return operator_.change_membership(); }
 
   void take_snapshots();
+  void replace_removed_disks();
   void replace_unreadable_disks();
   ClusterMember& wait_for_target();
   ClusterMember& choose_member();
@@ -90,6 +91,7 @@ class FaultSchedule {
   std::map<const SimulatedDisk*, SimulatedDisk::Snapshot> disk_snapshots_;
   SimulatedMetadataStore::Snapshot metadata_snapshot_;
   std::set<std::pair<size_t, size_t>> rotten_disks_;  // An index into expendable_nodes_, and a disk index.
+  bool has_moved_disks_ = false;
 };
 
 }  // namespace strew

@@ -20,12 +20,12 @@ class OperatorSchedule {
   Result<> finish_changes();
   // Whether a disk that seemed replaced was removed by force since finish_changes. It may only have been moved.
   bool has_forced_removal() const { return has_forced_removal_; }
+  Result<nlohmann::json> call_until_answered(const std::string& method, const std::string& path,
+                                             const nlohmann::json& body = {});
 
  private:
   Result<> add_disk();
   Result<> finish_drain(const std::string& disk_path);
-  Result<nlohmann::json> call_until_answered(const std::string& method, const std::string& path,
-                                             const nlohmann::json& body = {});
 
   SimulatedCluster& cluster_;
   SeededRandom& random_;

@@ -107,6 +107,21 @@ TEST(SimulatedDiskTest, CrashTearsAWriteAtSectorBoundaries) {
   for (const size_t size : surviving_sizes) EXPECT_EQ(size % 512, 0);
 }
 
+TEST(SimulatedDiskTest, FailedWriteIsObservedOnlyWhenReadBack) {
+  Simulator simulator;
+  SimulatedProcess& process = simulator.add_process("node");
+  SimulatedDisk& disk = process.add_disk("disk", kMiB);
+  const auto device = process.run(process.open_device("disk")).value();
+  size_t observed_count = 0;
+  disk.set_write_observer([&](uint64_t /*offset*/, const Buffer& /*data*/) { ++observed_count; });
+  disk.set_faults({.write_error_probability = 0.999999});
+  for (size_t index = 0; index < 100; ++index) ASSERT_FALSE(process.run(device->write(0, {make_block(1)})));
+  ASSERT_TRUE(process.run(device->read(kBlockBytes, make_block(0))));
+  EXPECT_EQ(observed_count, 0);
+  ASSERT_TRUE(process.run(device->read(0, make_block(0))));
+  EXPECT_GT(observed_count, 0);
+}
+
 TEST(SimulatedDiskTest, InjectedFaultsReachTheDevice) {
   Simulator simulator;
   SimulatedProcess& process = simulator.add_process("node");
