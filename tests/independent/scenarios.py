@@ -1,5 +1,6 @@
 """Fault scenarios. Each starts and ends at health `ok`, and stays within the documented fault limits."""
 
+import json
 import os
 import signal
 import subprocess
@@ -76,7 +77,10 @@ def fail_disk(harness):
     harness.wait_for_full_redundancy()
     rebuild_seconds = time.monotonic() - start
     harness.verify_disks()
-    ratios = checker.compute_fair_share_ratios(disks_before, cluster.list_disks())
+    disks_after = cluster.list_disks()
+    (Path(harness.history_directory) / f"{harness.generate_name('rebuild')}.json").write_text(
+        json.dumps({"before": disks_before, "after": disks_after}))
+    ratios = checker.compute_fair_share_ratios(disks_before, disks_after)
     harness.log(f"rebuilt in {rebuild_seconds:.1f} s; busiest disk / fair share = {max(ratios.values()):.2f}")
     # With 12 machines only the failed disk's own machine is eligible.
     if len(cluster.get_names("node")) > 12:
@@ -325,12 +329,16 @@ def grow_volume(harness):
 def mix_faults(harness):
     """Faults of all roles begin and end in quick succession. None destroys data, so only safety is required."""
     cluster, generator = harness.cluster, harness.generator
+    nodes_with_io_errors = set()
     with harness.record_window("mixed faults", ALL_ERRORS):
         for _ in range(16):
             role = generator.choice(("node", "node", "gateway", "gateway", "controller", "etcd", "disk", "network"))
             if role == "disk":
-                path = str(generator.choice(cluster.get_disk_files(harness.choose_processes("node", 1)[0])))
+                (node,) = harness.choose_processes("node", 1)
+                path = str(generator.choice(cluster.get_disk_files(node)))
                 fault = generator.choice(("pause", "slow", "fail"))
+                if fault == "fail":
+                    nodes_with_io_errors.add(node)
                 harness.log(f"{fault} {path}")
                 # The file of a removed disk may be unknown to its node.
                 if cluster.try_command("local", "fault", cluster.directory, path, fault).returncode == 0:
@@ -348,6 +356,8 @@ def mix_faults(harness):
                 harness.log("end all faults")
                 cluster.end_faults()
                 harness.sleep_between(0, 2)
+        # After an I/O error, a disk stays failed until its node restarts.
+        cluster.kill_processes(nodes_with_io_errors)
         harness.recover()
     harness.verify_disks()
 
