@@ -22,6 +22,9 @@ struct WorkloadSettings {
   double burst_factor = 0;          // A bursting volume adds this multiple of its mean rate. 0 disables bursts.
 };
 
+// Skewed, bursty VM traffic.
+WorkloadSettings make_cloud_workload();
+
 class RequestGenerator {
  public:
   RequestGenerator(const WorkloadSettings& settings, uint64_t seed);
