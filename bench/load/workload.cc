@@ -17,14 +17,14 @@ constexpr uint64_t kScatterPrime = (uint64_t{1} << 61) - 1;
 WorkloadSettings make_cloud_workload() {
   constexpr uint32_t kKiB = 1024;
   WorkloadSettings workload;
-    // The mean is 32 KiB, and 70% of the requests are under 16 KiB.
-    workload.sizes_bytes = {4 * kKiB,  8 * kKiB,   12 * kKiB,  16 * kKiB, 32 * kKiB,
-                            64 * kKiB, 128 * kKiB, 256 * kKiB, 512 * kKiB};
-    workload.size_weights = {45, 18, 7, 8, 6, 7, 5, 2.6, 1.4};
-    workload.pattern = AddressPattern::kZipf;
-    workload.uniform_read_percent = 50;
-    workload.volume_skew = 1.2;
-    workload.burst_factor = 100;
+  // The mean is 32 KiB, and 70% of the requests are under 16 KiB.
+  workload.sizes_bytes = {4 * kKiB,  8 * kKiB,   12 * kKiB,  16 * kKiB, 32 * kKiB,
+                          64 * kKiB, 128 * kKiB, 256 * kKiB, 512 * kKiB};
+  workload.size_weights = {45, 18, 7, 8, 6, 7, 5, 2.6, 1.4};
+  workload.pattern = AddressPattern::kZipf;
+  workload.uniform_read_percent = 50;
+  workload.volume_skew = 1.2;
+  workload.burst_factor = 100;
   return workload;
 }
 

@@ -152,8 +152,8 @@ std::pair<double, double> measure_policy(Policy policy, const WorkloadSettings& 
   Model model(policy, live_fraction);
   RequestGenerator generator(workload, 1);
   std::mt19937_64 random(2);
-  std::discrete_distribution<uint32_t> volumes(
-      kVolumeCount, 0.5, kVolumeCount + 0.5, [&](double rank) { return std::pow(rank, -workload.volume_skew); });
+  std::discrete_distribution<uint32_t> volumes(kVolumeCount, 0.5, kVolumeCount + 0.5,
+                                               [&](double rank) { return std::pow(rank, -workload.volume_skew); });
   const auto flush_live_data = [&](uint64_t pass_count) {
     while (model.flushed_blocks < pass_count * kBlockCount) {
       const Request request = generator.generate_request(kVolumeBlocks, 0);
@@ -171,9 +171,10 @@ std::pair<double, double> measure_policy(Policy policy, const WorkloadSettings& 
 void compare_policies() {
   WorkloadSettings cloud = make_cloud_workload();
   cloud.write_percent = 100;
-  const std::array loads{Load{"cloud", cloud},
-                         Load{"Zipf 0.9", {.write_percent = 100, .pattern = AddressPattern::kZipf, .zipf_exponent = 0.9}},
-                         Load{"uniform", {.write_percent = 100}}};
+  const std::array loads{
+      Load{"cloud", cloud},
+      Load{"Zipf 0.9", {.write_percent = 100, .pattern = AddressPattern::kZipf, .zipf_exponent = 0.9}},
+      Load{"uniform", {.write_percent = 100}}};
   const std::array policies{
       Policy{"greedy, no separation", Selection::kGreedy, Separation::kNone},
       Policy{"greedy", Selection::kGreedy, Separation::kRelocations},

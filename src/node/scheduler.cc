@@ -80,6 +80,7 @@ Task<Result<>> DiskScheduler::submit(Operation operation, uint64_t offset, Buffe
   const bool was_slow =
       last_completion_time_ - record.start_time > settings_.slow_latency + get_transfer_allowance(record.size_bytes);
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
+  if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", record.size_bytes);
   if (permit.get_size() == 0) scheduler_.record_client_bytes(record.size_bytes);
   permit.complete();
   co_return result;

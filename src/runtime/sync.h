@@ -118,6 +118,7 @@ class Semaphore {
   // A count above the capacity takes the whole capacity.
   [[nodiscard]] Awaiter acquire(uint64_t count = 1) { return {this, std::min(count, capacity_)}; }
   uint64_t get_available() const { return available_; }
+  bool has_waiters() const { return !queue_.empty(); }
 
  private:
   void grant_permits() {

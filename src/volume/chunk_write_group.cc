@@ -73,6 +73,7 @@ Task<> write_group(Volume& volume, std::shared_ptr<ChunkWriteGroup> group) {
   BufferChain data;
   for (auto& [first, member] : group->members) data.push_back(std::move(member.data));
   if (data.size() > 1) volume.get_runtime().count_event("volume.writes_merged", data.size());
+  volume.get_runtime().count_event("volume.blocks_written_directly", group->block_count);
   Result<UncommittedChunk> written = co_await volume.write_chunk(std::move(data), wire::TRAFFIC_CLIENT);
   if (written) {
     submit_members(volume, *group, std::move(*written));

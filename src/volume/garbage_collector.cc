@@ -1,202 +1,210 @@
 #include "volume/garbage_collector.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
-
-#include "volume/index_scan.h"
-#include "volume/victim_selection.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kMaxConcurrentPasses = 8;
-// The blocks of a group are in memory together, and are sorted by address.
-constexpr uint64_t kChunksPerGroup = 4;
-constexpr size_t kMaxConcurrentReads = 16;
-// Dead blocks up to this many between live ones are read too, which saves a request.
-constexpr uint32_t kMaxReadGapBlocks = 16;
-constexpr size_t kVolumesPerYield = 256;
-constexpr double kThresholdStep = 0.02;
-constexpr Duration kBusyDelay = 10ms;
-constexpr Duration kIdleDelay = 50ms;
-constexpr Duration kRelaxedDelay = 500ms;
-constexpr Duration kFailureDelay = 500ms;
-
-struct LiveExtent {
-  Extent extent;
-  Buffer data;  // Empty until it has been read.
-};
-
-// Returns the victims' extents by chunk and offset.
-Task<Result<std::vector<LiveExtent>>> find_live_extents(Volume& volume, const std::vector<ChunkUsage>& victims) {
-  absl::flat_hash_set<uint64_t> serials;
-  for (const ChunkUsage& victim : victims) serials.insert(victim.chunk.id.get_serial());
-  std::vector<LiveExtent> live;
-  CO_RETURN_IF_ERROR(co_await scan_index(volume, [&](const Extent& extent) {
-    if (serials.contains(extent.chunk.id.get_serial())) live.push_back({extent});
-  }));
-  std::ranges::sort(live, {}, [](const LiveExtent& entry) {
-    return std::pair(entry.extent.chunk.id.get_serial(), entry.extent.chunk_offset);
-  });
-  co_return live;
-}
-
-// Requires extents of one chunk, in chunk order.
-Task<> read_adjacent_extents(Volume& volume, std::span<LiveExtent> extents) {
-  const Extent& first = extents.front().extent;
-  const Extent& last = extents.back().extent;
-  const uint32_t block_count = last.chunk_offset + last.blocks.get_count() - first.chunk_offset;
-  const Result<BufferChain> pieces = co_await volume.get_context().services.chunks.read_chunk(
-      first.chunk, first.chunk_offset, block_count, wire::TRAFFIC_GC);
-  if (!pieces) co_return;
-  const Buffer data = flatten(*pieces);
-  for (LiveExtent& live : extents) {
-    live.data = data.slice((live.extent.chunk_offset - first.chunk_offset) * kBlockBytes,
-                           live.extent.blocks.get_count() * kBlockBytes);
-  }
-}
-
-Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live) {
-  TaskScope reads(volume.get_runtime());
-  for (size_t first = 0, end = 1; first < live.size(); ++end) {
-    const Extent& last = live[end - 1].extent;
-    if (end < live.size() && live[end].extent.chunk == last.chunk &&
-        live[end].extent.chunk_offset <= last.chunk_offset + last.blocks.get_count() + kMaxReadGapBlocks) {
-      continue;
-    }
-    co_await reads.join(kMaxConcurrentReads - 1);
-    reads.spawn(read_adjacent_extents(volume, live.subspan(first, end - first)));
-    first = end;
-  }
-  co_await reads.join();
-}
-
-// Writes one chunk, and moves to it the blocks that are still where they were read from.
-Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved) {
-  BufferChain data;
-  for (const LiveExtent& live : moved) data.push_back(live.data);
-  volume.get_runtime().count_event("gc.blocks_written", get_total_size(data) / kBlockBytes);
-  CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_GC));
-
-  const BlockSet pending = volume.get_state().get_pending_index_changes();
-  std::vector<Extent> extents;
-  uint32_t chunk_offset = 0;
-  for (const LiveExtent& live : moved) {
-    const Extent target{live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset};
-    chunk_offset += live.extent.blocks.get_count();
-    // The base has not been replaced since the scan, so a block that is not in the overlay has not changed.
-    volume.get_state().get_index().get_overlay().visit_extents(live.extent.blocks, [&](const Extent& current) {
-      if (current.kind == Extent::Kind::kUnknown || current == live.extent.slice(current.blocks)) {
-        pending.visit_gaps(current.blocks, [&](BlockRange gap) { append_extent(extents, target.slice(gap)); });
-      } else {
-        volume.get_runtime().count_event("gc.overwritten_extent_skipped");
-      }
-      return true;
-    });
-  }
-  // A handoff needs an index that no longer changes.
-  if (volume.get_phase() != Volume::Phase::kServing) extents.clear();
-  co_return co_await volume.commit_chunk(RecordType::kRelocation, std::move(written), std::move(extents));
-}
-
-// Cuts the extents into groups of exactly group_blocks, apart from the last.
-std::vector<std::vector<LiveExtent>> split_into_groups(const std::vector<LiveExtent>& live, uint64_t group_blocks) {
-  std::vector<std::vector<LiveExtent>> groups;
-  uint64_t free_blocks = 0;
-  for (const auto& [extent, data] : live) {
-    for (uint64_t done = 0; done < extent.blocks.get_count();) {
-      if (free_blocks == 0) {
-        groups.emplace_back();
-        free_blocks = group_blocks;
-      }
-      const uint64_t count = std::min(free_blocks, extent.blocks.get_count() - done);
-      const uint64_t first = extent.blocks.first + done;
-      groups.back().push_back({extent.slice({first, first + count}),
-                               data.empty() ? data : data.slice(done * kBlockBytes, count * kBlockBytes)});
-      done += count;
-      free_blocks -= count;
-    }
-  }
-  return groups;
-}
-
-// Returns whether every block was read and relocated.
-Task<bool> collect_group(Volume& volume, std::vector<LiveExtent> live, Semaphore& slots) {
-  const Semaphore::Permit permit = co_await slots.acquire();
-  if (volume.get_phase() != Volume::Phase::kServing) co_return false;
-  co_await read_live_extents(volume, live);
-  const size_t unread_count = std::erase_if(live, [](const LiveExtent& entry) { return entry.data.empty(); });
-  std::ranges::sort(live, {}, [](const LiveExtent& entry) { return entry.extent.blocks.first; });
-  std::vector<Task<Result<>>> relocations;
-  for (std::vector<LiveExtent>& moved : split_into_groups(live, volume.get_context().settings.chunk_blocks)) {
-    relocations.push_back(relocate_extents(volume, std::move(moved)));
-  }
-  const std::vector<Result<>> results = co_await await_all(std::move(relocations));
-  co_return unread_count == 0 && std::ranges::all_of(results, &Result<>::has_value);
-}
+// A round ends at a volume whose score is below this share of the first one's.
+constexpr double kMinRelativeScore = 0.8;
+// A volume without victims is examined again when min_score has fallen to this share.
+constexpr double kReexaminationRatio = 0.8;
+// Without writes, chunks age and space is freed at these rates.
+constexpr double kIdleAgingBlocksPerSecond = 4096;
+constexpr double kIdleReclaimBlocksPerSecond = 16384;
+constexpr double kFullClusterSpeedup = 8;
+constexpr double kMinToleratedBacklogChunks = 16;
+// These keep the ranking and the index scans to a few percent of a core.
+constexpr Duration kRoundDurationPerItem = 5us;
+constexpr Duration kPassDurationPerExtent = 50us;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kIdleInterval = 50ms;
+constexpr Duration kRelaxedInterval = 500ms;
+constexpr Duration kMaxWait = 1s;
+constexpr Duration kRetryDelay = 3s;
 
 }  // namespace
 
-std::vector<ChunkUsage> GarbageCollector::find_victims(Volume& volume, double threshold) {
+bool GarbageCollector::can_collect(Volume& volume) const {
+  const auto history = histories_.find(volume.get_id());
+  const bool is_lock_held = history != histories_.end() && !history->second.lock.expired();
+  const Semaphore& lock = volume.get_base_lock();
+  return volume.get_phase() == Volume::Phase::kServing &&
+         (is_lock_held ? !lock.has_waiters() : lock.get_available() > 0) && !context_.journal.is_stalled() &&
+         context_.services.chunks.check_writable(wire::TRAFFIC_GC);
+}
+
+Selection GarbageCollector::select_chunks(Volume& volume, double min_score) {
+  History& history = histories_[volume.get_id()];
+  if (history.epoch != volume.get_epoch()) history = {.epoch = volume.get_epoch()};
+  history.timeline.add_sample(volume.get_next_serial(), clock_blocks_);
   VolumeIndex& index = volume.get_state().get_index();
-  const auto last = examinations_.find(volume.get_id());
-  if (last != examinations_.end() && last->second.chunk_change_count == volume.get_chunk_change_count() &&
-      last->second.live_blocks == index.get_live_blocks() && threshold < last->second.threshold + kThresholdStep) {
+  const std::optional<Examination>& last = history.examination;
+  if (last && last->chunk_change_count == volume.get_chunk_change_count() &&
+      last->live_blocks == index.get_live_blocks() && min_score >= kReexaminationRatio * last->min_score) {
     return {};
   }
+  if (volume.get_phase() != Volume::Phase::kServing) return {};
   if (!index.is_resolved()) index.request_resolution();
-  std::vector<ChunkUsage> candidates;
+  const TimePoint now = context_.services.runtime.now();
+  absl::erase_if(history.retry_times, [&](const auto& entry) { return entry.second <= now; });
+  std::vector<Candidate> candidates;
+  bool may_change = !index.is_resolved() || !history.retry_times.empty();
   index.visit_chunks([&](const ChunkUsage& usage) {
-    if (get_utilization(usage) <= threshold) candidates.push_back(usage);
+    ++examined_count_;
+    const double utilization = get_utilization(usage);
+    const bool is_sparse = utilization <= kMinCollectionThreshold;
+    if (utilization > kMaxCollectionThreshold || (!is_sparse && get_score(usage, kMaxAgeWeight) <= min_score)) return;
+    const uint64_t serial = usage.chunk.id.get_serial();
+    if (volume.is_chunk_shared(usage.chunk.id) || history.retry_times.contains(serial)) return;
+    const double score =
+        get_score(usage, get_age_weight(history.timeline.get_age(serial, clock_blocks_), stored_blocks_));
+    if (is_sparse || score > min_score) {
+      candidates.push_back({usage, score});
+    } else {
+      may_change = true;
+    }
   });
-  std::vector<ChunkUsage> victims =
-      select_victims(std::move(candidates), threshold, context_.settings.chunk_blocks, index.get_extent_count());
-  if (victims.empty() && index.is_resolved()) {
-    examinations_[volume.get_id()] = {volume.get_chunk_change_count(), index.get_live_blocks(), threshold};
-  } else {
-    examinations_.erase(volume.get_id());
+  Selection selection =
+      select_best_candidates(std::move(candidates), context_.settings.chunk_blocks, index.get_extent_count());
+  history.examination.reset();
+  if (selection.victims.empty() && !may_change) {
+    history.examination = {volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
   }
-  return victims;
+  return selection;
 }
 
-Task<> GarbageCollector::collect_chunks(std::shared_ptr<Volume> volume, std::vector<ChunkUsage> victims) {
-  const Semaphore::Permit lock = co_await volume->get_base_lock().acquire();
-  const Result<std::vector<LiveExtent>> live = co_await find_live_extents(*volume, victims);
-  std::vector<Task<bool>> groups;
-  for (std::vector<LiveExtent>& group :
-       split_into_groups(live.value_or(std::vector<LiveExtent>()), kChunksPerGroup * context_.settings.chunk_blocks)) {
-    groups.push_back(collect_group(*volume, std::move(group), group_slots_));
+Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
+  if (histories_.size() > volumes_.size()) {
+    std::erase_if(histories_, [&](const auto& entry) { return !volumes_.contains(entry.first); });
   }
-  const std::vector<bool> results = co_await await_all(std::move(groups));
-  context_.services.runtime.count_event("gc.chunks_collected", victims.size());
-  // Victims of the base are listed until the relocations are resolved, and a pass that finds them empty is wasted.
-  if (results.empty()) co_await sleep_for(kIdleDelay);
-  if (!live || std::ranges::count(results, false) > 0) co_await sleep_for(kFailureDelay);
+  clock_blocks_ =
+      context_.pacer.get_written_blocks() +
+      static_cast<uint64_t>(kIdleAgingBlocksPerSecond * to_seconds(context_.services.runtime.now() - start_time_));
+  const double min_score = get_min_score(context_.services.chunks.get_free_fraction());
+  examined_count_ = volumes_.size();
+  uint64_t stored_blocks = 0;
+  const bool is_writable = !context_.journal.is_stalled() && context_.services.chunks.check_writable(wire::TRAFFIC_GC);
+  std::vector<Proposal> proposals;
+  if (!is_writable) co_return proposals;
+  co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
+    stored_blocks += volume->get_state().get_index().get_stored_blocks();
+    Selection selection = select_chunks(*volume, min_score);
+    if (!selection.victims.empty()) proposals.push_back({volume, std::move(selection)});
+  });
+  stored_blocks_ = stored_blocks;
+  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) { return entry.selection.score; });
+  co_return proposals;
 }
+
+// Returns false at the deadline, and once the pass, if any, is finished.
+Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoint deadline,
+                                            const CollectionPass* pass) {
+  const bool is_sparse = get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
+  while (pass == nullptr || !pass->is_finished()) {
+    const TimePoint now = context_.services.runtime.now();
+    const double free_fraction = context_.services.chunks.get_free_fraction();
+    const double ratio = get_reclaim_ratio(selection.score, free_fraction);
+    const double idle_factor = free_fraction == 0 ? kFullClusterSpeedup : std::max(ratio - 1, is_sparse ? 1.0 : 0.0);
+    context_.pacer.set_pace(
+        {.reclaim_ratio = ratio,
+         .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,
+         .tolerated_backlog_blocks = std::max(kMinToleratedBacklogChunks * context_.settings.chunk_blocks,
+                                              free_fraction * static_cast<double>(stored_blocks_) / 2)},
+        now);
+    if (context_.pacer.is_collection_due()) co_return true;
+    if (now >= deadline) break;
+    co_await sleep_for(kPollInterval);
+  }
+  co_return false;
+}
+
+void GarbageCollector::defer_chunk(const ChunkId& id) {
+  histories_[id.volume].retry_times[id.get_serial()] = context_.services.runtime.now() + kRetryDelay;
+}
+
+Task<> GarbageCollector::run_step(CollectionPass::Step step, Semaphore::Permit /*permit*/) {
+  context_.pacer.begin_collection(step.saved_blocks);
+  for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+  co_await step.task;
+  for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+  context_.pacer.end_collection(step.saved_blocks);
+}
+
+Task<Result<CollectionPass>> GarbageCollector::start_pass(std::shared_ptr<Volume> volume,
+                                                          std::vector<ChunkUsage> victims, bool can_leave_remainder) {
+  std::shared_ptr<LockedVolume> locked = histories_[volume->get_id()].lock.lock();
+  if (locked == nullptr || locked->volume != volume) {
+    locked = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+    histories_[volume->get_id()].lock = locked;
+  }
+  co_return co_await CollectionPass::start(std::move(locked), std::move(victims), can_leave_remainder);
+}
+
+Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selection& selection, TaskScope& steps) {
+  // On a full cluster every step must free space.
+  const bool can_leave_remainder = selection.has_more && context_.services.chunks.get_free_fraction() > 0;
+  Result<CollectionPass> pass = co_await start_pass(volume, selection.victims, can_leave_remainder);
+  if (!pass) {
+    for (const ChunkUsage& usage : selection.victims) defer_chunk(usage.chunk.id);
+    co_return;
+  }
+  const TimePoint deadline = context_.services.runtime.now() + kMaxWait +
+                             kPassDurationPerExtent * volume->get_state().get_index().get_extent_count();
+  while (co_await wait_until_due(selection, deadline, &*pass)) {
+    Semaphore::Permit permit = co_await step_slots_.acquire();
+    steps.spawn(run_step(pass->take_step(), std::move(permit)));
+  }
+}
+
+Task<> GarbageCollector::merge_short_chunks() {
+  while (true) {
+    merger_.remove_detached_volumes(volumes_);
+    std::vector<std::pair<std::shared_ptr<Volume>, std::vector<ChunkUsage>>> merges;
+    co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
+      std::vector<ChunkUsage> victims =
+          can_collect(*volume) ? merger_.find_victims(*volume) : std::vector<ChunkUsage>();
+      if (!victims.empty()) merges.emplace_back(volume, std::move(victims));
+    });
+    for (auto& [volume, victims] : merges) {
+      Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
+      while (pass && !pass->is_finished()) {
+        CollectionPass::Step step = pass->take_step();
+        for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+        co_await step.task;
+      }
+    }
+    merges.clear();
+    co_await sleep_for(kRelaxedInterval);
+  }
+}
+
+Duration GarbageCollector::get_round_duration() const { return kRoundDurationPerItem * examined_count_; }
 
 Task<> GarbageCollector::run() {
-  TaskScope passes(context_.services.runtime);
+  Runtime& runtime = context_.services.runtime;
+  TaskScope tasks(runtime);
+  tasks.spawn(merge_short_chunks());
   while (true) {
-    std::erase_if(examinations_, [&](const auto& entry) { return !volumes_.contains(entry.first); });
-    merger_.remove_detached_volumes(volumes_);
-    double threshold = kMinCollectionThreshold;
-    size_t visited_count = 0;
-    for (auto next = volumes_.begin(); next != volumes_.end();) {
-      const std::shared_ptr<Volume> volume = next->second;
-      co_await passes.join(kMaxConcurrentPasses - 1);
-      threshold = get_collection_threshold(context_.services.chunks.get_free_fraction());
-      if (volume->get_phase() == Volume::Phase::kServing && volume->get_base_lock().get_available() > 0 &&
-          !context_.journal.is_stalled() && context_.services.chunks.check_writable(wire::TRAFFIC_GC)) {
-        std::vector<ChunkUsage> victims = find_victims(*volume, threshold);
-        if (victims.empty()) victims = merger_.find_victims(*volume);
-        if (!victims.empty()) passes.spawn(collect_chunks(volume, std::move(victims)));
-      }
-      if (++visited_count % kVolumesPerYield == 0) co_await yield_to_io();
-      next = volumes_.upper_bound(volume->get_id());
+    const std::vector<Proposal> proposals = co_await rank_volumes();
+    const TimePoint end_time = runtime.now() + get_round_duration();
+    if (proposals.empty()) {
+      context_.pacer.set_pace({}, runtime.now());
+      const bool has_room =
+          get_collection_threshold(context_.services.chunks.get_free_fraction()) == kMinCollectionThreshold;
+      co_await sleep_for(has_room ? kRelaxedInterval : kIdleInterval);
     }
-    const Duration idle_delay = threshold > kMinCollectionThreshold ? kIdleDelay : kRelaxedDelay;
-    co_await sleep_for(passes.get_task_count() > 0 ? kBusyDelay : idle_delay);
+    double first_score = 0;
+    for (const auto& [weak_volume, selection] : proposals) {
+      const bool is_leading = selection.score >= kMinRelativeScore * first_score;
+      if (runtime.now() > end_time + (is_leading ? kMaxWait : Duration())) break;
+      if (!co_await wait_until_due(selection, end_time + kMaxWait, nullptr)) break;
+      const std::shared_ptr<Volume> volume = weak_volume.lock();
+      if (volume == nullptr || !can_collect(*volume)) continue;
+      first_score = std::max(first_score, selection.score);
+      co_await run_pass(volume, selection, tasks);
+    }
+    co_await sleep_until(std::max(end_time, runtime.now() + (first_score > 0 ? Duration() : kPollInterval)));
   }
 }
 

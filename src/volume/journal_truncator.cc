@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxConcurrentVolumes = 256;
 constexpr uint64_t kEncodedExtentBytes = 16;
 constexpr Duration kMinInterval = 2ms;
+// Each round visits every volume, which this keeps to a few percent of a core.
+constexpr Duration kIntervalPerVolume = 4us;
 constexpr Duration kMaxInterval = 100ms;
 constexpr Duration kFailureDelay = 100ms;
 
@@ -107,7 +109,7 @@ Task<> JournalTruncator::run() {
     }
     due.clear();
     const bool was_busy = jobs.get_task_count() > 0;
-    co_await sleep_for(kMinInterval);
+    co_await sleep_for(std::max<Duration>(kMinInterval, kIntervalPerVolume * volumes_.size()));
     if (!was_busy || jobs.get_task_count() > 0) co_await has_work_.wait(context_.services.runtime.now() + kMaxInterval);
   }
 }

@@ -15,10 +15,18 @@ Task<> read_adjacent_extents(Volume& volume, std::span<LiveExtent> extents) {
   const Result<BufferChain> pieces = co_await volume.get_context().services.chunks.read_chunk(
       first.chunk, first.chunk_offset, block_count, wire::TRAFFIC_GC);
   if (!pieces) co_return;
-  const Buffer data = flatten(*pieces);
+  auto piece = pieces->begin();
+  uint64_t piece_offset = first.chunk_offset * kBlockBytes;
   for (LiveExtent& live : extents) {
-    live.data = data.slice((live.extent.chunk_offset - first.chunk_offset) * kBlockBytes,
-                           live.extent.blocks.get_count() * kBlockBytes);
+    uint64_t offset = live.extent.chunk_offset * kBlockBytes;
+    const uint64_t end_offset = offset + live.extent.blocks.get_count() * kBlockBytes;
+    // Extents of several snapshots may overlap.
+    while (piece_offset > offset) piece_offset -= (--piece)->size();
+    for (; offset < end_offset; offset += live.data.back().size()) {
+      while (piece_offset + piece->size() <= offset) piece_offset += (piece++)->size();
+      live.data.push_back(
+          piece->slice(offset - piece_offset, std::min(end_offset, piece_offset + piece->size()) - offset));
+    }
   }
 }
 
@@ -39,10 +47,10 @@ Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live) {
   co_await reads.join();
 }
 
-std::vector<std::vector<LiveExtent>> split_into_groups(const std::vector<LiveExtent>& live, uint64_t group_blocks) {
+std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> live, uint64_t group_blocks) {
   std::vector<std::vector<LiveExtent>> groups;
   uint64_t free_blocks = 0;
-  for (const auto& [extent, data] : live) {
+  for (auto& [extent, data] : live) {
     for (uint64_t done = 0; done < extent.blocks.get_count();) {
       if (free_blocks == 0) {
         groups.emplace_back();
@@ -50,8 +58,12 @@ std::vector<std::vector<LiveExtent>> split_into_groups(const std::vector<LiveExt
       }
       const uint64_t count = std::min(free_blocks, extent.blocks.get_count() - done);
       const uint64_t first = extent.blocks.first + done;
-      groups.back().push_back({extent.slice({first, first + count}),
-                               data.empty() ? data : data.slice(done * kBlockBytes, count * kBlockBytes)});
+      LiveExtent& part = groups.back().emplace_back(extent.slice({first, first + count}));
+      if (count == extent.blocks.get_count()) {
+        part.data.swap(data);
+      } else if (!data.empty()) {
+        part.data = slice_chain(data, done * kBlockBytes, count * kBlockBytes);
+      }
       done += count;
       free_blocks -= count;
     }

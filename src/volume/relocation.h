@@ -9,14 +9,14 @@ namespace strew {
 
 struct LiveExtent {
   Extent extent;
-  Buffer data;  // Empty until it has been read.
+  BufferChain data;  // Empty until it has been read.
 };
 
 // Requires extents in chunk and offset order. The data of those that cannot be read stays empty.
 Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live);
 
 // Cuts the extents into groups of exactly group_blocks, apart from the last.
-std::vector<std::vector<LiveExtent>> split_into_groups(const std::vector<LiveExtent>& live, uint64_t group_blocks);
+std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> live, uint64_t group_blocks);
 
 // Appends the parts of target whose blocks the index still maps as source does, and that are not in pending. Requires
 // that the base of the index has not been replaced since source was looked up.

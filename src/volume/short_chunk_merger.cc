@@ -82,7 +82,8 @@ std::vector<ChunkUsage> ShortChunkMerger::find_victims(Volume& volume) {
   std::vector<ChunkUsage> victims;
   index.visit_chunks([&](const ChunkUsage& usage) {
     const uint64_t serial = usage.chunk.id.get_serial();
-    if (usage.chunk.block_count < settings.chunk_blocks && serial >= round.next_serial && serial < round.end_serial) {
+    if (usage.chunk.block_count < settings.chunk_blocks && serial >= round.next_serial && serial < round.end_serial &&
+        !volume.is_chunk_shared(usage.chunk.id)) {
       victims.push_back(usage);
     }
   });

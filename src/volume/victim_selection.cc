@@ -1,6 +1,7 @@
 #include "volume/victim_selection.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace strew {
 namespace {
@@ -8,18 +9,58 @@ namespace {
 constexpr uint64_t kMinChunksPerPass = 4;
 constexpr uint64_t kScannedExtentsPerMovedBlock = 16;
 constexpr uint64_t kScannedExtentsPerSavedBlock = 256;
+// A pass takes at least this share of the candidates, which bounds the cost of sorting them.
+constexpr size_t kCandidatesPerVictim = 64;
+constexpr double kMinAgeWeight = 0.2;
+// GC keeps kFreeFractionAtUnitScore x score ^ kFreeFractionExponent free.
+constexpr double kFreeFractionAtUnitScore = 0.025;
+constexpr double kFreeFractionExponent = 1.5;
+constexpr double kMaxReclaimRatio = 2;
+constexpr size_t kMaxTimelineSamples = 32;
 
-// The disk space of a chunk's data fragments, in blocks. Each has one more sector for its checksums.
-uint64_t get_footprint(uint64_t block_count) { return round_up(block_count, kDataFragmentCount) + kDataFragmentCount; }
+double get_balanced_score(double free_fraction) {
+  return std::pow(free_fraction / kFreeFractionAtUnitScore, 1 / kFreeFractionExponent);
+}
+
+bool is_worthwhile(std::span<const ChunkUsage> victims, uint32_t chunk_blocks, uint64_t extent_count) {
+  uint64_t live_blocks = 0;
+  uint64_t old_footprint = 0;
+  for (const ChunkUsage& usage : victims) {
+    live_blocks += usage.live_blocks;
+    old_footprint += get_footprint(usage.chunk.block_count);
+  }
+  const uint64_t remainder = live_blocks % chunk_blocks;
+  const uint64_t new_footprint =
+      live_blocks / chunk_blocks * get_footprint(chunk_blocks) + (remainder > 0 ? get_footprint(remainder) : 0);
+  // At least half of the space that is not live must be freed.
+  return 2 * new_footprint <= live_blocks + old_footprint &&
+         new_footprint + extent_count / kScannedExtentsPerSavedBlock < old_footprint;
+}
 
 }  // namespace
 
-double get_collection_threshold(double free_fraction) {
-  return std::clamp(1.0 - 5.0 * free_fraction, kMinCollectionThreshold, kMaxCollectionThreshold);
-}
+uint64_t get_footprint(uint64_t block_count) { return round_up(block_count, kDataFragmentCount) + kDataFragmentCount; }
 
 double get_utilization(const ChunkUsage& usage) {
   return static_cast<double>(usage.live_blocks) / static_cast<double>(get_footprint(usage.chunk.block_count));
+}
+
+double get_age_weight(uint64_t age_blocks, uint64_t stored_blocks) {
+  const double relative_age = static_cast<double>(age_blocks) / static_cast<double>(stored_blocks + 1);
+  return std::clamp(std::sqrt(relative_age), kMinAgeWeight, kMaxAgeWeight);
+}
+
+double get_score(const ChunkUsage& usage, double age_weight) { return (1 / get_utilization(usage) - 1) * age_weight; }
+
+double get_reclaim_ratio(double score, double free_fraction) {
+  const double balanced_free_fraction = kFreeFractionAtUnitScore * std::pow(score, kFreeFractionExponent);
+  return std::max(0.0, kMaxReclaimRatio - free_fraction / balanced_free_fraction);
+}
+
+double get_min_score(double free_fraction) { return get_balanced_score(free_fraction / kMaxReclaimRatio); }
+
+double get_collection_threshold(double free_fraction) {
+  return std::clamp(1 / (1 + get_balanced_score(free_fraction)), kMinCollectionThreshold, kMaxCollectionThreshold);
 }
 
 uint64_t get_max_pass_blocks(uint32_t chunk_blocks, uint64_t extent_count) {
@@ -30,23 +71,62 @@ std::vector<ChunkUsage> select_victims(std::vector<ChunkUsage> candidates, doubl
                                        uint64_t extent_count) {
   std::ranges::stable_sort(candidates, {}, get_utilization);
   const uint64_t max_blocks = get_max_pass_blocks(chunk_blocks, extent_count);
-  uint64_t live_blocks = 0;
-  uint64_t old_footprint = 0;
   size_t count = 0;
-  for (; count < candidates.size(); ++count) {
-    const ChunkUsage& usage = candidates[count];
-    if (get_utilization(usage) > threshold || live_blocks + usage.live_blocks > max_blocks) break;
-    live_blocks += usage.live_blocks;
-    old_footprint += get_footprint(usage.chunk.block_count);
+  for (uint64_t live_blocks = 0; count < candidates.size(); ++count) {
+    live_blocks += candidates[count].live_blocks;
+    if (get_utilization(candidates[count]) > threshold || live_blocks > max_blocks) break;
   }
-  const uint64_t remainder = live_blocks % chunk_blocks;
-  const uint64_t new_footprint =
-      live_blocks / chunk_blocks * get_footprint(chunk_blocks) + (remainder > 0 ? get_footprint(remainder) : 0);
-  const bool is_worthwhile =
-      static_cast<double>(new_footprint) <= (1 + threshold) / 2 * static_cast<double>(old_footprint) &&
-      new_footprint + extent_count / kScannedExtentsPerSavedBlock <= old_footprint;
-  candidates.resize(is_worthwhile ? count : 0);
+  candidates.resize(count);
+  if (!is_worthwhile(candidates, chunk_blocks, extent_count)) return {};
   return candidates;
+}
+
+Selection select_best_candidates(std::vector<Candidate> candidates, uint32_t chunk_blocks, uint64_t extent_count) {
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
+  const uint64_t min_blocks = std::max<uint64_t>(chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
+  Selection selection;
+  uint64_t live_blocks = 0;
+  for (const Candidate& candidate : candidates) {
+    selection.has_more = live_blocks >= min_blocks &&
+                         selection.victims.size() * kCandidatesPerVictim >= candidates.size() &&
+                         is_worthwhile(selection.victims, chunk_blocks, extent_count);
+    if (selection.has_more) break;
+    selection.victims.push_back(candidate.usage);
+    selection.score += candidate.score * candidate.usage.live_blocks;
+    live_blocks += candidate.usage.live_blocks;
+  }
+  if (!is_worthwhile(selection.victims, chunk_blocks, extent_count)) return {};
+  selection.score /= static_cast<double>(live_blocks);
+  return selection;
+}
+
+void ChunkTimeline::add_sample(uint64_t next_serial, uint64_t time) {
+  if (!samples_.empty() && samples_.back().next_serial == next_serial) {
+    samples_.back().time = time;
+    return;
+  }
+  samples_.push_back({next_serial, time});
+  if (samples_.size() <= kMaxTimelineSamples) return;
+  // Removes the sample whose neighbors are closest for their age.
+  const auto get_relative_gap = [&](size_t index) {
+    return static_cast<double>(samples_[index + 1].time - samples_[index - 1].time) /
+           static_cast<double>(time - samples_[index - 1].time + 1);
+  };
+  size_t closest_index = 1;
+  for (size_t index = 2; index + 1 < samples_.size(); ++index) {
+    if (get_relative_gap(index) < get_relative_gap(closest_index)) closest_index = index;
+  }
+  samples_.erase(samples_.begin() + static_cast<ptrdiff_t>(closest_index));
+}
+
+uint64_t ChunkTimeline::get_age(uint64_t serial, uint64_t now) const {
+  const auto later = std::ranges::upper_bound(samples_, serial, {}, &Sample::next_serial);
+  if (later == samples_.begin()) return UINT64_MAX;
+  const Sample& earlier = *std::prev(later);
+  if (later == samples_.end()) return now - earlier.time;
+  const double fraction =
+      static_cast<double>(serial - earlier.next_serial) / static_cast<double>(later->next_serial - earlier.next_serial);
+  return now - earlier.time - static_cast<uint64_t>(fraction * static_cast<double>(later->time - earlier.time));
 }
 
 }  // namespace strew

@@ -1,29 +1,74 @@
-// Chooses the chunks that GC rewrites. No I/O.
+// Chooses the chunks that GC rewrites, and how urgent that is. No I/O.
 //
-// The utilization up to which a chunk is collected rises as the cluster's free space falls. All gateways derive it from
-// the same figure, so together they collect the emptiest chunks of the cluster first.
+// A chunk's score is the space that collecting it frees per block moved, weighted by its age: a young chunk is still
+// emptying, so it is cheaper later. Each score has a free fraction of the cluster at which GC frees space exactly as
+// fast as writes use it. All gateways see the same fraction, so together they collect the best chunks of the cluster.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "volume/extent.h"
 
 namespace strew {
 
+// A chunk up to this utilization is collected however much space is free.
 inline constexpr double kMinCollectionThreshold = 0.25;
 inline constexpr double kMaxCollectionThreshold = 0.95;
+inline constexpr double kMaxAgeWeight = 2;
 
-double get_collection_threshold(double free_fraction);
-
-// The live share of the chunk's disk space, padding and checksums included.
+// The disk space of a chunk's data fragments, in blocks. Each has one more sector for its checksums.
+uint64_t get_footprint(uint64_t block_count);
+// The live share of the chunk's footprint.
 double get_utilization(const ChunkUsage& usage);
+
+// age_blocks were written since the chunk, by a gateway that stores stored_blocks.
+double get_age_weight(uint64_t age_blocks, uint64_t stored_blocks);
+double get_score(const ChunkUsage& usage, double age_weight);
+// The blocks to free per block written, from 0 to 2, while chunks of this score are the best.
+double get_reclaim_ratio(double score, double free_fraction);
+// The score at which that ratio is 0.
+double get_min_score(double free_fraction);
+// The utilization at which that ratio is 1, for an age_weight of 1.
+double get_collection_threshold(double free_fraction);
 
 // The live blocks that one pass over an index of extent_count extents may move.
 uint64_t get_max_pass_blocks(uint32_t chunk_blocks, uint64_t extent_count);
 
-// Returns the emptiest chunks up to the threshold, or none if rewriting them would save too little. A pass scans the
-// whole index, so both the work that it may do and the saving that it needs grow with extent_count.
+// Returns the emptiest chunks up to the threshold, or none if rewriting them would save too little.
 std::vector<ChunkUsage> select_victims(std::vector<ChunkUsage> candidates, double threshold, uint32_t chunk_blocks,
                                        uint64_t extent_count);
+
+struct Candidate {
+  ChunkUsage usage;
+  double score = 0;
+};
+
+struct Selection {
+  std::vector<ChunkUsage> victims;  // The best first.
+  double score = 0;
+  bool has_more = false;  // Further candidates were left for a later pass.
+};
+
+// Returns the best candidates of a volume, or none if rewriting them would save too little. A pass scans the whole
+// index, so both the work that it does and the saving that it needs grow with extent_count.
+Selection select_best_candidates(std::vector<Candidate> candidates, uint32_t chunk_blocks, uint64_t extent_count);
+
+// Estimates when each chunk of a volume was written, from samples that thin out with their age.
+class ChunkTimeline {
+ public:
+  // The chunks from next_serial on are written at this time or later.
+  void add_sample(uint64_t next_serial, uint64_t time);
+  // Returns UINT64_MAX for a chunk from before the first sample.
+  uint64_t get_age(uint64_t serial, uint64_t now) const;
+
+ private:
+  struct Sample {
+    uint64_t next_serial;
+    uint64_t time;
+  };
+
+  std::vector<Sample> samples_;
+};
 
 }  // namespace strew

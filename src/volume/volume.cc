@@ -7,6 +7,7 @@ namespace {
 
 // Leaves room for the attempts that are in progress when the limit is reached.
 constexpr uint32_t kMaxChunkSequence = UINT32_MAX - (1U << 20);
+constexpr size_t kVolumesPerYield = 256;
 
 }  // namespace
 
@@ -105,6 +106,7 @@ Task<Result<UncommittedChunk>> Volume::write_chunk(BufferChain data, wire::Traff
   const auto pin = std::make_shared<const uint32_t>(next_chunk_sequence_);
   pins_.push_back(pin);
   ++chunk_change_count_;
+  context_->pacer.record_chunk(get_total_size(data) / kBlockBytes, traffic_class == wire::TRAFFIC_GC);
   const auto allocate_id = [this] {
     return ChunkId{.volume = id_, .epoch = epoch_, .sequence = next_chunk_sequence_++};
   };
@@ -133,6 +135,17 @@ uint64_t Volume::get_sweep_watermark() {
   while (!pins_.empty() && pins_.front().expired()) pins_.pop_front();
   const uint32_t sequence = pins_.empty() ? next_chunk_sequence_ : *pins_.front().lock();
   return ChunkId{.epoch = epoch_, .sequence = sequence}.get_serial();
+}
+
+Task<> visit_volumes(const VolumeMap& volumes, absl::FunctionRef<void(const std::shared_ptr<Volume>&)> visit) {
+  size_t visited_count = 0;
+  for (auto next = volumes.begin(); next != volumes.end();) {
+    visit((next++)->second);
+    if (++visited_count % kVolumesPerYield != 0 || next == volumes.end()) continue;
+    const VolumeId next_id = next->first;
+    co_await yield_to_io();
+    next = volumes.lower_bound(next_id);
+  }
 }
 
 }  // namespace strew

@@ -13,6 +13,7 @@
 #include "volume/read_ahead.h"
 #include "volume/shared_chunks.h"
 #include "volume/volume_state.h"
+#include "volume/write_pacer.h"
 
 namespace strew {
 
@@ -27,6 +28,7 @@ struct VolumeContext {
   Journal journal;
   IndexCache index_cache{settings.index_memory_bytes};
   ReadAhead read_ahead{services};
+  WritePacer pacer;
   Condition journal_truncated;
   Semaphore flush_slots{16};
   Buffer zeros = Buffer::allocate_zeroed(256 * kKiB);
@@ -143,5 +145,8 @@ class Volume {
 };
 
 using VolumeMap = std::map<VolumeId, std::shared_ptr<Volume>>;
+
+// Visits the volumes in order, and lets I/O run in between. visit must not change the map.
+Task<> visit_volumes(const VolumeMap& volumes, absl::FunctionRef<void(const std::shared_ptr<Volume>&)> visit);
 
 }  // namespace strew

@@ -23,6 +23,18 @@ Result<> check_admission(VolumeContext& context, bool is_trim) {
   return make_error(ErrorCode::kNoSpace, "the journal is full, because flushes do not keep up");
 }
 
+// Returns the back-pressure on a write of size_bytes. Trims have none.
+Duration reserve_write(Volume& volume, uint64_t size_bytes) {
+  if (size_bytes == 0) return {};
+  VolumeContext& context = volume.get_context();
+  const double journal_fill =
+      static_cast<double>(context.journal.get_length_bytes()) / static_cast<double>(context.journal.get_length_limit());
+  const Duration delay = context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), journal_fill,
+                                                     volume.get_runtime().now());
+  if (delay > Duration()) volume.get_runtime().count_event("volume.write_paced");
+  return delay;
+}
+
 Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadline) {
   VolumeContext& context = volume.get_context();
   Result<> admission = make_error(ErrorCode::kTooFewHomes, "the write timed out before it was submitted");
@@ -123,6 +135,7 @@ Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint dead
   if (volume.get_phase() != Volume::Phase::kServing) CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
   const auto tracker = volume.track_write();
   const bool has_data = !request.data.empty();
+  if (const Duration delay = reserve_write(volume, request.data.size()); delay > Duration()) co_await sleep_for(delay);
   std::vector<Task<Result<>>> parts;
   for (uint64_t done_bytes = 0; done_bytes < request.size_bytes;) {
     const uint64_t offset = request.offset + done_bytes;

@@ -1,0 +1,105 @@
+"""Ages volumes until GC is in its steady state, and measures its cost: write amplification, the evenness of the
+throughput, sequential reads, and optionally the bytes that a rebuild reads."""
+
+import argparse
+import json
+import sys
+import time
+
+from bench.client_measurement import (add_cluster_options, create_volumes, measure_load, parse_report,
+                                      run_benchmark_cluster)
+from bench.load_generator import LoadGenerator
+from bench.local_cluster import JsonObject, LocalCluster
+from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
+from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, run_cloud_load
+
+READ_VOLUME_COUNT = 8  # The first ones, which the cloud load writes most.
+REBUILD_TIMEOUT_SECONDS = 300
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.aging", description=__doc__)
+    add_cluster_options(parser, gateway_count=1)
+    parser.set_defaults(seconds=3)
+    parser.add_argument("--load", choices=("cloud", "uniform"), default="cloud")
+    parser.add_argument("--live-percent", type=float, default=80, help="of the usable capacity")
+    parser.add_argument("--volumes", type=int, default=8)
+    parser.add_argument("--iops", type=int, default=12_000, help="of the cloud load")
+    parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
+    parser.add_argument("--passes", type=float, default=0.3, help="the same for each measurement")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--rebuild-iops", type=int, default=0,
+                        help="at the end, run the cloud load at this rate for 3 minutes, and fail a disk under it")
+    return parser.parse_args(arguments)
+
+
+def write_passes(load: LoadGenerator, options: argparse.Namespace, live_bytes: int, pass_count: float) -> JsonObject:
+    if options.load == "cloud":
+        return run_cloud_load(load, options.iops, pass_count * live_bytes, "--threads", 2)
+    return load.run("--sizes", "4K", "--write-percent", 100, "--pattern", "uniform", "--depth", 32, "--threads", 2,
+                    "--passes", pass_count)
+
+
+def measure_writes(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace,
+                   live_bytes: int) -> JsonObject:
+    report: JsonObject = {}
+
+    def run_load() -> JsonObject:
+        report.update(write_passes(load, options, live_bytes, options.passes))
+        return report
+
+    initial_counters = read_counters(cluster)
+    row = measure_load(cluster, options.load, lambda: parse_report(run_load()))
+    counters = read_counters(cluster) - initial_counters
+    # In the last seconds some volumes have finished their passes.
+    windows = report["seconds"][:max(1, len(report["seconds"]) * 4 // 5)]
+    rates = sorted(window["reads"]["count"] + window["writes"]["count"] for window in windows)
+    status = cluster.api.get("/v1/status")
+    figures = compute_amplification(counters, report["total"]["writes"]["bytes"]) | {
+        "slowest_second": rates[0], "fastest_second": rates[-1], "paced_writes": counters["volume.write_paced"],
+        "blocked_writes": counters["volume.write_delayed"],
+        "used_percent": round(100 * status["used_bytes"] / status["capacity_bytes"], 1)}
+    print("   ", *(f"{name}={value}" for name, value in figures.items()), flush=True)
+    return row | figures | {"counters": counters}
+
+
+def measure_sequential_reads(cluster: LocalCluster, load: LoadGenerator, name: str, seconds: float) -> JsonObject:
+    return measure_load(cluster, name, lambda: parse_report(load.run(
+        "--sizes", "1M", "--pattern", "sequential", "--write-percent", 0, "--depth", 8, "--threads", 2,
+        "--active-volumes", READ_VOLUME_COUNT, "--duration", seconds)))
+
+
+def measure_rebuild_reads(cluster: LocalCluster, load: LoadGenerator, rate: int) -> JsonObject:
+    with load.start("--preset", "cloud", "--rate", rate) as run:
+        time.sleep(180)
+        disks = cluster.get_disks()
+        time_rebuild(cluster, min(disks), "fail", REBUILD_TIMEOUT_SECONDS)
+        shares = compute_shares(disks, read_settled_disks(cluster))
+        run.stop()
+    ratio = sum(share.read_bytes for share in shares) / sum(share.written_bytes for share in shares)
+    print(f"The rebuild read {ratio:.2f} bytes per byte rebuilt", flush=True)
+    return {"name": "rebuild", "read_bytes_per_byte": ratio}
+
+
+def main(arguments: list[str]) -> None:
+    options = parse_options(arguments)
+    with run_benchmark_cluster(options) as cluster:
+        volume_bytes = get_volume_bytes(cluster, options.live_percent, options.volumes)
+        live_bytes = volume_bytes * options.volumes
+        load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
+                             options.strew_load)
+        load.fill_volumes("--sizes", "4M", "--depth", 1, "--threads", 2)
+        rows = [measure_sequential_reads(cluster, load, "read_fresh", options.seconds) for _ in range(options.runs)]
+        rows.append(measure_load(cluster, "aging",
+                                 lambda: parse_report(write_passes(load, options, live_bytes, options.aging_passes))))
+        rows += [measure_writes(cluster, load, options, live_bytes) for _ in range(options.runs)]
+        rows += [measure_sequential_reads(cluster, load, "read_aged", options.seconds) for _ in range(options.runs)]
+        if options.rebuild_iops > 0:
+            rows.append(measure_rebuild_reads(cluster, load, options.rebuild_iops))
+        load.verify_volumes("--depth", 1, "--threads", 2)
+    if options.output:
+        options.output.write_text(json.dumps(rows))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

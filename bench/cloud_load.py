@@ -1,0 +1,87 @@
+"""Serves the cloud load from 24 machines with 12 disks each, at the reference bandwidth and in GC's steady state, also
+through the death of a machine."""
+
+import argparse
+import json
+import sys
+import time
+
+from bench.client_measurement import (add_cluster_options, create_volumes, measure_load, parse_report,
+                                      run_benchmark_cluster)
+from bench.load_generator import LoadGenerator
+from bench.local_cluster import JsonObject, LocalCluster
+from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, run_cloud_load
+
+MACHINE_COUNT = 24
+DISKS_PER_MACHINE = 12
+DISK_BYTES_PER_SECOND = 250_000_000
+LINK_BYTES_PER_SECOND = 1_250_000_000
+WARMUP_SECONDS = 3
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.cloud_load", description=__doc__)
+    add_cluster_options(parser, gateway_count=12)
+    parser.set_defaults(disk_mib=128, seconds=10)
+    parser.add_argument("--iops-per-machine", type=int, nargs="+", default=[1500], help="several are run in turn")
+    parser.add_argument("--volumes", type=int, default=96)
+    parser.add_argument("--volume-skew", type=float, default=0.5, help="the Zipf exponent of the volumes' rates")
+    parser.add_argument("--live-percent", type=float, default=70, help="of the usable capacity")
+    parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
+    parser.add_argument("--load-threads", type=int, default=6)
+    parser.add_argument("--runs", type=int, default=3, help="before the machine dies")
+    return parser.parse_args(arguments)
+
+
+def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, iops_per_machine: int,
+                victim: str | None = None) -> JsonObject:
+    """Kills the victim, if any, at the start of the measurement."""
+    report: JsonObject = {}
+
+    def run_load() -> JsonObject:
+        with load.start("--preset", "cloud", "--rate", iops_per_machine * MACHINE_COUNT, "--threads",
+                        options.load_threads, "--volume-skew", options.volume_skew) as run:
+            time.sleep(WARMUP_SECONDS)
+            with run.mark_interval():
+                start_time = time.monotonic()
+                if victim:
+                    cluster.kill_processes([victim])
+                time.sleep(start_time + options.seconds - time.monotonic())
+            report.update(run.stop())
+        return report
+
+    counters = read_counters(cluster)
+    row = measure_load(cluster, "machine_death" if victim else "healthy",
+                       lambda: parse_report(run_load(), "marked", options.seconds))
+    counters = read_counters(cluster) - counters
+    figures = {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3 for kind in ("reads", "writes")} | {
+        "write_amplification": compute_amplification(counters,
+                                                     report["total"]["writes"]["bytes"])["write_amplification"],
+        "paced_writes": counters["volume.write_paced"], "blocked_writes": counters["volume.write_delayed"]}
+    print("   ", *(f"{name}={value}" for name, value in figures.items()), flush=True)
+    return row | figures | {"counters": counters, "report": report}
+
+
+def main(arguments: list[str]) -> None:
+    options = parse_options(arguments)
+    with run_benchmark_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE) as cluster:
+        volume_bytes = get_volume_bytes(cluster, options.live_percent, options.volumes)
+        load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
+                             options.strew_load)
+        threads = ("--threads", options.load_threads)
+        load.fill_volumes("--sizes", "4M", "--depth", 1, *threads)
+        measure_load(cluster, "aging", lambda: parse_report(run_cloud_load(
+            load, max(options.iops_per_machine) * MACHINE_COUNT, options.aging_passes * volume_bytes * options.volumes,
+            "--volume-skew", options.volume_skew, *threads)))
+        cluster.set_throttle(DISK_BYTES_PER_SECOND, LINK_BYTES_PER_SECOND)
+        rows = [measure_run(cluster, load, options, rate)
+                for rate in options.iops_per_machine for _ in range(options.runs)]
+        victim = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
+        rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], victim))
+        load.verify_volumes("--depth", 1, *threads)
+    if options.output:
+        options.output.write_text(json.dumps(rows))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

@@ -1,0 +1,143 @@
+"""Measures what volumes cost when there are very many: creating and listing them, serving them all at once, and the
+memory and traffic of idle ones."""
+
+import argparse
+import contextlib
+import http.client
+import json
+import sys
+import time
+import tomllib
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.client_measurement import add_cluster_options, read_cpu_seconds, run_benchmark_cluster
+from bench.load_generator import LoadGenerator, LoadRun
+from bench.local_cluster import GIB, KIB, CommandError, JsonObject, LocalCluster
+from bench.steady_state import BLOCK_BYTES, read_counters
+
+CREATOR_COUNT = 32
+CLOUD_WRITES_PER_SECOND = 3000  # For each gateway, while the other volumes are idle.
+SPAN_BYTES = 128 * KIB
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.many_volumes", description=__doc__)
+    add_cluster_options(parser, gateway_count=4)
+    parser.add_argument("--volumes", type=int, default=40_000, help="that are connected and have data")
+    parser.add_argument("--catalog-volumes", type=int, default=200_000, help="that exist at the end")
+    parser.add_argument("--iops", type=int, default=20_000, help="over all connected volumes")
+    return parser.parse_args(arguments)
+
+
+def create_volumes(cluster: LocalCluster, indexes: range) -> list[str]:
+    """Returns the export names of new volumes. It uses the API, since a command per volume would cost more."""
+    addresses = tomllib.loads(cluster.config_path.read_text())["cluster"]["api_addresses"]
+    address = addresses[int(cluster.api.get("/v1/status")["leader"].removeprefix("controller"))]
+    headers = {"Authorization": f"Bearer {cluster.run_command('api-token').strip()}",
+               "Content-Type": "application/json"}
+
+    def create_volume(index: int) -> str:
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request("POST", "/v1/volumes", json.dumps({"name": f"v{index}", "size_bytes": GIB}), headers)
+            volume = json.load(connection.getresponse())
+        if "export_name" not in volume:
+            raise CommandError(f"volume v{index} was not created: {volume}")
+        return str(volume["export_name"])
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(CREATOR_COUNT) as pool:
+        names = list(pool.map(create_volume, indexes))
+    print(f"Created {len(indexes)} volumes at {len(indexes) / (time.monotonic() - start_time):.0f} per second",
+          flush=True)
+    return names
+
+
+def time_commands(cluster: LocalCluster, volume_count: int) -> None:
+    for command in (f"volume create extra{volume_count} --size 1G", "volume show v0", "volume list", "status"):
+        start_time = time.monotonic()
+        cluster.run_command(*command.split())
+        print(f"With {volume_count} volumes, `{command}` takes {time.monotonic() - start_time:.2f} s", flush=True)
+
+
+def read_memory_bytes(cluster: LocalCluster, role: str) -> int:
+    return sum(int(Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]) * KIB
+               for pid in cluster.get_pids(role).values())
+
+
+@contextlib.contextmanager
+def start_loads(loads: list[LoadGenerator], *options: object) -> Iterator[list[LoadRun]]:
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(load.start("--span", SPAN_BYTES, *options)) for load in loads]
+
+
+def run_loads(name: str, loads: list[LoadGenerator], *options: object) -> None:
+    start_time = time.monotonic()
+    with start_loads(loads, *options) as runs:
+        reports = [run.wait() for run in runs]
+    kinds: list[JsonObject] = [report["total"][kind] for report in reports for kind in ("reads", "writes")]
+    print(f"{name}: {sum(kind['count'] for kind in kinds)} requests in {time.monotonic() - start_time:.1f} s with the "
+          f"connections, p99 {max(kind['p99_us'] for kind in kinds) / 1e3} ms", flush=True)
+
+
+def measure_interval(cluster: LocalCluster, seconds: float) -> tuple[Counter[str], dict[str, float]]:
+    """Returns the increase of the counters, and the cores that each role used."""
+    pids = cluster.get_pids()
+    counters, cpu_seconds = read_counters(cluster), read_cpu_seconds(pids)
+    time.sleep(seconds)
+    cores = {role: round((total - cpu_seconds[role]) / seconds, 2) for role, total in read_cpu_seconds(pids).items()}
+    return read_counters(cluster) - counters, cores
+
+
+def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> int:
+    """Returns the gateways' memory."""
+    counters, cores = measure_interval(cluster, seconds)
+    memory_bytes = read_memory_bytes(cluster, "gateway")
+    print(f"{name}: the gateways send {counters['bytes_sent'] / seconds:.0f} bytes per second, and use "
+          f"{cores['gateway']} cores and {memory_bytes >> 20} MiB", flush=True)
+    return memory_bytes
+
+
+def measure_carry_forward(cluster: LocalCluster, loads: list[LoadGenerator], options: argparse.Namespace) -> None:
+    """One volume of each gateway turns the journal over, and the others are idle."""
+    with start_loads(loads, "--active-volumes", 1, "--sizes", "16K", "--write-percent", 100,
+                     "--rate", CLOUD_WRITES_PER_SECOND) as runs:
+        for run in runs:
+            run.wait_for_increase("write_count", 10 * CLOUD_WRITES_PER_SECOND)
+        counters, _ = measure_interval(cluster, options.seconds)
+        for run in runs:
+            run.stop()
+    carried_bytes = counters["flush.blocks_carried"] * BLOCK_BYTES + counters["checkpoint.bytes_carried"]
+    print(f"Carry-forward: {carried_bytes / counters['checkpoint.carried']:.0f} bytes per idle volume and length of "
+          f"the journal, {carried_bytes / counters['bytes_sent'] * 1.5:.1%} of the gateways' traffic", flush=True)
+
+
+def main(arguments: list[str]) -> None:
+    options = parse_options(arguments)
+    with run_benchmark_cluster(options) as cluster:
+        names = create_volumes(cluster, range(options.volumes))
+        uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
+        loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
+                               cluster.directory.parent / f"load{index}", options.strew_load)
+                 for index, uri in enumerate(uris)]
+        base_memory_bytes = measure_idle_cost(cluster, "No volume attached", 3)
+        run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "32K", "--depth", 1, "--timeout", 120)
+        run_loads("Cloud load", loads, "--preset", "cloud", "--volume-skew", 0.5, "--duration", options.seconds,
+                  "--rate", options.iops / options.gateways)
+        measure_carry_forward(cluster, loads, options)
+        with start_loads(loads, "--preset", "verify", "--sizes", "4K", "--passes", 0, "--rate", 0.01) as runs:
+            for run in runs:
+                run.wait_for_increase("read_count", 0)
+            memory_bytes = measure_idle_cost(cluster, "All connected and idle", options.seconds)
+            print(f"An idle volume costs {(memory_bytes - base_memory_bytes) / options.volumes / KIB:.1f} KiB")
+            time_commands(cluster, options.volumes)
+        run_loads("Verify", loads, "--preset", "verify", "--depth", 1, "--timeout", 120)
+        create_volumes(cluster, range(options.volumes, options.catalog_volumes))
+        time_commands(cluster, options.catalog_volumes)
+        print(f"The controllers use {read_memory_bytes(cluster, 'controller') >> 20} MiB")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

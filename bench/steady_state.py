@@ -1,0 +1,72 @@
+"""Brings a cluster to GC's steady state, and counts what its processes write and send."""
+
+import re
+import signal
+import subprocess
+from collections import Counter
+from collections.abc import Iterable
+
+from bench.load_generator import LoadGenerator
+from bench.local_cluster import KIB, MIB, JsonObject, LocalCluster, open_processes, wait_until
+
+BLOCK_BYTES = 4 * KIB
+USABLE_FRACTION = 0.95 / 1.5
+CLOUD_WRITE_BYTES_PER_REQUEST = 0.75 * 32 * KIB
+
+
+def get_volume_bytes(cluster: LocalCluster, live_percent: float, volume_count: int) -> int:
+    """Returns the size at which the volumes together fill live_percent of the usable capacity."""
+    raw_bytes = cluster.shape.machine_count * cluster.shape.disks_per_machine * cluster.shape.disk_size_bytes
+    return round(raw_bytes * USABLE_FRACTION * live_percent / 100 / volume_count / MIB) * MIB
+
+
+def run_cloud_load(load: LoadGenerator, rate: int, written_bytes: float, *options: object) -> JsonObject:
+    duration_seconds = written_bytes / (rate * CLOUD_WRITE_BYTES_PER_REQUEST)
+    return load.run("--preset", "cloud", "--rate", rate, "--duration", duration_seconds, "--timeout", 120, *options)
+
+
+def read_event_counts(cluster: LocalCluster, role: str) -> Counter[str]:
+    """Makes each single-threaded process of the role log its counters, and returns their sums."""
+    def read_lines(name: str) -> list[str]:
+        return re.findall(r" event_counts(.*)\n", (cluster.directory / "logs" / f"{name}.log").read_text())
+
+    counts: Counter[str] = Counter()
+    line_counts = {name: len(read_lines(name)) for name in cluster.get_pids(role)}
+    with open_processes(line_counts, cluster.get_pids) as processes:
+        processes.send_signal(signal.SIGUSR1)
+    for name, line_count in line_counts.items():
+        wait_until(lambda: len(read_lines(name)) > line_count, f"{name} logs its counters")
+        counts.update({event: int(count) for event, count in re.findall(r"(\S+)=(\d+)", read_lines(name)[-1])})
+    return counts
+
+
+def read_tcp_bytes(pids: Iterable[int]) -> Counter[str]:
+    """Returns `bytes_sent` and `bytes_received` over the open TCP connections of the processes."""
+    owners = [f"pid={pid}," for pid in pids]
+    counts: Counter[str] = Counter()
+    for line in subprocess.run(["ss", "-tinpOH"], check=True, capture_output=True, text=True).stdout.splitlines():
+        if any(owner in line for owner in owners):
+            counts.update({name: int(count) for name, count in re.findall(r"(bytes_sent|bytes_received):(\d+)", line)})
+    return counts
+
+
+def read_counters(cluster: LocalCluster) -> Counter[str]:
+    """Returns the events of gateways and nodes, and the gateways' TCP bytes, which exclude NBD on unix sockets."""
+    return (read_event_counts(cluster, "gateway") + read_event_counts(cluster, "node") +
+            read_tcp_bytes(cluster.get_pids("gateway").values()))
+
+
+def compute_amplification(counters: Counter[str], client_bytes: int) -> JsonObject:
+    """counters holds the increase of read_counters while the clients wrote client_bytes."""
+    gc_bytes = counters["gc.blocks_written"] * BLOCK_BYTES
+    stored_bytes = (counters["flush.blocks_written"] + counters["volume.blocks_written_directly"]) * BLOCK_BYTES
+    ratios = {
+        "write_amplification": 1 + gc_bytes / client_bytes,
+        "per_flushed_byte": 1 + gc_bytes / max(stored_bytes, 1),
+        "flushed": stored_bytes / client_bytes,
+        "merged": counters["gc.blocks_merged"] * BLOCK_BYTES / client_bytes,
+        "index": counters["checkpoint.blocks_written"] * BLOCK_BYTES / client_bytes,
+        "sent": counters["bytes_sent"] / client_bytes,
+        "received": counters["bytes_received"] / client_bytes,
+        "written_to_disks": counters["disk.written_bytes"] / client_bytes}
+    return {name: round(ratio, 2) for name, ratio in ratios.items()}
