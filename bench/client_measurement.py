@@ -121,13 +121,15 @@ def preallocate_file(path: Path) -> None:
 
 
 @contextlib.contextmanager
-def run_benchmark_cluster(options: argparse.Namespace) -> Iterator[LocalCluster]:
-    """Yields 16 nodes with one preallocated disk each. A failed command or a timeout ends the program."""
+def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
+                          disks_per_machine: int = 1) -> Iterator[LocalCluster]:
+    """Yields a cluster with preallocated disks. A failed command or a timeout ends the program."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
     settings = [f"local.nbd_transport={options.nbd_transport}", *options.set]
     if options.threads > 1:
         settings.append(f"gateway.threads={options.threads}")
-    shape = ClusterShape(16, 1, options.disk_mib * MIB, options.gateways, settings=tuple(settings))
+    shape = ClusterShape(machine_count, disks_per_machine, options.disk_mib * MIB, options.gateways,
+                         settings=tuple(settings))
     directory = Path(tempfile.mkdtemp(prefix="strew-bench-", dir=options.data_directory))
     try:
         with run_local_cluster(options.strew, directory / "cluster", shape) as cluster:

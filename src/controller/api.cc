@@ -60,7 +60,8 @@ Json describe_gateways(const ControlState& state) {
                         {"address", gateway.address()},
                         {"is_up", up_journals.contains(name)}});
     if (!up_journals.contains(name)) continue;
-    if (const auto& report = up_journals.at(name)->report) gateways.back().update(api::describe_gateway_io(*report));
+    if (const auto& report = up_journals.at(name)->report)
+      gateways.back().update(api::describe_gateway_io(*report, up_journals.at(name)->clients));
   }
   return gateways;
 }

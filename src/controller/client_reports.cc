@@ -48,12 +48,11 @@ Json describe_totals(const wire::IoTotals& totals) {
 ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume) {
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal)) continue;
-    is_complete_ &= journal.report.has_value();
-    if (!journal.report) continue;
-    for (const wire::VolumeClients& clients : journal.report->clients()) {
-      if (volume && *volume != VolumeId{clients.volume()}) continue;
-      clients_[VolumeId{clients.volume()}][journal.record.gateway_name()] = clients;
-    }
+    is_complete_ &= journal.clients.is_complete();
+    const auto& table = journal.clients.get_clients();
+    const auto [first, end] = volume ? table.equal_range(*volume) : std::pair(table.begin(), table.end());
+    for (auto entry = first; entry != end; ++entry)
+      clients_[entry->first][journal.record.gateway_name()] = entry->second;
   }
 }
 
@@ -90,9 +89,9 @@ Task<std::vector<std::string>> wait_for_disconnection(const ControlState& state,
   }
 }
 
-Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report) {
+Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table) {
   uint64_t connection_count = 0;
-  for (const wire::VolumeClients& clients : report.clients()) connection_count += clients.connection_count();
+  for (const auto& [volume, clients] : table.get_clients()) connection_count += clients.connection_count();
   return {{"connection_count", connection_count},
           {"reads", describe_totals(report.io_totals().reads())},
           {"writes", describe_totals(report.io_totals().writes())}};

@@ -29,6 +29,6 @@ class ClientReports {
 Task<std::vector<std::string>> wait_for_disconnection(const ControlState& state, VolumeId volume);
 
 // Returns the fields of a gateway that describe its connections and their I/O.
-Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report);
+Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table);
 
 }  // namespace strew::api

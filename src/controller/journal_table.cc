@@ -194,6 +194,8 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
   journal->heard_at = detector_.get_observed_time();
   journal->report.emplace(request).clear_usages();
+  journal->report->clear_clients();
+  journal->clients.apply_heartbeat(request);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
   if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
     save_gateway(journal->record.gateway_name(), journal->record.address(), request.nbd_address());
@@ -210,6 +212,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
     has_changes |= catalog_.has_changes(id, request.catalog_cursor());
   }
   response.set_has_catalog_changes(has_changes);
+  response.set_needs_all_clients(!journal->clients.is_complete());
   if (request.is_writable()) {
     for (const VolumeId id : catalog_.take_volumes_to_attach()) response.add_volumes_to_attach(std::to_underlying(id));
   }

@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/client_table.h"
 #include "controller/failure_detector.h"
 #include "controller/lane_allocator.h"
 #include "controller/volume_catalog.h"
@@ -25,7 +26,8 @@ class JournalTable {
   struct Journal {
     wire::JournalRecord record;
     // The rest is from this term only. Times are the failure detector's observed time.
-    std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages.
+    std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages and clients.
+    ClientTable clients;
     Duration heard_at{};
     std::map<MachineId, Duration> renewed_at;
 

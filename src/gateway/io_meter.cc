@@ -17,6 +17,7 @@ class IoMeter::MeteredSession final : public Session {
       : meter_(meter), volume_(volume), clients_(meter.volumes_[volume]), session_(std::move(session)) {
     clients_.report.set_volume(std::to_underlying(volume));
     clients_.report.set_connection_count(clients_.report.connection_count() + 1);
+    meter_.unreported_volumes_.insert(volume);
     if (clients_.report.connection_count() == 1) meter_.changed_.set();
   }
   MeteredSession(const MeteredSession&) = delete;
@@ -24,7 +25,9 @@ class IoMeter::MeteredSession final : public Session {
 
   ~MeteredSession() override {
     clients_.report.set_connection_count(clients_.report.connection_count() - 1);
+    meter_.unreported_volumes_.insert(volume_);
     if (clients_.report.connection_count() != 0) return;
+    meter_.active_volumes_.erase(volume_);
     meter_.volumes_.erase(volume_);
     meter_.changed_.set();
   }
@@ -58,6 +61,7 @@ class IoMeter::MeteredSession final : public Session {
       co_return result;
     }
     const Duration latency = meter_.runtime_.now() - start_time;
+    if (!std::exchange(clients_.is_active, true)) meter_.active_volumes_.insert(volume_);
     counts = {counts.request_count + 1, counts.size_bytes + size_bytes, counts.latency + latency};
     totals.set_size_bytes(totals.size_bytes() + size_bytes);
     totals.set_latency_ns(totals.latency_ns() + latency.count());
@@ -102,7 +106,11 @@ void IoMeter::close_window() {
     rates.set_mean_latency_seconds(to_seconds(counts.latency) / std::max(1.0, request_count));
     counts = {};
   };
-  for (auto& [id, clients] : volumes_) {
+  for (const VolumeId id : std::exchange(active_volumes_, {})) {
+    VolumeClients& clients = volumes_.at(id);
+    clients.is_active = clients.reads.request_count + clients.writes.request_count > 0;
+    if (clients.is_active) active_volumes_.insert(id);
+    unreported_volumes_.insert(id);
     take_rates(clients.reads, *clients.report.mutable_reads());
     take_rates(clients.writes, *clients.report.mutable_writes());
   }
@@ -112,7 +120,18 @@ void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request) {
   changed_.reset();
   if (runtime_.now() - window_start_ >= kRateWindow) close_window();
   *request.mutable_io_totals() = totals_;
-  for (const auto& [id, clients] : volumes_) *request.add_clients() = clients.report;
+  request.set_client_report_number(++report_number_);
+  request.set_has_all_clients(std::exchange(needs_all_clients_, false));
+  const std::set<VolumeId> unreported = std::exchange(unreported_volumes_, {});
+  if (request.has_all_clients()) {
+    for (const auto& [id, clients] : volumes_) *request.add_clients() = clients.report;
+    return;
+  }
+  for (const VolumeId id : unreported) {
+    wire::VolumeClients& report = *request.add_clients();
+    report.set_volume(std::to_underlying(id));
+    if (const auto connected = volumes_.find(id); connected != volumes_.end()) report = connected->second.report;
+  }
 }
 
 }  // namespace strew

@@ -135,12 +135,14 @@ Task<Result<>> carry_index_forward(Volume& volume) {
   state.get_index_changes().extent_count = 0;  // Applying the records counts the extents again.
   const std::vector<Extent> extents = state.get_index().get_overlay().list_extents(carried);
   for (std::span<const Extent> remaining = extents; !remaining.empty();) {
-    CO_RETURN_IF_ERROR(
-        volume.submit(make_extent_record(RecordType::kRelocation, take_front(remaining, kExtentsPerRecord))));
+    Record record = make_extent_record(RecordType::kRelocation, take_front(remaining, kExtentsPerRecord));
+    volume.get_runtime().count_event("checkpoint.bytes_carried", record.payload.size());
+    CO_RETURN_IF_ERROR(volume.submit(std::move(record)));
   }
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, {}));
   state.set_index_sequence(root.first_sequence());
   volume.get_runtime().count_event("checkpoint.carried");
+  volume.get_runtime().count_event("checkpoint.bytes_carried", root.ByteSizeLong());
   co_return {};
 }
 

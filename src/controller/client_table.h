@@ -1,0 +1,38 @@
+// The connections and rates of one gateway's clients, assembled from the changes in its heartbeats. No I/O.
+#pragma once
+
+#include <map>
+
+#include "placement/ids.h"
+#include "protocol/controller.pb.h"
+
+namespace strew {
+
+class ClientTable {
+ public:
+  void apply_heartbeat(const wire::GatewayHeartbeatRequest& request) {
+    // A heartbeat that timed out can arrive after its successor.
+    if (request.client_report_number() <= report_number_) return;
+    is_complete_ = request.has_all_clients() || (is_complete_ && request.client_report_number() == report_number_ + 1);
+    report_number_ = request.client_report_number();
+    if (request.has_all_clients()) clients_.clear();
+    for (const wire::VolumeClients& clients : request.clients()) {
+      if (clients.connection_count() == 0) {
+        clients_.erase(VolumeId{clients.volume()});
+      } else {
+        clients_[VolumeId{clients.volume()}] = clients;
+      }
+    }
+  }
+
+  // False from a missed heartbeat until one has all clients.
+  bool is_complete() const { return is_complete_; }
+  const std::map<VolumeId, wire::VolumeClients>& get_clients() const { return clients_; }
+
+ private:
+  std::map<VolumeId, wire::VolumeClients> clients_;
+  uint64_t report_number_ = 0;
+  bool is_complete_ = false;
+};
+
+}  // namespace strew
