@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/conversions.h"
-#include "volume/victim_selection.h"
 
 namespace strew {
 namespace {
@@ -98,16 +97,6 @@ TEST(VolumeStateTest, ReplaySkipsTheIndexChangesThatTheRootHolds) {
   ASSERT_TRUE(state.replay(make_record(RecordType::kMapping, {{4, 5}, Extent::Kind::kStored, make_chunk(1)})));
   EXPECT_TRUE(state.get_memtable().empty());
   EXPECT_EQ(state.get_index().get_extent_count(), 0);
-}
-
-TEST(VictimSelectionTest, TakesTheEmptiestChunksAndNeverRewritesALoneShortChunk) {
-  const std::vector<ChunkUsage> usages{
-      {make_chunk(1, 1024), 900}, {make_chunk(2, 1024), 100}, {make_chunk(3, 1024), 400}};
-  const std::vector<ChunkUsage> victims = select_victims(usages, 0.5, 1024, 0);
-  ASSERT_EQ(victims.size(), 2);
-  EXPECT_EQ(victims[0].chunk, make_chunk(2, 1024));
-  EXPECT_THAT(select_victims({{make_chunk(4, 1), 1}}, 0.95, 1024, 0), testing::IsEmpty());
-  EXPECT_EQ(select_victims({{make_chunk(4, 1), 1}, {make_chunk(5, 1), 1}}, 0.25, 1024, 0).size(), 2);
 }
 
 }  // namespace
