@@ -101,7 +101,7 @@ class Compaction {
       if (live.data.empty()) {
         co_return make_error(ErrorCode::kUnavailable, "chunk {} is unreadable", live.extent.chunk.id.get_serial());
       }
-      data.push_back(live.data);
+      data.insert(data.end(), live.data.begin(), live.data.end());
     }
     CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume_.write_chunk(std::move(data), wire::TRAFFIC_GC));
     volume_.get_shared_chunks().retain_chunk(written.chunk, false);

@@ -60,7 +60,8 @@ double get_reclaim_ratio(double score, double free_fraction) {
 double get_min_score(double free_fraction) { return get_balanced_score(free_fraction / kMaxReclaimRatio); }
 
 double get_collection_threshold(double free_fraction) {
-  return std::clamp(1 / (1 + get_balanced_score(free_fraction)), kMinCollectionThreshold, kMaxCollectionThreshold);
+  return std::clamp(kMaxAgeWeight / (kMaxAgeWeight + get_balanced_score(free_fraction)), kMinCollectionThreshold,
+                    kMaxCollectionThreshold);
 }
 
 uint64_t get_max_pass_blocks(uint32_t chunk_blocks, uint64_t extent_count) {

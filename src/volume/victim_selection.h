@@ -29,7 +29,7 @@ double get_score(const ChunkUsage& usage, double age_weight);
 double get_reclaim_ratio(double score, double free_fraction);
 // The score at which that ratio is 0.
 double get_min_score(double free_fraction);
-// The utilization at which that ratio is 1, for an age_weight of 1.
+// The utilization at which that ratio is 1 for an old chunk.
 double get_collection_threshold(double free_fraction);
 
 // The live blocks that one pass over an index of extent_count extents may move.
