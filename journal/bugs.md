@@ -4,7 +4,7 @@
 |---|---|---|
 | A leader elected on a rolled-back etcd attached a volume a second time before any heartbeat revealed the rollback. The second owner read zeros over acknowledged writes. | Simulation, P3 check: 6 of about 180 seeds, all with `fault.metadata_rollback` | A new term answers gateways only after enough machines have checked the control version. |
 | A former home of one fragment index that became the home of another index of the same range kept its old fragment for ever. | Simulation, space check: 7 of 48 seeds | The cleaner also sends the disk its own committed ranges. |
-| A surplus fragment of a live chunk stayed on a disk after its cleanup had ended. The likely cause is a delayed write into an interval that had no fence; this was not confirmed. | Simulation, space check: 2 of 600 seeds | Every disk is cleaned once per `full_cleanup_period`, marked or not. |
+| A surplus fragment of a live chunk stayed on a disk after its cleanup had ended. There were three causes. A rollback restored dropped fragments. A delayed write reached an interval that had been empty, and so had no fence. A node skipped a superseded drop but reported success. | Simulation, space check: 2 of 600 seeds. A cleanup of every disk per `full_cleanup_period` then hid it. Review found the causes, and `SurplusFragmentTest` reproduces the first two. | A rollback marks the disk for cleanup; the cleanup makes the disk refuse stale writes outside its ranges; a skipped drop is retried. The seeds run without the periodic cleanup. |
 | A gateway that crashed just after a handoff lost its report of an incomplete chunk. The chunk stayed at 11 fragments with health `ok` until a scrub. | Simulation, verifier: 1 of about 900 seeds | Every load of a volume, not only a takeover, asks for a check of its newest chunks. |
 | A takeover kept an unacknowledged batch with 8 slices, 2 disks having answered "absent" and 2 being silent. Its recoverer crashed, one disk died, and the next recoverer declared a batch lost, so reads gave EIO. | Simulation, P2 check: seed 415 at commit e1e146e, 1 of 500 | The recoverer stores spare slices before it records the end. [protocol-model.md](protocol-model.md) gives the options. |
 | A gateway that was paused while its release of a volume committed kept that volume's sessions. After the pause it forwarded a buffered write over newer acknowledged data. | Review, then `PauseDuringReleaseTest` | A pause ends the sessions of every volume that is not in the serving phase. |
@@ -24,3 +24,4 @@
 | A leader on a rolled-back etcd sent old disk states to the gateways before it stopped. The restored etcd used the same term number, so the views were never corrected: a gateway kept a draining disk in a lane, and the drain did not end. | Simulation, drain check: seed 1024, 1 of 1,368 | A new term sends no view, and tells no gateway its number, until enough machines have checked the control version. |
 | A scan counted a silent disk, repair then moved all of its fragments, and its return was ignored because no range used it. Health stayed `degraded` until another disk changed. | Simulation, health check: seed 20875 with `--fault-density 3`, 1 of 888; no scripted test | While a silent disk is counted, any change of a disk starts a scan. |
 | When the target of a drain's copy failed, the range lacked the writes made since, but was moved again at the drain's priority. It stayed degraded until the drain ended. | Cluster test: the drain ended before the rebuild | A degraded range always has repair priority. |
+| A volume that was deleted during its takeover was loaded anyway. Its chunks had been swept, so the load was retried for ever and health stayed `degraded`. | Simulation, health check: seed 101408 and 3 others of 30,000 at commit 1e965bd; now `TakeoverTest` | The comparison with the catalog includes the volumes that are loading. |

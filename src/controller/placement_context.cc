@@ -8,9 +8,10 @@ namespace strew {
 
 Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContext& context, DiskId disk,
                                                            std::vector<Interval> intervals, bool includes_chunks,
-                                                           Duration timeout) {
+                                                           Duration timeout, uint64_t vacated_version) {
   wire::MeasureRangesRequest request;
   request.set_disk(std::to_underlying(disk));
+  request.set_vacated_version(vacated_version);
   request.set_include_chunks(includes_chunks);
   for (const Interval& interval : intervals) {
     request.add_intervals(interval.first);

@@ -36,9 +36,9 @@ struct IntervalUsage {
   std::vector<MeasuredFragment> chunks;
 };
 
-// Returns what a disk of the table holds in each interval.
+// Returns what a disk of the table holds in each interval. node.proto describes vacated_version.
 Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContext& context, DiskId disk,
                                                            std::vector<Interval> intervals, bool includes_chunks,
-                                                           Duration timeout);
+                                                           Duration timeout, uint64_t vacated_version = 0);
 
 }  // namespace strew

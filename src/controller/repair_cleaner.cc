@@ -56,7 +56,7 @@ Task<> RepairCleaner::run() {
   }
 }
 
-// A delayed write can reach a former home after it was cleaned, because an interval that was empty then has no fence.
+// A stale write can still reach a former home that has restarted since its cleanup, and a rollback can go undetected.
 void RepairCleaner::queue_periodic_cleanup() {
   const auto& disks = context_.disk_table.get_disks();
   const TimePoint now = context_.runtime.now();
@@ -67,6 +67,8 @@ void RepairCleaner::queue_periodic_cleanup() {
 }
 
 Task<Result<>> RepairCleaner::clean_disk(DiskId disk) {
+  // A delayed write could otherwise arrive after the measurement, because an empty interval gets no fence.
+  const uint64_t vacated_version = context_.placement.get_map().get_version();
   std::vector<Interval> gaps;
   size_t gap_range_count = 0;
   bool has_uncommitted_move = false;
@@ -80,11 +82,13 @@ Task<Result<>> RepairCleaner::clean_disk(DiskId disk) {
     gaps.back().last = range.last;
   });
 
+  context_.placement.flush();
+  CO_RETURN_IF_ERROR(co_await context_.store.sync());
   for (size_t start = 0; start < gaps.size(); start += kIntervalsPerRequest) {
     const std::vector intervals(gaps.begin() + start,
                                 gaps.begin() + std::min(gaps.size(), start + kIntervalsPerRequest));
     CO_ASSIGN_OR_RETURN(const auto usages,
-                        co_await measure_intervals(context_, disk, intervals, false, kRequestTimeout));
+                        co_await measure_intervals(context_, disk, intervals, false, kRequestTimeout, vacated_version));
     for (size_t index = 0; index < intervals.size(); ++index) {
       if (usages[index].stored_bytes != 0) CO_RETURN_IF_ERROR(co_await clean_interval(disk, intervals[index]));
     }

@@ -19,7 +19,7 @@ class RepairCleaner {
   Task<Result<>> load();
   Task<> run();
 
-  // Called when a move from the disk is recorded, and again when it is committed.
+  // Called when a move from the disk is recorded, again when it is committed, and after a rollback.
   void mark_former_home(DiskId disk);
 
  private:

@@ -122,6 +122,8 @@ Task<> RepairCoordinator::run_scrub() {
 void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   scanner_.observe_disk(previous, current);
   rebalancer_.observe_disk(previous, current);
+  // A rollback brings back the fragments that the disk has dropped since.
+  if (previous != nullptr && previous->incarnation != current.incarnation) cleaner_.mark_former_home(current.id);
   if (current.state != wire::DISK_UP) return;
   // It may be the target that a fragment waits for.
   replan_time_ = std::min(replan_time_, context_.runtime.now() + kTrustPollInterval);

@@ -179,6 +179,7 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
   const bool is_decided = journal.is_decided;
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
   Volume& volume = owned->get_volume();
+  catalog_changed_.set();  // The volume may have been deleted since it was listed.
   if (journal.is_all_undecided) co_return;
   volume.set_undecided_blocks(std::move(journal.undecided_blocks[id]));
   std::vector<Record> records = std::move(journal.records[id]);
@@ -276,14 +277,16 @@ Task<> JournalOwner::follow_catalog() {
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
     }
     for (const auto& [id, owned] : unlisted) {
-      if (owned->get_volume().get_phase() != Volume::Phase::kServing) continue;
+      // A volume of a journal in recovery is not listed. If it is deleted, its load would wait for its chunks for ever.
+      const bool is_loading = owned->get_volume().get_phase() == Volume::Phase::kLoading;
+      if (owned->get_volume().get_phase() != Volume::Phase::kServing && !is_loading) continue;
       // Dropping a volume lets the journal discard its records, so absence from a listing is not enough.
       wire::LocateVolumeRequest request;
       request.set_volume(std::to_underlying(id));
       const Result<wire::LocateVolumeResponse> location = co_await services_.controller.call(kLocateVolume, request);
       if (has_error(location, ErrorCode::kNotFound)) {
         remove_volume(*owned);
-      } else {
+      } else if (!location || !is_loading) {
         catalog_changed_.set();
       }
     }

@@ -113,6 +113,11 @@ bool FragmentStore::is_refused(const wire::WriteFragmentRequest& request,
     refusal->set_used_bytes(get_used_bytes());
     return true;
   }
+  if (vacated_.find_newer(id.position, id.position, request.range_version()) != nullptr) {
+    io_.get_runtime().count_event("fragments.write_to_vacated_range");
+    refusal = make_error(ErrorCode::kFenced, "the disk has left the range since version {}", request.range_version());
+    return true;
+  }
   tombstones_.expire(io_.get_runtime().now());
   if (!tombstones_.get_ids().contains(id)) return false;
   io_.get_runtime().count_event("fragments.write_of_deleted_chunk");
@@ -238,10 +243,12 @@ void FragmentStore::list_range(const Range& range, std::optional<ChunkId> after,
 }
 
 Task<Result<>> FragmentStore::drop_fragments(const wire::DropFragmentsRequest& request) {
+  Result<> result;
   for (const wire::Range& message : request.ranges()) {
     CO_ASSIGN_OR_RETURN(const Range range, from_wire(message));
     if (get_fences().find_newer(range.first, range.last, range.version) != nullptr) {
       io_.get_runtime().count_event("fragments.drop_superseded");
+      result = make_error(ErrorCode::kConflict, "the disk has seen a range version above {}", range.version);
       continue;
     }
     CO_RETURN_IF_ERROR(raise_fence(range));
@@ -253,7 +260,8 @@ Task<Result<>> FragmentStore::drop_fragments(const wire::DropFragmentsRequest& r
     io_.get_runtime().count_event("fragments.dropped", keys.size());
     if (!keys.empty()) co_await yield_to_io();
   }
-  co_return co_await catalog_.sync();
+  CO_RETURN_IF_ERROR(co_await catalog_.sync());
+  co_return result;
 }
 
 Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wire::MeasureRangesRequest& request) {
@@ -263,8 +271,12 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
   wire::MeasureRangesResponse response;
   size_t visited_count = 0;
   for (int index = 0; index < request.intervals_size() / 2; ++index) {
+    const RingPosition first = request.intervals(2 * index);
+    const RingPosition last = request.intervals(2 * index + 1);
+    if (request.vacated_version() != 0 && first <= last)
+      vacated_.raise({first, last, {.version = request.vacated_version() + 1}});
     wire::MeasureRangesResponse::Usage usage;
-    visit_interval(request.intervals(2 * index), request.intervals(2 * index + 1), [&](const FragmentEntry& entry) {
+    visit_interval(first, last, [&](const FragmentEntry& entry) {
       const Chunk chunk = entry.get_chunk();
       const size_t stored_bytes = get_stored_fragment_bytes(chunk);
       const size_t read_bytes = get_codec(chunk.code).count_repair_blocks(chunk) * kStoredBlockBytes / kFragmentCount;

@@ -52,6 +52,7 @@ class FragmentStore {
   Catalog& catalog_;
   const DiskSettings& settings_;
   TombstoneSet tombstones_;
+  FenceMap vacated_;  // In memory only: durable fences for the whole ring would not fit the catalog of a small disk.
   uint64_t repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
 };

@@ -132,12 +132,10 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
   request.set_caller_journal(std::to_underlying(recoverer_));
   request.set_end_sequence(decision.end_sequence);
   if (decision.lost_batch_count > 0) {
-    services_.runtime.count_event("recovery.batch_lost");
     request.set_possible_loss(
         fmt::format("{} acknowledged batches of journal {} have fewer than 8 slices; their addresses return EIO",
                     decision.lost_batch_count, record_.id()));
   } else if (decision.has_possible_loss) {
-    services_.runtime.count_event("recovery.possible_loss");
     request.set_possible_loss(
         fmt::format("batch {} of journal {} has fewer than 8 slices and may have been acknowledged",
                     decision.end_sequence, record_.id()));
@@ -145,6 +143,9 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
   while (true) {
     const Result<wire::JournalRecord> decided = co_await services_.controller.call(kDecideJournal, request);
     if (decided) {
+      // Counted only now, because a replaced recoverer finds the lanes retired and empty.
+      if (decision.lost_batch_count > 0) services_.runtime.count_event("recovery.batch_lost");
+      if (decision.has_possible_loss) services_.runtime.count_event("recovery.possible_loss");
       evidence_.recorded_end = decided->end_sequence();
       co_return {};
     }

@@ -1,4 +1,6 @@
 // Races between repair and writers or returning disks. No scrub runs, so a fragment that repair misses stays missing.
+#include <ranges>
+
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
@@ -10,10 +12,9 @@ class RepairRaceTest : public SessionFixture {
  protected:
   explicit RepairRaceTest(size_t machine_count = 12) : SessionFixture(make_settings(machine_count)) {}
 
-  // A cleanup raises fences too, and a merge rewrites chunks. Either would hide a race.
+  // A merge rewrites chunks, which would hide a race.
   static ClusterSettings make_settings(size_t machine_count) {
     ClusterSettings settings{.machine_count = machine_count, .gateway_count = 1, .volume_count = 1};
-    settings.controller.placement.full_cleanup_period = 1000h;
     settings.gateway.volume.merge_bytes_per_second = 0;
     return settings;
   }
@@ -66,6 +67,58 @@ TEST_F(StaleWriterTest, ChunksWrittenWithAnOldLayoutReachTheNewHome) {
   crash_nodes({0});
   simulator.get_network().heal();
   EXPECT_EQ(wait_for_full_redundancy(), "");
+}
+
+class SurplusFragmentTest : public StaleWriterTest {
+ protected:
+  void write_chunks() {
+    for (size_t index = 0; index < 8; ++index)
+      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+  }
+
+  // The first node is silent until its fragments have moved, and is then cleaned.
+  void move_fragments_of_first_node() {
+    const auto is_moved = [](const ClusterMember& member) { return member.role != ClusterMember::Role::kGateway; };
+    const SimulatedProcess& node = cluster.get_node(0).process;
+    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_moved)) {
+      simulator.get_network().block_link(node, member.process);
+    }
+    ASSERT_TRUE(wait_for_event("repair.move_committed"));
+    simulator.run_for(5s);
+    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_moved)) {
+      simulator.get_network().unblock_link(node, member.process);
+    }
+    simulator.run_for(10s);
+  }
+
+  std::string wait_for_cleanup() {
+    simulator.run_for(5s);
+    const Result<> result = cluster.wait_until([this] { return check_no_leaked_space(cluster); }, 60s);
+    return result ? "" : result.error().message;
+  }
+};
+
+TEST_F(SurplusFragmentTest, FragmentsThatARollbackRestoresAreDroppedAgain) {
+  write_chunks();
+  simulator.run_for(1s);
+  SimulatedDisk& disk = SimulatedCluster::get_disk(cluster.get_node(0), 0);
+  SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  move_fragments_of_first_node();
+  ASSERT_EQ(wait_for_cleanup(), "");
+  crash_nodes({0});
+  disk.restore_snapshot(std::move(snapshot));
+  start_nodes({0});
+  ASSERT_TRUE(wait_for_event("controller.disk_rolled_back"));
+  EXPECT_EQ(wait_for_cleanup(), "");
+}
+
+TEST_F(SurplusFragmentTest, WriteThatArrivesAfterTheCleanupLeavesNoFragment) {
+  write_chunks();  // Opens the connections.
+  simulator.get_network().set_link_delay(get_gateway(0), cluster.get_node(0).process, 60s);
+  write_chunks();
+  move_fragments_of_first_node();
+  simulator.run_for(60s);
+  EXPECT_EQ(wait_for_cleanup(), "");
 }
 
 }  // namespace

@@ -103,6 +103,29 @@ TEST_F(TakeoverTest, LastBatchWithSevenSlicesIsReportedAsAPossibleLoss) {
   EXPECT_THAT(get_problems(), HasSubstr("may have been acknowledged"));
 }
 
+TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
+  // Scattered writes make a checkpoint, which the load then cannot read.
+  for (uint64_t block = 0; simulator.get_event_count("checkpoint.run_written") == 0; block += 2) {
+    ASSERT_TRUE(write_blocks(0, block % 1024, 'b'));
+  }
+  simulator.run_for(100ms);
+  crash_gateway(0);
+  cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 0));
+  ASSERT_TRUE(wait_for_event("controller.takeover_started"));
+  simulator.run_for(1s);
+  // The recoverer has listed the volume. Its decision waits until the nodes have swept the volume's chunks.
+  for (size_t index = 0; index < cluster.get_settings().controller_count; ++index) {
+    simulator.get_network().partition(get_gateway(0),
+                                      cluster.get_member(ClusterMember::Role::kController, index).process);
+  }
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/volume0"));
+  simulator.run_for(10s);
+  simulator.get_network().heal();
+  ASSERT_TRUE(wait_for_event("controller.journal_decided"));
+  simulator.run_for(5s);
+  EXPECT_TRUE(wait_for_health(cluster, "ok"));
+}
+
 TEST_F(TakeoverTest, LaneAddedByAnUpdateThatTimedOutIsRetired) {
   wire::UpdateLanesRequest request;
   request.set_journal(locate_volume(0).journal());

@@ -53,7 +53,6 @@ ControllerSettings make_small_controller_settings() {
   settings.detached_volume_timeout = 3s;
   settings.placement.rebalance_delay = 1s;
   settings.placement.ranges_per_page = 16;
-  settings.placement.full_cleanup_period = 120s;
   settings.placement.min_log_range_count = 16;
 
   return settings;

@@ -38,29 +38,6 @@ Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume
   }
 }
 
-Result<> check_no_leaked_space(SimulatedCluster& cluster) {
-  std::set<ChunkId> referenced_chunks;
-  ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(cluster));
-  for (const VolumeId volume : volumes) {
-    RETURN_IF_ERROR(cluster.get_admin().run(list_referenced_chunks(cluster, volume, referenced_chunks)));
-  }
-  ASSIGN_OR_RETURN(const nlohmann::json disks, cluster.call_api("GET", "/v1/disks"));
-  FragmentHolders holders;
-  for (const nlohmann::json& disk : disks) {
-    if (disk.at("state") == "failed") continue;
-    RETURN_IF_ERROR(cluster.get_admin().run(list_fragments(cluster, disk, holders)));
-  }
-  for (const auto& [chunk, fragments] : holders) {
-    const size_t expected_count = referenced_chunks.contains(chunk) ? kFragmentCount : 0;
-    if (fragments.size() <= expected_count) continue;
-    return make_error(
-        ErrorCode::kNoSpace,
-        "leaked space: chunk volume={} epoch={} sequence={} position={} has (index, disk) {}, expected {} fragments",
-        chunk.volume, chunk.epoch, chunk.sequence, chunk.position, fragments, expected_count);
-  }
-  return {};
-}
-
 Result<> check_rebalanced(SimulatedCluster& cluster) {
   ASSIGN_OR_RETURN(const nlohmann::json repair, cluster.call_api("GET", "/v1/repair"));
   if (repair.at("rebalance_state") == "idle") return {};
@@ -98,6 +75,29 @@ Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& d
   const uint64_t max_used_bytes = fragment_bytes + (cluster.get_settings().disk_bytes / 4);
   if (disk.at("used_bytes").get<uint64_t>() <= max_used_bytes) co_return {};
   co_return make_error(ErrorCode::kNoSpace, "leaked space: fragment_bytes={} on {}", fragment_bytes, disk.dump());
+}
+
+Result<> check_no_leaked_space(SimulatedCluster& cluster) {
+  std::set<ChunkId> referenced_chunks;
+  ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(cluster));
+  for (const VolumeId volume : volumes) {
+    RETURN_IF_ERROR(cluster.get_admin().run(list_referenced_chunks(cluster, volume, referenced_chunks)));
+  }
+  ASSIGN_OR_RETURN(const nlohmann::json disks, cluster.call_api("GET", "/v1/disks"));
+  FragmentHolders holders;
+  for (const nlohmann::json& disk : disks) {
+    if (disk.at("state") == "failed") continue;
+    RETURN_IF_ERROR(cluster.get_admin().run(list_fragments(cluster, disk, holders)));
+  }
+  for (const auto& [chunk, fragments] : holders) {
+    const size_t expected_count = referenced_chunks.contains(chunk) ? kFragmentCount : 0;
+    if (fragments.size() <= expected_count) continue;
+    return make_error(
+        ErrorCode::kNoSpace,
+        "leaked space: chunk volume={} epoch={} sequence={} position={} has (index, disk) {}, expected {} fragments",
+        chunk.volume, chunk.epoch, chunk.sequence, chunk.position, fragments, expected_count);
+  }
+  return {};
 }
 
 Result<> verify_chunks(SimulatedCluster& cluster) {

@@ -16,6 +16,8 @@ Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& d
 Result<> check_recovery(SimulatedCluster& cluster, Workload& workload);
 
 Result<> wait_for_health(SimulatedCluster& cluster, std::string_view expected_health);
+// Requires that no disk holds a fragment beyond the 12 of each referenced chunk.
+Result<> check_no_leaked_space(SimulatedCluster& cluster);
 // Requires 12 valid fragments of every chunk, on 12 machines.
 Result<> verify_chunks(SimulatedCluster& cluster);
 

@@ -136,7 +136,7 @@ TEST_F(FragmentTest, LateDropKeepsFragmentsOfNewerVersions) {
   *request.add_ranges() = make_range(0, 2999, 5, 1);
   *request.add_ranges() = make_range(3000, 3999, 5, 1);
   *request.add_ranges() = make_range(4000, 4999, 5, 0);
-  ASSERT_TRUE(call(kDropFragments, request));
+  ASSERT_EQ(get_error_code(call(kDropFragments, request)), ErrorCode::kConflict);
   EXPECT_EQ(get_error_code(check_fragment(make_chunk(1))), ErrorCode::kNotFound);
   EXPECT_TRUE(write_fragment(make_chunk(1), 1).value().body.has_newer_range());
   for (const uint32_t sequence : {2, 3, 4}) EXPECT_TRUE(check_fragment(make_chunk(sequence)));
