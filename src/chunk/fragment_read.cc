@@ -5,6 +5,8 @@ namespace {
 
 // Larger client reads use the bulk connection, so that small ones do not queue behind them.
 constexpr uint32_t kMaxForegroundBlocks = 16;
+// A reconstruction that reads more blocks per target block starts only after the stall delay.
+constexpr size_t kMaxHedgeReadAmplification = 32;
 constexpr Duration kMinBusyBackoff = 8ms;
 constexpr Duration kMaxBusyBackoff = 512ms;
 
@@ -135,6 +137,17 @@ TimePoint FragmentRead::get_next_late_time() const {
   return earliest;
 }
 
+// With Clay, each further unreadable fragment multiplies the blocks of a partial read, up to whole fragments.
+bool FragmentRead::is_cheap_to_replace(size_t index) {
+  const State state = std::exchange(fetches_[index].state, State::kLate);
+  const Result<DecodePlan> plan = plan_reconstruction(false);
+  fetches_[index].state = state;
+  if (!plan) return true;
+  size_t block_count = 0;
+  for (const BlockRuns& runs : plan->source_runs) block_count += to_block_mask(runs).count();
+  return block_count <= kMaxHedgeReadAmplification * run_.block_count;
+}
+
 void FragmentRead::mark_late_fetches() {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Fetch& fetch = fetches_[index];
@@ -142,7 +155,7 @@ void FragmentRead::mark_late_fetches() {
     if (now_ - fetch.start_time >= get_stall_delay()) {
       context_.runtime.count_event("chunk.read_stalled");
       fetch.state = State::kLate;
-    } else if (policy_.try_spend_budget(index == target_index_ ? kDataFragmentCount : 1)) {
+    } else if (is_cheap_to_replace(index) && policy_.try_spend_budget(index == target_index_ ? kDataFragmentCount : 1)) {
       context_.runtime.count_event("chunk.read_hedged");
       fetch.state = State::kLate;
     } else {

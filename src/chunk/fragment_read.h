@@ -45,6 +45,7 @@ class FragmentRead {
 
   TimePoint get_late_time(const Fetch& fetch) const;
   TimePoint get_next_late_time() const;
+  bool is_cheap_to_replace(size_t index);
   void mark_late_fetches();
   void record_abandoned_fetches();
 
