@@ -65,6 +65,7 @@ Result<> initialize_histories(std::vector<Volume>& volumes, const RunSettings& s
   if (std::filesystem::exists(settings.state_path)) {
     auto histories = load_state(settings.state_path);
     if (!histories) return std::unexpected(histories.error());
+    if (settings.are_clones && histories->size() == 1) histories->resize(volumes.size(), histories->front());
     if (histories->size() != volumes.size()) {
       return std::unexpected(fmt::format("state file {} has {} volumes, but {} were given", settings.state_path,
                                          histories->size(), volumes.size()));

@@ -13,6 +13,7 @@ struct RunSettings {
   double duration_seconds = 0;  // 0 is unlimited.
   uint64_t span_bytes = 0;      // The prefix of each volume that is used. 0 is the whole volume.
   uint64_t seed = 0;
+  bool are_clones = false;  // The state file has one volume, whose content every volume starts with.
   std::string state_path;
   std::string report_path;
 };

@@ -70,6 +70,7 @@ void add_run_options(CLI::App& app, RunSettings& settings) {
   app.add_option("--timeout", worker.timeout_seconds, "Seconds to wait for a connection, and for the last replies")
       ->check(CLI::PositiveNumber);
   app.add_option("--state", settings.state_path, "File with the expected contents. If absent, zeros are expected");
+  app.add_flag("--clones", settings.are_clones, "All volumes are clones of the one volume in the state file");
   app.add_option("--report", settings.report_path, "File for the JSON report");
   app.add_option("--seed", settings.seed, "Random by default");
 }

@@ -11,7 +11,8 @@ import pytest
 from bench.local_cluster import GIB, KIB, MIB, wait_until
 from support import connect_nbd, create_filled_load, run_tool
 
-COMMANDS = ["", "node", "gateway", "controller", "status", "verify", "repair status",
+COMMANDS = ["", "node", "gateway", "controller", "status", "verify", "repair status", "volume clone",
+            *(f"snapshot {name}" for name in ("create", "list", "delete", "rollback")),
             *(f"disk {name}" for name in ("list", "add", "drain", "remove", "reweight", "rebalance")),
             *(f"machine {name}" for name in ("list", "check-stop", "maintain", "resume", "fail")),
             *(f"local {name}" for name in ("up", "down", "list", "start", "throttle", "fault")),

@@ -191,13 +191,16 @@ def test_deleting_middle_snapshot_during_rebuild_at_90_percent_usage_frees_space
         hashes[name] = hash_volume(cluster, "volume0")
     fill_to_usage(cluster, 0.9)
     initial_bytes = get_used_bytes(cluster)
-    exclusive_bytes = 1.5 * 0.63 * 0.63 * volume_bytes
-    samples = []
+    exclusive_bytes = 0.63 * 0.63 * volume_bytes
+    stored_samples = [cluster.api.get("/v1/volumes/volume0")["stored_bytes"]]
+    used_samples = []
 
     def is_space_freed():
         is_rebuilt = cluster.api.get("/v1/status")["health"] == "ok"
-        samples.append(read_used_bytes(cluster))
-        return is_rebuilt and samples[-1] < initial_bytes - 0.75 * exclusive_bytes
+        used_samples.append(read_used_bytes(cluster))
+        stored_samples.append(cluster.api.get("/v1/volumes/volume0")["stored_bytes"])
+        return (is_rebuilt and used_samples[-1] < initial_bytes - 1.5 * 0.75 * exclusive_bytes
+                and stored_samples[-1] < stored_samples[0] - 0.75 * exclusive_bytes)
 
     with load.start("--rate", 50, "--span", 4 * MIB, "--sizes", "4K", "--write-percent", 50, allow_errors=True) as run:
         run.wait_for_increase("write_count", 1)
@@ -210,8 +213,9 @@ def test_deleting_middle_snapshot_during_rebuild_at_90_percent_usage_frees_space
         cluster.set_throttle(25 * MIB, 0)
         wait_until(is_space_freed, "the rebuild has ended and usage has fallen", 600)
         assert set(run.stop()["total"]["errors"]) <= {"write ENOSPC"}
-    print(f"initial={initial_bytes // MIB} MiB peak={max(samples) // MIB} MiB final={samples[-1] // MIB} MiB")
-    assert max(samples) < initial_bytes + 1.5 * volume_bytes / 8
+    print("MiB stored:", *(size // MIB for size in (stored_samples[0], max(stored_samples), stored_samples[-1])))
+    assert max(stored_samples) < stored_samples[0] + volume_bytes / 8
+    assert max(used_samples) < initial_bytes + 1.5 * volume_bytes / 8
 
     cluster.set_throttle(0, 0)
     assert [hash_snapshot(cluster, "volume0", name) for name in ("first", "last")] == [hashes["first"], hashes["last"]]
