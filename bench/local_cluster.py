@@ -8,6 +8,7 @@ import json
 import os
 import select
 import signal
+import ssl
 import subprocess
 import tempfile
 import time
@@ -107,8 +108,11 @@ class ClusterShape:
 class ApiClient:
     """Reads the HTTP API without the cost of starting a process."""
 
-    def __init__(self, addresses: Iterable[str], token: str) -> None:
-        self._connections = [http.client.HTTPConnection(address, timeout=60) for address in addresses]
+    def __init__(self, addresses: Iterable[str], token: str, ca_certificate: str | None = None) -> None:
+        """With a PEM certificate, it uses HTTPS."""
+        context = ssl.create_default_context(cadata=ca_certificate) if ca_certificate else None
+        self._connections = [http.client.HTTPSConnection(address, timeout=60, context=context) if context
+                             else http.client.HTTPConnection(address, timeout=60) for address in addresses]
         self._headers = {"Authorization": f"Bearer {token}"}
 
     def get(self, path: str, timeout_seconds: float = 60) -> Any:
@@ -138,8 +142,9 @@ class LocalCluster:
 
     @functools.cached_property
     def api(self) -> ApiClient:
-        addresses = tomllib.loads(self.config_path.read_text())["cluster"]["api_addresses"]
-        return ApiClient(addresses, self.run_command("api-token").strip())
+        settings = tomllib.loads(self.config_path.read_text())["cluster"]
+        ca_certificate = self.run_command("ca-certificate") if settings.get("encryption") == "always" else None
+        return ApiClient(settings["api_addresses"], self.run_command("api-token").strip(), ca_certificate)
 
     def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=1800,
@@ -194,7 +199,16 @@ class LocalCluster:
         return self.get_uri(name, gateway)
 
     def get_uri(self, volume_name: str, gateway: str | None = None) -> str:
-        return self.run_command("volume", "uri", volume_name, *(["--gateway", gateway] if gateway else [])).strip()
+        options: list[object] = ["--gateway", gateway] if gateway else []
+        if "local.nbd_transport=tls" in self.shape.settings:
+            options += ["--credentials", self.write_credentials(volume_name)]
+        return self.run_command("volume", "uri", volume_name, *options).strip()
+
+    def write_credentials(self, volume_name: str) -> Path:
+        """Returns the directory of the volume's newest TLS credentials."""
+        output_directory = self.directory / "credentials" / volume_name
+        self.run_command("volume", "credentials", volume_name, output_directory)
+        return output_directory
 
     def get_disks(self) -> dict[int, JsonObject]:
         return {disk["id"]: disk for disk in self.query_list("disk", "list")}

@@ -72,6 +72,11 @@ Result<std::unique_ptr<NbdConnection>> NbdConnection::connect(const std::string&
   const auto make_error = [&](const char* cause) {
     return std::unexpected(fmt::format("cannot connect to {}: {}", uri, cause != nullptr ? cause : "closed"));
   };
+  if (uri.starts_with("nbds")) {
+    auto stream = TlsStream::connect(uri, timeout);
+    if (!stream) return make_error(stream.error().c_str());
+    return std::make_unique<NbdConnection>(std::move(*stream));
+  }
   const std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle(nbd_create(), nbd_close);
   if (!handle || nbd_set_request_structured_replies(handle.get(), false) != 0 ||
       nbd_set_uri_allow_tls(handle.get(), LIBNBD_TLS_DISABLE) != 0 ||
@@ -95,9 +100,13 @@ Result<std::unique_ptr<NbdConnection>> NbdConnection::connect(const std::string&
 NbdConnection::~NbdConnection() {
   if (output_.get_data().empty()) {
     const RequestHeader header{.type = htobe16(kDisconnectCommand)};
-    send(descriptor_, &header, sizeof(header), MSG_DONTWAIT | MSG_NOSIGNAL);
+    send_bytes(std::as_bytes(std::span(&header, 1)));
   }
-  close(descriptor_);
+  if (!tls_) close(descriptor_);
+}
+
+ssize_t NbdConnection::send_bytes(std::span<const std::byte> data) {
+  return tls_ ? tls_->send(data) : send(descriptor_, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 std::byte* NbdConnection::enqueue_command(const Command& command) {
@@ -117,7 +126,7 @@ std::byte* NbdConnection::enqueue_command(const Command& command) {
 
 Result<> NbdConnection::send_commands() {
   for (auto data = output_.get_data(); !data.empty(); data = output_.get_data()) {
-    const ssize_t sent_bytes = send(descriptor_, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t sent_bytes = send_bytes(data);
     if (sent_bytes < 0) return errno == EAGAIN ? Result<>() : std::unexpected(strerrordesc_np(errno));
     output_.consume(sent_bytes);
   }
@@ -129,7 +138,8 @@ Result<> NbdConnection::receive_replies(CompletionHandler handler) {
     // Stopping at the end of a large reply empties the queue, so that nothing has to be moved to its front.
     const size_t size_bytes = missing_bytes_ >= kMinUnbufferedBytes ? missing_bytes_ : kReceiveBytes;
     const auto space = input_.reserve(size_bytes).first(size_bytes);
-    const ssize_t received_bytes = recv(descriptor_, space.data(), space.size(), MSG_DONTWAIT);
+    const ssize_t received_bytes =
+        tls_ ? tls_->receive(space) : recv(descriptor_, space.data(), space.size(), MSG_DONTWAIT);
     if (received_bytes < 0) return errno == EAGAIN ? Result<>() : std::unexpected(strerrordesc_np(errno));
     if (received_bytes == 0) return std::unexpected("closed by the server");
     input_.commit(received_bytes);

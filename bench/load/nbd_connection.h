@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "load/tls_stream.h"
 #include "load/types.h"
 
 namespace strew::load {
@@ -41,6 +42,8 @@ class NbdConnection {
   static Result<std::unique_ptr<NbdConnection>> connect(const std::string& uri, Duration timeout);
 
   NbdConnection(int descriptor, uint64_t size_bytes) : descriptor_(descriptor), size_bytes_(size_bytes) {}
+  explicit NbdConnection(std::unique_ptr<TlsStream> tls)
+      : descriptor_(tls->get_descriptor()), size_bytes_(tls->get_export_size_bytes()), tls_(std::move(tls)) {}
   NbdConnection(const NbdConnection&) = delete;
   NbdConnection& operator=(const NbdConnection&) = delete;
   ~NbdConnection();
@@ -57,11 +60,13 @@ class NbdConnection {
   void fail_commands(std::string_view error, CompletionHandler handler);
 
  private:
+  ssize_t send_bytes(std::span<const std::byte> data);
   // Returns the number of bytes that the next reply still lacks.
   Result<size_t> parse_replies(CompletionHandler handler);
 
   int descriptor_;
   uint64_t size_bytes_;
+  std::unique_ptr<TlsStream> tls_;  // If set, it owns the descriptor.
   uint64_t last_cookie_ = 0;
   absl::flat_hash_map<uint64_t, Command> commands_by_cookie_;
   ByteQueue output_;

@@ -1,6 +1,7 @@
 #include "cli/api_client.h"
 
 #include "cli/api_server.h"
+#include "cli/certificates.h"
 #include "cli/key_file.h"
 
 namespace strew {
@@ -12,7 +13,12 @@ constexpr long kHttpOk = 200;
 }  // namespace
 
 ApiClient::ApiClient(const Config& config, Duration timeout)
-    : addresses_(config.api_addresses), token_(derive_api_token(config.cluster_key)), timeout_(timeout) {}
+    : addresses_(config.api_addresses),
+      token_(derive_api_token(config.cluster_key)),
+      timeout_(timeout),
+      is_encrypted_(is_api_encrypted(config)),
+      ca_pem_(is_encrypted_ ? load_server_authorities(config) : ""),
+      http_({.ca_pem = ca_pem_.value_or("")}) {}
 
 Result<Json> ApiClient::call(const std::string& method, const std::string& path, const Json& body) {
   ASSIGN_OR_RETURN(const std::string address, find_address());
@@ -25,6 +31,7 @@ Result<Json> ApiClient::call(const std::string& method, const std::string& path,
 
 Result<std::string> ApiClient::find_address() {
   if (addresses_.empty()) return make_error(ErrorCode::kInvalidArgument, "cluster.api_addresses is not set");
+  RETURN_IF_ERROR(ca_pem_);
   std::string causes;
   for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
     const Result<Json> reply =
@@ -37,7 +44,7 @@ Result<std::string> ApiClient::find_address() {
 }
 
 Result<Json> ApiClient::send(const std::string& address, HttpRequest request) {
-  request.url = fmt::format("http://{}{}", address, request.url);
+  request.url = fmt::format("{}://{}{}", is_encrypted_ ? "https" : "http", address, request.url);
   request.headers = {"Authorization: Bearer " + token_, "Content-Type: application/json"};
   ASSIGN_OR_RETURN(const HttpResponse response, http_.send(request));
   Json body = Json::parse(response.body, nullptr, false);

@@ -24,6 +24,8 @@ class ApiClient {
   std::vector<std::string> addresses_;
   std::string token_;
   Duration timeout_;
+  bool is_encrypted_;
+  Result<std::string> ca_pem_;
   size_t address_index_ = 0;
   HttpClient http_;
 };

@@ -10,6 +10,7 @@
 #include "cli/metrics.h"
 #include "cli/output.h"
 #include "protocol/controller_client.h"
+#include "runtime/tls/tls_context.h"
 
 namespace strew {
 namespace {
@@ -80,6 +81,17 @@ bool serve_dashboard(const httplib::Request& request, httplib::Response& respons
 // Protobuf string fields must be valid UTF-8.
 bool is_utf8(const std::string& text) { return Json::parse(serialize_json(text), nullptr, false) == text; }
 
+Result<std::unique_ptr<httplib::Server>> create_server(const std::optional<TlsCredentials>& credentials) {
+  if (!credentials) return std::make_unique<httplib::Server>();
+  Result<> configured;
+  auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+    configured = configure_tls_server(context, *credentials);
+    return configured.has_value();
+  });
+  RETURN_IF_ERROR(configured);
+  return server;
+}
+
 }  // namespace
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
@@ -96,18 +108,19 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   ~State() {
     is_stopping_ = true;
     // stop() has no effect before the server's thread has started to listen.
-    while (server_thread_.valid() && server_thread_.wait_for(1ms) != std::future_status::ready) server_.stop();
+    while (server_thread_.valid() && server_thread_.wait_for(1ms) != std::future_status::ready) server_->stop();
   }
 
-  Result<> listen(const std::string& address) {
+  Result<> listen(const std::string& address, const std::optional<TlsCredentials>& credentials) {
     ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
     if (parsed.is_unix())
       return make_error(ErrorCode::kInvalidArgument, "the API address {} is not HOST:PORT", address);
+    ASSIGN_OR_RETURN(server_, create_server(credentials));
     configure_server();
-    if (!server_.bind_to_port(parsed.host, parsed.port)) {
+    if (!server_->bind_to_port(parsed.host, parsed.port)) {
       return make_system_error(ErrorCode::kUnavailable, "listen on", address);
     }
-    server_thread_ = std::async(std::launch::async, [this] { server_.listen_after_bind(); });
+    server_thread_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
     return {};
   }
 
@@ -116,32 +129,32 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   void configure_server() {
     // The library's default is SO_REUSEPORT, with which two clusters would share a port unnoticed.
-    server_.set_socket_options([](int socket) {
+    server_->set_socket_options([](int socket) {
       const int enabled = 1;
       ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     });
-    server_.set_tcp_nodelay(true);
-    server_.set_payload_max_length(kMaxBodyBytes);
-    server_.set_keep_alive_timeout(kIdleConnectionTimeout / 1s);
+    server_->set_tcp_nodelay(true);
+    server_->set_payload_max_length(kMaxBodyBytes);
+    server_->set_keep_alive_timeout(kIdleConnectionTimeout / 1s);
     // One request per connection: an idle client holds no thread, and an unread body is never parsed as a request.
-    server_.set_keep_alive_max_count(1);
-    server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-    server_.set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+    server_->set_keep_alive_max_count(1);
+    server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+    server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       return !serve_dashboard(request, response) && admit_request(request, response)
                  ? httplib::Server::HandlerResponse::Unhandled
                  : httplib::Server::HandlerResponse::Handled;
     });
-    server_.Get(std::string(kPingPath),
-                [](const httplib::Request&, httplib::Response& response) { response.set_content("{}", kJsonType); });
-    server_.Get("/metrics(/volumes)?", [this](const httplib::Request& request, httplib::Response& response) {
+    server_->Get(std::string(kPingPath),
+                 [](const httplib::Request&, httplib::Response& response) { response.set_content("{}", kJsonType); });
+    server_->Get("/metrics(/volumes)?", [this](const httplib::Request& request, httplib::Response& response) {
       const Result<std::string> text = request.path == "/metrics" ? fetch_cluster_metrics() : fetch_volume_metrics();
       if (!text) return set_error(response, get_http_status(text.error().code), text.error().message);
       response.set_content(*text, kMetricsType);
     });
     const httplib::Server::Handler handler = std::bind_front(&State::handle_request, this);
     const std::string pattern = "/.{0,1024}";
-    server_.Get(pattern, handler).Post(pattern, handler).Put(pattern, handler).Patch(pattern, handler);
-    server_.Delete(pattern, handler);
+    server_->Get(pattern, handler).Post(pattern, handler).Put(pattern, handler).Patch(pattern, handler);
+    server_->Delete(pattern, handler);
   }
 
   // The library applies its size limit neither to chunked nor to decompressed bodies, so both are refused.
@@ -226,7 +239,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   RpcClient rpc_;
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;
-  httplib::Server server_;
+  std::unique_ptr<httplib::Server> server_;
   std::future<void> server_thread_;
   TaskScope scope_;
 };
@@ -236,6 +249,8 @@ ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, std::vector<s
 
 ApiServer::~ApiServer() = default;
 
-Result<> ApiServer::listen(const std::string& address) { return state_->listen(address); }
+Result<> ApiServer::listen(const std::string& address, const std::optional<TlsCredentials>& credentials) {
+  return state_->listen(address, credentials);
+}
 
 }  // namespace strew

@@ -21,8 +21,8 @@ class ApiServer {
   ApiServer(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses);
   ~ApiServer();
 
-  // Called at most once.
-  Result<> listen(const std::string& address);
+  // Called at most once. With credentials, it serves only HTTPS.
+  Result<> listen(const std::string& address, const std::optional<TlsCredentials>& credentials = {});
 
  private:
   class State;

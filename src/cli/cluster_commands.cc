@@ -5,7 +5,6 @@
 #include "cli/api_client.h"
 #include "cli/key_file.h"
 #include "cli/quantities.h"
-#include "runtime/linux/address.h"
 
 namespace strew {
 namespace {
@@ -29,22 +28,6 @@ Result<Json> make_limit_fields(const VolumeOptions& options) {
     ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_size(*options.bandwidth_limit));
   }
   return fields;
-}
-
-// Prefers the gateway that serves the volume, and otherwise spreads volumes over the gateways that are up.
-Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name) {
-  std::vector<Json> candidates;
-  for (const Json& gateway : gateways) {
-    const std::string name = get_text(gateway, "name");
-    if (name == requested_name) return gateway;
-    if (!requested_name.empty() || get_field(gateway, "is_up") != true) continue;
-    if (name == get_text(volume, "gateway")) return gateway;
-    candidates.push_back(gateway);
-  }
-  if (!requested_name.empty()) return make_error(ErrorCode::kNotFound, "there is no gateway '{}'", requested_name);
-  if (candidates.empty()) return make_error(ErrorCode::kUnavailable, "no gateway is up");
-  const Json& id = get_field(volume, "id");
-  return candidates[id.is_number_unsigned() ? id.get<uint64_t>() % candidates.size() : 0];
 }
 
 std::string join_addresses(const std::vector<std::string>& hosts, uint16_t port, std::string_view scheme = "") {
@@ -95,28 +78,6 @@ Result<> delete_volume(const Config& config, const VolumeOptions& options, Outpu
   return {};
 }
 
-Result<std::string> format_nbd_uri(const std::string& nbd_address, std::string_view export_name) {
-  ASSIGN_OR_RETURN(const Address address, parse_address(nbd_address));
-  const std::string path = escape_url_component(export_name, "@");
-  if (!address.is_unix()) return fmt::format("nbd://{}/{}", nbd_address, path);
-  return fmt::format("nbd+unix:///{}?socket={}", path, escape_url_component(address.unix_path, "/"));
-}
-
-Result<> print_volume_uri(const Config& config, const VolumeOptions& options, OutputFormat format) {
-  ApiClient api(config);
-  ASSIGN_OR_RETURN(const Json volume, call_volume(api, "GET", options.name));
-  ASSIGN_OR_RETURN(const Json gateways, api.get("/v1/gateways"));
-  ASSIGN_OR_RETURN(const Json gateway, choose_gateway(gateways, volume, options.gateway_name));
-  ASSIGN_OR_RETURN(const std::string uri,
-                   format_nbd_uri(get_text(gateway, "nbd_address"), get_text(volume, "export_name")));
-  if (format == OutputFormat::kJson) {
-    print_object(format, {{"uri", uri}, {"gateway", get_text(gateway, "name")}});
-  } else {
-    fmt::print("{}\n", uri);
-  }
-  return {};
-}
-
 Result<> list_disks(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json disks, ApiClient(config).get("/v1/disks"));
   print_rows(format, disks,
@@ -151,7 +112,7 @@ Result<> initialize_cluster(const InitOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(apply_setting(config, "cluster.api_addresses", join_addresses(hosts, kApiPort)));
   RETURN_IF_ERROR(apply_setting(config, "cluster.etcd_endpoints",
                                 options.etcd_endpoints.empty()
-                                    ? join_addresses(hosts, kEtcdPort, "http://")
+                                    ? join_addresses(hosts, kEtcdPort, "https://")
                                     : fmt::format("{}", fmt::join(options.etcd_endpoints, ","))));
   RETURN_IF_ERROR(apply_setting(config, "controller.initial_machine_count", options.machine_count));
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.directory));

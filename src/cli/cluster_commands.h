@@ -14,7 +14,6 @@ struct VolumeOptions {
   std::string size;
   std::optional<std::string> iops_limit;
   std::optional<std::string> bandwidth_limit;
-  std::string gateway_name;
   bool force = false;
 };
 
@@ -24,7 +23,6 @@ Result<> show_volume(const Config& config, const VolumeOptions& options, OutputF
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
-Result<> print_volume_uri(const Config& config, const VolumeOptions& options, OutputFormat format);
 
 Result<> list_disks(const Config& config, OutputFormat format);
 Result<> show_status(const Config& config, OutputFormat format);
@@ -40,8 +38,5 @@ struct InitOptions {
 
 // Writes the config file and the key file of a new cluster on separate machines.
 Result<> initialize_cluster(const InitOptions& options, OutputFormat format);
-
-// nbd_address is "host:port" or "unix:PATH".
-Result<std::string> format_nbd_uri(const std::string& nbd_address, std::string_view export_name);
 
 }  // namespace strew

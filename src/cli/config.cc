@@ -89,14 +89,21 @@ Setting bind_code(std::string_view name, Code& field) {
                      [](Code code) { return quote(code == Code::kClay ? "clay" : "reed-solomon"); });
 }
 
-Setting bind_addresses(std::string_view name, Texts& field, std::string_view scheme = "") {
-  const auto assign = [&field, scheme](const Texts& texts) -> Result<> {
-    for (const std::string& text : texts) {
-      if (!text.starts_with(scheme)) {
-        return make_error(ErrorCode::kInvalidArgument, "'{}' does not start with {}", text, scheme);
-      }
-      RETURN_IF_ERROR(parse_address(text.substr(scheme.size())));
-    }
+Setting bind_encryption(std::string_view name, Encryption& field) {
+  static constexpr std::array<std::string_view, 3> kNames{"remote", "always", "never"};
+  const auto parse = [](const std::string& text) -> Result<Encryption> {
+    const auto* const found = std::ranges::find(kNames, text);
+    if (found != kNames.end()) return static_cast<Encryption>(found - kNames.begin());
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of {}", text, fmt::join(kNames, ", "));
+  };
+  return bind_scalar(name, field, parse,
+                     [](Encryption encryption) { return quote(std::string(kNames[std::to_underlying(encryption)])); });
+}
+
+Setting bind_addresses(std::string_view name, Texts& field,
+                       Result<Address> (*parse)(std::string_view) = parse_address) {
+  const auto assign = [&field, parse](const Texts& texts) -> Result<> {
+    for (const std::string& text : texts) RETURN_IF_ERROR(parse(text));
     field = texts;
     return {};
   };
@@ -114,7 +121,8 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_text("cluster.key_file", config.key_file),
       bind_addresses("cluster.controller_addresses", config.controller_addresses),
       bind_addresses("cluster.api_addresses", config.api_addresses),
-      bind_addresses("cluster.etcd_endpoints", config.etcd_endpoints, "http://"),
+      bind_addresses("cluster.etcd_endpoints", config.etcd_endpoints, parse_http_endpoint),
+      bind_encryption("cluster.encryption", config.cluster_key.encryption),
       bind_text("cluster.log_level", config.log_level, {"debug", "info", "warning", "error"}),
       bind_count("cluster.busy_poll_us", config.busy_poll_us, 0, 10'000),
       bind_count("controller.initial_machine_count", config.controller.initial_machine_count, kMinMachineCount,
@@ -132,13 +140,19 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_duration("gateway.write_timeout", config.gateway.write_timeout),
       bind_duration("gateway.read_timeout", config.gateway.read_timeout),
       bind_size("gateway.index_memory", config.gateway.volume.index_memory_bytes, kMiB),
+      bind_text("tls.ca_file", config.server_files.ca_file),
+      bind_text("tls.certificate_file", config.server_files.certificate_file),
+      bind_text("tls.private_key_file", config.server_files.private_key_file),
+      bind_text("etcd.ca_file", config.etcd_files.ca_file),
+      bind_text("etcd.certificate_file", config.etcd_files.certificate_file),
+      bind_text("etcd.private_key_file", config.etcd_files.private_key_file),
       bind_count("local.machines", config.local.machine_count, kMinMachineCount, kMaxMachineCount),
       bind_count("local.disks_per_machine", config.local.disks_per_machine, 1, 64),
       bind_size("local.disk_size", config.local.disk_size_bytes, 16 * kMiB),
       bind_count("local.gateways", config.local.gateway_count, 1, 256),
       bind_count("local.racks", config.local.rack_count, 0, kMaxMachineCount),
       bind_count("local.base_port", config.local.base_port, 1024, 65535),
-      bind_text("local.nbd_transport", config.local.nbd_transport, {"tcp", "unix"}),
+      bind_text("local.nbd_transport", config.local.nbd_transport, {"tcp", "unix", "tls"}),
   };
 }
 
@@ -224,7 +238,8 @@ Result<Config> parse_config(std::string_view text, std::string_view source_name)
 Result<Config> load_config(const Path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   ASSIGN_OR_RETURN(Config config, parse_config(text, path.native()));
-  ASSIGN_OR_RETURN(config.cluster_key, read_key_file(path.parent_path() / config.key_file));
+  config.directory = path.parent_path();
+  ASSIGN_OR_RETURN(config.cluster_key.bytes, read_key_file(config.directory / config.key_file));
   return config;
 }
 

@@ -26,6 +26,13 @@ struct LocalSettings {
   std::string nbd_transport = "tcp";
 };
 
+// PEM files that replace certificates of the authorities derived from the cluster key. Each may be empty.
+struct CertificateFiles {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string private_key_file;
+};
+
 struct Config {
   std::string key_file = "cluster.key";  // Relative to the directory of the config file.
   std::vector<std::string> controller_addresses;
@@ -37,9 +44,12 @@ struct Config {
   uint32_t gateway_thread_count = 1;
   uint32_t busy_poll_us = 0;
   NodeSettings node;
+  CertificateFiles server_files;  // For NBD and the HTTP API.
+  CertificateFiles etcd_files;
   LocalSettings local;
 
-  ClusterKey cluster_key;  // Read from key_file by load_config.
+  Path directory;          // Of the config file. Relative paths start there.
+  ClusterKey cluster_key;  // Its bytes are read from key_file by load_config.
 };
 
 // source_name is for error messages.

@@ -8,8 +8,11 @@ namespace strew {
 
 // Does nothing if the file exists.
 Result<> create_key_file(const Path& path);
-// Refuses a file to which users outside its owner and group have access.
-Result<ClusterKey> read_key_file(const Path& path);
+// Both refuse a file to which users outside its owner and group have access.
+Result<std::string> read_private_file(const Path& path);
+Result<Secret> read_key_file(const Path& path);
+
+std::string encode_secret(const Secret& secret);
 
 // The token does not reveal the key.
 std::string derive_api_token(const ClusterKey& key);

@@ -116,6 +116,7 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
     append(plan.arguments, {"--nbd-listen", settings_.nbd_transport == "unix"
                                                 ? "unix:" + (directory_ / "run" / (plan.name + ".sock")).native()
                                                 : get_address(nbd_offset + index)});
+    if (settings_.nbd_transport == "tls") append(plan.arguments, {"--nbd-tls"});
   }
   return plans;
 }

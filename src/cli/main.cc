@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
+#include "cli/access_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/key_file.h"
 #include "cli/local_commands.h"
@@ -100,7 +101,7 @@ class CommandLine {
     add_setting("--gateways", "local.gateways", "N", "Gateways [default: 2]");
     add_setting("--racks", "local.racks", "N", "Spread the machines over this many rack labels [default: none]");
     add_setting("--base-port", "local.base_port", "N", "First of the consecutive ports [default: any free ones]");
-    add_setting("--nbd-transport", "local.nbd_transport", "tcp|unix", "How gateways serve NBD [default: tcp]");
+    add_setting("--nbd-transport", "local.nbd_transport", "tcp|unix|tls", "How gateways serve NBD [default: tcp]");
     add_setting("--disk-grace-period", "controller.disk_grace_period", "DURATION", "Until a silent disk has failed");
     add_setting("--machine-grace-period", "controller.machine_grace_period", "DURATION",
                 "Until a silent machine has failed");
@@ -189,9 +190,28 @@ class CommandLine {
     clone.add_option("VOLUME", snapshot_.volume_name, "The volume that has the snapshot")->required();
     clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "The name of the snapshot")->required();
     clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone")->required();
-    add_named("uri", "Print the NBD URI of a volume", print_volume_uri)
-        .add_option("--gateway", volume_.gateway_name, "[default: the gateway that serves the volume, or any]")
+    add_access_commands(volume);
+  }
+
+  void add_access_commands(CLI::App& volume) {
+    const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
+      CLI::App& command = add_command(volume, name, description, bind_config(function, access_, format_));
+      command.add_option("NAME", access_.volume_name, "The name of the volume")->required();
+      return command;
+    };
+    CLI::App& uri = add_named("uri", "Print the NBD URI of a volume", print_volume_uri);
+    uri.add_option("--gateway", access_.gateway_name, "[default: the gateway that serves the volume, or any]")
         ->type_name("NAME");
+    uri.add_option("--credentials", access_.directory, "For TLS: a directory from `strew volume credentials`")
+        ->type_name("DIR");
+    CLI::App& credentials =
+        add_named("credentials", "Write a volume's TLS credentials for QEMU and libnbd", write_volume_credentials);
+    CLI::Option* directory =
+        credentials.add_option("DIR", access_.directory, "Where to write them [default: only list the usernames]");
+    credentials.add_flag("--new", access_.should_issue, "Issue new ones; earlier ones stay valid until revoked")
+        ->needs(directory);
+    add_named("revoke", "Revoke a volume's TLS credentials, and close their connections", revoke_volume_credentials)
+        .add_option("USERNAME", access_.username, "From `strew volume credentials` [default: all of the volume's]");
   }
 
   void add_snapshot_commands() {
@@ -279,6 +299,12 @@ class CommandLine {
         ->delimiter(',');
     init.add_option("--machines", init_.machine_count, "Machines to wait for before data is placed [default: 12]")
         ->type_name("N");
+    add_command(app_, "ca-certificate", "Print the CA certificate with which clients verify the API and the gateways",
+                bind_config(print_ca_certificate, format_));
+    add_command(app_, "etcd-certificate", "Write a certificate for the members in cluster.etcd_endpoints",
+                bind_config(write_etcd_certificate, access_.directory, format_))
+        .add_option("DIR", access_.directory, "Where to write ca-cert.pem, server-cert.pem and server-key.pem")
+        ->required();
     add_command(app_, "api-token", "Print the bearer token of the HTTP API", bind_config([this](const Config& config) {
                   const std::string token = derive_api_token(config.cluster_key);
                   fmt::print("{}\n", format_ == OutputFormat::kJson ? serialize_json({{"token", token}}) : token);
@@ -304,8 +330,12 @@ class CommandLine {
     node.add_option("--rack", role_.rack, "The label of the machine's rack")->type_name("NAME");
     node.add_flag("--force", role_.force_format, "Format disks that hold foreign data, which destroys it");
     CLI::App& gateway = add_role("gateway", "Serve volumes over NBD", run_gateway);
-    add_address(gateway, "--nbd-listen", role_.nbd_listen_address, "HOST:PORT or unix:PATH; NBD has no authentication")
-        ->capture_default_str();
+    add_address(gateway, "--nbd-listen", role_.nbd_listen_address, "HOST:PORT or unix:PATH")->capture_default_str();
+    gateway.add_flag("--nbd-tls", role_.requires_nbd_tls, "Require TLS, and a volume's credentials to open it");
+    gateway
+        .add_flag("--nbd-allow-plaintext", role_.allows_nbd_plaintext,
+                  "Listen beyond loopback without TLS, which lets every client open every volume")
+        ->excludes("--nbd-tls");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
     gateway
         .add_option("--benchmark-disks", role_.benchmark_disks,
@@ -343,6 +373,7 @@ class CommandLine {
   VolumeOptions volume_;
   SnapshotOptions snapshot_;
   MembershipOptions membership_;
+  AccessOptions access_;
   InitOptions init_;
   RoleOptions role_;
   std::vector<std::string> completed_words_;

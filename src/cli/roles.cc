@@ -6,8 +6,10 @@
 
 #include "cli/allocator.h"
 #include "cli/api_server.h"
+#include "cli/certificates.h"
 #include "cli/gateway_threads.h"
 #include "controller/controller.h"
+#include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
 
@@ -47,6 +49,49 @@ Result<Settings> complete_settings(Settings settings, const Config& config, cons
   settings.cluster_key = config.cluster_key;
   settings.controller_addresses = config.controller_addresses;
   return settings;
+}
+
+Result<> configure_nbd(GatewaySettings& settings, const Config& config, const RoleOptions& options) {
+  ASSIGN_OR_RETURN(const Address listen_address, parse_address(options.nbd_listen_address));
+  if (!listen_address.is_loopback() && !options.requires_nbd_tls && !options.allows_nbd_plaintext) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nbd-listen {} is not a loopback address; add --nbd-tls, or --nbd-allow-plaintext to give "
+                      "everyone who reaches it access to all volumes",
+                      options.nbd_listen_address);
+  }
+  settings.nbd_listen_address = options.nbd_listen_address;
+  ASSIGN_OR_RETURN(
+      settings.nbd_advertised_address,
+      choose_advertised_address(options.nbd_listen_address, options.nbd_advertised_address, "--nbd-advertise"));
+  if (!options.requires_nbd_tls) return {};
+  ASSIGN_OR_RETURN(const TlsCredentials credentials,
+                   load_server_credentials(config, {settings.nbd_advertised_address, settings.nbd_listen_address}));
+  ASSIGN_OR_RETURN(settings.nbd.tls_context, TlsContext::create_server(credentials));
+  settings.nbd_advertised_address.insert(0, kTlsAddressPrefix);
+  return {};
+}
+
+// Gives nothing if the API is served without TLS.
+Result<std::optional<TlsCredentials>> load_api_credentials(const Config& config, const std::string& listen_address) {
+  ASSIGN_OR_RETURN(const Address parsed, parse_address(listen_address));
+  if (is_api_encrypted(config)) {
+    std::vector<std::string> addresses = config.api_addresses;
+    addresses.push_back(listen_address);
+    return load_server_credentials(config, addresses);
+  }
+  if (parsed.is_loopback() || config.cluster_key.encryption == Encryption::kNever) return std::nullopt;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--api-listen {} is not a loopback address, but the API has no TLS because all of "
+                    "cluster.api_addresses are; list the controllers' other addresses there, or set "
+                    "cluster.encryption to \"always\"",
+                    listen_address);
+}
+
+void warn_about_plaintext_etcd(Runtime& runtime, const Config& config) {
+  for (const std::string& url : config.etcd_endpoints) {
+    if (url.starts_with("https:") || parse_http_endpoint(url)->is_loopback()) continue;
+    runtime.get_logger().warn("etcd_connection_not_encrypted endpoint={}", url);
+  }
 }
 
 template <typename Emulation>
@@ -188,11 +233,8 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
 
 Result<> run_gateway(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
-  settings.nbd_listen_address = options.nbd_listen_address;
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
-  ASSIGN_OR_RETURN(
-      settings.nbd_advertised_address,
-      choose_advertised_address(options.nbd_listen_address, options.nbd_advertised_address, "--nbd-advertise"));
+  RETURN_IF_ERROR(configure_nbd(settings, config, options));
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
   delay_page_release();
   reserve_huge_page_heap(config.gateway_thread_count * kGatewayThreadHeapBytes);
@@ -203,11 +245,14 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   if (config.etcd_endpoints.empty())
     return make_error(ErrorCode::kInvalidArgument, "cluster.etcd_endpoints is not set");
   ASSIGN_OR_RETURN(ControllerSettings settings, complete_settings(config.controller, config, options));
+  ASSIGN_OR_RETURN(const auto api_credentials, load_api_credentials(config, options.api_listen_address));
+  ASSIGN_OR_RETURN(const TlsCredentials etcd_credentials, load_etcd_client_credentials(config));
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
-  EtcdStore metadata(*runtime, {.endpoints = config.etcd_endpoints});
+  warn_about_plaintext_etcd(*runtime, config);
+  EtcdStore metadata(*runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = etcd_credentials});
   Controller controller(*runtime, metadata, std::move(settings));
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
-  RETURN_IF_ERROR(api.listen(options.api_listen_address));
+  RETURN_IF_ERROR(api.listen(options.api_listen_address, api_credentials));
   return runtime->run_until_complete(supervise_role(*runtime, controller.run(), wait_for_termination(*runtime)));
 }
 

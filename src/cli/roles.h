@@ -22,6 +22,8 @@ struct RoleOptions {
   // Gateway.
   std::string nbd_listen_address = "127.0.0.1:10809";
   std::string nbd_advertised_address;  // nbd_listen_address if empty.
+  bool requires_nbd_tls = false;
+  bool allows_nbd_plaintext = false;  // Beyond loopback.
   std::vector<uint32_t> benchmark_disks;
 
   // Controller.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/client_reports.h"
+#include "controller/credentials.h"
 #include "controller/health.h"
 #include "controller/limits_api.h"
 #include "controller/membership_api.h"
@@ -158,6 +159,7 @@ Result<Json> route_request(ControlState& state, const wire::ApiRequest& request)
   if ((method == "GET" || method == "PATCH") && path.starts_with(kVolumePathPrefix)) {
     return handle_volume_request(state, request, path.substr(kVolumePathPrefix.size()));
   }
+  if (path.starts_with(kCredentialsPathPrefix)) return handle_credentials_request(state, request);
   if (method == "DELETE" && path == "/v1/possible-losses") {
     state.journals.clear_possible_losses();
     return Json::object();

@@ -23,7 +23,7 @@ class Controller::State {
         server_(runtime, settings_.cluster_key) {
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
-                 kApi, kSyncSnapshots);
+                 kApi, kSyncSnapshots, kCheckCredentials);
   }
 
   Task<Result<>> run() {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/credentials.h"
 #include "controller/text.h"
 
 namespace strew {
@@ -278,6 +279,12 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRe
 Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {
   const auto journal = state_.journals.get_open_journal(request.journal());
   return confirm(journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error()));
+}
+
+Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::CheckCredentialsRequest& request) {
+  wire::CheckCredentialsResponse response = check_credentials(state_, request);
+  if (response.revoked().empty()) co_return response;
+  co_return co_await confirm<wire::CheckCredentialsResponse>(std::move(response));
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace strew {
 namespace {
@@ -221,6 +222,25 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
   found->second.live_bytes = usage.live_bytes();
   found->second.stored_bytes = usage.stored_bytes();
   found->second.snapshot_bytes = usage.snapshot_bytes();
+}
+
+// The ID is random, so that no credential is issued twice, even after etcd has been restored from a backup.
+void VolumeCatalog::add_credential(VolumeId id) {
+  std::array<uint8_t, sizeof(uint64_t)> random_bytes{};
+  runtime_.fill_secure_random(random_bytes);
+  Volume& volume = volumes_.at(id);
+  volume.durable.mutable_record()->add_credential_ids(std::bit_cast<uint64_t>(random_bytes));
+  runtime_.get_logger().info("credential_issued volume={}", volume.get_record().id());
+  save_volume(volume);
+}
+
+void VolumeCatalog::revoke_credentials(VolumeId id, std::optional<uint64_t> credential_id) {
+  Volume& volume = volumes_.at(id);
+  auto& ids = *volume.durable.mutable_record()->mutable_credential_ids();
+  ids.erase(credential_id ? std::remove(ids.begin(), ids.end(), *credential_id) : ids.begin(), ids.end());
+  ++revocation_count_;
+  runtime_.get_logger().info("credentials_revoked volume={} remaining_count={}", volume.get_record().id(), ids.size());
+  save_volume(volume);
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {

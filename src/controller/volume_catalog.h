@@ -71,6 +71,12 @@ class VolumeCatalog {
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
 
+  // The volume exists.
+  void add_credential(VolumeId id);
+  // Revokes one credential, or without an ID all of them.
+  void revoke_credentials(VolumeId id, std::optional<uint64_t> credential_id);
+  uint64_t get_revocation_count() const { return revocation_count_; }
+
   bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
   wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;
   // Returns some volumes that have been detached for long, and withholds each for another detached_volume_timeout.
@@ -104,6 +110,7 @@ class VolumeCatalog {
   const std::set<std::string> no_clones_;
   std::set<std::pair<TimePoint, VolumeId>> offers_;
   uint64_t cursor_ = 0;
+  uint64_t revocation_count_ = 0;  // In this term.
   std::map<JournalId, uint64_t> change_cursors_;
 };
 

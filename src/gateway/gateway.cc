@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "gateway/forwarding_service.h"
+#include "gateway/volume_access.h"
 #include "gateway/volume_router.h"
 
 namespace strew {
@@ -32,7 +33,8 @@ struct Gateway::Components {
   std::unique_ptr<JournalOwner> owner;
   VolumeRouter router{services, settings, owner, meter};
   RpcServer server{runtime, settings.cluster_key, rpc_settings};
-  NbdServer nbd{runtime, router, settings.nbd};
+  VolumeAccess access{runtime, controller, settings.cluster_key};
+  NbdServer nbd{runtime, router, settings.nbd, &access};
   TaskScope tasks{runtime};
 };
 

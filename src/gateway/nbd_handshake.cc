@@ -30,6 +30,18 @@ class Handshake {
     context_export_name_ = earlier.context_export_name;
   }
 
+  Task<Result<NbdNegotiation>> process_options_until_tls() {
+    if ((client_flags_ & kFixedNewstyle) == 0) {
+      co_return make_error(ErrorCode::kInvalidArgument, "TLS is required, and needs fixed newstyle negotiation");
+    }
+    for (is_awaiting_tls_ = true; is_awaiting_tls_;) {
+      const Result<> result = co_await process_option();
+      co_await writer_.drain();
+      if (!result) co_return std::unexpected(result.error());
+    }
+    co_return NbdNegotiation{.client_flags = client_flags_};
+  }
+
   Task<Result<Export>> process_options() {
     while (export_.session == nullptr) {
       const Result<> result = co_await process_option();
@@ -56,10 +68,24 @@ class Handshake {
       co_return std::unexpected(Error{ErrorCode::kInvalidArgument, message});
     }
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await reader_.read(header.size_bytes));
+    if (is_awaiting_tls_ && option_ != Option::kAbort) co_return require_tls(data.span());
     if (settings_.move_connection && co_await move_connection(header, data.span())) {
       co_return make_error(ErrorCode::kClosed, "the connection has moved to another thread");
     }
     co_return co_await dispatch_option(data.span());
+  }
+
+  Result<> require_tls(Bytes data) {
+    if (option_ == Option::kExportName) return make_error(ErrorCode::kUnauthenticated, "the client did not start TLS");
+    if (option_ != Option::kStartTls) {
+      send_error(OptionReply::kTlsRequired, "this gateway requires TLS; see `strew volume credentials`");
+    } else if (!reader_.get_buffered().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "the client sent data before the reply to NBD_OPT_STARTTLS");
+    } else if (require_no_data(data)) {
+      send_reply(OptionReply::kAck);
+      is_awaiting_tls_ = false;
+    }
+    return {};
   }
 
   Task<bool> move_connection(OptionHeader header, Bytes data) {
@@ -84,6 +110,13 @@ class Handshake {
         co_return make_error(ErrorCode::kClosed, "the client aborted the negotiation");
       case Option::kList:
         if (require_no_data(data)) co_await list_exports();
+        co_return {};
+      case Option::kStartTls:
+        if (settings_.tls_context) {
+          send_error(OptionReply::kInvalid, "TLS has already started");
+        } else {
+          send_error(OptionReply::kUnsupported, "this gateway runs without --nbd-tls");
+        }
         co_return {};
       case Option::kInfo:
       case Option::kGo:
@@ -120,7 +153,10 @@ class Handshake {
     Result<std::string> name = parse_export_request(data);
     if (!name) co_return send_error(OptionReply::kInvalid, name.error().message);
     Result<std::unique_ptr<Session>> session = co_await sessions_.open_session(*name);
-    if (!session) co_return send_error(OptionReply::kUnknown, session.error().message);
+    if (!session) {
+      const bool is_refused = session.error().code == ErrorCode::kUnauthenticated;
+      co_return send_error(is_refused ? OptionReply::kPolicy : OptionReply::kUnknown, session.error().message);
+    }
 
     // The block sizes exclude nothing that a client may assume by default, so they are sent even if not requested.
     send_reply(OptionReply::kInfo, {}, Uint16{kInfoExport}, make_description(**session));
@@ -186,12 +222,23 @@ class Handshake {
   SessionProvider& sessions_;
   const NbdSettings& settings_;
   uint32_t client_flags_ = 0;
+  bool is_awaiting_tls_ = false;
   Option option_{};                                 // The one being processed.
   std::optional<std::string> context_export_name_;  // The export for which base:allocation is selected.
   Export export_;
 };
 
 }  // namespace
+
+Task<Result<NbdNegotiation>> negotiate_tls(Socket& socket, SessionProvider& sessions, const NbdSettings& settings) {
+  StreamReader reader(socket);
+  StreamWriter writer(socket);
+  Handshake handshake(reader, writer, sessions, settings);
+  TaskScope sender(co_await get_executor());
+  sender.spawn(writer.run());
+  CO_RETURN_IF_ERROR(co_await handshake.exchange_greeting());
+  co_return co_await handshake.process_options_until_tls();
+}
 
 Task<Result<Export>> negotiate_export(StreamReader& reader, StreamWriter& writer, SessionProvider& sessions,
                                       const NbdSettings& settings, const std::optional<NbdNegotiation>& earlier) {

@@ -1,6 +1,7 @@
 #include "gateway/nbd_server.h"
 
 #include "gateway/nbd_connection.h"
+#include "gateway/nbd_tls_connection.h"
 
 namespace strew {
 namespace {
@@ -10,10 +11,11 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 
 }  // namespace
 
-NbdServer::NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings)
+NbdServer::NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings, VolumeAccess* access)
     : runtime_(runtime),
       sessions_(sessions),
       settings_(std::move(settings)),
+      access_(access),
       connections_(runtime),
       listeners_(runtime) {}
 
@@ -49,6 +51,10 @@ Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Task<> NbdServer::run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation) {
+  if (settings_.tls_context) {
+    nbd::TlsConnection connection(runtime_, sessions_, *access_, settings_);
+    co_return co_await connection.run(std::move(socket), std::move(negotiation), is_stopping_);
+  }
   nbd::Connection connection(runtime_, *socket, sessions_, settings_, std::move(negotiation));
   co_await connection.run(is_stopping_);
 }

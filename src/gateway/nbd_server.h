@@ -9,8 +9,11 @@
 #include "gateway/session.h"
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
+#include "runtime/tls/tls_socket.h"
 
 namespace strew {
+
+class VolumeAccess;
 
 // A negotiation up to an option that names an export. Another server continues from there.
 struct NbdNegotiation {
@@ -18,9 +21,14 @@ struct NbdNegotiation {
   bool has_structured_replies = false;
   std::optional<std::string> context_export_name;  // The export for which base:allocation is selected.
   std::string unread_input;                        // From the header of that option on.
+  std::optional<DetachedTlsSession> tls_session;
 };
 
 struct NbdSettings {
+  // If set, every client must start TLS, and can open only the volume of its credentials.
+  std::optional<TlsContext> tls_context;
+  // From the start of a connection until its TLS handshake has authenticated the client.
+  Duration tls_timeout = 10s;
   // Covers the whole negotiation, which includes waiting for a takeover of the volume.
   Duration handshake_timeout = 60s;
   // How long a closing connection may take to finish its requests and send their replies.
@@ -38,7 +46,8 @@ struct NbdSettings {
 
 class NbdServer {
  public:
-  NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings = {});
+  // access is required with settings.tls_context.
+  NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings = {}, VolumeAccess* access = nullptr);
 
   // Starts accepting connections. It may be called for several addresses.
   Result<> listen(const std::string& address);
@@ -56,6 +65,7 @@ class NbdServer {
   Runtime& runtime_;
   SessionProvider& sessions_;
   const NbdSettings settings_;
+  VolumeAccess* access_;
   Event is_stopping_;
   TaskScope connections_;
   TaskScope listeners_;

@@ -36,6 +36,7 @@ inline constexpr Method<wire::MoveVolumesRequest, wire::MoveVolumesResponse> kMo
 inline constexpr Method<wire::DecideJournalRequest, wire::JournalRecord> kDecideJournal{211};
 inline constexpr Method<wire::ApiRequest, wire::ApiResponse> kApi{212};
 inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse> kSyncSnapshots{220};
+inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
 
 // Gateway.
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};

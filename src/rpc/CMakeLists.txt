@@ -1,1 +1,1 @@
-strew_add_library(rpc strew_runtime protobuf::libprotobuf OpenSSL::Crypto)
+strew_add_library(rpc strew_tls protobuf::libprotobuf)

@@ -93,7 +93,7 @@ struct RpcClient::State {
 
   Task<Result<std::unique_ptr<Socket>>> open_socket(const std::string& address) {
     CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await runtime.connect(address));
-    CO_RETURN_IF_ERROR(co_await authenticate_as_client(runtime, *socket, key));
+    CO_RETURN_IF_ERROR(co_await authenticate_as_client(runtime, socket, key));
     co_return socket;
   }
 

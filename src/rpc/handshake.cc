@@ -1,20 +1,22 @@
 #include "rpc/handshake.h"
 
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+
+#include "runtime/tls/tls_socket.h"
 
 namespace strew {
 namespace {
 
 constexpr std::string_view kMagic = "STREWRPC";
-constexpr size_t kNonceOffset = kMagic.size() + sizeof(kRpcVersion);
-constexpr size_t kNonceBytes = 20;
+constexpr size_t kTlsFlagOffset = kMagic.size() + sizeof(kRpcVersion);
+constexpr size_t kNonceOffset = kTlsFlagOffset + 1;
+constexpr size_t kNonceBytes = 19;
 constexpr size_t kGreetingBytes = kNonceOffset + kNonceBytes;
-constexpr size_t kProofBytes = 32;
+constexpr size_t kProofBytes = sizeof(Secret);
+constexpr char kTlsIdentity[] = "strew";
 
 Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   const Buffer buffer = Buffer::allocate(size);
@@ -25,10 +27,12 @@ Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   co_return buffer;
 }
 
-Buffer make_greeting(Runtime& runtime) {
+Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encryption) {
   Buffer greeting = Buffer::allocate(kGreetingBytes);
   std::ranges::copy(to_bytes(kMagic), greeting.data());
   boost::endian::store_little_u32(greeting.data() + kMagic.size(), kRpcVersion);
+  greeting.data()[kTlsFlagOffset] =
+      encryption == Encryption::kAlways || (encryption == Encryption::kRemote && !socket.is_local()) ? 1 : 0;
   runtime.fill_secure_random(greeting.span().subspan(kNonceOffset));
   return greeting;
 }
@@ -46,41 +50,53 @@ Task<Result<Buffer>> receive_greeting(Socket& socket) {
   co_return greeting;
 }
 
-Buffer compute_proof(const ClusterKey& key, std::string_view role, const Buffer& server_greeting,
-                     const Buffer& client_greeting) {
-  const Buffer transcript = flatten({Buffer::copy_from(to_bytes(role)), server_greeting, client_greeting});
-  Buffer proof = Buffer::allocate(kProofBytes);
-  STREW_CHECK(HMAC(EVP_sha256(), key.bytes.data(), static_cast<int>(key.bytes.size()), transcript.data(),
-                   transcript.size(), proof.data(), nullptr) != nullptr);
-  return proof;
-}
+struct Greetings {
+  bool requires_tls() const { return server.data()[kTlsFlagOffset] != 0 || client.data()[kTlsFlagOffset] != 0; }
+  Secret derive(const ClusterKey& key, std::string_view purpose) const {
+    return derive_secret(key.bytes,
+                         fmt::format("{}{}{}", purpose, to_string_view(server.span()), to_string_view(client.span())));
+  }
 
-Result<> check_proof(const Buffer& actual, const Buffer& expected) {
+  Buffer server;
+  Buffer client;
+};
+
+Result<> check_proof(const Buffer& actual, const Secret& expected) {
   if (CRYPTO_memcmp(actual.data(), expected.data(), kProofBytes) == 0) return {};
   return make_error(ErrorCode::kUnauthenticated, "authentication failed: the peer has a different cluster key");
 }
 
-}  // namespace
-
-Task<Result<>> authenticate_as_client(Runtime& runtime, Socket& socket, const ClusterKey& key) {
-  CO_ASSIGN_OR_RETURN(const Buffer server_greeting, co_await receive_greeting(socket));
-  const Buffer greeting = make_greeting(runtime);
-  CO_RETURN_IF_ERROR(co_await socket.send({greeting, compute_proof(key, "client", server_greeting, greeting)}));
-  CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(socket, kProofBytes));
-  co_return check_proof(proof, compute_proof(key, "server", server_greeting, greeting));
+TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket) {
+  static const TlsContext context = TlsContext::create_without_certificate();
+  runtime.count_event("rpc.tls_started");
+  socket = std::make_unique<TlsSocket>(std::move(socket), context);
+  return static_cast<TlsSocket&>(*socket);
 }
 
-Task<Result<>> authenticate_as_server(Runtime& runtime, Socket& socket, const ClusterKey& key) {
-  const Buffer greeting = make_greeting(runtime);
-  CO_RETURN_IF_ERROR(co_await socket.send({greeting}));
-  CO_ASSIGN_OR_RETURN(const Buffer client_greeting, co_await receive_greeting(socket));
-  CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(socket, kProofBytes));
-  const Result<> verdict = check_proof(proof, compute_proof(key, "client", greeting, client_greeting));
+}  // namespace
+
+Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
+  Greetings greetings;
+  CO_ASSIGN_OR_RETURN(greetings.server, co_await receive_greeting(*socket));
+  greetings.client = make_greeting(runtime, *socket, key.encryption);
+  CO_RETURN_IF_ERROR(co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive(key, "client"))}));
+  CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
+  CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive(key, "server")));
+  if (!greetings.requires_tls()) co_return {};
+  co_return co_await wrap_in_tls(runtime, socket).handshake_as_client(kTlsIdentity, greetings.derive(key, "tls"));
+}
+
+Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
+  Greetings greetings{.server = make_greeting(runtime, *socket, key.encryption)};
+  CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
+  CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
+  CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
+  const Result<> verdict = check_proof(proof, greetings.derive(key, "client"));
   // A proof of zeros lets the client report the cause of the refusal.
-  const Buffer reply =
-      verdict ? compute_proof(key, "server", greeting, client_greeting) : Buffer::allocate_zeroed(kProofBytes);
-  CO_RETURN_IF_ERROR(co_await socket.send({reply}));
-  co_return verdict;
+  CO_RETURN_IF_ERROR(co_await socket->send({Buffer::copy_from(verdict ? greetings.derive(key, "server") : Secret{})}));
+  if (!verdict || !greetings.requires_tls()) co_return verdict;
+  const auto find_key = [tls_key = greetings.derive(key, "tls")](std::string_view /*identity*/) { return tls_key; };
+  co_return co_await wrap_in_tls(runtime, socket).handshake_as_server(find_key);
 }
 
 }  // namespace strew

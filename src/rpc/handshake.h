@@ -1,7 +1,9 @@
-// Mutual challenge-response authentication with the cluster key. docs/formats/rpc.md describes the messages.
+// Mutual challenge-response authentication with the cluster key, and then TLS if either end insists on it.
+// docs/formats/rpc.md describes the messages.
 //
-// Each side reads a fixed number of bytes, and the server reveals nothing derived from the key before the client has
-// proved that it knows it. The handshake neither encrypts nor signs the frames that follow.
+// Invariants:
+// - The server reveals nothing derived from the key, and parses no TLS, before the client has proved that it knows it.
+// - The proofs cover both ends' demand for TLS, so nothing between them can remove it.
 #pragma once
 
 #include "rpc/message.h"
@@ -11,7 +13,8 @@ namespace strew {
 
 inline constexpr uint32_t kRpcVersion = 1;
 
-Task<Result<>> authenticate_as_client(Runtime& runtime, Socket& socket, const ClusterKey& key);
-Task<Result<>> authenticate_as_server(Runtime& runtime, Socket& socket, const ClusterKey& key);
+// For an encrypted connection, both replace socket with a TlsSocket that owns it.
+Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key);
+Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key);
 
 }  // namespace strew

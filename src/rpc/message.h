@@ -1,16 +1,20 @@
 // The types that RPC clients and servers share.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "runtime/buffer.h"
+#include "runtime/tls/credentials.h"
 
 namespace strew {
 
-// Both ends of every connection prove that they know it.
+// The connections on which a process insists on TLS. It also uses TLS whenever its peer insists.
+enum class Encryption : uint8_t { kRemote, kAlways, kNever };
+
+// Both ends of every connection prove that they know it, and derive the connection's TLS key from it.
 struct ClusterKey {
-  std::array<uint8_t, 32> bytes{};
+  Secret bytes{};
+  Encryption encryption = Encryption::kRemote;
 };
 
 // Ties a method number to its protobuf request and response types.

@@ -65,7 +65,7 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
-  if (const Result<> authenticated = co_await authenticate_client(*socket); !authenticated) {
+  if (const Result<> authenticated = co_await authenticate_client(socket); !authenticated) {
     log_protocol_error(authenticated.error());
     co_return;
   }
@@ -76,7 +76,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
       std::move(socket), [&](Frame& frame) { return dispatch_frame(connection, frame); }, settings_.max_unsent_bytes));
 }
 
-Task<Result<>> RpcServer::authenticate_client(Socket& socket) {
+Task<Result<>> RpcServer::authenticate_client(std::unique_ptr<Socket>& socket) {
   if (handshakes_.size() >= settings_.max_handshakes) {
     runtime_.count_event("rpc.handshake_evicted");
     handshakes_.extract(handshakes_.begin()).mapped()->set();

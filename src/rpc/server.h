@@ -78,7 +78,7 @@ class RpcServer {
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);
   Task<> serve_connection(std::unique_ptr<Socket> socket);
-  Task<Result<>> authenticate_client(Socket& socket);
+  Task<Result<>> authenticate_client(std::unique_ptr<Socket>& socket);
   Task<> send_keepalives(Connection& connection);
   Result<> dispatch_frame(const std::shared_ptr<Connection>& connection, Frame& frame);
   void log_protocol_error(const Error& error);

@@ -18,7 +18,7 @@
 
 namespace strew {
 
-// A byte stream. At most one receive and one send are outstanding. After a cancelled one, only destruction is valid.
+// A byte stream. At most one receive and one send are outstanding. A cancelled one ends the use of its direction.
 class Socket {
  public:
   virtual ~Socket() = default;
@@ -28,6 +28,8 @@ class Socket {
   virtual Task<Result<>> send(BufferChain data) = 0;
   // For moving the connection to another thread. It is -1 unless this is a plain socket of the operating system.
   virtual int get_descriptor() const { return -1; }
+  // True only if the bytes certainly stay on this machine.
+  virtual bool is_local() const { return false; }
 };
 
 class Listener {

@@ -28,6 +28,7 @@ def run_in_background(*command, **options):
 def connect_nbd(uri):
     handle = nbd.NBD()
     handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.set_uri_allow_local_file(True)
     handle.connect_uri(uri)
     return handle
 

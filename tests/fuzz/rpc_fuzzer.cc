@@ -50,8 +50,8 @@ void fuzz_server(bool is_authenticated, std::span<const InputSection> sections) 
   });
   STREW_CHECK(server.listen(kServerAddress).has_value());
   peer.run([&]() -> Task<> {
-    const std::unique_ptr<Socket> socket = (co_await peer.connect(kServerAddress)).value();
-    if (is_authenticated) STREW_CHECK((co_await authenticate_as_client(peer, *socket, kKey)).has_value());
+    std::unique_ptr<Socket> socket = (co_await peer.connect(kServerAddress)).value();
+    if (is_authenticated) STREW_CHECK((co_await authenticate_as_client(peer, socket, kKey)).has_value());
     co_await send_sections(*socket, sections);
   });
   STREW_CHECK(is_authenticated || handled_count == 0);
@@ -70,8 +70,8 @@ void fuzz_client(bool is_authenticated, std::span<const InputSection> sections) 
   SimulatedProcess& client_process = simulator.add_process("client");
   peer.spawn([&]() -> Task<> {
     const std::unique_ptr<Listener> listener = peer.listen(kServerAddress).value();
-    const std::unique_ptr<Socket> socket = (co_await listener->accept()).value();
-    if (is_authenticated) STREW_CHECK((co_await authenticate_as_server(peer, *socket, kKey)).has_value());
+    std::unique_ptr<Socket> socket = (co_await listener->accept()).value();
+    if (is_authenticated) STREW_CHECK((co_await authenticate_as_server(peer, socket, kKey)).has_value());
     co_await send_sections(*socket, sections);
   });
   RpcClient client(client_process, kKey);

@@ -31,6 +31,7 @@ class EmulatedSocket final : public Socket {
 
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Result<>> send(BufferChain data) override;
+  bool is_local() const override { return inner_->is_local(); }
 
  private:
   // Bytes that pass the link as a unit.

@@ -32,6 +32,8 @@ class PartitionedSocket final : public Socket {
     return outbound_.is_blocked() ? send_after_heal(std::move(data)) : inner_->send(std::move(data));
   }
 
+  bool is_local() const override { return inner_->is_local(); }
+
  private:
   Task<Result<>> send_after_heal(BufferChain data) {
     co_await wait_until_unblocked(outbound_);

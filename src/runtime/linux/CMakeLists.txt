@@ -1,1 +1,1 @@
-strew_add_library(linux strew_runtime uring CURL::libcurl OpenSSL::Crypto nlohmann_json::nlohmann_json absl::strings)
+strew_add_library(linux strew_tls uring CURL::libcurl nlohmann_json::nlohmann_json absl::strings)

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <netdb.h>
+#include <netinet/in.h>
 #include <sys/un.h>
 
 #include <cstring>
@@ -19,7 +20,40 @@ SocketAddress copy_address(const void* bytes, socklen_t size) {
   return address;
 }
 
+// Returns an IPv4 address in its IPv6 form.
+in6_addr get_ip_address(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) return reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr;
+  in6_addr mapped{};
+  mapped.s6_addr32[2] = htonl(0xffff);
+  mapped.s6_addr32[3] = reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr;
+  return mapped;
+}
+
+bool is_loopback_address(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_UNIX) return true;
+  const in6_addr ip = get_ip_address(address);
+  return IN6_IS_ADDR_LOOPBACK(&ip) || (IN6_IS_ADDR_V4MAPPED(&ip) && ip.s6_addr[12] == IN_LOOPBACKNET);
+}
+
 }  // namespace
+
+bool Address::is_loopback() const {
+  const Result<std::vector<SocketAddress>> numeric = resolve_address(*this, NameLookup::kDisabled);
+  return numeric ? is_loopback_address(numeric->front()) : host == "localhost";
+}
+
+bool has_local_peer(int descriptor) {
+  SocketAddress own{.size = sizeof(sockaddr_storage)};
+  SocketAddress peer = own;
+  if (::getsockname(descriptor, reinterpret_cast<sockaddr*>(&own.storage), &own.size) != 0 ||
+      ::getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) {
+    return false;
+  }
+  if (is_loopback_address(peer)) return true;
+  const in6_addr own_ip = get_ip_address(own);
+  const in6_addr peer_ip = get_ip_address(peer);
+  return IN6_ARE_ADDR_EQUAL(&own_ip, &peer_ip);
+}
 
 Result<Address> parse_address(std::string_view text) {
   if (text.starts_with(kUnixPrefix)) {
@@ -43,6 +77,13 @@ Result<Address> parse_address(std::string_view text) {
                       text);
   }
   return Address{.host = std::string(host), .port = static_cast<uint16_t>(port)};
+}
+
+Result<Address> parse_http_endpoint(std::string_view url) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (url.starts_with(scheme)) return parse_address(url.substr(scheme.size()));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "'{}' does not start with http:// or https://", url);
 }
 
 Result<std::vector<SocketAddress>> resolve_address(const Address& address, NameLookup lookup) {

@@ -161,7 +161,7 @@ class EtcdStore::Client {
 
   std::unique_ptr<HttpClient> acquire_http_client() {
     const std::scoped_lock lock(mutex_);
-    if (idle_clients_.empty()) return std::make_unique<HttpClient>();
+    if (idle_clients_.empty()) return std::make_unique<HttpClient>(settings_.tls_credentials);
     std::unique_ptr<HttpClient> http = std::move(idle_clients_.back());
     idle_clients_.pop_back();
     return http;

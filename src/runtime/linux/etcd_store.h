@@ -13,11 +13,13 @@
 
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/metadata_store.h"
+#include "runtime/tls/credentials.h"
 
 namespace strew {
 
 struct EtcdSettings {
-  std::vector<std::string> endpoints;  // Each is "http://host:port". There is at least one.
+  std::vector<std::string> endpoints;  // Each is "http://host:port" or "https://host:port". There is at least one.
+  TlsCredentials tls_credentials;
   Duration request_timeout = 2s;
   // The first page of a list is small, so that a short timeout detects an endpoint that does not answer.
   size_t first_page_entry_count = 64;

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <curl/curl.h>
 
+#include <array>
+
 #include "runtime/sync.h"
 
 namespace strew {
@@ -24,9 +26,25 @@ int count_transmission(void* context, char* /*remote_host*/, char* /*local_host*
   return ++*static_cast<int*>(context) == 1 ? CURL_PREREQFUNC_OK : CURL_PREREQFUNC_ABORT;
 }
 
+void set_pem_option(CURL* handle, CURLoption option, std::string& pem) {
+  curl_blob blob{.data = pem.data(), .len = pem.size(), .flags = CURL_BLOB_NOCOPY};
+  if (!pem.empty()) curl_easy_setopt(handle, option, &blob);
+}
+
+void set_tls_options(CURL* handle, TlsCredentials& credentials) {
+  curl_easy_setopt(handle, CURLOPT_SSLVERSION, CURL_SSLVERSION_TLSv1_2);
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  curl_easy_setopt(handle, CURLOPT_CAINFO, nullptr);
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  set_pem_option(handle, CURLOPT_CAINFO_BLOB, credentials.ca_pem);
+  set_pem_option(handle, CURLOPT_SSLCERT_BLOB, credentials.certificate_pem);
+  set_pem_option(handle, CURLOPT_SSLKEY_BLOB, credentials.private_key_pem);
+}
+
 }  // namespace
 
-HttpClient::HttpClient() : handle_(nullptr, curl_easy_cleanup) {
+HttpClient::HttpClient(TlsCredentials credentials)
+    : credentials_(std::move(credentials)), handle_(nullptr, curl_easy_cleanup) {
   static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   STREW_CHECK(initialization_result == CURLE_OK);
   handle_.reset(curl_easy_init());
@@ -37,6 +55,7 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   curl_slist* headers = curl_slist_append(nullptr, "Expect:");
   for (const std::string& header : request.headers) headers = curl_slist_append(headers, header.c_str());
   CURL* handle = handle_.get();
+  std::array<char, CURL_ERROR_SIZE> error_detail{};
   const ScopeExit reset_options([&] {
     curl_easy_reset(handle);
     curl_slist_free_all(headers);
@@ -57,6 +76,10 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, count_transmission);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transmission_count_);
+  if (request.url.starts_with("https:")) {
+    set_tls_options(handle, credentials_);
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_detail.data());
+  }
   if (request.method != "GET") {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
@@ -64,8 +87,9 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
 
   const CURLcode code = curl_easy_perform(handle);
   if (code != CURLE_OK) {
+    const char* cause = error_detail.front() != '\0' ? error_detail.data() : curl_easy_strerror(code);
     return make_error(code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}: {}",
-                      request.url, transmission_count_ > 1 ? "Connection closed" : curl_easy_strerror(code));
+                      request.url, transmission_count_ > 1 ? "Connection closed" : cause);
   }
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
   return response;

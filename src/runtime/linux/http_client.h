@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/result.h"
+#include "runtime/tls/credentials.h"
 #include "runtime/units.h"
 
 namespace strew {
@@ -26,7 +27,8 @@ struct HttpResponse {
 // For one thread at a time.
 class HttpClient {
  public:
-  HttpClient();
+  // For https, it trusts only credentials.ca_pem, and presents the certificate if there is one.
+  explicit HttpClient(TlsCredentials credentials = {});
 
   // Gives kUnavailable or kTimeout if no response arrives.
   Result<HttpResponse> send(const HttpRequest& request);
@@ -34,6 +36,7 @@ class HttpClient {
   bool was_sent() const { return transmission_count_ > 0; }
 
  private:
+  TlsCredentials credentials_;
   std::unique_ptr<void, void (*)(void*)> handle_;
   int transmission_count_ = 0;
 };

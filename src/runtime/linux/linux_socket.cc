@@ -90,6 +90,7 @@ class LinuxSocket final : public Socket {
   }
 
   int get_descriptor() const override { return socket_->get(); }
+  bool is_local() const override { return has_local_peer(get_descriptor()); }
 
  private:
   IoRing& ring_;

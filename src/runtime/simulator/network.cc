@@ -62,6 +62,9 @@ class SimulatedNetwork::StreamSocket : public Socket {
     local_->peer = remote_;
     local_->peer_host = remote_->host;
   }
+
+  // This avoids TLS, which is slow and takes its random numbers from the operating system.
+  bool is_local() const override { return true; }
   StreamSocket(const StreamSocket&) = delete;
   StreamSocket& operator=(const StreamSocket&) = delete;
   ~StreamSocket() override {

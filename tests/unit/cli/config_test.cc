@@ -2,7 +2,7 @@
 
 #include <rapidcheck.h>
 
-#include "cli/cluster_commands.h"
+#include "cli/access_commands.h"
 #include "cli/key_file.h"
 #include "cli/quantities.h"
 #include "tests/unit/linux/linux_fixture.h"
@@ -91,9 +91,9 @@ TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
   const std::string path = directory.get_path("key");
   ASSERT_TRUE(create_key_file(path));
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
-  const ClusterKey key = get_value(read_key_file(path));
+  const Secret key = get_value(read_key_file(path));
   ASSERT_TRUE(create_key_file(path));
-  EXPECT_EQ(get_value(read_key_file(path)).bytes, key.bytes);
+  EXPECT_EQ(get_value(read_key_file(path)), key);
   std::filesystem::permissions(path, std::filesystem::perms{0644});
   EXPECT_FALSE(read_key_file(path));
 }
@@ -101,7 +101,7 @@ TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
 TEST(KeyFileTest, ErrorDoesNotQuoteAMalformedKey) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(write_text_file(directory.get_path("key"), std::string(63, '7')));
-  const Result<ClusterKey> key = read_key_file(directory.get_path("key"));
+  const Result<Secret> key = read_key_file(directory.get_path("key"));
   ASSERT_FALSE(key);
   EXPECT_THAT(key.error().message, testing::Not(HasSubstr("7777777")));
 }

@@ -58,8 +58,8 @@ class RpcTest : public ::testing::Test {
   // Returns true if the server closes a connection that sends these bytes.
   bool is_disconnected_after(BufferChain bytes, bool authenticates = true) {
     return client_process.run([&]() -> Task<bool> {
-      const std::unique_ptr<Socket> socket = (co_await client_process.connect(kAddress)).value();
-      if (authenticates) EXPECT_TRUE(co_await authenticate_as_client(client_process, *socket, kKey));
+      std::unique_ptr<Socket> socket = (co_await client_process.connect(kAddress)).value();
+      if (authenticates) EXPECT_TRUE(co_await authenticate_as_client(client_process, socket, kKey));
       if (!bytes.empty()) (void)co_await socket->send(bytes);
       const TimePoint deadline = client_process.now() + 5s;
       while (true) {

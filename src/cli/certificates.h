@@ -1,0 +1,27 @@
+// The certificates of a cluster: from the files that its config names, or else from authorities that derive from its
+// key. docs/security.md describes them.
+//
+// Invariant: etcd has an authority of its own, so that the certificate of a volume's client does not open etcd.
+#pragma once
+
+#include "cli/config.h"
+#include "runtime/tls/certificate_authority.h"
+
+namespace strew {
+
+// For gateways, the HTTP API and the clients of volumes.
+CertificateAuthority derive_client_authority(const Config& config);
+// For etcd's members and for the controllers as its clients.
+CertificateAuthority derive_etcd_authority(const Config& config);
+
+// The same for all controllers and commands, so that a command never has to probe with its token.
+bool is_api_encrypted(const Config& config);
+
+// For a gateway or the HTTP API that clients reach at addresses. Its ca_pem verifies the certificates of volumes.
+Result<TlsCredentials> load_server_credentials(const Config& config, const std::vector<std::string>& addresses);
+// Returns the PEM certificates with which clients verify those servers.
+Result<std::string> load_server_authorities(const Config& config);
+
+Result<TlsCredentials> load_etcd_client_credentials(const Config& config);
+
+}  // namespace strew

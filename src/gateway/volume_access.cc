@@ -1,0 +1,103 @@
+#include "gateway/volume_access.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kLookupTimeout = 10s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kCheckInterval = 500ms;
+// How long after its last connection a credential is still accepted without a controller.
+constexpr Duration kUnusedGrantTimeout = std::chrono::hours(24);
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::string export_name) {
+  Grant* grant = nullptr;
+  if (const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username_)) {
+    CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential));
+  }
+  if (grant == nullptr || (export_name != grant->volume_name && export_name != grant->export_name)) {
+    access_.runtime_.count_event("nbd.access_refused");
+    co_return make_error(ErrorCode::kUnauthenticated, "the credentials of {:?} {}", username_,
+                         grant == nullptr ? "have been revoked" : "are for another volume");
+  }
+  if (!is_linked()) grant->clients.push_back(*this);
+  // The volume's name could resolve to a successor by now.
+  co_return co_await sessions_.open_session(grant->export_name);
+}
+
+std::optional<Secret> VolumeAccess::find_key(std::string_view username) const {
+  const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username);
+  if (!credential) return std::nullopt;
+  return credential->derive_key(cluster_key_);
+}
+
+Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential credential) {
+  wire::LocateVolumeRequest request;
+  request.set_volume(credential.volume);
+  const TimePoint deadline = runtime_.now() + kLookupTimeout;
+  Result<wire::LocateVolumeResponse> location = co_await controller_.call(kLocateVolume, request, kCallTimeout);
+  while (!location && location.error().code != ErrorCode::kNotFound) {
+    if (const auto entry = grants_.find(credential); entry != grants_.end()) {
+      runtime_.count_event("nbd.access_without_controller");
+      co_return &entry->second;
+    }
+    if (runtime_.now() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "no controller is available to confirm the credentials");
+    }
+    co_await sleep_for(kRetryDelay);
+    location = co_await controller_.call(kLocateVolume, request, kCallTimeout);
+  }
+  if (!location || !credential.is_valid_for(location->volume())) {
+    remove_grant(credential);
+    co_return nullptr;
+  }
+  Grant& grant = grants_[credential];
+  grant.volume_name = location->volume().name();
+  grant.export_name = location->volume().export_name();
+  grant.last_use_time = runtime_.now();
+  if (tasks_.get_task_count() == 0) tasks_.spawn(follow_revocations());
+  co_return &grant;
+}
+
+void VolumeAccess::remove_grant(VolumeCredential credential) {
+  const auto entry = grants_.find(credential);
+  if (entry == grants_.end()) return;
+  for (Client& client : entry->second.clients) {
+    runtime_.count_event("nbd.connection_revoked");
+    client.revoked_.set();
+  }
+  grants_.erase(entry);
+}
+
+Task<> VolumeAccess::follow_revocations() {
+  while (!grants_.empty()) {
+    co_await sleep_for(kCheckInterval);
+    co_await check_grants();
+  }
+}
+
+// A grant is sent once when it is new, and once after each revocation in the cluster or change of leader.
+Task<> VolumeAccess::check_grants() {
+  const TimePoint now = runtime_.now();
+  wire::CheckCredentialsRequest request;
+  for (auto& [credential, grant] : grants_) {
+    if (!grant.clients.empty()) grant.last_use_time = now;
+    if (grant.checked_version == latest_version_) continue;
+    auto& entry = *request.add_credentials();
+    entry.set_volume(credential.volume);
+    entry.set_id(credential.id);
+  }
+  std::erase_if(grants_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedGrantTimeout; });
+  const auto response = co_await controller_.call(kCheckCredentials, request, kCallTimeout);
+  if (!response) co_return;
+  latest_version_ = {response->term(), response->revocation_count()};
+  for (const auto& entry : response->revoked()) remove_grant({entry.volume(), entry.id()});
+  for (const auto& entry : request.credentials()) {
+    const auto grant = grants_.find({entry.volume(), entry.id()});
+    if (grant != grants_.end()) grant->second.checked_version = latest_version_;
+  }
+}
+
+}  // namespace strew

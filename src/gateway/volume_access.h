@@ -1,0 +1,72 @@
+// Decides which volume a client that TLS has authenticated may open, and ends the connections of revoked credentials.
+//
+// Invariants:
+// - While a controller answers, it confirms the credential for every new session.
+// - While none answers, only credentials that one has confirmed to this object are accepted. Those were checked against
+//   all revocations until the last reply.
+// - A refusal is the same whether or not the requested volume exists, and has no effect on that volume.
+#pragma once
+
+#include <map>
+
+#include "gateway/session.h"
+#include "protocol/controller_client.h"
+#include "protocol/volume_credential.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class VolumeAccess {
+ public:
+  // The sessions of one connection.
+  class Client final : public SessionProvider, public ListHook {
+   public:
+    // Sets revoked when the connection must close.
+    Client(VolumeAccess& access, SessionProvider& sessions, std::string username, Event& revoked)
+        : access_(access), sessions_(sessions), username_(std::move(username)), revoked_(revoked) {}
+
+    // Gives kUnauthenticated unless export_name names the volume of the username.
+    Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
+
+   private:
+    friend class VolumeAccess;
+
+    VolumeAccess& access_;
+    SessionProvider& sessions_;
+    std::string username_;
+    Event& revoked_;
+  };
+
+  VolumeAccess(Runtime& runtime, ControllerClient& controller, const ClusterKey& cluster_key)
+      : runtime_(runtime), controller_(controller), cluster_key_(cluster_key), tasks_(runtime) {}
+
+  // Returns the pre-shared key of any well-formed username, revoked or not.
+  std::optional<Secret> find_key(std::string_view username) const;
+
+ private:
+  using Version = std::pair<uint64_t, uint64_t>;  // The controller's term and revocation count.
+
+  // A credential that a controller has confirmed.
+  struct Grant {
+    std::string volume_name;
+    std::string export_name;
+    std::optional<Version> checked_version;
+    TimePoint last_use_time;
+    IntrusiveList<Client> clients;
+  };
+
+  // Gives null if the credential is not valid. The pointer is valid until the caller suspends.
+  Task<Result<Grant*>> find_grant(VolumeCredential credential);
+  void remove_grant(VolumeCredential credential);
+  Task<> follow_revocations();
+  Task<> check_grants();
+
+  Runtime& runtime_;
+  ControllerClient& controller_;
+  ClusterKey cluster_key_;
+  std::map<VolumeCredential, Grant> grants_;
+  Version latest_version_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

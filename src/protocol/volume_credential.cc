@@ -1,0 +1,33 @@
+#include "protocol/volume_credential.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace strew {
+namespace {
+
+constexpr std::string_view kUsernamePrefix = "volume";
+
+}  // namespace
+
+std::optional<VolumeCredential> VolumeCredential::parse_username(std::string_view username) {
+  const size_t separator_index = username.find('-');
+  if (!username.starts_with(kUsernamePrefix) || separator_index == std::string_view::npos) return std::nullopt;
+  VolumeCredential credential;
+  std::from_chars(username.begin() + kUsernamePrefix.size(), username.end(), credential.volume);
+  std::from_chars(username.begin() + separator_index + 1, username.end(), credential.id, 16);
+  if (credential.volume == 0 || credential.get_username() != username) return std::nullopt;
+  return credential;
+}
+
+std::string VolumeCredential::get_username() const { return fmt::format("{}{}-{:016x}", kUsernamePrefix, volume, id); }
+
+Secret VolumeCredential::derive_key(const ClusterKey& cluster_key) const {
+  return derive_secret(cluster_key.bytes, "strew volume key v1:" + get_username());
+}
+
+bool VolumeCredential::is_valid_for(const wire::VolumeRecord& record) const {
+  return record.id() == volume && std::ranges::count(record.credential_ids(), id) > 0;
+}
+
+}  // namespace strew

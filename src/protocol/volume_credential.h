@@ -1,0 +1,32 @@
+// The right to open one volume over TLS. It is valid while the volume's record lists its ID.
+//
+// The username and the ID are not secret. A client proves the username with the pre-shared key, or with a certificate
+// that has it as its common name. Both derive from the cluster key, so no key is stored anywhere but at the client.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+
+#include "protocol/controller.pb.h"
+#include "rpc/message.h"
+
+namespace strew {
+
+// Precedes the NBD address of a gateway that requires TLS.
+inline constexpr std::string_view kTlsAddressPrefix = "tls:";
+
+struct VolumeCredential {
+  // Accepts only what get_username returns.
+  static std::optional<VolumeCredential> parse_username(std::string_view username);
+
+  std::string get_username() const;
+  Secret derive_key(const ClusterKey& cluster_key) const;
+  bool is_valid_for(const wire::VolumeRecord& record) const;
+  auto operator<=>(const VolumeCredential&) const = default;
+
+  uint32_t volume = 0;
+  uint64_t id = 0;
+};
+
+}  // namespace strew

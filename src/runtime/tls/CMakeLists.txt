@@ -1,0 +1,1 @@
+strew_add_library(tls strew_runtime OpenSSL::SSL)

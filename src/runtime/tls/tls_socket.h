@@ -1,0 +1,73 @@
+// A Socket that encrypts another one with TLS. OpenSSL does no I/O itself: it reads and writes this object's buffers.
+//
+// Invariants:
+// - No byte of the application is sent or delivered before the handshake has authenticated the peer.
+// - After the handshake, only send() and shut_down() send. What a receive makes OpenSSL write goes with the next send.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "runtime/stream.h"
+#include "runtime/tls/tls_context.h"
+
+namespace strew {
+
+// An established connection between two threads. It refers to no Buffer.
+struct DetachedTlsSession {
+  std::shared_ptr<SSL> ssl;
+  std::string unread_input;
+  std::string unsent_output;
+  std::string peer_name;
+};
+
+class TlsSocket final : public Socket {
+ public:
+  // Returns the pre-shared key for an identity, or nothing if there is none.
+  using KeyLookup = std::function<std::optional<Secret>(std::string_view identity)>;
+
+  // Half of the 2^24 full records that RFC 8446 allows under one AES-GCM key.
+  static constexpr uint64_t kRecordsPerKey = 1 << 23;
+
+  TlsSocket(std::unique_ptr<Socket> transport, const TlsContext& context, uint64_t records_per_key = kRecordsPerKey);
+  TlsSocket(std::unique_ptr<Socket> transport, const DetachedTlsSession& session);
+  TlsSocket(const TlsSocket&) = delete;
+  TlsSocket& operator=(const TlsSocket&) = delete;
+
+  // One of these must succeed before any other call. They give kUnauthenticated if TLS fails.
+  Task<Result<>> handshake_as_client(std::string identity, Secret key);
+  Task<Result<>> handshake_as_server(KeyLookup find_key);
+
+  Task<Result<size_t>> receive(Buffer destination) override;
+  Task<Result<>> send(BufferChain data) override;
+  // Sends close_notify, unless the connection has failed or a send was cancelled.
+  Task<Result<>> shut_down();
+
+  // The identity of the pre-shared key, or the common name of the client's certificate.
+  const std::string& get_peer_name() const { return peer_name_; }
+  Socket& get_transport() const { return *transport_; }
+  // Requires that no operation is in progress. Once another socket has the result, only destruction is valid.
+  DetachedTlsSession detach_session() const;
+
+ private:
+  struct Callbacks;
+
+  void attach_callbacks();
+  Task<Result<>> run_handshake();
+  Result<size_t> decrypt_input(MutableBytes destination);
+  Result<> encrypt_record(Bytes plaintext);
+  std::unexpected<Error> record_failure(ErrorCode code);
+
+  std::unique_ptr<Socket> transport_;
+  StreamReader input_;
+  BufferChain output_;
+  std::shared_ptr<SSL> ssl_;
+  KeyLookup find_key_;
+  std::string peer_name_;
+  std::optional<Error> failure_;
+  uint64_t records_per_key_ = kRecordsPerKey;
+  uint64_t record_count_ = 0;  // Sent under the current key.
+  bool is_sending_ = false;    // It stays set after a failed or cancelled send.
+};
+
+}  // namespace strew

@@ -1,0 +1,1 @@
+strew_add_test(tls strew_protocol strew_simulator strew_linux)

@@ -1,0 +1,238 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "protocol/volume_credential.h"
+#include "rpc/handshake.h"
+#include "runtime/linux/address.h"
+#include "runtime/simulator/simulator.h"
+#include "runtime/tls/certificate_authority.h"
+#include "runtime/tls/tls_socket.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Secret kKey{1, 2, 3};
+constexpr auto kAddress = "server:1";
+constexpr std::string_view kMessage = "the content of a volume";
+constexpr size_t kTlsFlagOffset = 12;
+
+// One direction of a connection.
+struct Wire {
+  std::string bytes;
+  std::optional<size_t> inverted_offset;  // The lowest bit of this byte is inverted in transit.
+  bool is_local = false;
+};
+
+class RecordingSocket final : public Socket {
+ public:
+  RecordingSocket(std::unique_ptr<Socket> inner, Wire& wire) : inner_(std::move(inner)), wire_(wire) {}
+
+  Task<Result<size_t>> receive(Buffer destination) override { return inner_->receive(std::move(destination)); }
+  Task<Result<>> send(BufferChain data) override {
+    const Buffer copy = Buffer::copy_from(flatten(data).span());
+    const size_t index = wire_.inverted_offset.value_or(SIZE_MAX) - wire_.bytes.size();
+    if (index < copy.size()) copy.data()[index] ^= 1;
+    wire_.bytes += to_string_view(copy.span());
+    return inner_->send({copy});
+  }
+  bool is_local() const override { return wire_.is_local; }
+
+ private:
+  std::unique_ptr<Socket> inner_;
+  Wire& wire_;
+};
+
+class TlsTest : public testing::Test {
+ protected:
+  void connect() {
+    client = std::make_unique<RecordingSocket>(process.run(process.connect(kAddress)).value(), client_wire);
+    server = std::make_unique<RecordingSocket>(process.run(listener->accept()).value(), server_wire);
+  }
+
+  // An end that fails closes its socket.
+  std::vector<Result<>> run_both(Task<Result<>> client_task, Task<Result<>> server_task) {
+    const auto close_on_failure = [](Task<Result<>> task, std::unique_ptr<Socket>& socket) -> Task<Result<>> {
+      const Result<> result = co_await task;
+      if (!result) socket.reset();
+      co_return result;
+    };
+    std::vector<Task<Result<>>> tasks;
+    tasks.push_back(close_on_failure(std::move(client_task), client));
+    tasks.push_back(close_on_failure(std::move(server_task), server));
+    return process.run(await_all(std::move(tasks)));
+  }
+
+  bool authenticate_rpc(Encryption client_encryption, Encryption server_encryption) {
+    connect();
+    const ClusterKey client_key{kKey, client_encryption};
+    const ClusterKey server_key{kKey, server_encryption};
+    const auto results = run_both(authenticate_as_client(process, client, client_key),
+                                  authenticate_as_server(process, server, server_key));
+    EXPECT_EQ(results[0].has_value(), results[1].has_value());
+    return results[1].has_value();
+  }
+
+  std::vector<Result<>> start_tls(const TlsContext& server_context, const TlsSocket::KeyLookup& find_key) {
+    connect();
+    client = std::make_unique<TlsSocket>(std::move(client), context, 3);
+    server = std::make_unique<TlsSocket>(std::move(server), server_context, 3);
+    return run_both(get_tls(client).handshake_as_client("name", kKey), get_tls(server).handshake_as_server(find_key));
+  }
+  void start_tls() {
+    ASSERT_TRUE(start_tls(context, [](std::string_view) { return kKey; })[1]);
+  }
+
+  Result<std::string> transfer(Socket& sender, Socket& receiver, const BufferChain& data, size_t receive_bytes = kKiB) {
+    return process.run([&]() -> Task<Result<std::string>> {
+      TaskScope scope(process);
+      scope.spawn(sender.send(data));
+      std::string received;
+      for (const Buffer buffer = Buffer::allocate(receive_bytes); received.size() < get_total_size(data);) {
+        CO_ASSIGN_OR_RETURN(const size_t size, co_await receiver.receive(buffer));
+        received += to_string_view(buffer.span().first(size));
+      }
+      co_await scope.join();
+      co_return received;
+    });
+  }
+
+  static TlsSocket& get_tls(const std::unique_ptr<Socket>& socket) { return dynamic_cast<TlsSocket&>(*socket); }
+
+  Simulator simulator;
+  SimulatedProcess& process = simulator.add_process("server");
+  std::unique_ptr<Listener> listener = process.listen(kAddress).value();
+  TlsContext context = TlsContext::create_without_certificate();
+  BufferChain message{Buffer::copy_from(to_bytes(kMessage))};
+  Wire client_wire;
+  Wire server_wire;
+  std::unique_ptr<Socket> client;
+  std::unique_ptr<Socket> server;
+};
+
+TEST_F(TlsTest, ChainsOfAnyShapeArriveIntactAcrossKeyUpdates) {
+  start_tls();
+  std::mt19937 random(1);
+  for (int round = 0; round < 60; ++round) {
+    BufferChain data;
+    for (size_t count = random() % 8; count > 0; --count) {
+      std::ranges::generate(data.emplace_back(Buffer::allocate(random() % (1 << random() % 20))), std::ref(random));
+    }
+    const auto [sender, receiver] = round % 2 == 0 ? std::tie(*client, *server) : std::tie(*server, *client);
+    ASSERT_TRUE(transfer(sender, receiver, data, 1 + random() % 40'000) == to_string_view(flatten(data).span()));
+  }
+}
+
+TEST_F(TlsTest, KeyIsUpdatedAfterItsRecordLimit) {
+  start_tls();
+  std::vector<size_t> sizes;
+  for (int count = 0; count < 4; ++count) {
+    client_wire.bytes.clear();
+    ASSERT_EQ(transfer(*client, *server, message), kMessage);
+    sizes.push_back(client_wire.bytes.size());
+  }
+  EXPECT_THAT(sizes, testing::ElementsAre(sizes[0], sizes[0], sizes[0], testing::Gt(sizes[0])));
+}
+
+TEST_F(TlsTest, AlteredRecordIsNeverDelivered) {
+  start_tls();
+  client_wire.inverted_offset = client_wire.bytes.size() + 10;
+  EXPECT_TRUE(has_error(transfer(*client, *server, message), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(transfer(*client, *server, message), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(TlsTest, ShutdownEndsTheStreamAfterItsData) {
+  start_tls();
+  ASSERT_TRUE(process.run(client->send(message)));
+  ASSERT_TRUE(process.run(get_tls(client).shut_down()));
+  process.run([]() -> Task<> { co_await sleep_for(1s); });
+  EXPECT_EQ(process.run(server->receive(Buffer::allocate(kKiB))), kMessage.size());
+  EXPECT_TRUE(has_error(process.run(server->receive(Buffer::allocate(kKiB))), ErrorCode::kClosed));
+  EXPECT_EQ(transfer(*server, *client, message), kMessage);
+}
+
+TEST_F(TlsTest, WrongKeyFailsAtBothEnds) {
+  for (const Result<>& result : start_tls(context, [](std::string_view) { return Secret{9}; })) {
+    EXPECT_TRUE(has_error(result, ErrorCode::kUnauthenticated));
+  }
+}
+
+TEST_F(TlsTest, ClientRefusesAServerThatAnswersWithACertificateInsteadOfTheKey) {
+  const TlsCredentials credentials = CertificateAuthority(kKey, "CA").issue_credentials({"server", {"server"}}).value();
+  const auto results = start_tls(TlsContext::create_server(credentials).value(), [](auto) { return std::nullopt; });
+  ASSERT_FALSE(results[0]);
+  EXPECT_THAT(results[0].error().message, HasSubstr("certificate verify failed"));
+  EXPECT_FALSE(results[1]);
+}
+
+TEST_F(TlsTest, RpcIsEncryptedIfEitherEndInsists) {
+  using enum Encryption;
+  struct Case {
+    Encryption client;
+    Encryption server;
+    bool is_local;
+    bool expects_tls;
+  };
+  for (const Case& entry : std::initializer_list<Case>{{kRemote, kRemote, true, false},
+                                                       {kRemote, kRemote, false, true},
+                                                       {kNever, kRemote, false, true},
+                                                       {kRemote, kNever, false, true},
+                                                       {kNever, kNever, false, false},
+                                                       {kAlways, kRemote, true, true},
+                                                       {kNever, kAlways, true, true}}) {
+    client_wire = server_wire = {.is_local = entry.is_local};
+    ASSERT_TRUE(authenticate_rpc(entry.client, entry.server));
+    EXPECT_EQ(transfer(*client, *server, message), kMessage);
+    EXPECT_EQ(transfer(*server, *client, message), kMessage);
+    EXPECT_NE(client_wire.bytes.contains(kMessage), entry.expects_tls);
+    EXPECT_NE(server_wire.bytes.contains(kMessage), entry.expects_tls);
+  }
+}
+
+TEST_F(TlsTest, ClearingTheTlsFlagInTransitFailsAuthentication) {
+  client_wire = server_wire = {.inverted_offset = kTlsFlagOffset};
+  EXPECT_FALSE(authenticate_rpc(Encryption::kRemote, Encryption::kRemote));
+  client_wire = {};
+  server_wire = {.inverted_offset = kTlsFlagOffset};
+  EXPECT_FALSE(authenticate_rpc(Encryption::kNever, Encryption::kRemote));
+}
+
+TEST(TlsContextTest, InvalidCredentialsGiveErrorsThatDoNotQuoteThem) {
+  const CertificateAuthority authority(kKey, "CA");
+  const TlsCredentials valid = authority.issue_credentials({"server", {"host", "::1"}}).value();
+  const std::string other_key = authority.issue_credentials({"server", {"host"}})->private_key_pem;
+  EXPECT_TRUE(TlsContext::create_server(valid));
+  for (const TlsCredentials& credentials :
+       {TlsCredentials{valid.ca_pem, valid.certificate_pem, other_key},
+        TlsCredentials{valid.ca_pem, valid.certificate_pem, other_key.substr(0, 100)},
+        TlsCredentials{valid.ca_pem, other_key, other_key},
+        TlsCredentials{"", valid.certificate_pem, valid.private_key_pem}}) {
+    const Result<TlsContext> context = TlsContext::create_server(credentials);
+    ASSERT_FALSE(context);
+    EXPECT_THAT(context.error().message, testing::Not(HasSubstr(other_key.substr(30, 12))));
+  }
+}
+
+TEST(VolumeCredentialTest, EachCredentialHasExactlyOneUsername) {
+  const VolumeCredential credential{7, 0xab};
+  EXPECT_EQ(VolumeCredential::parse_username(credential.get_username()), credential);
+  for (const char* username :
+       {"", "volume", "volume-", "volume7-ab", "volume07-00000000000000ab", "volume7-00000000000000AB",
+        "volume4294967303-00000000000000ab", "volume0-00000000000000ab", "volume7-00000000000000ab "}) {
+    EXPECT_EQ(VolumeCredential::parse_username(username), std::nullopt) << username;
+  }
+}
+
+TEST(LoopbackTest, OnlyLiteralLoopbackAddressesCount) {
+  for (const char* text : {"127.0.0.1:1", "127.9.9.9:1", "[::1]:1", "[::ffff:127.0.0.1]:1", "localhost:1", "unix:/s"}) {
+    EXPECT_TRUE(parse_address(text)->is_loopback()) << text;
+  }
+  for (const char* text : {"0.0.0.0:1", "0:1", "[::]:1", "192.0.2.127:1", "[::7f00:1]:1", "127.example:1"}) {
+    EXPECT_FALSE(parse_address(text)->is_loopback()) << text;
+  }
+}
+
+}  // namespace
+}  // namespace strew
