@@ -10,6 +10,7 @@
 #include <optional>
 #include <ranges>
 
+#include "erasure/matrix_kernel.h"
 #include "erasure/reed_solomon.h"
 #include "runtime/buffer.h"
 
@@ -205,8 +206,7 @@ void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const
     if (step.sum_tables == nullptr) {
       decode_reed_solomon(operands, symbol_bytes, step.inputs, step.outputs);
     } else {
-      ec_encode_data(static_cast<int>(symbol_bytes), 2, 1, const_cast<uint8_t*>(step.sum_tables), operands.data(),
-                     &operands[2]);
+      multiply_matrix(step.sum_tables, std::span(operands).first(2), std::span(operands).subspan(2, 1), symbol_bytes);
     }
   }
 }

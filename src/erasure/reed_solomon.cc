@@ -8,6 +8,7 @@
 #include <limits>
 #include <vector>
 
+#include "erasure/matrix_kernel.h"
 #include "runtime/result.h"
 
 namespace strew {
@@ -116,8 +117,7 @@ void decode_reed_solomon(const StripePointers& stripe, size_t size_bytes, Fragme
   }
 
   const auto run_kernel = [&](const uint8_t* tables) {
-    ec_encode_data(static_cast<int>(size_bytes), kDataFragmentCount, static_cast<int>(output_count),
-                   const_cast<uint8_t*>(tables), inputs.data(), outputs.data());
+    multiply_matrix(tables, inputs, std::span(outputs).first(output_count), size_bytes);
   };
   const Solution& solution = get_solution(sources);
   if (output_count == 1) {
