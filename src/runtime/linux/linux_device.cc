@@ -68,6 +68,9 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   if (!file->is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
     return make_system_error(ErrorCode::kIo, "set O_DIRECT on", path);
   }
+  // A write that an earlier process left unfinished may be readable from a cache, and must be durable before it is
+  // read.
+  if (::fdatasync(descriptor) != 0) return make_system_error(ErrorCode::kIo, "sync", path);
   return file;
 }
 
