@@ -42,6 +42,7 @@ struct Config {
   ControllerSettings controller;
   GatewaySettings gateway;
   uint32_t gateway_thread_count = 1;
+  uint32_t gateway_copy_thread_count = 2;
   uint32_t busy_poll_us = 0;
   NodeSettings node;
   CertificateFiles server_files;  // For NBD and the HTTP API.

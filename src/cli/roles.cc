@@ -186,6 +186,7 @@ class GatewayProcess {
       threads_.join(index, nullptr, nullptr);
       return std::unexpected(runtime.error());
     }
+    (*runtime)->set_copy_thread_count(config_.gateway_copy_thread_count);
     Gateway gateway(**runtime, threads_.get_settings(index));
     states_[index].runtime = runtime->get();
     if (!threads_.join(index, runtime->get(), &gateway)) return {};

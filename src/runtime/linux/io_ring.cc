@@ -15,6 +15,8 @@ constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 1024;
 
 constexpr Duration kDrainTimeout = 1s;
+// Above the largest buffer of a StreamReader, whose receives are mostly short.
+constexpr size_t kMinOffloadedBytes = 260 * kKiB;
 
 void discard_result(const IoOperation& operation) {
   if (operation.returns_descriptor && operation.result && *operation.result >= 0) ::close(*operation.result);
@@ -105,6 +107,20 @@ void IoRing::add_worker_capacity(unsigned worker_count) {
   worker_limit_ += worker_count;
   std::array<unsigned, 2> limits{worker_limit_, 0};  // 0 leaves the limit for sockets unchanged.
   io_uring_register_iowq_max_workers(&ring_, limits.data());
+}
+
+// Without an affinity of their own, the workers would ignore that of the process.
+void IoRing::set_copy_thread_count(unsigned thread_count) {
+  cpu_set_t cores{};
+  std::array<unsigned, 2> limits{0, thread_count};
+  has_copy_threads_ = thread_count > 0 && ::sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) > 1 &&
+                      io_uring_register_iowq_aff(&ring_, sizeof(cores), &cores) == 0 &&
+                      io_uring_register_iowq_max_workers(&ring_, limits.data()) == 0;
+}
+
+void IoRing::offload_large_copy(io_uring_sqe& entry, size_t size_bytes) {
+  if (!has_copy_threads_ || size_bytes < kMinOffloadedBytes) return;
+  if (std::exchange(inline_copy_poll_count_, poll_count_) == poll_count_) entry.flags |= IOSQE_ASYNC;
 }
 
 io_uring_sqe* IoRing::allocate_entry() {

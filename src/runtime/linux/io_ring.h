@@ -83,6 +83,12 @@ class IoRing {
   // Raises the limit on kernel worker threads for file I/O.
   void add_worker_capacity(unsigned worker_count);
 
+  // Lets this many kernel worker threads copy large messages to and from sockets, on the cores of the calling thread.
+  void set_copy_thread_count(unsigned thread_count);
+  // Moves a socket operation of size_bytes to such a thread, unless it is small or the first large one since the last
+  // poll. So a loop that keeps up wakes no thread.
+  void offload_large_copy(io_uring_sqe& entry, size_t size_bytes);
+
  private:
   IoRing() = default;
 
@@ -95,6 +101,8 @@ class IoRing {
   size_t cancelled_count_ = 0;  // Operations that belong to the ring until they complete.
   uint64_t poll_count_ = 0;
   unsigned worker_limit_ = 0;
+  bool has_copy_threads_ = false;
+  uint64_t inline_copy_poll_count_ = UINT64_MAX;
 };
 
 }  // namespace strew

@@ -37,6 +37,7 @@ class LinuxRuntime : public Runtime {
 
   // Under load, the loop polls for up to this long before it sleeps.
   void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
+  void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
 
   // For other threads to post functions to this loop.
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }

@@ -67,7 +67,11 @@ class LinuxSocket final : public Socket {
     request->buffers.push_back(destination);
     io_uring_sqe* entry = request.allocate_entry();
     io_uring_prep_recv(entry, socket_->get(), destination.data(), destination.size(), 0);
-    if (was_drained_) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
+    if (was_drained_) {
+      entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
+    } else {
+      ring_.offload_large_copy(*entry, destination.size());
+    }
     const int result = co_await request;
     if (result == 0) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
     if (result < 0) co_return make_system_error(ErrorCode::kUnavailable, "receive from", "the peer", -result);
@@ -81,7 +85,9 @@ class LinuxSocket final : public Socket {
     request->buffers = std::move(data);
     for (size_t offset = 0; offset < size;) {
       request->describe_buffers(offset);
-      io_uring_prep_sendmsg(request.allocate_entry(), socket_->get(), &request->message, MSG_NOSIGNAL);
+      io_uring_sqe* entry = request.allocate_entry();
+      io_uring_prep_sendmsg(entry, socket_->get(), &request->message, MSG_NOSIGNAL);
+      ring_.offload_large_copy(*entry, size - offset);
       const int result = co_await request;
       if (result <= 0) co_return make_system_error(ErrorCode::kUnavailable, "send to", "the peer", -result);
       offset += result;
