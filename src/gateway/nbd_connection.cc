@@ -140,7 +140,9 @@ Task<Result<>> Connection::receive_requests() {
     }
     Buffer payload;
     if (has_payload) {
+      large_writes_.set_incoming_bytes(request.size_bytes);
       CO_ASSIGN_OR_RETURN(payload, co_await reader_.read(request.size_bytes));
+      large_writes_.set_incoming_bytes(0);
     }
     if (is_closing_.is_set() || session.get_end_event().is_set()) continue;
     requests_.spawn(execute_request(request, std::move(payload)));
@@ -193,6 +195,7 @@ Task<> Connection::execute_request(Request request, Buffer payload) {
     const auto extents = co_await session.get_allocation(request.offset, request.size_bytes);
     co_return extents ? send_allocation(request, *extents) : handle_failure(request, extents.error());
   }
+  if (payload.size() >= LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(payload.size());
   const Result<> result =
       co_await (command == Command::kWrite ? session.write(request.offset, std::move(payload))
                                            : session.write_zeros(request.offset, request.size_bytes));

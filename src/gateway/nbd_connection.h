@@ -6,6 +6,7 @@
 // - Memory is bounded by the limits of NbdSettings, unsent replies included.
 #pragma once
 
+#include "gateway/large_write_batcher.h"
 #include "gateway/nbd_handshake.h"
 
 namespace strew::nbd {
@@ -44,6 +45,7 @@ class Connection {
   StreamReader reader_;
   StreamWriter writer_;
   Export export_;
+  LargeWriteBatcher large_writes_;
 
   uint64_t request_bytes_ = 0;  // The payloads of the requests in progress, in both directions.
   bool has_disconnect_request_ = false;

@@ -92,13 +92,7 @@ Task<Result<>> FrameStream::read_large_frame(StreamReader& reader, FrameHeader h
 
 Task<Result<>> FrameStream::read_piece(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame) {
   CO_ASSIGN_OR_RETURN(const Buffer destination, pacer_.start_piece(header));
-  size_t offset = std::min(destination.size(), reader.get_buffered().size());
-  std::copy_n(reader.get_buffered().data(), offset, destination.data());
-  reader.consume(offset);
-  while (offset < destination.size()) {
-    CO_ASSIGN_OR_RETURN(const size_t size, co_await receive(destination.slice(offset, destination.size() - offset)));
-    offset += size;
-  }
+  CO_RETURN_IF_ERROR(co_await reader.read_into(destination));
   std::optional<PayloadPacer::ReceivedMessage> message = pacer_.finish_piece(header);
   if (!message) co_return {};
   Frame frame{.header = message->header, .body = message->body.span(), .payload = {std::move(message->payload)}};

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMinReadBufferBytes = 4 * kKiB;
 constexpr size_t kMaxReadBufferBytes = 256 * kKiB;
 constexpr size_t kDirectReadBytes = 64 * kKiB;
+constexpr size_t kMinUnbufferedBytes = 128 * kKiB;
 constexpr size_t kScratchBytes = 4 * kKiB;
 constexpr size_t kMaxCopiedBytes = 256;
 
@@ -33,15 +34,25 @@ Task<Result<Buffer>> StreamReader::read(size_t size) {
   if (size == 0) co_return Buffer();
   if (size < kDirectReadBytes && end_ - begin_ < size) CO_RETURN_IF_ERROR(co_await fill(size));
   Buffer result = size < kDirectReadBytes ? Buffer::allocate(size) : Buffer::allocate_aligned(size);
-  size_t offset = std::min(size, end_ - begin_);
-  std::copy_n(buffer_.data() + begin_, offset, result.data());
-  consume(offset);
-  if (size >= kMaxReadBufferBytes) receive_bytes_ = 0;
-  while (offset < size) {
-    CO_ASSIGN_OR_RETURN(const size_t received, co_await socket_.receive(result.slice(offset, size - offset)));
-    offset += received;
+  if (size >= kDirectReadBytes) {
+    CO_RETURN_IF_ERROR(co_await read_into(result));
+  } else {
+    std::copy_n(buffer_.data() + std::exchange(begin_, begin_ + size), size, result.data());
   }
   co_return result;
+}
+
+Task<Result<>> StreamReader::read_into(Buffer destination) {
+  const size_t size = destination.size();
+  size_t offset = std::min(size, end_ - begin_);
+  std::copy_n(buffer_.data() + begin_, offset, destination.data());
+  consume(offset);
+  if (size >= kMinUnbufferedBytes) receive_bytes_ = 0;
+  while (offset < size) {
+    CO_ASSIGN_OR_RETURN(const size_t received, co_await socket_.receive(destination.slice(offset, size - offset)));
+    offset += received;
+  }
+  co_return {};
 }
 
 MutableBytes StreamWriter::append_uninitialized(size_t size) {

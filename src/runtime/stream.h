@@ -22,6 +22,8 @@ class StreamReader {
 
   // Returns the next size bytes in a buffer of their own, which is block-aligned from 64 KiB up.
   Task<Result<Buffer>> read(size_t size);
+  // Fills destination with the next bytes.
+  Task<Result<>> read_into(Buffer destination);
 
  private:
   Socket& socket_;
