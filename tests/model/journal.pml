@@ -16,6 +16,10 @@
 #define MEMBER(lane, index) column[index].member[lane]
 #define FOR(variable, count) for (variable : 0 .. (count) - 1)
 
+#if HAS_SPARES && (LANE_COUNT > 1 || BATCH_COUNT > 1 || WRITE_QUORUM - DATA_COUNT != 1)
+#error "Spare slices are modelled for one lane, one batch and one tolerated fault."
+#endif
+
 /* The condition of a disk. */
 #define INTACT 0
 #define CORRUPT 1
@@ -45,6 +49,10 @@ typedef Member {
   byte stored;     /* The slices that the disk holds. */
   byte confirmed;  /* The slices for which it has sent a successful reply. */
   byte truncation;
+#if HAS_SPARES
+  byte spares;       /* The indexes of the spare slices that the disk holds. */
+  byte known_spares; /* The same, as known to the current recoverer. */
+#endif
   /* MemberEvidence, as held by the current recoverer. */
   bool is_known_fenced;
   bool is_final;
@@ -97,6 +105,7 @@ bool had_all_answers;  /* When the decision was recorded. */
 /* Temporaries, which are not part of the state. */
 hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks;
 hidden byte result, is_decided, has_possible_loss, slice_count, possible_slice_count, is_held, is_possible;
+hidden byte lost_index, slice_indexes, is_durable;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile;
@@ -136,7 +145,9 @@ inline finish_step() {
   check_reads();
   is_read_stale = has_new_write && (lease != EXPIRED || is_replaced_recoverer_serving);
   assert(!is_read_stale);
+#if !HAS_SPARES  /* A spare slice names the index of another column. */
   c_code { qsort(now.column, sizeof(now.column) / sizeof(now.column[0]), sizeof(now.column[0]), compare_columns); }
+#endif
 }
 
 c_decl { static int compare_columns(const void* left, const void* right); }
@@ -168,6 +179,29 @@ inline check_never_acknowledged(quorum) {
   }
 }
 
+#if HAS_SPARES
+/* Sets count to the distinct indexes of the batch on all members but lost_index, according to two of their fields. */
+#define COUNT_INDEXES(own_field, spare_field) \
+  slice_indexes = 0; \
+  FOR(each_index, MEMBER_COUNT) { \
+    slice_indexes = slice_indexes | (each_index == lost_index -> 0 : \
+        (MEMBER(0, each_index).own_field << each_index) | MEMBER(0, each_index).spare_field) \
+  } \
+  COUNT_MEMBERS(HAS(slice_indexes, each_index))
+
+/* volume/spare_slices.cc: whether the batch is known to survive the loss of any member. */
+inline check_durable() {
+  is_durable = true;
+  FOR(lost_index, MEMBER_COUNT) {
+    COUNT_INDEXES(sequences, known_spares);
+    is_durable = is_durable && count >= DATA_COUNT
+  }
+}
+#define CLEAR_SPARES SELF.spares = 0;
+#else
+#define CLEAR_SPARES
+#endif
+
 inline count_slices() {
   slice_count = 0;
   possible_slice_count = 0;
@@ -181,6 +215,17 @@ inline count_slices() {
     slice_count = slice_count + is_held;
     possible_slice_count = possible_slice_count + (is_held || is_possible)
   }
+#if HAS_SPARES
+  lost_index = MEMBER_COUNT;
+  COUNT_INDEXES(sequences, known_spares);
+  slice_count = (sequence == 0 -> count : 0);
+  COUNT_MEMBERS((sequence == 0 && HAS(slice_indexes, each_index)) || !MEMBER(0, each_index).is_final);
+  possible_slice_count = count;
+#if !defined(WEAKEN_SILENT_DISK_HAS_NO_SPARES)
+  COUNT_MEMBERS(!MEMBER(0, each_index).is_final);
+  possible_slice_count = (journal_state == DECIDED && count > 0 -> MEMBER_COUNT : possible_slice_count)
+#endif
+#endif
 }
 
 /* A loss may be reported only for a batch that has fewer than DATA_COUNT slices on the disks. */
@@ -193,6 +238,12 @@ inline check_loss_is_real() {
     }
     count = count + is_held
   }
+#if HAS_SPARES
+  if
+  :: journal_state == DECIDED -> lost_index = MEMBER_COUNT; COUNT_INDEXES(stored, spares)
+  :: else
+  fi;
+#endif
   is_decodable_batch_lost = count >= DATA_COUNT;
   assert(!is_decodable_batch_lost)
 }
@@ -212,9 +263,14 @@ inline check_progress() {
   assert(!is_takeover_blocked)
 }
 
-/* A batch that was kept with every answer known tolerates at most one fault fewer than an acknowledged one. */
+/* A batch that was kept with every answer known tolerates at most one fault fewer than an acknowledged one.
+ * With spare slices, every kept batch tolerates as many. */
 inline check_kept_batches() {
+#if HAS_SPARES
+  is_kept_batch_fragile = lost_blocks != 0 && fault_count <= WRITE_QUORUM - DATA_COUNT;
+#else
   is_kept_batch_fragile = had_all_answers && lost_blocks != 0 && fault_count < WRITE_QUORUM - DATA_COUNT;
+#endif
   assert(!is_kept_batch_fragile)
 }
 
@@ -226,6 +282,9 @@ inline find_watermarks() {
     FOR(each_index, MEMBER_COUNT) {
 #if !defined(WEAKEN_TRUNCATED_COUNTS_AS_ABSENT)
       first = MAX(first, MEMBER(each_lane, each_index).known_truncation);
+#endif
+#if HAS_SPARES
+      known_batches = known_batches | (MEMBER(each_lane, each_index).known_spares != 0);
 #endif
       known_batches = known_batches | MEMBER(each_lane, each_index).sequences
     }
@@ -305,11 +364,19 @@ inline serve_undecided() {
 }
 
 inline record_decision() {
-  journal_state = DECIDED;
-  recorded_end = end;
-  is_loss_reported = has_possible_loss;
-  check_all_answered();
-  had_all_answers = result
+  is_durable = true;
+#if HAS_SPARES && !defined(WEAKEN_END_IS_RECORDED_BEFORE_SPARES)
+  check_durable();
+#endif
+  if
+  :: is_durable || end == 0 ->
+     journal_state = DECIDED;
+     recorded_end = end;
+     is_loss_reported = has_possible_loss;
+     check_all_answered();
+     had_all_answers = result
+  :: else
+  fi
 }
 
 /* The owner: volume/journal.cc and volume/lane_set.cc */
@@ -420,6 +487,7 @@ proctype run_slice(byte lane; byte index; byte batch) {
        CAN_FAIL && HAS(SELF.stored, batch) ->
        fault_count++;
        SELF.condition = CORRUPT;
+       CLEAR_SPARES
        SELF.stored = SELF.stored & ~BIT(batch);
        finish_step()
      }
@@ -427,6 +495,7 @@ proctype run_slice(byte lane; byte index; byte batch) {
        CAN_FAIL ->
        fault_count++;
        SELF.condition = ROLLED_BACK;
+       CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
        SELF.is_fenced = false;
        SELF.truncation = 0;
@@ -455,6 +524,7 @@ proctype run_member(byte lane; byte index) {
        CAN_FAIL ->
        fault_count++;
        SELF.condition = ERASED;
+       CLEAR_SPARES
        SELF.stored = 0;
        SELF.is_fenced = false;
        SELF.truncation = 0;
@@ -467,6 +537,9 @@ proctype run_member(byte lane; byte index) {
        SELF.is_final = true;
        SELF.is_complete = IS_COMPLETE;
        SELF.sequences = SELF.stored;
+#if HAS_SPARES
+       SELF.known_spares = SELF.spares;
+#endif
        SELF.known_truncation = SELF.truncation;
        finish_step()
      }
@@ -485,6 +558,27 @@ proctype run_member(byte lane; byte index) {
   od
 }
 
+#if HAS_SPARES
+/* The recoverer may choose any answering disk and any index, which includes the choice of choose_spare_write. */
+proctype run_spare(byte lane; byte index; byte spare_index) {
+  do
+  :: d_step {
+       journal_state == RECOVERING && phase >= DECIDING && SELF.is_known_fenced && HAS_VALID_INCARNATION(SELF) &&
+       !HAS(SELF.known_spares | (SELF.sequences << index), spare_index) ->
+       decide_recovery();
+       check_durable();
+       if
+       :: is_decided && end > 0 && !is_durable ->
+          SELF.spares = SELF.spares | BIT(spare_index);
+          SELF.known_spares = SELF.known_spares | BIT(spare_index)
+       :: else
+       fi;
+       finish_step()
+     }
+  od
+}
+#endif
+
 /* The controller and the recoverers: controller/journal_table.cc and gateway/journal_owner.cc */
 
 inline clear_evidence() {
@@ -494,6 +588,9 @@ inline clear_evidence() {
       MEMBER(each_lane, each_index).is_final = false;
       MEMBER(each_lane, each_index).is_complete = false;
       MEMBER(each_lane, each_index).sequences = 0;
+#if HAS_SPARES
+      MEMBER(each_lane, each_index).known_spares = 0;
+#endif
       MEMBER(each_lane, each_index).known_truncation = 0
     }
   }
@@ -559,7 +656,7 @@ proctype run_takeover() {
 }
 
 init {
-  byte lane, index, batch;
+  byte lane, index, batch, spare_index;
   atomic {
     run run_owner();
     run run_takeover();
@@ -567,6 +664,9 @@ init {
       run run_lane(lane);
       FOR(index, MEMBER_COUNT) {
         run run_member(lane, index);
+#if HAS_SPARES
+        FOR(spare_index, MEMBER_COUNT) { run run_spare(lane, index, spare_index) }
+#endif
         FOR(batch, BATCH_COUNT) { run run_slice(lane, index, batch) }
       }
     }

@@ -1,13 +1,12 @@
 """Checks journal.pml with spin: the built rules hold in every state, and each weakened rule has a counterexample."""
 
-import dataclasses
 import pathlib
-import re
-import subprocess
 
 import pytest
 
-MODEL_PATH = pathlib.Path(__file__).with_name("journal.pml")
+from tests.model.spin_search import check_model_holds, list_violations
+
+MODEL_NAME = "journal.pml"
 SOURCE_DIRECTORY = pathlib.Path(__file__).parents[2] / "src"
 
 ACKNOWLEDGED_WRITE_MISSING = "is_acknowledged_write_missing"
@@ -37,7 +36,8 @@ TWO_SPARE_SLICES = make_quorums(6, 3, 5)
 MINIMAL = make_quorums(3, 2, 2)
 
 
-def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, truncation=False, resending=True):
+def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, truncation=False, resending=True,
+                       spares=False):
     """Without resending, batch s is sent only on lane s."""
     return quorums | {
         "LANE_COUNT": lanes,
@@ -46,6 +46,7 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "MAX_RECOVERER_COUNT": recoverers,
         "HAS_TRUNCATION": int(truncation),
         "HAS_RESENDING": int(resending),
+        "HAS_SPARES": int(spares),
     }
 
 
@@ -53,6 +54,7 @@ CONFIGURATIONS = {
     "full_size": make_configuration(FULL, recoverers=2),
     "disk_faults": make_configuration(SCALED, faults=2, recoverers=2),
     "kept_batches": make_configuration(TWO_SPARE_SLICES, faults=1, recoverers=2),
+    "spare_slices": make_configuration(make_quorums(3, 2, 3), faults=1, recoverers=2, spares=True),
     "two_batches": make_configuration(SCALED, batches=2, recoverers=2),
     "truncation": make_configuration(MINIMAL, batches=2, faults=1, recoverers=2, truncation=True),
     "two_lanes": make_configuration(SCALED, lanes=2),
@@ -83,6 +85,8 @@ WEAKENED_RULES = [
         ("corrupt_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("rolled_back_disk_accepts", "disk_faults", STALE_READ),
         ("silent_counts_as_destroyed", "disk_faults", DECODABLE_BATCH_LOST),
+        ("end_is_recorded_before_spares", "spare_slices", KEPT_BATCH_FRAGILE),
+        ("silent_disk_has_no_spares", "spare_slices", DECODABLE_BATCH_LOST),
         ("decision_is_not_recorded", "full_size", READ_VALUE_DISAPPEARED),
         ("recoverer_is_replaced_at_once", "full_size", STALE_READ),
         ("undecided_replays_decodable", "two_batches", READ_VALUE_DISAPPEARED),
@@ -99,39 +103,16 @@ WEAKENED_RULES = [
 ]
 
 
-@dataclasses.dataclass
-class SearchResult:
-    output: str
-    state_count: int
-    failed_assertions: list
-
-
-def search_states(macros, directory):
-    """Runs an exhaustive search. After a violation, `./pan -r` in directory replays the counterexample."""
-    def run_command(*arguments):
-        return subprocess.run(arguments, cwd=directory, check=True, text=True, stdout=subprocess.PIPE).stdout
-
-    run_command("spin", "-a", *(f"-D{name}={value}" for name, value in macros.items()), MODEL_PATH)
-    run_command("gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DVECTORSZ=2048", "-o", "pan", "pan.c")
-    output = run_command("./pan", "-E", "-n", "-m1000", "-w22")
-    assert "max search depth too small" not in output and "out of memory" not in output, output
-    state_count = int(float(re.search(r"(\S+) states, stored", output)[1]))
-    return SearchResult(output, state_count, re.findall(r"assertion violated\W+(\w+)", output))
-
-
 @pytest.mark.parametrize(
     "name", [*CONFIGURATIONS, *(pytest.param(name, marks=pytest.mark.long) for name in DEEP_CONFIGURATIONS)])
 def test_built_rules_hold(name, tmp_path):
-    result = search_states((CONFIGURATIONS | DEEP_CONFIGURATIONS)[name], tmp_path)
-    assert "errors: 0" in result.output and "Search not completed" not in result.output, result.output
-    print(f"{name}: {result.state_count} states")
+    check_model_holds(MODEL_NAME, (CONFIGURATIONS | DEEP_CONFIGURATIONS)[name], tmp_path)
 
 
 @pytest.mark.parametrize("configuration, macros, violation",
                          [pytest.param(*rule[1:], id=rule[0]) for rule in WEAKENED_RULES])
 def test_weakened_rule_has_counterexample(configuration, macros, violation, tmp_path):
-    result = search_states(CONFIGURATIONS[configuration] | macros, tmp_path)
-    assert result.failed_assertions == [violation]
+    assert list_violations(MODEL_NAME, CONFIGURATIONS[configuration] | macros, tmp_path) == [violation]
 
 
 @pytest.mark.parametrize("header, constant, macro", [

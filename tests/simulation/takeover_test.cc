@@ -104,11 +104,15 @@ TEST_F(TakeoverTest, LastBatchWithSevenSlicesIsReportedAsAPossibleLoss) {
 }
 
 TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
-  // Scattered writes make a checkpoint, which the load then cannot read.
-  for (uint64_t block = 0; simulator.get_event_count("checkpoint.run_written") == 0; block += 2) {
-    ASSERT_TRUE(write_blocks(0, block % 1024, 'b'));
-  }
-  simulator.run_for(100ms);
+  // A handoff writes a checkpoint, which the takeover then cannot read.
+  ASSERT_EQ(read_block(1, 0).value_or(0), 'a');
+  simulator.run_for(2s);
+  ASSERT_EQ(simulator.get_event_count("checkpoint.run_written"), 1);
+  ASSERT_EQ(read_block(0, 0).value_or(0), 'a');
+  simulator.run_for(2s);
+  ASSERT_EQ(read_block(0, 0).value_or(0), 'a');
+  simulator.run_for(2s);
+  ASSERT_EQ(read_block(0, 0).value_or(0), 'a');
   crash_gateway(0);
   cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 0));
   ASSERT_TRUE(wait_for_event("controller.takeover_started"));
