@@ -56,7 +56,9 @@ constexpr auto kGatewayIoMetrics = std::to_array<FieldMetric>({
 constexpr auto kVolumeMetrics = std::to_array<FieldMetric>({
     {"size_bytes", "strew_volume_size_bytes", "Size of the volume."},
     {"live_bytes", "strew_volume_live_bytes", "Written and not trimmed, before coding."},
-    {"stored_bytes", "strew_volume_stored_bytes", "Live bytes and garbage, before coding."},
+    {"stored_bytes", "strew_volume_stored_bytes",
+     "The volume's own chunks, with garbage and snapshots, before coding."},
+    {"snapshot_bytes", "strew_volume_snapshot_bytes", "Stored bytes that only snapshots refer to."},
     {"connection_count", "strew_volume_connections", "Open client connections."},
 });
 constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({

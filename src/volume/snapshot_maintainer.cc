@@ -14,9 +14,11 @@ constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCaptureDelay = 20ms;
 constexpr Duration kFailureDelay = 500ms;
 constexpr double kThresholdStep = 0.02;
-// Each failure halves the next pass, down to this, so that it fits in less space and between more changes.
+// Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
+// doubles the delay before that pass.
 constexpr size_t kMinVictimCount = 4;
 constexpr uint32_t kMaxHalvingCount = 16;
+constexpr Duration kMaxCompactionDelay = 30s;
 
 bool contains_snapshot(const wire::SyncSnapshotsResponse& listing, const wire::SnapshotRoot& snapshot) {
   return std::ranges::any_of(listing.snapshots(), [&](const wire::SnapshotRoot& listed) {
@@ -141,7 +143,8 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   Volume& volume = *watch.volume;
   VolumeContext& context = volume.get_context();
   const double threshold = get_collection_threshold(context.services.chunks.get_free_fraction());
-  if (threshold < watch.examined_threshold + kThresholdStep || !volume.get_shared_chunks().is_known() ||
+  if (volume.get_runtime().now() < watch.next_compaction_time ||
+      threshold < watch.examined_threshold + kThresholdStep || !volume.get_shared_chunks().is_known() ||
       !context.services.chunks.check_writable(wire::TRAFFIC_GC)) {
     co_return {};
   }
@@ -161,8 +164,10 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   const Semaphore::Permit permit = co_await compaction_slots_.acquire();
   watch.needs_full_scan = true;
   Result<> result = co_await compact_snapshots(volume, watch.listing, victims);
+  volume.get_runtime().count_event(result ? "snapshot.compacted" : "snapshot.compaction_failed");
+  const Duration delay = std::min(kFailureDelay * (1U << watch.failed_compaction_count), kMaxCompactionDelay);
+  if (!result) watch.next_compaction_time = volume.get_runtime().now() + delay;
   watch.failed_compaction_count = result ? 0 : std::min(watch.failed_compaction_count + 1, kMaxHalvingCount);
-  if (result) volume.get_runtime().count_event("snapshot.compacted");
   co_return result;
 }
 

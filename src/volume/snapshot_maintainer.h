@@ -31,6 +31,7 @@ class SnapshotMaintainer {
     bool needs_volume_scan = false;
     double examined_threshold = 0;  // At which the retained chunks had no victims.
     uint32_t failed_compaction_count = 0;
+    TimePoint next_compaction_time = TimePoint::min();
   };
 
   Task<> run_watch(std::shared_ptr<Watch> watch);

@@ -9,9 +9,11 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, wait_until
 from inspection import wait_for_disk_state
-from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, run_tool
+from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, run_tool, write_until_full
 
 BLOCK_BYTES = 4 * KIB
 
@@ -223,6 +225,30 @@ def test_deleting_middle_snapshot_during_rebuild_at_90_percent_usage_frees_space
     assert_fully_redundant(cluster)
 
 
+def test_deleting_snapshot_on_full_cluster_lets_writes_resume(start_cluster):
+    cluster = start_cluster(disk_size_bytes=96 * MIB)
+    volume_bytes = 256 * MIB
+    load = create_filled_load(cluster, 1, volume_bytes)
+    cluster.run_command("snapshot", "create", "volume0", "old")
+    load.run("--passes", 1, "--write-percent", 100, "--pattern", "uniform", "--sizes", "64K")
+    cluster.run_command("snapshot", "create", "volume0", "new")
+    expected_hash = hash_volume(cluster, "volume0")
+    uri = cluster.create_volume("filler", 1024 * MIB)
+    data = os.urandom(MIB)
+    written_bytes = write_until_full([uri], data)
+
+    # No chunk is wholly dead, so only compaction can free the 63% of the blocks that were overwritten.
+    cluster.run_command("snapshot", "delete", "volume0", "old")
+    wait_until(lambda: cluster.api.get("/v1/volumes/volume0")["stored_bytes"] < 1.35 * volume_bytes, "space is freed")
+    handle = connect_nbd(uri)
+    for offset in range(written_bytes, written_bytes + volume_bytes // 4, MIB):
+        handle.pwrite(data, offset)
+    assert hash_snapshot(cluster, "volume0", "new") == expected_hash
+    load.verify_volumes()
+    assert_fully_redundant(cluster)
+
+
+@pytest.mark.long
 def test_benchmark_command_reports_boot_storm(strew_binary, data_directory):
     output = run_tool(sys.executable, "-m", "bench.snapshots", "--strew", strew_binary, "--data-directory",
                       data_directory, "--disk-mib", 256, "--gateways", 2, "--volume-mib", 32, "--snapshots", 2,
