@@ -10,7 +10,7 @@ PROFILE ?= small
 # About a minute on up to 10 cores.
 SEED_COUNT ?= $(shell echo $$(( $(JOBS) < 10 ? 30 * $(JOBS) : 300 )))
 SEED ?= 1
-DURATION ?= 600
+DURATION ?= 750
 FUZZ_SECONDS ?= 600
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 
@@ -93,7 +93,7 @@ fuzz: ## Run the fuzzers on the corpora in build-fuzz/corpus: make fuzz FUZZ_SEC
 test-faults: test-dependencies ## Inject random faults into 4 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
 	$(PYTEST) -m long tests/cluster/test_random_faults.py $(PYTEST_OPTIONS)
 
-test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=600
+test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=750
 	$(PYTHON) -m tests.independent.driver --seed $(SEED) --duration $(DURATION)
 
 bench-stalls: build ## Measure client stalls under single faults, and gateway failover: BENCH_OPTIONS=...

@@ -11,7 +11,7 @@ from tests.independent.history import (
     ABANDONED, CORRUPT_ID, DISCONNECTED, READ_KINDS, SECTOR_SIZE, ZERO_ID, expand_runs, load_history)
 from tests.independent.linearizability import check_linearizability
 
-FRAGMENT_SIZE = 512 << 10
+FRAGMENT_SIZE = 128 * (4096 + 4)  # The repair counters include a CRC32C per block.
 MAX_PRINTED_VIOLATIONS = 10
 ERRORS = ("ENOSPC", "EIO", DISCONNECTED, ABANDONED)
 

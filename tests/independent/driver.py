@@ -18,15 +18,17 @@ from tests.independent import checker
 from tests.independent.cluster import CheckFailure, Cluster
 from tests.independent.harness import REPOSITORY_ROOT, Harness
 from tests.independent.history import load_history
-from tests.independent.scenarios import SCENARIOS
+from tests.independent.scenarios import FAULT_SCENARIOS
+from tests.independent.snapshot_scenarios import SNAPSHOT_SCENARIOS, verify_snapshots
 
+SCENARIOS = FAULT_SCENARIOS + 2 * SNAPSHOT_SCENARIOS
 SCENARIOS_BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 
 def parse_arguments(argument_list):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=600, help="seconds after which no further scenario starts")
+    parser.add_argument("--duration", type=float, default=750, help="seconds after which no further scenario starts")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS_BY_NAME, metavar="NAME",
                         help=f"run these once, in order, instead of a random sequence: {', '.join(SCENARIOS_BY_NAME)}")
     parser.add_argument("--code", choices=("clay", "reed-solomon"), help="default: clay for odd seeds")
@@ -60,6 +62,7 @@ def run_scenarios(harness, arguments):
             scenario(harness)
     harness.log("final verification")
     harness.verify_disks()
+    verify_snapshots(harness)
     harness.read_all_volumes()
 
 

@@ -21,10 +21,12 @@ class Harness:
         self.cluster = cluster
         self.history_directory = history_directory
         self.history = HistoryWriter(history_directory)
+        self.unchecked_history = HistoryWriter(Path(history_directory) / "unchecked")
         self.generator = random.Random(seed)
         self.uris = {}
         self.recorders = {}
         self.snapshots = []
+        self.cloned_snapshot = None
         self.violations = []
         self.name_count = 0
 

@@ -11,7 +11,7 @@ from tests.independent import checker
 from tests.independent.client import BlockingClient
 from tests.independent.cluster import (
     DISK_GRACE_SECONDS, MACHINE_GRACE_SECONDS, WRITE_TIMEOUT_SECONDS, CheckFailure, wait_until)
-from tests.independent.history import DISCONNECTED, MIB, SECTOR_SIZE, HistoryWriter
+from tests.independent.history import DISCONNECTED, MIB, SECTOR_SIZE
 
 ALL_ERRORS = ("ENOSPC", "EIO", DISCONNECTED)
 
@@ -291,10 +291,9 @@ def fill_cluster(harness):
     cluster = harness.cluster
     filler = harness.generate_name("filler")
     cluster.run_command("volume", "create", filler, "--size", "64G")
-    unchecked_history = HistoryWriter(Path(harness.history_directory) / "unchecked")
     step = 4 * MIB // SECTOR_SIZE
     with harness.record_window("full cluster", ["ENOSPC"]):
-        with BlockingClient(filler, cluster.get_uris(filler), unchecked_history, 600) as client:
+        with BlockingClient(filler, cluster.get_uris(filler), harness.unchecked_history, 600) as client:
             first_sector = 0
             while not (error := client.execute("write", first_sector, step).error):
                 first_sector += step
@@ -362,7 +361,7 @@ def mix_faults(harness):
     harness.verify_disks()
 
 
-SCENARIOS = [
+FAULT_SCENARIOS = [
     interrupt_two_machines, partition_machine, fail_disk, hang_disks, corrupt_disk, roll_back_machines,
     destroy_four_machines, interrupt_four_machines, destroy_machines_after_degraded_writes, lose_write_quorum,
     interrupt_gateways, isolate_gateway, stop_control_plane, kill_all_processes, drain_disk, add_machine, fill_cluster,
