@@ -40,11 +40,12 @@ class Connection:
         """Sends a request, and returns its Operation, whose `end` is 0 until it has finished."""
         offset, length = first_sector * SECTOR_SIZE, sector_count * SECTOR_SIZE
         write_id = generate_write_id() if kind == "write" else ZERO_ID
+        # Not nbd.Buffer, which libnbd 1.14 never frees after an asynchronous command.
         buffer = None
         if kind == "write":
-            buffer = nbd.Buffer.from_bytearray(bytearray(encode_payload(write_id, first_sector, sector_count)))
+            buffer = encode_payload(write_id, first_sector, sector_count)
         elif kind == "read":
-            buffer = nbd.Buffer(length)
+            buffer = bytearray(length)
         send = {"read": self.handle.aio_pread, "write": self.handle.aio_pwrite,
                 "trim": self.handle.aio_trim, "zero": self.handle.aio_zero}[kind]
         operation = Operation(
@@ -69,7 +70,7 @@ class Connection:
                 if not self.handle.aio_command_completed(cookie):
                     continue
                 if operation.kind == "read":
-                    operation.runs = decode_payload(buffer.to_bytearray(), operation.first_sector)
+                    operation.runs = decode_payload(buffer, operation.first_sector)
             except nbd.Error as failure:
                 is_disconnect = failure.errnum == errno.ENOTCONN
                 error = DISCONNECTED if is_disconnect else errno.errorcode.get(failure.errnum, str(failure.errnum))
