@@ -32,6 +32,7 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.metadata_rollback", &FaultSchedule::roll_back_metadata},
       {"fault.slow_disk", &FaultSchedule::slow_disk},
       {"fault.hung_disk", &FaultSchedule::hang_disk},
+      {"fault.full_disk", &FaultSchedule::fill_disk},
       {"fault.transient_eio", &FaultSchedule::fail_disk_temporarily},
       {"fault.dead_disk", &FaultSchedule::fail_disk_permanently},
       {"fault.bit_rot", &FaultSchedule::rot_bits},
@@ -358,6 +359,15 @@ bool FaultSchedule::slow_disk(ClusterMember& member) {
 }
 
 bool FaultSchedule::hang_disk(ClusterMember& member) { return set_disk_faults(member, {.is_hung = true}, false); }
+
+// A rollback could bring back the filling, so the expendable nodes are left out.
+bool FaultSchedule::fill_disk(ClusterMember& member) {
+  if (member.role != Role::kNode || std::ranges::count(expendable_nodes_, &member) != 0) return false;
+  const Duration duration = generate_duration() / 2;
+  if (!filler_.start_filling(member, duration)) return false;
+  schedule_end(2 * duration, [] {});
+  return true;
+}
 
 // A node stops using a disk after an I/O error, until the operator restarts it.
 bool FaultSchedule::fail_disk_temporarily(ClusterMember& member) {

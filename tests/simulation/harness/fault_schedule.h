@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tests/simulation/harness/disk_filler.h"
 #include "tests/simulation/harness/operator_schedule.h"
 
 namespace strew {
@@ -54,6 +55,7 @@ class FaultSchedule {
   bool roll_back_metadata(ClusterMember& member);
   bool slow_disk(ClusterMember& member);
   bool hang_disk(ClusterMember& member);
+  bool fill_disk(ClusterMember& member);
   bool fail_disk_temporarily(ClusterMember& member);
   bool fail_disk_permanently(ClusterMember& member);
   bool rot_bits(ClusterMember& member);
@@ -83,6 +85,7 @@ class FaultSchedule {
   Simulator& simulator_;
   SeededRandom& random_;
   OperatorSchedule operator_{cluster_};
+  DiskFiller filler_{cluster_};
   uint32_t density_;
   std::vector<FaultKind> kinds_;
   size_t active_count_ = 0;

@@ -18,6 +18,7 @@ void lower_limits(ClusterSettings& settings, SeededRandom& random) {
   if (random.generate_bool(0.5)) settings.node.disk.scheduler.max_admitted_requests = 8;
   if (random.generate_bool(0.5)) settings.node.rpc.max_running_handlers = 6;
   if (random.generate_bool(0.5)) settings.node.rpc.max_unsent_bytes = 64 * kKiB;
+  if (random.generate_bool(0.5)) settings.node.rpc.max_handshakes = 2;
   if (random.generate_bool(0.5)) settings.node.disk.max_listing_count = 3;
   if (random.generate_bool(0.5)) settings.node.disk.max_tombstone_count = 4;
   if (random.generate_bool(0.5)) settings.gateway.chunk_client.max_straggler_bytes = 256 * kKiB;
@@ -76,11 +77,12 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
   SeededRandom random(seed);
   ClusterSettings cluster_settings = generate_cluster_settings(random);
   cluster_settings.simulator.is_logging_enabled = settings.is_logging_enabled;
-  // Bit rot needs a scrub within the run. The other seeds have none, because it would hide a repair that was never
-  // queued.
+  // Bit rot and dropped damage reports need a scrub within the run. The other seeds have none, because it would hide a
+  // repair that was never queued.
   std::set<std::string> excluded_kinds = settings.excluded_fault_kinds;
   if (random.generate_bool(0.4)) {
     cluster_settings.controller.placement.scrub_period = 40s;
+    if (random.generate_bool(0.25)) cluster_settings.gateway.chunk_client.max_unreported_chunks = 2;
   } else {
     excluded_kinds.insert("fault.bit_rot");
   }

@@ -1,0 +1,92 @@
+#include "tests/simulation/harness/disk_filler.h"
+
+#include "chunk/chunk_codec.h"
+#include "protocol/conversions.h"
+#include "protocol/methods.h"
+
+namespace strew {
+namespace {
+
+// Half of the smallest full chunk, so that its fragment does not fit the space that one of these frees.
+constexpr uint16_t kChunkBlockCount = 64;
+constexpr uint64_t kFinalTruncation = UINT32_MAX;
+
+}  // namespace
+
+Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration) {
+  ASSIGN_OR_RETURN(const nlohmann::json disks, cluster_.call_api("GET", "/v1/disks"));
+  const auto disk = std::ranges::find_if(disks, [&](const nlohmann::json& entry) {
+    return entry.at("machine") == node.process.name && entry.at("state") == "up";
+  });
+  if (disk == disks.end()) return make_error(ErrorCode::kNotFound, "{} has no disk that is up", node.process.name);
+  ASSIGN_OR_RETURN(const VolumeId volume, create_deleted_volume());
+  wire::LaneTarget target;
+  target.set_disk(disk->at("id"));
+  target.set_incarnation(disk->at("incarnation"));
+  target.set_lane(next_lane_++);
+  tasks_.spawn(fill_disk(target, disk->at("address"), volume, duration));
+  return {};
+}
+
+Result<VolumeId> DiskFiller::create_deleted_volume() {
+  const std::string name = fmt::format("deleted{}", next_lane_++);
+  ASSIGN_OR_RETURN(const nlohmann::json volume,
+                   cluster_.call_api("POST", "/v1/volumes", {{"name", name}, {"size_bytes", kMiB}}));
+  RETURN_IF_ERROR(cluster_.call_api("DELETE", "/v1/volumes/" + name));
+  return VolumeId{volume.at("id").get<uint32_t>()};
+}
+
+Task<> DiskFiller::fill_disk(wire::LaneTarget target, std::string address, VolumeId volume, Duration duration) {
+  const std::vector<ChunkId> chunks = co_await write_fragments(target.disk(), address, volume);
+  co_await append_slices(target, address);
+  co_await sleep_for(duration);
+  wire::DeleteChunksRequest request;
+  request.set_disk(target.disk());
+  for (size_t index = 0; index < chunks.size(); index += 2) *request.add_chunks() = to_wire(chunks[index]);
+  (void)co_await cluster_.get_admin_rpc().call(kDeleteChunks, address, request);
+  co_await sleep_for(duration);
+  co_await truncate_lane(target);
+}
+
+Task<std::vector<ChunkId>> DiskFiller::write_fragments(uint32_t disk, std::string address, VolumeId volume) {
+  const Buffer data = Buffer::allocate_zeroed(kChunkBlockCount * kBlockBytes);
+  Chunk chunk{.id = {.volume = volume, .epoch = 1}, .block_count = kChunkBlockCount};
+  chunk.code = Code::kReedSolomon;
+  wire::WriteFragmentRequest request;
+  request.set_disk(disk);
+  request.set_range_version(UINT32_MAX - 1);
+  request.set_traffic_class(wire::TRAFFIC_GC);
+  std::vector<ChunkId> chunks;
+  for (;; ++chunk.id.sequence) {
+    *request.mutable_chunk() = to_wire(chunk);
+    CallOptions options{.payload = {get_codec(chunk.code).encode_chunk(chunk, {data}).front()}};
+    if (!co_await cluster_.get_admin_rpc().call(kWriteFragment, address, request, std::move(options))) co_return chunks;
+    chunks.push_back(chunk.id);
+  }
+}
+
+Task<> DiskFiller::append_slices(wire::LaneTarget target, std::string address) {
+  wire::AppendSliceRequest request;
+  *request.mutable_target() = target;
+  for (const uint64_t size_bytes : {256 * kKiB, 16 * kKiB, kKiB}) {
+    const Buffer slice = Buffer::allocate_zeroed(size_bytes);
+    do {
+      request.set_sequence(request.sequence() + 1);
+    } while (co_await cluster_.get_admin_rpc().call(kAppendSlice, address, request, {.payload = {slice}}));
+  }
+}
+
+// The reply to an append below the truncation follows its durability. The disk may have moved to any node.
+Task<> DiskFiller::truncate_lane(wire::LaneTarget target) {
+  wire::AppendSliceRequest request;
+  *request.mutable_target() = target;
+  request.set_truncation(kFinalTruncation);
+  for (size_t index = 0;; index = (index + 1) % cluster_.get_settings().machine_count) {
+    const std::string address = cluster_.get_node(index).process.name + ":1";
+    CallOptions options{.timeout = 500ms, .payload = {Buffer::allocate_zeroed(1)}};
+    if (co_await cluster_.get_admin_rpc().call(kAppendSlice, address, request, std::move(options))) co_return;
+    co_await sleep_for(100ms);
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,30 @@
+// Fills one disk to its last sector through the node's protocol, and then frees it in small pieces.
+//
+// Clients cannot do that, because they must leave the reserves free. The filling is fragments of a deleted volume,
+// which sweep removes, and the slices of a lane that no journal has.
+#pragma once
+
+#include "tests/simulation/harness/cluster.h"
+
+namespace strew {
+
+class DiskFiller {
+ public:
+  explicit DiskFiller(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  // Keeps a disk of the node full for duration, and fragmented for as long again. Fails if the API does not answer.
+  Result<> start_filling(const ClusterMember& node, Duration duration);
+
+ private:
+  Result<VolumeId> create_deleted_volume();
+  Task<> fill_disk(wire::LaneTarget target, std::string address, VolumeId volume, Duration duration);
+  Task<std::vector<ChunkId>> write_fragments(uint32_t disk, std::string address, VolumeId volume);
+  Task<> append_slices(wire::LaneTarget target, std::string address);
+  Task<> truncate_lane(wire::LaneTarget target);
+
+  SimulatedCluster& cluster_;
+  uint64_t next_lane_ = uint64_t{1} << 60U;  // A disk accepts a lane that the controller has not allocated yet.
+  TaskScope tasks_{cluster_.get_admin()};
+};
+
+}  // namespace strew
