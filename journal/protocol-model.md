@@ -24,7 +24,7 @@ for four quorum constants.
 - **Reads** happen after every step, at every gateway that would answer. More reads can only add violations.
 - **The recoverer's own journal** is another instance of the model. So a recoverer is replaced only when its lease is gone,
   which is what `is_read_stale` shows for the owner. `recoverer_is_replaced_at_once` removes that assumption.
-- **Not modelled:** handoff, forwarding, chunks, paging of answers, two members on one machine, and a rollback of etcd.
+- **Not modelled:** forwarding, paging of answers, two members on one machine, and a rollback of etcd.
 
 ## Scaling
 
@@ -90,8 +90,30 @@ return EIO, and hide the acknowledged data under them. The simulator found this 
 | Store spare slices on the answering disks before the decision (built) | 8 machines then hold 12 slices, at most 2 each, so any 2 machines can be lost, as after an acknowledgement at 10. |
 
 A spare slice has a key of its own in the lane, so it does not change any disk's "absent" answer, and can be written before
-the end is recorded. If every answering disk is full, the end is recorded without spares. The spin model has no spare slices;
-`TakeoverTest` and the random seeds test them.
+the end is recorded. If every answering disk is full, the end is recorded without spares.
+
+A spare slice names another member's index, so the model cannot sort the members when it has spares. `spare_slices` therefore
+has N, K, W = 3, 2, 3, one batch, one fault and two recoverers: 270,767 states, no violation. With 4, 3, 4 the search did not
+end within 60 s. The recoverer may store any index on any answering disk, which includes the product's choice. Two weakened
+rules have counterexamples: recording the end first, and assuming that a silent disk holds only its own index.
+
+## Handoff
+
+Adding the catalog to `journal.pml` would multiply its states, so `handoff.pml` is a model of its own. It takes as given what
+the first one shows: a decided journal has no reader or writer, and its recoverer has all acknowledged records. A request is
+never withdrawn, and a gateway may read any earlier version of the volume's record. No violation: 59,029 states with 2 gateways
+and 5 epochs, 667,953 with 3 gateways and 3 epochs. Eight weakened rules have counterexamples.
+
+A ninth had none with 2 gateways: the controller's refusal of moves by a journal that is not open. In the model a recoverer
+reads the catalog when it loads the volume. The product lists the volumes when the takeover starts, and needs the rule.
+
+## Repair's fence quorum
+
+The design asks for 8 fenced members of every layout since the last commit. A range does not record which homes formed a layout
+together, so the product asks for 8 indexes with some fenced home and 5 indexes with all homes fenced. `repair.pml` checks that
+rule with one chunk, a writer whose requests arrive at any time, superseded moves, and rollbacks that lose a fragment and a fence.
+With N, K, W = 5, 3, 4, two moves and one fault it has 730,168 states and no violation. One fully fenced index fewer, ignoring
+former homes, listing without a fence, and committing while a listed chunk is undecodable each give a counterexample.
 
 ## Undetected rollbacks
 

@@ -50,7 +50,17 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 - A process crash can interrupt a write after all of its sectors are stored. The restarted node rightly acknowledges the
   resent slice without another write, and the P1 monitor, which saw only completed writes, reported a violation (seed
   10137 at density 3). It now also sees an interrupted write whose bytes are all on the disk.
-- The simulated operator removed a disk by force that had only been moved, which left 11 machines. It now replaces it.
+- The simulated operator removed a disk by force that had only been moved, which left 11 machines. It now replaces it. The
+  log of seed 31, rerun at the commit where it failed, confirms this: disk 4 moved from node0 to node3, was removed by force,
+  and was refused there.
+- A surplus fragment was blamed on a delayed write, and covered by a periodic cleanup that the seeds ran every 120 s. That
+  cause was real but one of three (`bugs.md`). For the delayed write, a durable fence over each gap between a disk's ranges was
+  rejected: about 9,000 more fences per disk at full size do not fit the catalog of a small disk. A list of the unfenced
+  ranges at the controller would be lost with each leader. The node keeps the gaps in memory, because its restart also ends the
+  connections in which a write can be delayed.
+- Two of 30,000 seeds passed although they counted `recovery.batch_lost`. The counter came before the decision was recorded,
+  and no loss was recorded, since health would have shown it. The likely cause is a replaced recoverer that read retired lanes.
+  The counter now follows the record.
 - The schedule required a drain to end while its filler volume kept the cluster full. It now deletes that volume first.
 - Three scripted races first passed without their fixes: a resend on a second lane, a merge of short chunks or the
   cleaner's own fences hid the bug. Each was then run against the reverted fix.
@@ -69,5 +79,21 @@ average near 50). The profile is flat: no function takes over 6%.
 
 With `--fault-density 3`, 4 of 555 seeds failed, at 2.2 CPU seconds each, while 836 ordinary seeds of nearly the same code passed.
 `recovery.corrupt_slice`, `recovery.batch_lost` and `recovery.possible_loss` need damage that the schedule's limits
-exclude, so `TakeoverTest` scripts them. No seed has reached `lanes.no_space`, `lanes.waited_for_segment`,
-`fragments.catalog_full`, `fragments.split` or `fragments.drop_superseded`.
+exclude, so `TakeoverTest` scripts them. `fragments.catalog_full` needs about 20,000 fragments on one disk, so
+`FragmentTest` scripts it. Clients must leave a disk's reserves free, so 30,000 seeds never reached `lanes.no_space`,
+`lanes.waited_for_segment` or `fragments.split`. `fault.full_disk` fills a disk through the node's protocol, and reaches all three.
+
+Later the profile was still flat, except for page faults (15%) and glibc's allocator (15%). Each line adds to the one before,
+except the first two alternatives. Seeds 1 to 24, single runs on a shared host; the trace hash of the seed compared did not change.
+
+| Change | CPU seconds per seed |
+|---|---|
+| None | 2.41 to 2.82 |
+| Alternative: glibc with huge pages | 2.46 |
+| Alternative: mimalloc alone | 2.17 |
+| mimalloc on huge pages, test data that vectorizes, `memchr` instead of `memmem` | 2.48, against 2.82 in the same minute |
+| 32 seeds per child process, which reuses the heap | 1.74; system time fell from 0.50 s to 0.02 s |
+
+Profile-guided optimization with ThinLTO was built once. On 4 seeds it took 1.06 s against 1.21 s for the unchanged binary,
+which is no more than the changes above gain, so it was left out. The rest is the product's own code, and its cost is the
+number of messages.

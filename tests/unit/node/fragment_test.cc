@@ -142,6 +142,21 @@ TEST_F(FragmentTest, LateDropKeepsFragmentsOfNewerVersions) {
   for (const uint32_t sequence : {2, 3, 4}) EXPECT_TRUE(check_fragment(make_chunk(sequence)));
 }
 
+TEST_F(FragmentTest, FullCatalogRefusesNewRecordsAndKeepsTheOthers) {
+  const Chunk stored_chunk = make_chunk(100);
+  ASSERT_TRUE(write_fragment(stored_chunk));
+  RingPosition position = 0;
+  while (call(kFenceRange, make_fence(make_range(position, position, 5)))) ++position;
+  restart_node();
+  EXPECT_EQ(get_error_code(call(kFenceRange, make_fence(make_range(position, position, 5)))), ErrorCode::kNoSpace);
+  EXPECT_EQ(get_error_code(write_fragment(make_chunk(101))), ErrorCode::kNoSpace);
+  EXPECT_EQ(simulator.get_event_count("fragments.catalog_full"), 3);
+  EXPECT_TRUE(check_fragment(stored_chunk));
+  const wire::Range old_range = make_range(position - 1, position - 1, 4);
+  EXPECT_TRUE(call(kFenceRange, make_fence(old_range)).value().body.has_newer_range());
+  EXPECT_TRUE(call(kFenceRange, make_fence(make_range(0, 0, 6))));
+}
+
 TEST_F(FragmentTest, FullDiskKeepsItsReservesAndRecoversAfterDeletes) {
   uint32_t sequence = 0;
   for (const auto traffic_class : {wire::TRAFFIC_CLIENT, wire::TRAFFIC_FLUSH, wire::TRAFFIC_GC}) {
