@@ -25,6 +25,7 @@ class Connection:
         self.pending = {}
         self.open_time = time.monotonic()
         self.handle = nbd.NBD()
+        self.handle.set_uri_allow_local_file(True)  # A TLS URI names its credential files.
         try:
             self.handle.aio_connect_uri(uri)
         except nbd.Error:

@@ -65,13 +65,14 @@ class Cluster:
     def run_local_command(self, command, *arguments):
         return self.run_command("local", command, self.directory, *arguments)
 
-    def create(self, machine_count, code, base_port):
+    def create(self, machine_count, code, base_port, settings):
         self.run_local_command(
             "up", "--machines", machine_count, "--disks-per-machine", 2, "--disk-size", "128M",
             "--gateways", GATEWAY_COUNT, "--disk-grace-period", f"{DISK_GRACE_SECONDS}s",
             "--machine-grace-period", f"{MACHINE_GRACE_SECONDS}s", "--write-timeout", f"{WRITE_TIMEOUT_SECONDS}s",
             "--set", f"gateway.code={code}", "--set", "gateway.merge_age=10s",
-            "--set", "controller.rebalance_delay=2s", *(["--base-port", base_port] if base_port else []))
+            "--set", "controller.rebalance_delay=2s", *(f"--set={setting}" for setting in settings),
+            *(["--base-port", base_port] if base_port else []))
 
     def shut_down(self):
         self.resume_processes()

@@ -33,6 +33,7 @@ def parse_arguments(argument_list):
                         help=f"run these once, in order, instead of a random sequence: {', '.join(SCENARIOS_BY_NAME)}")
     parser.add_argument("--code", choices=("clay", "reed-solomon"), help="default: clay for odd seeds")
     parser.add_argument("--machines", type=int, help="default: 12, 16 or 13, by the seed modulo 3")
+    parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
     parser.add_argument("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/strew")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--output-directory", type=Path, help="default: a new directory in build/independent")
@@ -80,7 +81,7 @@ def main(argument_list=None):
         harness.log(f"seed={arguments.seed} code={code} machines={machine_count} cluster={directory} "
                     f"output={output_directory}")
         try:
-            cluster.create(machine_count, code, arguments.base_port)
+            cluster.create(machine_count, code, arguments.base_port, arguments.set)
             run_scenarios(harness, arguments)
         except CheckFailure as failure:
             harness.report_violation(str(failure))

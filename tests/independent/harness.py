@@ -47,6 +47,10 @@ class Harness:
     def choose_processes(self, role, count):
         return self.generator.sample(self.cluster.get_names(role), count)
 
+    def find_owner(self, volume):
+        """Returns the gateway that serves `volume`, or the first gateway if it is detached."""
+        return self.cluster.query("volume", "show", volume)["gateway"].partition("/")[0] or "gateway0"
+
     @contextlib.contextmanager
     def record_window(self, name, permitted_errors=(), is_below_write_quorum=False):
         start = time.monotonic()

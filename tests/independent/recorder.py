@@ -15,6 +15,7 @@ from tests.independent.history import MIB, SECTOR_SIZE, SECTORS_PER_BLOCK, Histo
 CONNECTIONS_PER_URI = 2
 QUEUE_DEPTH = 4
 BURST_SIZE = 16
+STALL_SECONDS = 0.5
 CONTENDED_SECTOR_COUNT = 12 * SECTORS_PER_BLOCK
 SECTORS_PER_MIB = MIB // SECTOR_SIZE
 
@@ -51,7 +52,8 @@ class Load:
         self.history = history
         self.generator = random.Random(seed)
         self.burst_interval_seconds = BURST_SIZE / requests_per_second
-        self.connections = [Connection(volume, uri, history) for uri in uris * CONNECTIONS_PER_URI]
+        # The first connection to each URI is reserved for probe_stalled_gateways.
+        self.connections = [Connection(volume, uri, history) for uri in uris * (1 + CONNECTIONS_PER_URI)]
         self.active_uris = uris
         self.phase_end_time = 0.0
 
@@ -69,7 +71,7 @@ class Load:
 
     def submit_burst(self):
         for _ in range(BURST_SIZE):
-            usable = [connection for connection in self.connections
+            usable = [connection for connection in self.connections[len(self.uris):]
                       if connection.is_ready() and len(connection.pending) < QUEUE_DEPTH]
             # If the active gateway is stalled or down, the other gateways continue to change the data.
             candidates = [connection for connection in usable if connection.uri in self.active_uris]
@@ -80,6 +82,14 @@ class Load:
                 connection.submit(*choose_request(self.generator, connection.get_sector_count()))
             poll_connections(self.connections, 0)
 
+    def probe_stalled_gateways(self):
+        """Keeps reading from gateways whose queues are full of stalled writes, since they may hold stale data."""
+        stalled_uris = {operation.uri for connection in self.connections for operation, _ in connection.pending.values()
+                        if operation.kind != "read" and operation.start < time.monotonic() - STALL_SECONDS}
+        for connection in self.connections[:len(self.uris)]:
+            if connection.uri in stalled_uris and connection.is_ready() and self.generator.random() < 0.2:
+                connection.submit("read", self.generator.randrange(CONTENDED_SECTOR_COUNT), 1)
+
     def run_until(self, should_stop):
         while not should_stop():
             next_burst_time = time.monotonic() + self.burst_interval_seconds
@@ -87,6 +97,7 @@ class Load:
                 self.start_phase()
             self.reopen_connections()
             self.submit_burst()
+            self.probe_stalled_gateways()
             while (remaining_seconds := next_burst_time - time.monotonic()) > 0:
                 poll_connections(self.connections, remaining_seconds)
         while any(connection.pending for connection in self.connections):

@@ -14,6 +14,8 @@ from tests.independent.cluster import (
 from tests.independent.history import DISCONNECTED, MIB, SECTOR_SIZE
 
 ALL_ERRORS = ("ENOSPC", "EIO", DISCONNECTED)
+# With fewer, a stripe has too few eligible targets; see docs/guarantees.md.
+MIN_MACHINES_FOR_FAIR_SHARE = 16
 
 
 def interrupt_processes(harness, names, actions=("kill", "pause")):
@@ -82,8 +84,7 @@ def fail_disk(harness):
         json.dumps({"before": disks_before, "after": disks_after}))
     ratios = checker.compute_fair_share_ratios(disks_before, disks_after)
     harness.log(f"rebuilt in {rebuild_seconds:.1f} s; busiest disk / fair share = {max(ratios.values()):.2f}")
-    # With 12 machines only the failed disk's own machine is eligible.
-    if len(cluster.get_names("node")) > 12:
+    if len(cluster.get_names("node")) >= MIN_MACHINES_FOR_FAIR_SHARE:
         for violation in checker.check_fair_share(ratios):
             harness.report_violation(violation)
     harness.start_load()
@@ -210,12 +211,11 @@ def interrupt_gateways(harness):
     cluster = harness.cluster
     with harness.record_window("gateway faults", [DISCONNECTED]):
         for _ in range(3):
-            owner = cluster.query("volume", "show", harness.generator.choice(list(harness.uris)))["gateway"]
+            owner = harness.find_owner(harness.generator.choice(list(harness.uris)))
             fault_seconds = harness.generator.uniform(0, 12)
             # The write timeout continues to run while a gateway is paused.
             with harness.record_window("gateway down", ["ENOSPC"] if fault_seconds > WRITE_TIMEOUT_SECONDS - 2 else []):
-                interrupt_processes(harness, [owner] if owner else harness.choose_processes("gateway", 1),
-                                    ("kill", "pause", "terminate"))
+                interrupt_processes(harness, [owner], ("kill", "pause", "terminate"))
                 time.sleep(fault_seconds)
                 cluster.end_faults()
             harness.sleep_between(0, 3)
@@ -225,15 +225,15 @@ def interrupt_gateways(harness):
 def isolate_gateway(harness):
     """A gateway keeps its clients but is cut off from other roles. It never answers with stale data."""
     cluster = harness.cluster
-    gateway = harness.choose_processes("gateway", 1)
-    roles = harness.generator.sample(("node", "controller", "gateway"), harness.generator.randint(1, 3))
+    gateway = [harness.find_owner(harness.generator.choice(list(harness.uris)))]
+    roles = harness.generator.sample(("node", "controller", "gateway"), harness.generator.choice((1, 2, 3, 3)))
     sides = harness.generator.sample(
         [gateway, [name for role in roles for name in cluster.get_names(role) if name not in gateway]], 2)
     is_one_way = harness.generator.random() < 0.3
     with harness.record_window("gateway isolated", ALL_ERRORS):
         harness.log(f"partition {sides} is_one_way={is_one_way}")
         cluster.set_partition(*sides, is_one_way)
-        harness.sleep_between(2, 14)
+        time.sleep(harness.generator.choice((harness.generator.uniform(2, 9), 14, 14)))
         if harness.generator.random() < 0.5:
             interrupt_processes(harness, gateway, ["kill"])
             harness.sleep_between(0, 3)

@@ -22,8 +22,8 @@ Snapshot = collections.namedtuple("Snapshot", "volume name runs")
 def crash_concurrently(harness, volume):
     """Kills and restarts the volume's owner, the leader or a node at about the time of the enclosed command."""
     cluster, generator = harness.cluster, harness.generator
-    name = generator.choice((cluster.query("volume", "show", volume)["gateway"] or "gateway0",
-                             cluster.query("status")["leader"], *harness.choose_processes("node", 1)))
+    name = generator.choice((harness.find_owner(volume), cluster.query("status")["leader"],
+                             *harness.choose_processes("node", 1)))
     delay_seconds, down_seconds = generator.uniform(0, 0.06), generator.choice((0, 0, 6))
 
     def crash_and_restart():
