@@ -16,7 +16,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 
 .NOTPARALLEL:
 .PHONY: test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
-.PHONY: bench-snapshots bench-rebalance bench-control-plane bench-catalog
+.PHONY: bench-snapshots bench-encryption bench-rebalance bench-control-plane bench-catalog
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
 
 build: ## Build the optimized build/bin/strew
@@ -107,6 +107,9 @@ bench-control-plane: build ## Measure a controller and a gateway with the full-s
 
 bench-snapshots: build ## Measure snapshots and clones under load, and a boot storm of 200 clones: BENCH_OPTIONS=...
 	$(PYTHON) -m bench.snapshots $(BENCH_OPTIONS)
+
+bench-encryption: build ## Measure the cost of TLS: BENCH_OPTIONS=...
+	$(PYTHON) -m bench.encryption $(BENCH_OPTIONS)
 
 bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench

@@ -128,6 +128,10 @@ def test_qemu_and_libnbd_copy_data_with_keys_and_certificates(cluster, data_dire
         run_tool("qemu-img", "convert", *credentials, "-O", "raw", "--image-opts", image, copy_path)
         run_tool("cmp", image_path, copy_path)
 
+        tls12_credentials = f"{credentials[1]},priority=NORMAL:-VERS-TLS1.3"
+        run_tool("qemu-img", "convert", "--object", tls12_credentials, "-O", "raw", "--image-opts", image, copy_path)
+        run_tool("cmp", image_path, copy_path)
+
 
 def test_verified_load_survives_a_gateway_restart_with_all_traffic_encrypted(cluster):
     load = create_filled_load(cluster, 4, 8 * MIB)

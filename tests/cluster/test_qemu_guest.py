@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
-from urllib.parse import unquote, urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
@@ -98,6 +98,10 @@ def start_guest(kernel_path, initramfs_path, data_directory):
             drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={address.hostname},"
                      f"file.server.port={address.port},file.export={unquote(address.path[1:])},"
                      "file.reconnect-delay=120,if=virtio,discard=unmap,werror=report")
+            if address.scheme == "nbds":
+                directory = Path(parse_qs(address.query)["tls-psk-file"][0]).parent
+                credentials = f"tls-creds-psk,id=tls0,endpoint=client,dir={directory},username={address.username}"
+                drive, options = drive + ",file.tls-creds=tls0", (*options, "-object", credentials)
             monitor_socket, qemu_socket = map(stack.enter_context, socket.socketpair())
             process = stack.enter_context(run_in_background(
                 "qemu-system-x86_64", "-accel", "tcg", "-m", 256, "-nodefaults", "-display", "none", "-serial", "stdio",
@@ -147,6 +151,18 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
             run_tool("nbdcopy", uris[1], cluster.directory.parent / "expected.raw")
         assert_file_system_is_clean(cluster, uris[0])
         run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", uris[0], cluster.directory.parent / "expected.raw")
+
+
+def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, start_guest):
+    cluster = start_cluster(settings=("local.nbd_transport=tls", "cluster.encryption=always"))
+    uri = cluster.create_volume("guest", 128 * MIB)
+    guest = start_guest(uri)
+    guest.read_console_until("filling")
+    with kill_and_restart(cluster, ["gateway0"]):
+        pass
+    guest.wait_for_writes()
+    guest.reboot_and_check_files()
+    assert_file_system_is_clean(cluster, uri)
 
 
 def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(start_cluster, start_guest):
