@@ -19,6 +19,7 @@ namespace {
 
 constexpr size_t kGroupCount = kFragmentCount / kClayGroupSize;
 constexpr size_t kSymbolCount = kFragmentCount * kClayLayerCount;
+constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kValueCount = 2 * kSymbolCount;
 // Part of the disk format. Any value but 0 and 1 makes the coupling invertible.
 constexpr uint8_t kCouplingFactor = 2;
@@ -201,6 +202,13 @@ void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const
   for (const auto& [value, slot] : temporaries_) values[value] = slots.data() + slot * symbol_bytes;
 
   for (const Step& step : steps_) {
+    // A symbol is too short for the processor's prefetcher, and those of a chunk do not fit in its level 2 cache.
+    if (const Step* next = &step + 1; next != std::to_address(steps_.end()) && next->sum_tables != nullptr) {
+      for (size_t offset = 0; offset < symbol_bytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(values[next->values[0]] + offset, 0, 2);
+        __builtin_prefetch(values[next->values[1]] + offset, 0, 2);
+      }
+    }
     StripePointers operands{};
     std::ranges::transform(step.values, operands.begin(), [&](ValueId value) { return values[value]; });
     if (step.sum_tables == nullptr) {
