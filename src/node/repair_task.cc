@@ -86,7 +86,10 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
                                   ? entry.chunk.block_count * kBlockBytes
                                   : estimate_read_bytes(entry.chunk, find_missing_fragments(range_.layout, entry));
     const size_t cost_bytes = std::max(read_bytes, kMinChunkCostBytes);
-    chunks.spawn(repair_chunk(entry, co_await context_.get_read_budget().reserve(account_, cost_bytes)));
+    RepairBudget::Reservation reservation = co_await context_.get_read_budget().reserve(account_, cost_bytes);
+    // Stripes that lack several fragments do not wait for the pacer.
+    if (account_.priority >= Priority::kRepair1Lost) co_await context_.get_pacer().wait_for_turn(cost_bytes);
+    chunks.spawn(repair_chunk(entry, std::move(reservation)));
   }
   co_await chunks.join();
   if (is_superseded_) {
