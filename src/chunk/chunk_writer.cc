@@ -3,6 +3,12 @@
 #include <ranges>
 
 namespace strew {
+namespace {
+
+// The 12 requests of a chunk take about as long as encoding this many blocks.
+constexpr size_t kFixedCostBlocks = 64;
+
+}  // namespace
 
 Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClass traffic_class,
                                              ChunkStore::IdAllocator allocate_id) {
@@ -12,8 +18,8 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
   chunk.code = choose_code(context_.settings.code, chunk);
   if (chunk.code == Code::kClay) context_.runtime.count_event("chunk.clay_encoded");
   if (traffic_class != wire::TRAFFIC_CLIENT) {
-    // Encoding blocks the event loop for about 1 ms, so client requests run between two background chunks.
-    const Semaphore::Permit turn = co_await background_turn_.acquire();
+    // Encoding a full chunk blocks the event loop for about 1 ms, so client requests run after each such amount.
+    const Semaphore::Permit turn = co_await background_turn_.acquire(block_count + kFixedCostBlocks);
     co_await yield_to_io();
   }
   for (size_t attempt_count = 1;; ++attempt_count) {

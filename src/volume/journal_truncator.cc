@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxConcurrentVolumes = 256;
 constexpr uint64_t kEncodedExtentBytes = 16;
+// Carrying an extent forward takes about as much processor time as carrying this many bytes of blocks.
+constexpr uint64_t kExtentCostBytes = 128;
 constexpr Duration kMinInterval = 2ms;
 // Each round visits every volume, which this keeps to a few percent of a core.
 constexpr Duration kIntervalPerVolume = 4us;
@@ -31,7 +33,9 @@ uint64_t JournalTruncator::truncate() {
   }
   if (watermark > context_.journal.get_lanes().get_truncation()) {
     context_.journal.truncate(watermark);
-    context_.journal_truncated.notify_all();
+    // Thousands of writes may be waiting, and each would only find the journal still full.
+    if (context_.journal.get_length_bytes() < context_.journal.get_length_limit())
+      context_.journal_truncated.notify_all();
   }
   return memtable_bytes;
 }
@@ -62,6 +66,12 @@ bool JournalTruncator::reserve_carry(uint64_t size_bytes, uint64_t target_sequen
   return true;
 }
 
+// When the journal grows in spite of truncation, throughput matters more than short pauses.
+Semaphore::Awaiter JournalTruncator::reserve_carry_slots(uint64_t cost_bytes) {
+  const bool is_behind = context_.journal.get_length_bytes() > context_.journal.get_length_limit() / 8 * 5;
+  return carry_slots_.acquire(is_behind ? cost_bytes / 8 : cost_bytes);
+}
+
 Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target target) {
   busy_volumes_.insert(volume->get_id());
   VolumeState& state = volume->get_state();
@@ -74,15 +84,21 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
         can_write_chunks() && !reserve_carry(state.get_memtable().size() * kBlockBytes, target.sequence);
     if (should_flush) has_failed = !co_await flush_memtable(*volume, target.sequence);
     if (!should_flush || (has_failed && target.must_advance)) {
+      const Semaphore::Permit permit = co_await reserve_carry_slots(state.get_memtable().size() * kBlockBytes);
       // All blocks move together, so that the volume is due only once per length of the journal.
       (void)co_await carry_memtable_forward(*volume, context_.journal.get_first_unacknowledged());
     }
   }
   if (state.get_index_sequence() < target.sequence) {
     const uint64_t change_bytes = state.get_index_changes().extent_count * kEncodedExtentBytes;
-    const bool should_write = can_write_chunks() && !reserve_carry(change_bytes, target.sequence);
+    const uint64_t cost_bytes = state.get_index_changes().extent_count * kExtentCostBytes;
+    const bool should_write =
+        can_write_chunks() && (cost_bytes > kMaxCarryCostBytes || !reserve_carry(change_bytes, target.sequence));
     const bool has_write_failed = should_write && !co_await write_checkpoint(*volume);
-    if (!should_write || (has_write_failed && target.must_advance)) (void)co_await carry_index_forward(*volume);
+    if (!should_write || (has_write_failed && target.must_advance)) {
+      const Semaphore::Permit permit = co_await reserve_carry_slots(cost_bytes);
+      (void)co_await carry_index_forward(*volume);
+    }
     has_failed = has_failed || has_write_failed;
   }
   has_work_.notify_all();

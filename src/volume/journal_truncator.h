@@ -20,6 +20,9 @@ class JournalTruncator {
   void notify_growth();
 
  private:
+  // Bounds the carry-forwards in flight, because the loop applies all records of a batch without a pause.
+  static constexpr uint64_t kMaxCarryCostBytes = 256 * kKiB;
+
   struct Target {
     uint64_t sequence = 0;
     bool must_advance = false;  // If a flush fails, everything is carried forward instead.
@@ -29,10 +32,12 @@ class JournalTruncator {
   uint64_t truncate();
   Target choose_target(uint64_t memtable_bytes) const;
   bool reserve_carry(uint64_t size_bytes, uint64_t target_sequence);
+  Semaphore::Awaiter reserve_carry_slots(uint64_t cost_bytes);
   Task<> advance_volume(std::shared_ptr<Volume> volume, Target target);
 
   VolumeContext& context_;
   const VolumeMap& volumes_;
+  Semaphore carry_slots_{kMaxCarryCostBytes};
   Condition has_work_;
   std::set<VolumeId> busy_volumes_;
   std::deque<std::pair<uint64_t, uint64_t>> carries_;  // The sequence and size of each recent carry-forward.
