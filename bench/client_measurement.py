@@ -144,10 +144,16 @@ def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
         shutil.rmtree(directory)
 
 
-def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int) -> list[str]:
-    """Returns the URIs of new volumes, which take turns among the gateways."""
+def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0) -> list[str]:
+    """Returns the URIs of new volumes. Each goes to the gateway with the least load, for rates of that Zipf exponent."""
+    loads = [0.0] * cluster.shape.gateway_count
+    gateway_indexes = []
+    for index in range(volume_count):
+        gateway_indexes.append(loads.index(min(loads)))
+        loads[gateway_indexes[-1]] += (index + 1) ** -volume_skew
+
     def create_volume(index: int) -> str:
-        return cluster.create_volume(f"volume{index}", size_bytes, f"gateway{index % cluster.shape.gateway_count}")
+        return cluster.create_volume(f"volume{index}", size_bytes, f"gateway{gateway_indexes[index]}")
 
     with ThreadPoolExecutor(8) as pool:
         return list(pool.map(create_volume, range(volume_count)))

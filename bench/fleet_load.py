@@ -29,7 +29,7 @@ def main(arguments: list[str]) -> None:
     load_options = (*LOAD_OPTIONS, "--rate", options.iops, "--volume-skew", options.volume_skew,
                     "--threads", options.load_threads)
     with run_benchmark_cluster(options) as cluster:
-        load = LoadGenerator(create_volumes(cluster, options.volumes, options.volume_mib * MIB),
+        load = LoadGenerator(create_volumes(cluster, options.volumes, options.volume_mib * MIB, options.volume_skew),
                              cluster.directory.parent / "load", options.strew_load)
         load.fill_volumes("--depth", 1, "--threads", options.load_threads)
         rows = [measure_load(cluster, "healthy",

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 
 #include "load/block_content.h"
@@ -20,6 +21,8 @@ constexpr Duration kReconnectTimeout = 15s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr size_t kMaxBacklog = 1 << 20;
 constexpr size_t kMaxUnsentBytes = 256 * 1024;
+// Above this many arrivals per second, a sleep until the next one would cost more than it saves.
+constexpr double kMinPollingRate = 30'000;
 constexpr int kMaxArrivalsPerPoll = 4096;  // Keeps I/O going when the rate exceeds what the thread can schedule.
 constexpr uint64_t kMaxLoggedBlocks = 20;
 
@@ -53,6 +56,7 @@ Worker::Worker(const WorkerSettings& settings, std::vector<Volume*> volumes, con
       watch_connection(endpoint);
     }
   }
+  is_polling_ = std::reduce(rates.begin(), rates.end()) >= kMinPollingRate;
   if (settings.rate > 0) schedule_.emplace(std::move(rates), settings.workload.burst_factor, start_time, ~seed);
 }
 
@@ -161,7 +165,8 @@ void Worker::issue_request(Endpoint& endpoint, const Request& request) {
 
 void Worker::poll_connections(TimePoint deadline) {
   std::array<epoll_event, 256> events;
-  const timespec timeout{.tv_nsec = std::clamp(deadline - Clock::now(), Duration(0), kMaintenanceInterval) / 1ns};
+  const Duration remaining = std::min(deadline - Clock::now(), kMaintenanceInterval);
+  const timespec timeout{.tv_nsec = is_polling_ ? 0 : std::max(remaining, Duration(0)) / 1ns};
   const int event_count = epoll_pwait2(epoll_descriptor_, events.data(), events.size(), &timeout, nullptr);
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     Endpoint& endpoint = *static_cast<Endpoint*>(event.data.ptr);

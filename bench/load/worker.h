@@ -91,6 +91,7 @@ class Worker {
   const WorkerSettings& settings_;
   std::vector<Volume*> volumes_;
   const RunControl& control_;
+  bool is_polling_ = false;
   int epoll_descriptor_;
   RequestGenerator generator_;
   std::optional<ArrivalSchedule> schedule_;
