@@ -112,7 +112,8 @@ reads the catalog when it loads the volume. The product lists the volumes when t
 The design asks for 8 fenced members of every layout since the last commit. A range does not record which homes formed a layout
 together, so the product asks for 8 indexes with some fenced home and 5 indexes with all homes fenced. `repair.pml` checks that
 rule with one chunk, a writer whose requests arrive at any time, superseded moves, and rollbacks that lose a fragment and a fence.
-With N, K, W = 5, 3, 4, two moves and one fault it has 730,168 states and no violation. One fully fenced index fewer, ignoring
+With N, K, W = 5, 3, 4, two moves and one fault it has 730,168 states and no violation; with three moves 9,816,743;
+at full size with one move and two faults 4,225,166. One fully fenced index fewer, ignoring
 former homes, listing without a fence, and committing while a listed chunk is undecodable each give a counterexample.
 
 ## Undetected rollbacks

@@ -54,7 +54,7 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
   log of seed 31, rerun at the commit where it failed, confirms this: disk 4 moved from node0 to node3, was removed by force,
   and was refused there.
 - A surplus fragment was blamed on a delayed write, and covered by a periodic cleanup that the seeds ran every 120 s. That
-  cause was real but one of three (`bugs.md`). For the delayed write, a durable fence over each gap between a disk's ranges was
+  cause was real but one of four (`bugs.md`). For the delayed write, a durable fence over each gap between a disk's ranges was
   rejected: about 9,000 more fences per disk at full size do not fit the catalog of a small disk. A list of the unfenced
   ranges at the controller would be lost with each leader. The node keeps the gaps in memory, because its restart also ends the
   connections in which a write can be delayed.

@@ -347,6 +347,10 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
       context_.runtime.count_event("repair.grace_skipped");
     }
     cleaner_.mark_former_home(item.range.layout[index]);
+    // A move back ends the target's role as a former home without a commit, and its cleanup waits for that end.
+    if (std::ranges::count(item.range.former_homes, item.targets[index], &FormerHome::disk) != 0) {
+      cleaner_.mark_former_home(item.targets[index]);
+    }
     record_move(item.range, index, std::exchange(item.targets[index], DiskId{}), !item.is_degraded);
     context_.runtime.count_event("repair.move_recorded");
   }
@@ -417,8 +421,11 @@ void RepairQueue::finish_task(const RepairDispatch& task, const Result<wire::Rec
       return;
     }
     context_.runtime.count_event("repair.task_retried");
-    const Duration delay = context_.settings.min_retry_delay * (1 << std::min(item.failure_count++, 16U));
-    item.retry_time = context_.runtime.now() + std::min(delay, context_.settings.max_retry_delay);
+    const Duration delay = std::min(context_.settings.min_retry_delay * (1 << std::min(item.failure_count++, 16U)),
+                                    context_.settings.max_retry_delay);
+    // Tasks that overloaded a node together would otherwise do so again at every retry.
+    const Duration jitter(context_.runtime.generate_random() % (delay.count() / 2 + 1));
+    item.retry_time = context_.runtime.now() + delay - jitter;
   });
 }
 

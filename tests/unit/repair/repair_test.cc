@@ -217,6 +217,27 @@ TEST(RepairTest, GarbageChunkHoldsTheCommitButNotHealth) {
   EXPECT_TRUE(cluster.fetch_map().find_range(0)->former_homes.empty());
 }
 
+TEST(RepairTest, CleanupEndsOnADiskThatAnUncommittedMoveReturnsTo) {
+  PlacementSettings settings = kSmallMap;
+  settings.rebalance_delay = 1h;
+  RepairCluster cluster(13, 1, settings);
+  const uint32_t first_home = std::to_underlying(cluster.fetch_map().find_range(0)->layout[0]);
+  cluster.write_garbage(0, FragmentSet(0b110));  // It holds the commit.
+  cluster.fail_disk(first_home);
+  cluster.get_simulator().run_for(10s);
+  const uint32_t second_home = std::to_underlying(cluster.fetch_map().find_range(0)->layout[0]);
+  cluster.set_machine_silent(second_home, true);
+  cluster.update_disk(first_home, [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+  cluster.get_simulator().run_for(10s);
+  ASSERT_EQ(cluster.fetch_map().find_range(0)->former_homes.size(), 1);
+  cluster.fail_disk(second_home);
+  cluster.get_simulator().run_for(10s);
+  ASSERT_EQ(cluster.fetch_map().find_range(0)->layout[0], DiskId{first_home});
+  for (uint32_t id = 1; id <= 13; ++id) cluster.get_disk(id).fragments.clear();
+  cluster.get_simulator().run_for(15s);
+  EXPECT_EQ(cluster.count_keys("placement/cleanup/"), 1);  // That of second_home, which is unreachable.
+}
+
 TEST(RepairTest, ChunkThatNeedsAFailedDiskSurvivesUntilItReturns) {
   RepairCluster cluster(16, 1, kSmallMap);
   const Layout layout = cluster.fetch_map().find_range(0)->layout;
