@@ -53,10 +53,11 @@ BUGS = (
         "if (!page || !add_page(member, index, *page)) {"),
     Bug("gc-overwrites-newer-write", "src/volume/garbage_collector.cc",
         "current.kind == Extent::Kind::kUnknown || current == live.extent.slice(current.blocks)", "true"),
-    Bug("sweep-ignores-snapshots", "src/volume/index_scan.cc", "chunks.push_back(entry.usage.chunk);", ""),
+    Bug("sweep-ignores-snapshots", "src/volume/index_scan.cc", "chunks.push_back(entry.usage.chunk);", "(void)entry;"),
     Bug("listing-hides-capture", "src/controller/snapshot_catalog.cc",
         "response.set_is_capturing(captures_.contains(id));", ""),
-    Bug("attach-forgets-snapshots", "src/volume/shared_chunks.h", "id.get_serial() < unknown_end_serial_", "false"),
+    Bug("attach-forgets-snapshots", "src/gateway/journal_owner.cc",
+        "owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());", ""),
     Bug("skip-repair-fence", "src/node/repair_inventory.cc",
         "request.set_disk(disk.id());", "request.set_disk(disk.id()); request.set_list_only(true);"),
 )

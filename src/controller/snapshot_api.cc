@@ -15,7 +15,7 @@ using Volume = VolumeCatalog::Volume;
 
 // A request that has waited this long for a gateway gives kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kCaptureTimeout = 10s;
 constexpr Duration kHandoffRequestTimeout = 500ms;
 
@@ -102,8 +102,9 @@ Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& 
     }
     const bool is_full = captured.error().code == ErrorCode::kNoSpace;
     if (is_full || state.runtime.now() >= deadline) {
-      co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy, "no snapshot of volume {} was taken: {}",
-                           volume->get_record().name(), captured.error().message);
+      co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
+                           "the snapshot of volume {} did not finish: {}", volume->get_record().name(),
+                           captured.error().message);
     }
     co_await sleep_for(kRetryDelay);
   }

@@ -29,7 +29,7 @@ void SharedChunks::set_unknown(uint64_t end_serial) {
 }
 
 void SharedChunks::end_capture(uint64_t end_serial) {
-  --capture_count_;
+  is_capturing_ = false;
   set_unknown(end_serial);
 }
 

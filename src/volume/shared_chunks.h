@@ -44,19 +44,18 @@ class SharedChunks {
   explicit SharedChunks(VolumeId volume) : volume_(volume) {}
 
   bool contains(const ChunkId& id) const {
-    return id.volume != volume_ || capture_count_ > 0 || id.get_serial() < unknown_end_serial_ ||
-           retained_.contains(id);
+    return id.volume != volume_ || is_capturing_ || id.get_serial() < unknown_end_serial_ || retained_.contains(id);
   }
   // Whether get_retained has every chunk of this volume that a snapshot needs.
-  bool is_known() const { return capture_count_ == 0 && unknown_end_serial_ == 0; }
+  bool is_known() const { return !is_capturing_ && unknown_end_serial_ == 0; }
   const RetainedChunks& get_retained() const { return retained_; }
 
   // Every chunk below the serial is shared until the next set_retained.
   void set_unknown(uint64_t end_serial);
-  // Every chunk is shared between these two.
-  void begin_capture() { ++capture_count_; }
+  // Every chunk is shared between these two. Captures do not overlap.
+  void begin_capture() { is_capturing_ = true; }
   void end_capture(uint64_t end_serial);
-  bool is_capturing() const { return capture_count_ > 0; }
+  bool is_capturing() const { return is_capturing_; }
   // Advances with set_unknown and end_capture.
   uint64_t get_generation() const { return generation_; }
   // Requires the chunks of a listing that was requested in the generation and showed no capture.
@@ -81,7 +80,7 @@ class SharedChunks {
 
   VolumeId volume_;
   RetainedChunks retained_;
-  size_t capture_count_ = 0;
+  bool is_capturing_ = false;
   uint64_t unknown_end_serial_ = 0;
   uint64_t generation_ = 0;
   absl::btree_map<uint64_t, ChunkId> deletion_candidates_;
