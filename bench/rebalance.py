@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import os
 import signal
 import statistics
@@ -61,28 +62,36 @@ def start_addition(cluster: LocalCluster, command: str, *arguments: str) -> Call
     return lambda: wait_for_rebalance_state(cluster, "idle")
 
 
-def start_drain(cluster: LocalCluster) -> Callable[[], JsonObject]:
-    """The drained disk and the failed one are both in a journal's active lane."""
-    disks = [disk for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"] and disk["state"] == "up"]
-    drained = disks[0]
-    failed = next(disk for disk in disks if disk["machine"] != drained["machine"])
+def choose_lane_disks(cluster: LocalCluster) -> list[int]:
+    """Returns the disks of the journals' active lanes, one per machine."""
+    return list({disk["machine"]: disk["id"] for disk in cluster.get_disks().values()
+                 if 0 in disk["lane_indexes"] and disk["state"] == "up"}.values())
 
-    def fail_and_wait() -> JsonObject:
-        cluster.run_command("disk", "drain", drained["id"])
-        times = time_rebuild(cluster, failed["id"], "fail", TIMEOUT_SECONDS)
-        is_repaired_first = cluster.api.get(f"/v1/disks/{drained['id']}")["state"] == "draining"
-        wait_until(lambda: cluster.api.get(f"/v1/disks/{drained['id']}")["state"] == "drained", "the drain ends",
-                   TIMEOUT_SECONDS)
-        return {"rebuild_seconds": round(times.detection_seconds + times.transfer_seconds, 1),
-                "is_repaired_first": is_repaired_first}
-    return fail_and_wait
+
+def start_drain(cluster: LocalCluster, has_failure: bool) -> Callable[[], JsonObject]:
+    drained_id, failed_id, *_ = choose_lane_disks(cluster)
+
+    def get_drained_state() -> str:
+        return str(cluster.api.get(f"/v1/disks/{drained_id}")["state"])
+
+    def drain_and_wait() -> JsonObject:
+        result: JsonObject = {}
+        cluster.run_command("disk", "drain", drained_id)
+        if has_failure:
+            times = time_rebuild(cluster, failed_id, "fail", TIMEOUT_SECONDS)
+            result = {"rebuild_seconds": round(times.detection_seconds + times.transfer_seconds, 1),
+                      "is_repaired_first": get_drained_state() == "draining"}
+        wait_until(lambda: get_drained_state() == "drained", "the drain ends", TIMEOUT_SECONDS)
+        return result
+    return drain_and_wait
 
 
 CHANGES: dict[str, Change] = {
     "none": start_nothing,
     "add_disk": lambda cluster: start_addition(cluster, "add-disk", "node3"),
     "add_machine": lambda cluster: start_addition(cluster, "add-machine"),
-    "drain_and_fail": start_drain,
+    "drain": lambda cluster: start_drain(cluster, False),
+    "drain_and_fail": lambda cluster: start_drain(cluster, True),
 }
 
 
@@ -95,6 +104,14 @@ def describe_addition(before: Disks, after: Disks) -> JsonObject:
     return {"moved_mib": moved_bytes // MIB, "moved_per_share": round(moved_bytes / share_bytes, 3)}
 
 
+def empty_journals(cluster: LocalCluster) -> None:
+    """Journals take a tenth of these small disks' data, and would hide the fill that placement is responsible for."""
+    gateways = list(cluster.get_pids("gateway"))
+    cluster.end_processes(gateways, signal.SIGTERM)
+    cluster.start_processes(gateways)
+    cluster.wait_for_health("ok", TIMEOUT_SECONDS)
+
+
 def measure_change(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, name: str) -> JsonObject:
     with load.start("--rate", options.iops, *SMALL_REQUEST_OPTIONS) as run:
         time.sleep(options.warmup_seconds)
@@ -104,12 +121,16 @@ def measure_change(cluster: LocalCluster, load: LoadGenerator, options: argparse
         with run.mark_interval():
             result = {"change": name} | wait_for_end()
         result["seconds"] = round(time.monotonic() - start_time, 1)
-        marked = run.stop()["marked"]
+        report = run.stop()
+    empty_journals(cluster)
     after = read_settled_disks(cluster)
     up_disks = {disk_id: disk for disk_id, disk in after.items() if disk["state"] == "up"}
     return (result | describe_addition(before, after) | {"fill_error": round(compute_fill_error(up_disks), 3)} |
-            {f"{kind}_p99_ms": round(marked[f"{kind}s"]["p99_us"] / 1000, 1) for kind in ("read", "write")} |
-            {"load_average": int(os.getloadavg()[0])})
+            {f"{kind}_p99_ms": round(report["marked"][f"{kind}s"]["p99_us"] / 1000, 1)
+             for kind in ("read", "write")} |
+            {"p99_ms_by_second": ",".join(f"{max(second['reads']['p99_us'], second['writes']['p99_us']) / 1000:.0f}"
+                                          for second in report["seconds"][-math.ceil(result["seconds"]) - 1:]),
+             "load_average": int(os.getloadavg()[0])})
 
 
 def list_misses(result: JsonObject) -> list[str]:
@@ -151,7 +172,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--gateways", type=int, default=4, help="gateway processes")
     parser.add_argument("--iops", type=int, default=4800, help="of 4 to 16 KiB, 75%% writes, open loop")
     parser.add_argument("--bandwidth-divisor", type=float, default=10, help="of 250 MB/s per disk and 10 Gb/s per link")
-    parser.add_argument("--warmup-seconds", type=float, default=5, help="of load before each change")
+    parser.add_argument("--warmup-seconds", type=float, default=8, help="of load before each change")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
     parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
     parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), help="the parent of the cluster")
