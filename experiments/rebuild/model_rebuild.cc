@@ -127,7 +127,8 @@ class Model {
       const nlohmann::json volume{{"name", fmt::format("volume{}", index)}, {"size_bytes", volume_bytes_}};
       export_names_.push_back(call_api("POST", "/v1/volumes", volume.dump()).at("export_name"));
     }
-    start_gateways({kVictimId}, &Model::fill_volume);
+    start_gateways(options_.get("even_fill", 0) != 0 ? std::vector<uint32_t>{} : std::vector{kVictimId},
+                   &Model::fill_volume);
     STREW_CHECK(simulator_.run_until([this] { return ready_volume_count_ == kVolumeCount; }, 600s));
   }
 
@@ -146,6 +147,7 @@ class Model {
     simulator_.run_for(1500ms);
 
     latencies_ = {};
+    if (options_.get("drain", 0) != 0) return measure_drain(variant);
     hardware_.faults.at(call_api("GET", "/v1/disks").at(kVictimId - 1).at("path")) = DiskFault::kFail;
     STREW_CHECK(simulator_.run_until([this] { return simulator_.get_event_count("controller.disk_failed") > 0; }));
     const Duration start_time = simulator_.get_time();
@@ -173,6 +175,33 @@ class Model {
 
  private:
   using VolumeClient = Task<> (Model::*)(Runtime&, Session&);
+
+  // drain=1 drains a disk of an active lane. With drain=2, another one fails at the same time.
+  void measure_drain(const std::string& variant) {
+    simulator_.run_for(static_cast<int64_t>(options_.get("warmup_s", 8)) * 1s);
+    fmt::print("{}: before, p50 / p99 reads {}, writes {}\n", variant, format_percentiles(latencies_[0]),
+               format_percentiles(latencies_[1]));
+    latencies_ = {};
+    std::map<std::string, nlohmann::json> lane_disks;
+    for (const nlohmann::json& disk : call_api("GET", "/v1/disks")) {
+      if (std::count(disk.at("lane_indexes").begin(), disk.at("lane_indexes").end(), 0) > 0) {
+        lane_disks[disk.at("machine")] = disk;
+      }
+    }
+    const std::string path = fmt::format("/v1/disks/{}", lane_disks.begin()->second.at("id").get<uint32_t>());
+    const Duration start_time = simulator_.get_time();
+    call_api("PATCH", path, R"({"is_draining": true})");
+    if (options_.get("drain", 0) == 2) hardware_.faults.at(lane_disks.rbegin()->second.at("path")) = DiskFault::kFail;
+    std::string maxima;
+    while (call_api("GET", path).at("state") != "drained") {
+      const size_t first_index = latencies_[1].size();
+      simulator_.run_for(100ms);
+      maxima += fmt::format(" {}", std::ranges::max(std::span(latencies_[1]).subspan(first_index)) / 1ms);
+    }
+    fmt::print("{}: {:.1f} s, p50 / p99 reads {}, writes {}; longest write in ms of each 100 ms:{}\n", variant,
+               to_seconds(simulator_.get_time() - start_time), format_percentiles(latencies_[0]),
+               format_percentiles(latencies_[1]), maxima);
+  }
 
   std::vector<std::string> list_disk_paths(const SimulatedProcess& node) const {
     std::vector<std::string> paths(static_cast<size_t>(options_.get("disks", 12)));
@@ -215,6 +244,7 @@ class Model {
         settings.chunk_client.benchmark_disks = benchmark_disks;
         settings.chunk_client.code = options_.get("clay", 0) != 0 ? Code::kClay : Code::kReedSolomon;
         settings.volume.journal.max_length_bytes = 48 * kMiB;  // Flushes begin within the warm-up.
+        options_.override<uint64_t>("journal_mib", settings.volume.journal.max_length_bytes, kMiB);
         Gateway gateway(process, settings);
         TaskScope clients(process);
         for (size_t volume = index; volume < kVolumeCount; volume += kGatewayCount) {
