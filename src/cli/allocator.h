@@ -8,8 +8,8 @@ namespace strew {
 // Keeps freed pages for a moment, since each page that is returned costs a fault when it is used again.
 void delay_page_release();
 
-// Serves the next allocations from transparent huge pages that are never returned. They take memory only once they are
-// used. If the address space cannot be had, nothing changes.
+// Serves the next allocations from transparent huge pages that are never returned. A thread makes them resident
+// up to 96 MiB ahead of their use. If the address space cannot be had, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
 
 }  // namespace strew
