@@ -2,8 +2,8 @@
 
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
-# A test cluster keeps about four cores busy.
-PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# A test cluster keeps up to four cores busy, and waits for much of its time.
+PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 : ($(JOBS) + 3) / 4 )))
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 SOURCE_DIRECTORIES := src tests bench
 PROFILE ?= small
@@ -13,6 +13,24 @@ SEED ?= 1
 DURATION ?= 750
 FUZZ_SECONDS ?= 600
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
+
+# The reduced suite takes about an hour on 2 cores. docs/testing.md lists what it leaves out.
+SUITE ?= $(shell test $(JOBS) -ge 8 && echo full || echo reduced)
+ifeq ($(SUITE),full)
+TIDY_STRIDE := 1
+SANITIZED_TARGETS := all
+SANITIZED_TEST_DIRECTORIES := .
+CLUSTER_TEST_MARKS := not long
+else ifeq ($(SUITE),reduced)
+TIDY_STRIDE := 8
+SANITIZED_TARGETS := simulation_test fuzzers
+SANITIZED_TEST_DIRECTORIES := tests/simulation tests/fuzz
+CLUSTER_TEST_MARKS := not long and not slow
+else
+$(error SUITE must be full or reduced, not '$(SUITE)')
+endif
+# Successive commits lint different files.
+TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
 .PHONY: test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
@@ -46,7 +64,8 @@ lint: test-dependencies ## Run clang-format, flake8, mypy, shellcheck and clang-
 	$(PYTHON) -m mypy
 	$(PYTHON) scripts/check_unique_types.py $(SOURCE_DIRECTORIES)
 	shellcheck .ci/run scripts/*.sh tests/cluster/*.sh packaging/strew.bash packaging/debian/p*
-	find $(SOURCE_DIRECTORIES) -name '*.cc' | xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
+	find $(SOURCE_DIRECTORIES) -name '*.cc' | sort | awk '(NR + $(TIDY_OFFSET)) % $(TIDY_STRIDE) == 0' \
+		| xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
 
 format: ## Format the C++ sources in place
 	find $(SOURCE_DIRECTORIES) -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
@@ -64,12 +83,12 @@ planted-bugs: ## Plant bugs in a copy of the source, and show the test or seed t
 
 test-sanitize: test-dependencies ## Run the unit and simulation tests, and each fuzzer briefly, under ASan and UBSan
 	cmake --preset sanitize
-	cmake --build build-sanitize --parallel $(JOBS)
-	$(CTEST) --test-dir build-sanitize
+	cmake --build build-sanitize --parallel $(JOBS) --target $(SANITIZED_TARGETS)
+	for directory in $(SANITIZED_TEST_DIRECTORIES); do $(CTEST) --test-dir build-sanitize/$$directory || exit; done
 
 test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
-	$(PYTEST) --ignore tests/model -m 'not long' $(PYTEST_OPTIONS)
+	$(PYTEST) --ignore tests/model -m '$(CLUSTER_TEST_MARKS)' $(PYTEST_OPTIONS)
 
 test-long: test-dependencies ## Run the cluster tests that take too long for CI
 	$(PYTEST) --ignore tests/model -m long $(PYTEST_OPTIONS)

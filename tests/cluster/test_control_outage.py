@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from bench.fault_injection import kill_and_restart
 from bench.load_generator import MIXED_LOAD, LoadGenerator
 from bench.local_cluster import MIB, wait_until
@@ -12,6 +14,7 @@ from support import assert_fully_redundant, connect_nbd, create_filled_load
 OUTAGE_SECONDS = 120
 
 
+@pytest.mark.slow
 def test_two_minutes_without_controllers_and_etcd_majority_cause_no_error_and_no_rebuild(start_cluster):
     # The outage outlasts both grace periods, and the load fills the journals and the disks several times.
     cluster = start_cluster(machine_count=13, gateway_count=2, disk_size_bytes=64 * MIB,

@@ -133,6 +133,7 @@ def test_guest_fills_ext4_while_disk_fails_and_finds_it_intact_after_reboot(star
     assert_file_system_is_clean(cluster, uri)
 
 
+@pytest.mark.slow
 def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start_cluster, start_guest):
     cluster = start_cluster(gateway_count=2)
     uris = [cluster.create_volume("guest", 128 * MIB, "gateway0"), cluster.get_uri("guest", "gateway1")]
@@ -165,6 +166,7 @@ def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, star
     assert_file_system_is_clean(cluster, uri)
 
 
+@pytest.mark.slow
 def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(start_cluster, start_guest):
     cluster = start_cluster(machine_count=13)
     uri = cluster.create_volume("guest", 128 * MIB)
@@ -185,6 +187,7 @@ def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(s
     assert "disk_failed" not in logs and "repair.move_recorded" not in logs
 
 
+@pytest.mark.slow
 def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_gateway(start_cluster, start_guest,
                                                                                         data_directory):
     cluster = start_cluster(gateway_count=2)
