@@ -10,6 +10,12 @@ CampaignSummary CampaignSummary::make_for_seed(uint64_t seed, const RunReport& r
   CampaignSummary summary{.errors = {{seed, report.result ? "" : report.result.error().message}},
                           .simulated_seconds = report.simulated_seconds};
   for (const auto& [name, count] : report.event_counts) summary.counters[name] = {count, count > 0 ? 1U : 0U};
+  if (!report.result) return summary;
+  summary.min_request_count = summary.min_fault_count = 0;
+  for (const auto& [name, count] : report.event_counts) {
+    if (name == "client.read_succeeded" || name == "client.write_acknowledged") summary.min_request_count += count;
+    if (name.starts_with("fault.") && name != "fault.membership_change") summary.min_fault_count += count;
+  }
   return summary;
 }
 
@@ -21,6 +27,8 @@ void CampaignSummary::add(const CampaignSummary& other) {
     counters[name].total += counter.total;
     counters[name].seed_count += counter.seed_count;
   }
+  min_request_count = std::min(min_request_count, other.min_request_count);
+  min_fault_count = std::min(min_fault_count, other.min_fault_count);
   cpu_seconds += other.cpu_seconds;
   simulated_seconds += other.simulated_seconds;
 }
@@ -50,6 +58,9 @@ void CampaignSummary::print_result() const {
     if (!error.empty()) failed_seeds.push_back(seed);
   }
   const auto seed_count = static_cast<double>(errors.size());
+  if (failed_seeds.size() < errors.size()) {
+    fmt::print("each passed seed had at least {} requests and {} faults\n", min_request_count, min_fault_count);
+  }
   fmt::print("{} of {} seeds passed; per seed {:.2f} CPU seconds and {:.0f} simulated seconds\n",
              errors.size() - failed_seeds.size(), errors.size(), cpu_seconds / seed_count,
              simulated_seconds / seed_count);

@@ -29,10 +29,14 @@ struct CampaignSummary {
   // The error of each distinct seed, which is empty if it passed.
   std::map<uint64_t, std::string> errors;
   std::map<std::string, Counter> counters;
+  // Over the seeds that passed. Requests count if they succeeded, and the operator's changes are not faults.
+  uint64_t min_request_count = UINT64_MAX;
+  uint64_t min_fault_count = UINT64_MAX;
   double cpu_seconds = 0;
   double simulated_seconds = 0;
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(CampaignSummary, errors, counters, cpu_seconds, simulated_seconds)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(CampaignSummary, errors, counters, min_request_count, min_fault_count, cpu_seconds,
+                                 simulated_seconds)
 };
 
 }  // namespace strew

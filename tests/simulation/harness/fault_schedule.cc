@@ -62,7 +62,7 @@ void FaultSchedule::run_phase(size_t fault_count) {
     if (!(this->*kind.inject)(member)) continue;
     cluster_.get_admin().get_logger().info("{} target={}", kind.name, member.process.name);
     cluster_.get_admin().count_event(kind.name);
-    ++injected_count;
+    if (kind.inject != &FaultSchedule::change_membership) ++injected_count;
     if (random_.generate_bool(0.03)) operator_.change_limits();
   }
   const bool have_faults_ended = simulator_.run_until([this] { return active_count_ == 0; });

@@ -24,8 +24,8 @@ class FaultSchedule {
   // Enables a random subset of the fault kinds, without those whose names are in excluded_kinds.
   FaultSchedule(SimulatedCluster& cluster, const std::set<std::string>& excluded_kinds, uint32_t density = 1);
 
-  // Requires full redundancy. Injects fault_count * density faults, and returns when the last one has ended and all
-  // members run.
+  // Requires full redundancy. Injects fault_count * density faults besides the operator's changes, and returns when the
+  // last one has ended and all members run.
   void run_phase(size_t fault_count);
   // Ends the phase's maintenance and drains. Requires free space, because a full cluster rightly holds back a drain.
   Result<> finish_membership_changes() { return operator_.finish_changes(); }

@@ -38,6 +38,20 @@ Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume
   }
 }
 
+// A loop that retries for ever need not show in the health.
+Result<> check_no_retries(SimulatedCluster& cluster) {
+  constexpr Duration kObservationPeriod = 2s;
+  const auto initial_counts = cluster.get_simulator().get_event_counts();
+  cluster.get_simulator().run_for(kObservationPeriod);
+  for (const auto& [name, count] : cluster.get_simulator().get_event_counts()) {
+    if (!name.ends_with("_retried") && !name.ends_with("_failed")) continue;
+    if (const auto initial = initial_counts.find(name); initial != initial_counts.end() && initial->second == count)
+      continue;
+    return make_error(ErrorCode::kTimeout, "the idle cluster still counts {}", name);
+  }
+  return {};
+}
+
 Result<> check_rebalanced(SimulatedCluster& cluster) {
   ASSIGN_OR_RETURN(const nlohmann::json repair, cluster.call_api("GET", "/v1/repair"));
   if (repair.at("rebalance_state") == "idle") return {};
@@ -127,7 +141,8 @@ Result<> check_recovery(SimulatedCluster& cluster, Workload& workload) {
   RETURN_IF_ERROR(wait_for_health(cluster, "ok"));
   RETURN_IF_ERROR(cluster.wait_until([&] { return check_rebalanced(cluster); }, kRecoveryTimeout));
   RETURN_IF_ERROR(cluster.wait_until([&] { return check_no_leaked_space(cluster); }, kRecoveryTimeout, 2s));
-  return cluster.wait_until([&] { return verify_chunks(cluster); }, kRecoveryTimeout, 10s);
+  RETURN_IF_ERROR(cluster.wait_until([&] { return verify_chunks(cluster); }, kRecoveryTimeout, 10s));
+  return cluster.wait_until([&] { return check_no_retries(cluster); }, kRecoveryTimeout);
 }
 
 }  // namespace strew

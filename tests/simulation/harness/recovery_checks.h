@@ -12,7 +12,8 @@ using FragmentHolders = std::map<ChunkId, std::set<std::pair<size_t, uint32_t>>>
 Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& disk, FragmentHolders& holders);
 
 // Requires progress on every volume. Then suspends the workload, and requires health "ok", 12 valid fragments for each
-// referenced chunk, no other fragment on any disk, and a linearizable history that ends with a read of every byte.
+// referenced chunk, no other fragment on any disk, no further retries, and a linearizable history that ends with a read
+// of every byte.
 Result<> check_recovery(SimulatedCluster& cluster, Workload& workload);
 
 Result<> wait_for_health(SimulatedCluster& cluster, std::string_view expected_health);
