@@ -51,8 +51,8 @@ BUGS = (
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"
         "page->body.set_is_complete(true); }"
         "if (!page || !add_page(member, index, *page)) {"),
-    Bug("gc-overwrites-newer-write", "src/volume/garbage_collector.cc",
-        "current.kind == Extent::Kind::kUnknown || current == live.extent.slice(current.blocks)", "true"),
+    Bug("gc-overwrites-newer-write", "src/volume/relocation.cc",
+        "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
     Bug("sweep-ignores-snapshots", "src/volume/index_scan.cc", "chunks.push_back(entry.usage.chunk);", "(void)entry;"),
     Bug("listing-hides-capture", "src/controller/snapshot_catalog.cc",
         "response.set_is_capturing(captures_.contains(id));", ""),
