@@ -117,7 +117,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
       return make_error(ErrorCode::kInvalidArgument, "the API address {} is not HOST:PORT", address);
     ASSIGN_OR_RETURN(server_, create_server(credentials));
     configure_server();
-    if (!server_->bind_to_port(parsed.host, parsed.port)) {
+    // The library listens with a backlog of 5, with which a burst of clients loses connections.
+    if (!server_->bind_to_port(parsed.host, parsed.port) || ::listen(listening_socket_, SOMAXCONN) != 0) {
       return make_system_error(ErrorCode::kUnavailable, "listen on", address);
     }
     server_thread_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
@@ -129,7 +130,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   void configure_server() {
     // The library's default is SO_REUSEPORT, with which two clusters would share a port unnoticed.
-    server_->set_socket_options([](int socket) {
+    server_->set_socket_options([this](int socket) {
+      listening_socket_ = socket;
       const int enabled = 1;
       ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     });
@@ -240,6 +242,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;
   std::unique_ptr<httplib::Server> server_;
+  int listening_socket_ = -1;
   std::future<void> server_thread_;
   TaskScope scope_;
 };

@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -64,6 +65,13 @@ def test_volume_sizes_accept_common_spellings_and_bad_input_is_refused(cluster):
     assert_refused(cluster, "local", "fault", cluster.directory, 999, "fail", cause="999")
     assert_refused(cluster, "local", "start", cluster.directory, "missing", cause="missing")
     assert [volume["size_bytes"] for volume in cluster.query_list("volume", "list")] == [10 * GIB] * 4
+
+
+def test_burst_of_commands_all_succeed(cluster):
+    names = {f"volume{index}" for index in range(40)}
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(lambda name: cluster.run_command("volume", "create", name, "--size", "1M"), names))
+    assert {volume["name"] for volume in cluster.query_list("volume", "list")} == names
 
 
 def test_volume_grows_and_never_shrinks(cluster):
