@@ -34,6 +34,7 @@ TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
 .PHONY: test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
+.PHONY: bench-aging bench-cloud-load bench-many-volumes
 .PHONY: bench-snapshots bench-encryption bench-rebalance bench-control-plane bench-catalog
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
 
@@ -129,6 +130,15 @@ bench-snapshots: build ## Measure snapshots and clones under load, and a boot st
 
 bench-encryption: build ## Measure the cost of TLS: BENCH_OPTIONS=...
 	$(PYTHON) -m bench.encryption $(BENCH_OPTIONS)
+
+bench-aging: build ## Measure GC's write amplification and aged reads: BENCH_OPTIONS="--load uniform"
+	$(PYTHON) -m bench.aging $(BENCH_OPTIONS)
+
+bench-cloud-load: build ## Serve the cloud load from 24 x 12 disks, also while a machine dies: BENCH_OPTIONS=...
+	$(PYTHON) -m bench.cloud_load $(BENCH_OPTIONS)
+
+bench-many-volumes: build ## Measure 40,000 attached volumes and a catalog of 200,000: BENCH_OPTIONS=...
+	$(PYTHON) -m bench.many_volumes $(BENCH_OPTIONS)
 
 bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench

@@ -122,8 +122,8 @@ def preallocate_file(path: Path) -> None:
 
 @contextlib.contextmanager
 def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
-                          disks_per_machine: int = 1) -> Iterator[LocalCluster]:
-    """Yields a cluster with preallocated disks. A failed command or a timeout ends the program."""
+                          disks_per_machine: int = 1, is_sparse: bool = False) -> Iterator[LocalCluster]:
+    """Yields a running cluster. A failed command or a timeout ends the program."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
     settings = [f"local.nbd_transport={options.nbd_transport}", *options.set]
     if options.threads > 1:
@@ -134,7 +134,7 @@ def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
     try:
         with run_local_cluster(options.strew, directory / "cluster", shape) as cluster:
             with ThreadPoolExecutor(16) as pool:
-                list(pool.map(preallocate_file, cluster.directory.glob("node*/disk*")))
+                list(pool.map(preallocate_file, [] if is_sparse else cluster.directory.glob("node*/disk*")))
             for role, cores in options.pin:
                 pin_processes(cluster, role, cores)
             yield cluster

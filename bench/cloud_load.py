@@ -21,8 +21,10 @@ WARMUP_SECONDS = 3
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.cloud_load", description=__doc__)
-    add_cluster_options(parser, gateway_count=12)
-    parser.set_defaults(disk_mib=128, seconds=10)
+    add_cluster_options(parser, gateway_count=8)
+    parser.set_defaults(disk_mib=1024, seconds=10)
+    parser.add_argument("--open-percent", type=int, default=8,
+                        help="the share of each sparse disk that GC treats as its capacity, which saves memory")
     parser.add_argument("--iops-per-machine", type=int, nargs="+", default=[1500], help="several are run in turn")
     parser.add_argument("--volumes", type=int, default=96)
     parser.add_argument("--volume-skew", type=float, default=0.5, help="the Zipf exponent of the volumes' rates")
@@ -64,8 +66,9 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
 
 def main(arguments: list[str]) -> None:
     options = parse_options(arguments)
-    with run_benchmark_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE) as cluster:
-        volume_bytes = get_volume_bytes(cluster, options.live_percent, options.volumes)
+    options.set.append(f"gateway.spare_capacity_percent={100 - options.open_percent}")
+    with run_benchmark_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE, is_sparse=True) as cluster:
+        volume_bytes = get_volume_bytes(cluster, options.live_percent * options.open_percent / 100, options.volumes)
         load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
                              options.strew_load)
         threads = ("--threads", options.load_threads)

@@ -15,20 +15,20 @@ from pathlib import Path
 
 from bench.client_measurement import add_cluster_options, read_cpu_seconds, run_benchmark_cluster
 from bench.load_generator import LoadGenerator, LoadRun
-from bench.local_cluster import GIB, KIB, CommandError, JsonObject, LocalCluster
+from bench.local_cluster import GIB, KIB, MIB, CommandError, JsonObject, LocalCluster
 from bench.steady_state import BLOCK_BYTES, read_counters
 
 CREATOR_COUNT = 32
-CLOUD_WRITES_PER_SECOND = 3000  # For each gateway, while the other volumes are idle.
+BUSY_VOLUME_BYTES = 128 * MIB
 SPAN_BYTES = 128 * KIB
 
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.many_volumes", description=__doc__)
-    add_cluster_options(parser, gateway_count=4)
+    add_cluster_options(parser, gateway_count=8)
     parser.add_argument("--volumes", type=int, default=40_000, help="that are connected and have data")
     parser.add_argument("--catalog-volumes", type=int, default=200_000, help="that exist at the end")
-    parser.add_argument("--iops", type=int, default=20_000, help="over all connected volumes")
+    parser.add_argument("--iops", type=int, default=3000, help="over all connected volumes")
     return parser.parse_args(arguments)
 
 
@@ -100,18 +100,15 @@ def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> int:
     return memory_bytes
 
 
-def measure_carry_forward(cluster: LocalCluster, loads: list[LoadGenerator], options: argparse.Namespace) -> None:
+def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator) -> None:
     """One volume of each gateway turns the journal over, and the others are idle."""
-    with start_loads(loads, "--active-volumes", 1, "--sizes", "16K", "--write-percent", 100,
-                     "--rate", CLOUD_WRITES_PER_SECOND) as runs:
-        for run in runs:
-            run.wait_for_increase("write_count", 10 * CLOUD_WRITES_PER_SECOND)
-        counters, _ = measure_interval(cluster, options.seconds)
-        for run in runs:
-            run.stop()
+    busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
+    counters = read_counters(cluster)
+    written_bytes = busy_load.fill_volumes("--sizes", "32K", "--passes", 2)["total"]["writes"]["bytes"]
+    counters = read_counters(cluster) - counters
     carried_bytes = counters["flush.blocks_carried"] * BLOCK_BYTES + counters["checkpoint.bytes_carried"]
     print(f"Carry-forward: {carried_bytes / counters['checkpoint.carried']:.0f} bytes per idle volume and length of "
-          f"the journal, {carried_bytes / counters['bytes_sent'] * 1.5:.1%} of the gateways' traffic", flush=True)
+          f"the journal, or {carried_bytes / written_bytes:.2f} bytes per byte that the clients write", flush=True)
 
 
 def main(arguments: list[str]) -> None:
@@ -122,18 +119,23 @@ def main(arguments: list[str]) -> None:
         loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
                                cluster.directory.parent / f"load{index}", options.strew_load)
                  for index, uri in enumerate(uris)]
-        base_memory_bytes = measure_idle_cost(cluster, "No volume attached", 3)
-        run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "32K", "--depth", 1, "--timeout", 120)
-        run_loads("Cloud load", loads, "--preset", "cloud", "--volume-skew", 0.5, "--duration", options.seconds,
+        # A gateway keeps the heap that its journal and its flushes have used, however few volumes it has.
+        busy_uris = [cluster.create_volume(f"busy{index}", BUSY_VOLUME_BYTES, f"gateway{index}")
+                     for index in range(options.gateways)]
+        busy_load = LoadGenerator(busy_uris, cluster.directory.parent / "busy", options.strew_load)
+        busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
+        base_memory_bytes = measure_idle_cost(cluster, "One volume per gateway", options.seconds)
+        run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "16K", "--passes", 0.125, "--depth", 1)
+        run_loads("Cloud load", loads, "--preset", "cloud", "--duration", options.seconds,
                   "--rate", options.iops / options.gateways)
-        measure_carry_forward(cluster, loads, options)
+        measure_carry_forward(cluster, busy_load)
         with start_loads(loads, "--preset", "verify", "--sizes", "4K", "--passes", 0, "--rate", 0.01) as runs:
             for run in runs:
                 run.wait_for_increase("read_count", 0)
             memory_bytes = measure_idle_cost(cluster, "All connected and idle", options.seconds)
-            print(f"An idle volume costs {(memory_bytes - base_memory_bytes) / options.volumes / KIB:.1f} KiB")
+            print(f"An idle volume adds {(memory_bytes - base_memory_bytes) / options.volumes / KIB:.1f} KiB")
             time_commands(cluster, options.volumes)
-        run_loads("Verify", loads, "--preset", "verify", "--depth", 1, "--timeout", 120)
+        run_loads("Verify", loads, "--preset", "verify", "--depth", 1)
         create_volumes(cluster, range(options.volumes, options.catalog_volumes))
         time_commands(cluster, options.catalog_volumes)
         print(f"The controllers use {read_memory_bytes(cluster, 'controller') >> 20} MiB")

@@ -26,6 +26,11 @@ struct ChunkClientSettings {
   Duration min_avoidance = 100ms;
   Duration max_avoidance = 2s;
 
+  // GC treats this share of each disk's space as taken, so that garbage leaves it free for a rebuild. It is 0 because
+  // it raises write amplification, and GC makes room during a rebuild anyway. Set it where a machine holds several
+  // percent of the cluster and its rebuild must not wait for GC (journal/garbage-collection.md).
+  uint32_t spare_capacity_percent = 0;
+
   size_t max_write_attempts = 4;
   // Fragments that are still being written after their write_chunk has returned. Beyond this the oldest are left to
   // repair.

@@ -10,6 +10,9 @@ namespace {
 
 // Sampling stops at this many ranges that have 12 healthy disks, or at kMaxSampleCount.
 constexpr size_t kComparedRangeCount = 4;
+// On a nearly full cluster an even fill is worth more comparisons, because GC works to keep room on the fullest disks.
+constexpr size_t kComparedRangeCountWhenFull = 24;
+constexpr double kNearlyFullFreeFraction = 0.05;
 constexpr size_t kMaxSampleCount = 64;
 constexpr size_t kMaxScannedRangeCount = 1024;
 constexpr Duration kPredictionLifetime = 100ms;
@@ -95,7 +98,9 @@ Result<WriteTarget> PositionChooser::choose_target(wire::TrafficClass traffic_cl
   Runtime& runtime = context_.runtime;
   ClassState& state = class_states_[traffic_class];
   Search search(context_, traffic_class, fragment_bytes);
-  for (size_t count = 0; count < kMaxSampleCount && search.get_perfect_count() < kComparedRangeCount; ++count) {
+  const size_t compared_count =
+      free_fraction_ < kNearlyFullFreeFraction ? kComparedRangeCountWhenFull : kComparedRangeCount;
+  for (size_t count = 0; count < kMaxSampleCount && search.get_perfect_count() < compared_count; ++count) {
     search.consider_position(draw_position());
   }
   if (!search.has_target()) search.consider_position(state.last_position);
@@ -152,12 +157,14 @@ double PositionChooser::get_free_fraction() {
 double PositionChooser::compute_free_fraction() {
   if (has_error(check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace)) return 0;
   const TimePoint now = context_.runtime.now();
+  const double open_fraction = 1 - context_.settings.spare_capacity_percent / 100.0;
   std::vector<double> fills;
   for (const auto& [id, disk] : context_.view.get_disks()) {
     const uint64_t reserved_bytes = get_reserved_bytes(disk.capacity_bytes(), wire::TRAFFIC_CLIENT);
     if (disk.state() != wire::DISK_UP || disk.capacity_bytes() <= reserved_bytes) continue;
     const auto used_bytes = static_cast<double>(context_.monitor.estimate_used_bytes(disk, now));
-    fills.push_back(std::min(1.0, used_bytes / static_cast<double>(disk.capacity_bytes() - reserved_bytes)));
+    const double open_bytes = static_cast<double>(disk.capacity_bytes() - reserved_bytes) * open_fraction;
+    fills.push_back(std::min(1.0, used_bytes / open_bytes));
   }
   if (fills.empty()) return 1;
   const auto fullest_count = static_cast<ptrdiff_t>(divide_rounding_up(fills.size(), 4));

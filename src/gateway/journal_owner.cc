@@ -11,7 +11,7 @@ constexpr Duration kMinHeartbeatInterval = 25ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kCatalogInterval = 500ms;
 constexpr Duration kRetryDelay = 100ms;
-constexpr int kMaxUsagesPerHeartbeat = 1024;
+constexpr size_t kMaxUsagesPerHeartbeat = 1024;
 
 }  // namespace
 
@@ -214,7 +214,13 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
   meter_.fill_heartbeat(request);
-  for (const auto& [id, volume] : engine_.get_volumes()) {
+  // The volumes take turns, so that a heartbeat does not hold up the event loop.
+  const VolumeMap& volumes = engine_.get_volumes();
+  auto next = volumes.upper_bound(last_usage_volume_);
+  for (size_t count = 0; count < std::min(volumes.size(), kMaxUsagesPerHeartbeat); ++count) {
+    if (next == volumes.end()) next = volumes.begin();
+    const auto& [id, volume] = *next++;
+    last_usage_volume_ = id;
     if (volume->get_phase() != Volume::Phase::kServing) continue;
     const VolumeUsage usage = get_usage(*volume);
     const auto [reported, is_new] = reported_usages_.try_emplace(id, usage);
@@ -224,7 +230,6 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     entry.set_live_bytes(usage.live_bytes);
     entry.set_stored_bytes(usage.stored_bytes);
     entry.set_snapshot_bytes(usage.snapshot_bytes);
-    if (request.usages_size() == kMaxUsagesPerHeartbeat) break;
   }
   return request;
 }

@@ -77,6 +77,7 @@ class JournalOwner {
   uint64_t catalog_cursor_ = 0;
   TimePoint last_heartbeat_time_;
   std::map<VolumeId, VolumeUsage> reported_usages_;
+  VolumeId last_usage_volume_{};
   Event catalog_changed_;
   TaskScope tasks_;
 };

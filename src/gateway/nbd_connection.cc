@@ -8,6 +8,8 @@ namespace strew::nbd {
 namespace {
 
 constexpr size_t kMaxDescriptorCount = 8192;
+// A connection whose requests are this far apart waits with a small buffer, since most connections are idle.
+constexpr Duration kSlowClientInterval = 5ms;
 constexpr Duration kFailureLogInterval = 1s;
 
 uint64_t get_transfer_bytes(const Request& request) {
@@ -119,7 +121,11 @@ void Connection::drop_requests() {
 // closing a TCP socket that has unread input resets it, which may discard replies.
 Task<Result<>> Connection::receive_requests() {
   Session& session = *export_.session;
-  while (true) {
+  for (TimePoint wait_time{};;) {
+    if (reader_.get_buffered().empty()) {
+      const TimePoint previous_wait_time = std::exchange(wait_time, runtime_.now());
+      if (wait_time - previous_wait_time > kSlowClientInterval) reader_.release_buffer();
+    }
     if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await reader_.fill(sizeof(Request)));
     const auto request = consume_structure<Request>(reader_);
     if (request.magic != kRequestMagic) {

@@ -9,19 +9,23 @@
 
 namespace strew {
 
-// Journals may use the last byte. Each step below is 1% of the capacity, and at least two full fragments.
+// Journals may use the last byte. The shares are small, because checksums, indexes, journals and the disk's metadata
+// already take 2 to 3%, and each further percent adds 5% to GC's work on a cluster that is 80% full. A small disk
+// reserves a number of full fragments instead.
 inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass traffic_class) {
-  const uint64_t step_bytes = std::max(capacity_bytes / 100, kMiB + 64 * kKiB);
+  const auto get_reserve = [&](uint64_t per_mille, uint64_t fragment_count) {
+    return std::max(capacity_bytes / 1000 * per_mille, fragment_count * (kMiB / 2 + 32 * kKiB));
+  };
   switch (traffic_class) {
     case wire::TRAFFIC_REPAIR_3_LOST:
     case wire::TRAFFIC_REPAIR_2_LOST:
     case wire::TRAFFIC_REPAIR_1_LOST:
     case wire::TRAFFIC_FLUSH:
-      return 3 * step_bytes;
+      return get_reserve(20, 6);
     case wire::TRAFFIC_GC:  // GC must run when all else is refused, because it frees space.
-      return 2 * step_bytes;
+      return get_reserve(15, 4);
     default:
-      return 5 * step_bytes;
+      return get_reserve(30, 10);
   }
 }
 

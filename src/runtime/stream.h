@@ -19,6 +19,11 @@ class StreamReader {
   // Valid until the next fill or read.
   Bytes get_buffered() const { return buffer_.span().subspan(begin_, end_ - begin_); }
   void consume(size_t size) { begin_ += size; }
+  // Returns to the smallest buffer. Requires that nothing is buffered.
+  void release_buffer() {
+    buffer_ = {};
+    begin_ = end_ = receive_bytes_ = 0;
+  }
 
   // Returns the next size bytes in a buffer of their own, which is block-aligned from 64 KiB up.
   Task<Result<Buffer>> read(size_t size);

@@ -28,8 +28,9 @@ Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved) {
   for (const LiveExtent& live : moved) {
     const Extent target{live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset};
     chunk_offset += live.extent.blocks.get_count();
-    if (!volume.is_chunk_shared(live.extent.chunk.id)) {
-      append_unchanged_parts(volume, live.extent, target, pending, extents);
+    if (volume.is_chunk_shared(live.extent.chunk.id)) continue;
+    if (append_unchanged_parts(volume, live.extent, target, pending, extents)) {
+      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
     }
   }
   // A handoff needs an index that no longer changes.

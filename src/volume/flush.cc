@@ -9,26 +9,33 @@ constexpr uint64_t kMaxCarriedRecordBlocks = 64;
 
 struct FlushedBlock {
   uint64_t address;
-  uint64_t sequence;
   Buffer data;
+  bool was_flushing;  // Another flush has it too, and clears the mark.
 };
 
-// Returns the oldest blocks, as a whole number of chunks where there are enough, in address order.
-std::vector<FlushedBlock> select_blocks(const Memtable& memtable, uint64_t target_sequence, uint32_t chunk_blocks) {
-  std::vector<std::pair<uint64_t, uint64_t>> candidates;  // Sequence and address.
+// Marks and returns the oldest blocks, as a whole number of chunks where there are enough, in address order.
+std::vector<FlushedBlock> select_blocks(Memtable& memtable, uint64_t target_sequence, uint32_t chunk_blocks) {
+  std::vector<uint64_t> sequences;
+  sequences.reserve(memtable.size());
   size_t due_count = 0;
   for (const auto& [address, entry] : memtable) {
     if (entry.is_flushing) continue;
-    candidates.emplace_back(entry.sequence, address);
+    sequences.push_back(entry.sequence);
     if (entry.sequence < target_sequence) ++due_count;
   }
-  const size_t count = std::min<size_t>(candidates.size(), round_up(due_count, chunk_blocks));
-  std::ranges::nth_element(candidates, candidates.begin() + static_cast<ptrdiff_t>(count));
-  candidates.resize(count);
-  std::ranges::sort(candidates, {}, [](const auto& candidate) { return candidate.second; });
+  const size_t count = std::min<size_t>(sequences.size(), round_up(due_count, chunk_blocks));
+  if (count == 0) return {};
+  const auto last = sequences.begin() + static_cast<ptrdiff_t>(count) - 1;
+  std::ranges::nth_element(sequences, last);
+  const uint64_t last_sequence = *last;
+  ptrdiff_t last_batch_count = std::count(sequences.begin(), last + 1, last_sequence);
   std::vector<FlushedBlock> blocks;
   blocks.reserve(count);
-  for (const auto& [sequence, address] : candidates) blocks.push_back({address, sequence, memtable.at(address).data});
+  for (auto& [address, entry] : memtable) {
+    if (entry.sequence > last_sequence || entry.is_flushing) continue;
+    if (entry.sequence == last_sequence && --last_batch_count < 0) continue;
+    blocks.push_back({address, entry.data, std::exchange(entry.is_flushing, true)});
+  }
   return blocks;
 }
 
@@ -38,7 +45,8 @@ MemtableEntry* find_unchanged_entry(Memtable& memtable, const FlushedBlock& bloc
   return entry != memtable.end() && entry->second.data.data() == block.data.data() ? &entry->second : nullptr;
 }
 
-Task<Result<>> flush_chunk(Volume& volume, std::span<const FlushedBlock> blocks) {
+Task<Result<>> flush_chunk(Volume& volume, std::span<const FlushedBlock> blocks,
+                           std::optional<ExtentObserver> on_written) {
   const Semaphore::Permit permit = co_await volume.get_context().flush_slots.acquire();
   BufferChain data;
   data.reserve(blocks.size());
@@ -46,16 +54,42 @@ Task<Result<>> flush_chunk(Volume& volume, std::span<const FlushedBlock> blocks)
   CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_FLUSH));
 
   const BlockSet pending = volume.get_state().get_pending_memtable_changes();
-  std::vector<Extent> extents;
+  std::vector<Extent> all;
+  std::vector<Extent> unchanged;
+  unchanged.reserve(blocks.size());
   for (uint32_t offset = 0; offset < blocks.size(); ++offset) {
-    const BlockRange range{blocks[offset].address, blocks[offset].address + 1};
-    if (find_unchanged_entry(volume.get_state().get_memtable(), blocks[offset]) != nullptr &&
-        !pending.overlaps(range)) {
-      append_extent(extents, {range, Extent::Kind::kStored, written.chunk, offset});
+    const FlushedBlock& block = blocks[offset];
+    const Extent extent{{block.address, block.address + 1}, Extent::Kind::kStored, written.chunk, offset};
+    if (on_written) append_extent(all, extent);
+    if (find_unchanged_entry(volume.get_state().get_memtable(), block) != nullptr && !pending.overlaps(extent.blocks)) {
+      append_extent(unchanged, extent);
     }
   }
+  if (on_written) (*on_written)(all);
   volume.get_runtime().count_event("flush.blocks_written", blocks.size());
-  co_return co_await volume.commit_chunk(RecordType::kMapping, std::move(written), std::move(extents));
+  co_return co_await volume.commit_chunk(RecordType::kMapping, std::move(written), std::move(unchanged));
+}
+
+// Requires marked blocks in address order.
+Task<Result<>> flush_blocks(Volume& volume, std::vector<FlushedBlock> blocks,
+                            std::optional<ExtentObserver> on_written) {
+  const ScopeExit unmark([&] {
+    for (const FlushedBlock& block : blocks) {
+      MemtableEntry* entry = find_unchanged_entry(volume.get_state().get_memtable(), block);
+      if (entry != nullptr && !block.was_flushing) entry->is_flushing = false;
+    }
+    volume.get_progress().notify_all();
+  });
+  const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
+  std::vector<Task<Result<>>> flushes;
+  for (size_t first = 0; first < blocks.size(); first += chunk_blocks) {
+    const size_t count = std::min(chunk_blocks, blocks.size() - first);
+    flushes.push_back(flush_chunk(volume, std::span(blocks).subspan(first, count), on_written));
+  }
+  const std::vector<Result<>> results = co_await await_all(std::move(flushes));
+  volume.get_state().update_memtable_sequence();
+  for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
+  co_return {};
 }
 
 // Waits until every record that has been submitted is applied, so that no block is left in an old batch.
@@ -69,25 +103,17 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
 }  // namespace
 
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
-  Memtable& memtable = volume.get_state().get_memtable();
   const uint32_t chunk_blocks = volume.get_context().settings.chunk_blocks;
-  const std::vector<FlushedBlock> blocks = select_blocks(memtable, target_sequence, chunk_blocks);
-  for (const FlushedBlock& block : blocks) memtable.at(block.address).is_flushing = true;
-  const ScopeExit unmark([&] {
-    for (const FlushedBlock& block : blocks) {
-      if (MemtableEntry* entry = find_unchanged_entry(memtable, block)) entry->is_flushing = false;
-    }
-    volume.get_progress().notify_all();
-  });
-  std::vector<Task<Result<>>> flushes;
-  for (size_t first = 0; first < blocks.size(); first += chunk_blocks) {
-    flushes.push_back(
-        flush_chunk(volume, std::span(blocks).subspan(first, std::min<size_t>(chunk_blocks, blocks.size() - first))));
+  co_return co_await flush_blocks(
+      volume, select_blocks(volume.get_state().get_memtable(), target_sequence, chunk_blocks), std::nullopt);
+}
+
+Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
+  std::vector<FlushedBlock> blocks;
+  for (auto& [address, entry] : volume.get_state().get_memtable()) {
+    blocks.push_back({address, entry.data, std::exchange(entry.is_flushing, true)});
   }
-  const std::vector<Result<>> results = co_await await_all(std::move(flushes));
-  volume.get_state().update_memtable_sequence();
-  for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
-  co_return {};
+  co_return co_await flush_blocks(volume, std::move(blocks), on_written);
 }
 
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) {

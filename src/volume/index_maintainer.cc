@@ -13,6 +13,7 @@ constexpr uint64_t kMaxIdleOverlayBytes = 32 * kKiB;
 // An idle volume does not rewrite a base that is over this many times its overlay.
 constexpr uint64_t kMaxIdleMergeRatio = 64;
 constexpr Duration kInterval = 100ms;
+constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
 constexpr Duration kFailureDelay = 1s;
 
 }  // namespace
@@ -51,24 +52,25 @@ Task<> IndexMaintainer::maintain_index(std::shared_ptr<Volume> volume, bool shou
 Task<> IndexMaintainer::run() {
   TaskScope jobs(context_.services.runtime);
   while (true) {
-    co_await sleep_for(kInterval);
+    co_await sleep_for(std::max<Duration>(kInterval, kIntervalPerVolume * volumes_.size()));
     std::erase_if(activities_,
                   [&](const auto& entry) { return !entry.second.is_busy && !volumes_.contains(entry.first); });
     uint64_t overlay_bytes = 0;
     uint64_t unevictable_bytes = 0;
-    for (const auto& [id, volume] : volumes_) {
+    co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
       overlay_bytes += volume->get_state().get_index().get_overlay().get_memory_bytes();
       unevictable_bytes += volume->get_state().get_index().get_unevictable_bytes();
-    }
+    });
     context_.index_cache.set_unevictable_bytes(unevictable_bytes);
     const TimePoint now = context_.services.runtime.now();
-    for (const auto& [id, volume] : volumes_) {
+    co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
       VolumeIndex& index = volume->get_state().get_index();
-      Activity& activity = activities_[id];
+      Activity& activity = activities_[volume->get_id()];
       if (index.take_use_flag()) activity.last_use_time = now;
       if (activity.is_busy || volume->get_phase() != Volume::Phase::kServing ||
-          jobs.get_task_count() >= kMaxConcurrentJobs)
-        continue;
+          jobs.get_task_count() >= kMaxConcurrentJobs) {
+        return;
+      }
       const bool is_idle = now - activity.last_use_time > context_.settings.idle_timeout;
       const bool is_merge_due = should_merge(index, is_idle, overlay_bytes);
       if (is_merge_due || index.needs_resolution()) {
@@ -76,7 +78,7 @@ Task<> IndexMaintainer::run() {
       } else if (is_idle) {
         index.unload();
       }
-    }
+    });
   }
 }
 

@@ -71,17 +71,19 @@ std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> l
   return groups;
 }
 
-void append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
+bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
                             std::vector<Extent>& extents) {
+  bool has_changed = false;
   // With the same base, a block that is not in the overlay has not changed.
   volume.get_state().get_index().get_overlay().visit_extents(source.blocks, [&](const Extent& current) {
     if (current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)) {
       pending.visit_gaps(current.blocks, [&](BlockRange gap) { append_extent(extents, target.slice(gap)); });
     } else {
-      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
+      has_changed = true;
     }
     return true;
   });
+  return has_changed;
 }
 
 }  // namespace strew

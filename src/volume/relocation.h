@@ -19,8 +19,8 @@ Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live);
 std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> live, uint64_t group_blocks);
 
 // Appends the parts of target whose blocks the index still maps as source does, and that are not in pending. Requires
-// that the base of the index has not been replaced since source was looked up.
-void append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
+// that the base of the index has not been replaced since source was looked up. Returns whether any block has changed.
+bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
                             std::vector<Extent>& extents);
 
 }  // namespace strew
