@@ -53,9 +53,10 @@ def read_cpu_seconds(pids: dict[str, int]) -> dict[str, float]:
     return seconds
 
 
-def measure_load(cluster: LocalCluster, name: str, run_load: Callable[[], LoadResult]) -> JsonObject:
-    """Runs the load, and prints and returns its row of the results."""
-    pids = cluster.get_pids()
+def measure_load(cluster: LocalCluster, name: str, run_load: Callable[[], LoadResult],
+                 victim: str | None = None) -> JsonObject:
+    """Runs the load, and prints and returns its row of the results. victim is a process that the load kills."""
+    pids = {process: pid for process, pid in cluster.get_pids().items() if process != victim}
     initial_seconds = read_cpu_seconds(pids)
     result = run_load()
     cpu_seconds = {role: total - initial_seconds[role] for role, total in read_cpu_seconds(pids).items()}

@@ -54,7 +54,7 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
 
     counters = read_counters(cluster)
     row = measure_load(cluster, "machine_death" if victim else "healthy",
-                       lambda: parse_report(run_load(), "marked", options.seconds))
+                       lambda: parse_report(run_load(), "marked", options.seconds), victim)
     counters = read_counters(cluster) - counters
     figures = {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3 for kind in ("reads", "writes")} | {
         "write_amplification": compute_amplification(counters,

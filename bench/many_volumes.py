@@ -20,6 +20,7 @@ from bench.steady_state import BLOCK_BYTES, read_counters
 
 CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
+IDLE_TIMEOUT_SECONDS = 60
 SPAN_BYTES = 128 * KIB
 
 
@@ -100,19 +101,26 @@ def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> int:
     return memory_bytes
 
 
-def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator) -> None:
+def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator, kind: str) -> None:
     """One volume of each gateway turns the journal over, and the others are idle."""
     busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
     counters = read_counters(cluster)
     written_bytes = busy_load.fill_volumes("--sizes", "32K", "--passes", 2)["total"]["writes"]["bytes"]
     counters = read_counters(cluster) - counters
     carried_bytes = counters["flush.blocks_carried"] * BLOCK_BYTES + counters["checkpoint.bytes_carried"]
-    print(f"Carry-forward: {carried_bytes / counters['checkpoint.carried']:.0f} bytes per idle volume and length of "
-          f"the journal, or {carried_bytes / written_bytes:.2f} bytes per byte that the clients write", flush=True)
+    print(f"Carry-forward: {carried_bytes / counters['checkpoint.carried']:.0f} bytes per {kind} volume and length "
+          f"of the journal, or {carried_bytes / written_bytes:.2f} bytes per byte that the clients write", flush=True)
+
+
+def wait_for_idle_flushes(cluster: LocalCluster) -> None:
+    time.sleep(IDLE_TIMEOUT_SECONDS)
+    while measure_interval(cluster, 2)[0]["flush.idle_volume_flushed"] > 0:
+        pass
 
 
 def main(arguments: list[str]) -> None:
     options = parse_options(arguments)
+    options.set.append(f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s")
     with run_benchmark_cluster(options) as cluster:
         names = create_volumes(cluster, range(options.volumes))
         uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
@@ -128,7 +136,9 @@ def main(arguments: list[str]) -> None:
         run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "16K", "--passes", 0.125, "--depth", 1)
         run_loads("Cloud load", loads, "--preset", "cloud", "--duration", options.seconds,
                   "--rate", options.iops / options.gateways)
-        measure_carry_forward(cluster, busy_load)
+        measure_carry_forward(cluster, busy_load, "recently written")
+        wait_for_idle_flushes(cluster)
+        measure_carry_forward(cluster, busy_load, "idle")
         with start_loads(loads, "--preset", "verify", "--sizes", "4K", "--passes", 0, "--rate", 0.01) as runs:
             for run in runs:
                 run.wait_for_increase("read_count", 0)

@@ -138,6 +138,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_size("gateway.merge_bandwidth", config.gateway.volume.merge_bytes_per_second, 0),
       bind_count("gateway.copy_threads", config.gateway_copy_thread_count, 0, 64),
       bind_count("gateway.spare_capacity_percent", config.gateway.chunk_client.spare_capacity_percent, 0, 99),
+      bind_duration("gateway.idle_timeout", config.gateway.volume.idle_timeout),
       bind_count("gateway.threads", config.gateway_thread_count, 1, 64),
       bind_duration("gateway.write_timeout", config.gateway.write_timeout),
       bind_duration("gateway.read_timeout", config.gateway.read_timeout),

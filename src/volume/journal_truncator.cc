@@ -9,6 +9,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentVolumes = 256;
+constexpr size_t kMaxConcurrentIdleVolumes = 64;
 constexpr uint64_t kEncodedExtentBytes = 16;
 // Carrying an extent forward takes about as much processor time as carrying this many bytes of blocks.
 constexpr uint64_t kExtentCostBytes = 128;
@@ -77,11 +78,12 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
   VolumeState& state = volume->get_state();
   // A volume that is being adopted or handed off writes no chunks here.
   const auto can_write_chunks = [&] { return volume->get_phase() == Volume::Phase::kServing; };
+  const bool is_idle = volume->is_write_idle(context_.services.runtime.now());
   bool has_failed = false;
   state.update_memtable_sequence();
   if (state.get_memtable_sequence() < target.sequence) {
     const bool should_flush =
-        can_write_chunks() && !reserve_carry(state.get_memtable().size() * kBlockBytes, target.sequence);
+        can_write_chunks() && (is_idle || !reserve_carry(state.get_memtable().size() * kBlockBytes, target.sequence));
     if (should_flush) has_failed = !co_await flush_memtable(*volume, target.sequence);
     if (!should_flush || (has_failed && target.must_advance)) {
       const Semaphore::Permit permit = co_await reserve_carry_slots(state.get_memtable().size() * kBlockBytes);
@@ -92,8 +94,8 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
   if (state.get_index_sequence() < target.sequence) {
     const uint64_t change_bytes = state.get_index_changes().extent_count * kEncodedExtentBytes;
     const uint64_t cost_bytes = state.get_index_changes().extent_count * kExtentCostBytes;
-    const bool should_write =
-        can_write_chunks() && (cost_bytes > kMaxCarryCostBytes || !reserve_carry(change_bytes, target.sequence));
+    const bool should_write = can_write_chunks() && (cost_bytes > (is_idle ? 0 : kMaxCarryCostBytes) ||
+                                                     !reserve_carry(change_bytes, target.sequence));
     const bool has_write_failed = should_write && !co_await write_checkpoint(*volume);
     if (!should_write || (has_write_failed && target.must_advance)) {
       const Semaphore::Permit permit = co_await reserve_carry_slots(cost_bytes);
@@ -111,11 +113,17 @@ Task<> JournalTruncator::run() {
   while (true) {
     const Target target = choose_target(truncate());
     std::vector<std::shared_ptr<Volume>> due;
+    std::vector<std::shared_ptr<Volume>> idle;
+    const TimePoint now = context_.services.runtime.now();
     for (const auto& [id, volume] : volumes_) {
       // The adoption itself carries a recovered volume forward.
       const bool is_due_for_adoption = volume->get_needed_sequence() == kRecoveredSequence;
-      if (!is_due_for_adoption && volume->get_needed_sequence() < target.sequence && !busy_volumes_.contains(id)) {
+      if (is_due_for_adoption || busy_volumes_.contains(id)) continue;
+      if (volume->get_needed_sequence() < target.sequence) {
         due.push_back(volume);
+      } else if (idle.size() < kMaxConcurrentIdleVolumes && !volume->get_state().get_memtable().empty() &&
+                 volume->is_write_idle(now) && volume->get_phase() == Volume::Phase::kServing) {
+        idle.push_back(volume);
       }
     }
     std::ranges::stable_sort(due, {}, &Volume::get_needed_sequence);
@@ -123,7 +131,16 @@ Task<> JournalTruncator::run() {
       if (jobs.get_task_count() >= kMaxConcurrentVolumes || context_.journal.is_stalled()) break;
       jobs.spawn(advance_volume(volume, target));
     }
+    for (const std::shared_ptr<Volume>& volume : idle) {
+      if (jobs.get_task_count() >= kMaxConcurrentIdleVolumes || context_.journal.is_stalled() ||
+          !context_.services.chunks.check_writable(wire::TRAFFIC_CLIENT)) {
+        break;
+      }
+      context_.services.runtime.count_event("flush.idle_volume_flushed");
+      jobs.spawn(advance_volume(volume, {context_.journal.get_first_unacknowledged()}));
+    }
     due.clear();
+    idle.clear();
     const bool was_busy = jobs.get_task_count() > 0;
     co_await sleep_for(std::max<Duration>(kMinInterval, kIntervalPerVolume * volumes_.size()));
     if (!was_busy || jobs.get_task_count() > 0) co_await has_work_.wait(context_.services.runtime.now() + kMaxInterval);

@@ -1,7 +1,8 @@
 // Keeps the journal at half its limit, and off failed disks, by making volumes stop needing its oldest batches.
 //
 // Blocks stay in the memtable for as long as the journal can hold them, so that overwrites are absorbed and chunks are
-// as full as they can be. Small remainders are carried forward instead of becoming short chunks.
+// as full as they can be. Small remainders are carried forward instead of becoming short chunks, until their
+// volume is idle.
 #pragma once
 
 #include <deque>

@@ -36,7 +36,7 @@ struct VolumeSettings {
   // The extents in a page of an index, and the fewest changes that are merged into pages.
   uint32_t index_page_extents = 512;
   uint64_t min_merged_extents = 8192;
-  // After this long without a request, a volume gives up the memory of its index.
+  // After this long without a request, a volume flushes its memtable and gives up the memory of its index.
   Duration idle_timeout = 5min;
   // The interval between sweep records of a volume that changes, after a missed delete and otherwise.
   Duration prompt_sweep_interval = 10s;

@@ -91,6 +91,8 @@ class Volume {
     });
   }
   size_t get_write_count() const { return write_count_; }
+  void set_last_write_time(TimePoint time) { last_write_time_ = time; }
+  bool is_write_idle(TimePoint now) const { return now - last_write_time_ > context_->settings.idle_timeout; }
 
   // Appends the record to the journal and returns its batch. Gives kSessionEnded if the volume is closed.
   Result<uint64_t> submit(Record record, std::shared_ptr<const void> pin = nullptr);
@@ -137,6 +139,7 @@ class Volume {
   Semaphore checkpoint_lock_{1};
   Semaphore base_lock_{1};
   size_t write_count_ = 0;
+  TimePoint last_write_time_ = get_runtime().now();
   bool has_submitted_ = false;
   bool has_unchecked_chunks_ = true;
   uint32_t next_chunk_sequence_ = 0;

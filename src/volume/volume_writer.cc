@@ -25,12 +25,13 @@ Result<> check_admission(VolumeContext& context, bool is_trim) {
 
 // Returns the back-pressure on a write of size_bytes. Trims have none.
 Duration reserve_write(Volume& volume, uint64_t size_bytes) {
+  const TimePoint now = volume.get_runtime().now();
+  volume.set_last_write_time(now);
   if (size_bytes == 0) return {};
   VolumeContext& context = volume.get_context();
   const double journal_fill =
       static_cast<double>(context.journal.get_length_bytes()) / static_cast<double>(context.journal.get_length_limit());
-  const Duration delay = context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), journal_fill,
-                                                     volume.get_runtime().now());
+  const Duration delay = context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), journal_fill, now);
   if (delay > Duration()) volume.get_runtime().count_event("volume.write_paced");
   return delay;
 }
