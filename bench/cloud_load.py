@@ -26,7 +26,8 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--open-percent", type=int, default=8,
                         help="the share of each sparse disk that GC treats as its capacity, which saves memory")
     parser.add_argument("--iops-per-machine", type=int, nargs="+", default=[1500], help="several are run in turn")
-    parser.add_argument("--volumes", type=int, default=96)
+    parser.add_argument("--burst-factors", type=int, nargs="+", default=[100], help="0 is for no bursts")
+    parser.add_argument("--volumes", type=int, default=480)
     parser.add_argument("--volume-skew", type=float, default=0.5, help="the Zipf exponent of the volumes' rates")
     parser.add_argument("--live-percent", type=float, default=70, help="of the usable capacity")
     parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
@@ -36,13 +37,14 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
 
 
 def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, iops_per_machine: int,
-                victim: str | None = None) -> JsonObject:
+                burst_factor: int, victim: str | None = None) -> JsonObject:
     """Kills the victim, if any, at the start of the measurement."""
     report: JsonObject = {}
 
     def run_load() -> JsonObject:
         with load.start("--preset", "cloud", "--rate", iops_per_machine * MACHINE_COUNT, "--threads",
-                        options.load_threads, "--volume-skew", options.volume_skew) as run:
+                        options.load_threads, "--volume-skew", options.volume_skew,
+                        "--burst-factor", burst_factor) as run:
             time.sleep(WARMUP_SECONDS)
             with run.mark_interval():
                 start_time = time.monotonic()
@@ -56,7 +58,8 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
     row = measure_load(cluster, "machine_death" if victim else "healthy",
                        lambda: parse_report(run_load(), "marked", options.seconds), victim)
     counters = read_counters(cluster) - counters
-    figures = {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3 for kind in ("reads", "writes")} | {
+    figures = {"burst_factor": burst_factor} | {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3
+                                                for kind in ("reads", "writes")} | {
         "write_amplification": compute_amplification(counters,
                                                      report["total"]["writes"]["bytes"])["write_amplification"],
         "paced_writes": counters["volume.write_paced"], "blocked_writes": counters["volume.write_delayed"]}
@@ -77,10 +80,11 @@ def main(arguments: list[str]) -> None:
             load, max(options.iops_per_machine) * MACHINE_COUNT, options.aging_passes * volume_bytes * options.volumes,
             "--volume-skew", options.volume_skew, *threads)))
         cluster.set_throttle(DISK_BYTES_PER_SECOND, LINK_BYTES_PER_SECOND)
-        rows = [measure_run(cluster, load, options, rate)
-                for rate in options.iops_per_machine for _ in range(options.runs)]
+        rows = [measure_run(cluster, load, options, rate, burst_factor)
+                for rate in options.iops_per_machine for burst_factor in options.burst_factors for _ in range(options.runs)]
         victim = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
-        rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], victim))
+        rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], options.burst_factors[-1],
+                                victim))
         load.verify_volumes("--depth", 1, *threads)
     if options.output:
         options.output.write_text(json.dumps(rows))
