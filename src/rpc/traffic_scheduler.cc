@@ -40,9 +40,15 @@ void TrafficScheduler::Permit::release(bool is_complete) {
 void TrafficScheduler::enqueue(Request& request) {
   if (in_flight_bytes_ == 0 && !was_last_piece_partial_) estimator_.start_sample(executor_.now());
   IntrusiveList<Request>& queue = queues_[std::to_underlying(request.transfer.priority)];
-  queue.insert(std::ranges::find_if(
-                   queue, [&](const Request& other) { return other.transfer.sequence > request.transfer.sequence; }),
-               request);
+  auto position = queue.end();
+  // A transfer that is in progress is near the front, and a new one belongs at the back.
+  if (!queue.empty() && queue.back().transfer.sequence > request.transfer.sequence) {
+    position = std::ranges::find_if(
+        queue, [&](const Request& other) { return other.transfer.sequence > request.transfer.sequence; });
+  }
+  queue.insert(position, request);
+  if (first_flow_ == nullptr) first_flow_ = request.transfer.flow;
+  if (first_flow_ != request.transfer.flow) has_several_flows_ = true;
   dispatch();
 }
 
@@ -73,7 +79,7 @@ TrafficScheduler::Request* TrafficScheduler::select_request(Priority first, Prio
     for (Request& request : queues_[index]) {
       const Flow& flow = *request.transfer.flow;
       if (flow.overdue_count > 0) continue;
-      if (flow.in_flight_bytes == 0) return &request;
+      if (flow.in_flight_bytes == 0 || !has_several_flows_) return &request;
       if (best == nullptr || flow.in_flight_bytes < best->transfer.flow->in_flight_bytes) best = &request;
     }
     if (best != nullptr) return best;

@@ -132,6 +132,8 @@ class TrafficScheduler {
   std::array<double, kFloorCount> floor_credit_bytes_{};
   size_t in_flight_bytes_ = 0;  // Without overdue pieces.
   TimePoint overload_end_time_ = TimePoint::min();
+  const Flow* first_flow_ = nullptr;
+  bool has_several_flows_ = false;  // A disk has one flow and long queues, which then need no scan.
   bool is_probing_ = false;
   bool was_last_piece_partial_ = false;  // Its remainder is about to be requested.
 };
