@@ -15,8 +15,9 @@ namespace strew {
 namespace {
 
 constexpr unsigned kMaxOperationCount = 64;
-// After copying this much inline, a device lets the loop poll for I/O.
-constexpr uint64_t kMaxInlineBytesPerPoll = kMiB;
+// After copying this much inline, a device lets the loop poll for I/O before its next large operation.
+constexpr uint64_t kMaxInlineBytesPerPoll = 512 * kKiB;
+constexpr uint64_t kMaxSmallOperationBytes = 16 * kKiB;
 
 struct OpenFile {
   std::string path;
@@ -25,6 +26,7 @@ struct OpenFile {
   uint64_t size_bytes = 0;
   bool is_in_memory = false;
   Semaphore operation_slots{kMaxOperationCount};
+  Semaphore inline_turn{1};
 };
 
 Result<uint64_t> get_current_size(const OpenFile& file, const struct statx& status) {
@@ -139,7 +141,12 @@ class LinuxDevice final : public Device {
     }
     IoRing::Request request(ring_, file_);
     request->buffers = std::move(buffers);
-    if (!file_->is_in_memory) request->permit = co_await file_->operation_slots.acquire();
+    if (!file_->is_in_memory) {
+      request->permit = co_await file_->operation_slots.acquire();
+    } else if (size > kMaxSmallOperationBytes) {
+      const Semaphore::Permit turn = co_await file_->inline_turn.acquire();
+      if (has_used_inline_budget()) co_await yield_to_io();
+    }
     for (size_t transferred = 0; transferred < size;) {
       request->describe_buffers(transferred);
       ssize_t result = 0;
@@ -157,8 +164,12 @@ class LinuxDevice final : public Device {
       }
       transferred += result;
     }
-    if (file_->is_in_memory && inline_bytes_ > kMaxInlineBytesPerPoll) co_await yield_to_io();
+    if (file_->is_in_memory && size <= kMaxSmallOperationBytes && has_used_inline_budget(2)) co_await yield_to_io();
     co_return {};
+  }
+
+  bool has_used_inline_budget(uint64_t factor = 1) const {
+    return last_poll_count_ == ring_.get_poll_count() && inline_bytes_ >= factor * kMaxInlineBytesPerPoll;
   }
 
   ssize_t transfer_inline(int opcode, uint64_t offset, std::span<const iovec> vectors) {
