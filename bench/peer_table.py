@@ -47,10 +47,10 @@ AGED_WORKLOADS = {
 ROW_NAMES = [*FRESH_WORKLOADS, *AGED_WORKLOADS, "pause", "rebuild"]
 
 
-def run_strew_load(load: LoadGenerator, workload: Workload, seconds: float, *options: object) -> LoadResult:
+def run_strew_load(load: LoadGenerator, thread_count: int, workload: Workload, seconds: float, *options: object) -> LoadResult:
     return parse_report(load.run("--sizes", workload.size, "--pattern", workload.pattern, "--depth", workload.depth,
                                  "--write-percent", workload.write_percent, "--duration", seconds,
-                                 "--active-volumes", workload.volume_count, "--threads", 4, *options))
+                                 "--active-volumes", workload.volume_count, "--threads", thread_count, *options))
 
 
 def run_fio(uris: list[str], workload: Workload, seconds: float) -> LoadResult:
@@ -89,7 +89,7 @@ def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator
     load = LoadGenerator(uris, cluster.directory.parent / "load", options.strew_load)
     load.fill_volumes("--threads", 4)
     run_workload: Callable[[Workload, float], LoadResult] = (
-        partial(run_fio, uris) if options.generator == "fio" else partial(run_strew_load, load))
+        partial(run_fio, uris) if options.generator == "fio" else partial(run_strew_load, load, options.load_threads))
 
     def measure_workloads(workloads: dict[str, Workload]) -> Iterator[JsonObject]:
         for name in filter(options.rows.__contains__, workloads):
@@ -98,8 +98,8 @@ def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator
 
     yield from measure_workloads(FRESH_WORKLOADS)
     if options.aging_seconds > 0 and not options.rows.isdisjoint(AGED_WORKLOADS):
-        row = measure_load(cluster, "aging", partial(run_strew_load, load, AGED_WORKLOADS["write_peak"],
-                                                     options.aging_seconds, "--passes", 2))
+        row = measure_load(cluster, "aging", partial(run_strew_load, load, options.load_threads,
+                                                     AGED_WORKLOADS["write_peak"], options.aging_seconds, "--passes", 2))
         row["passes"] = round(row["mb_per_second"] * 1e6 * row["seconds"] / (VOLUME_COUNT * volume_mib * MIB), 2)
         print(f"The live data was overwritten {row['passes']} times", flush=True)
         yield row
@@ -125,6 +125,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
                         help="fio checks no reads, and skips the rows with faults")
     parser.add_argument("--rows", nargs="+", choices=ROW_NAMES, default=ROW_NAMES, metavar="ROW",
                         help=" ".join(ROW_NAMES))
+    parser.add_argument("--load-threads", type=int, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--aging-seconds", type=float, default=1800,
                         help="limits the two passes of random writes that bring GC to its steady state")

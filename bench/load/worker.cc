@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <numeric>
 #include <thread>
 
 #include "load/block_content.h"
@@ -21,8 +20,8 @@ constexpr Duration kReconnectTimeout = 15s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr size_t kMaxBacklog = 1 << 20;
 constexpr size_t kMaxUnsentBytes = 256 * 1024;
-// Above this many arrivals per second, a sleep until the next one would cost more than it saves.
-constexpr double kMinPollingRate = 30'000;
+// Above this many requests per maintenance interval, sleeping between them would cost more than it saves.
+constexpr uint64_t kMinPollingRequestCount = 150;
 constexpr int kMaxArrivalsPerPoll = 4096;  // Keeps I/O going when the rate exceeds what the thread can schedule.
 constexpr uint64_t kMaxLoggedBlocks = 20;
 
@@ -56,7 +55,6 @@ Worker::Worker(const WorkerSettings& settings, std::vector<Volume*> volumes, con
       watch_connection(endpoint);
     }
   }
-  is_polling_ = std::reduce(rates.begin(), rates.end()) >= kMinPollingRate;
   if (settings.rate > 0) schedule_.emplace(std::move(rates), settings.workload.burst_factor, start_time, ~seed);
 }
 
@@ -70,6 +68,7 @@ void Worker::run() {
       if (control_.is_stopping) drain_deadline = std::min(drain_deadline, now + to_duration(settings_.timeout_seconds));
       if (now > drain_deadline || !has_work()) break;
       if (settings_.should_reconnect) reconnect_endpoints();
+      is_polling_ = std::exchange(recent_request_count_, 0) >= kMinPollingRequestCount;
       maintenance_time = now + kMaintenanceInterval;
     }
     if (schedule_) schedule_arrivals();
@@ -168,6 +167,7 @@ void Worker::poll_connections(TimePoint deadline) {
   const Duration remaining = std::min(deadline - Clock::now(), kMaintenanceInterval);
   const timespec timeout{.tv_nsec = is_polling_ ? 0 : std::max(remaining, Duration(0)) / 1ns};
   const int event_count = epoll_pwait2(epoll_descriptor_, events.data(), events.size(), &timeout, nullptr);
+  if (is_polling_ && event_count == 0) std::this_thread::yield();
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     Endpoint& endpoint = *static_cast<Endpoint*>(event.data.ptr);
     mark_ready(*endpoint.volume);
@@ -218,6 +218,7 @@ void Worker::verify_block(Volume& volume, uint64_t block_index, LogicalTime star
 }
 
 void Worker::record_request(const Request& request, std::string_view error) {
+  ++recent_request_count_;
   statistics_.record(request, Clock::now(), error);
   if (error.empty()) {
     ++(request.is_write ? progress_.write_count : progress_.read_count);
