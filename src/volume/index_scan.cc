@@ -26,6 +26,7 @@ Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const
       return ++visited_count % kExtentsPerYield != 0;
     });
     if (needs_page) {
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): a merge may replace the base during the load.
       const std::shared_ptr<IndexBase> base = index.get_base();
       const Result<> loaded = co_await index.load_pages(cursor, kScanPageCount);
       if (!loaded && base == index.get_base()) co_return loaded;
