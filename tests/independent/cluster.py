@@ -12,7 +12,6 @@ from pathlib import Path
 GATEWAY_COUNT = 3
 DISK_GRACE_SECONDS = 8
 MACHINE_GRACE_SECONDS = 15
-WRITE_TIMEOUT_SECONDS = 10
 COMMAND_TIMEOUT_SECONDS = 240
 
 
@@ -69,7 +68,7 @@ class Cluster:
         self.run_local_command(
             "up", "--machines", machine_count, "--disks-per-machine", 2, "--disk-size", "128M",
             "--gateways", GATEWAY_COUNT, "--disk-grace-period", f"{DISK_GRACE_SECONDS}s",
-            "--machine-grace-period", f"{MACHINE_GRACE_SECONDS}s", "--write-timeout", f"{WRITE_TIMEOUT_SECONDS}s",
+            "--machine-grace-period", f"{MACHINE_GRACE_SECONDS}s",
             "--set", f"gateway.code={code}", "--set", "gateway.merge_age=10s",
             "--set", "controller.rebalance_delay=2s", *(f"--set={setting}" for setting in settings),
             *(["--base-port", base_port] if base_port else []))

@@ -9,8 +9,7 @@ from pathlib import Path
 
 from tests.independent import checker
 from tests.independent.client import BlockingClient
-from tests.independent.cluster import (
-    DISK_GRACE_SECONDS, MACHINE_GRACE_SECONDS, WRITE_TIMEOUT_SECONDS, CheckFailure, wait_until)
+from tests.independent.cluster import DISK_GRACE_SECONDS, MACHINE_GRACE_SECONDS, CheckFailure, wait_until
 from tests.independent.history import DISCONNECTED, MIB, SECTOR_SIZE
 
 ALL_ERRORS = ("ENOSPC", "EIO", DISCONNECTED)
@@ -212,12 +211,9 @@ def interrupt_gateways(harness):
     with harness.record_window("gateway faults", [DISCONNECTED]):
         for _ in range(3):
             owner = harness.find_owner(harness.generator.choice(list(harness.uris)))
-            fault_seconds = harness.generator.uniform(0, 12)
-            # The write timeout continues to run while a gateway is paused.
-            with harness.record_window("gateway down", ["ENOSPC"] if fault_seconds > WRITE_TIMEOUT_SECONDS - 2 else []):
-                interrupt_processes(harness, [owner], ("kill", "pause", "terminate"))
-                time.sleep(fault_seconds)
-                cluster.end_faults()
+            interrupt_processes(harness, [owner], ("kill", "pause", "terminate"))
+            harness.sleep_between(0, 12)
+            cluster.end_faults()
             harness.sleep_between(0, 3)
         harness.recover()
 
