@@ -6,14 +6,13 @@ import json
 import sys
 import time
 
-from bench.client_measurement import (add_cluster_options, create_volumes, measure_load, parse_report,
+from bench.client_measurement import (LoadResult, add_cluster_options, create_volumes, measure_load, parse_report,
                                       run_benchmark_cluster)
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
 from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, run_cloud_load
 
-READ_VOLUME_COUNT = 8  # The first ones, which the cloud load writes most.
 REBUILD_TIMEOUT_SECONDS = 300
 
 
@@ -63,10 +62,17 @@ def measure_writes(cluster: LocalCluster, load: LoadGenerator, options: argparse
     return row | figures | {"counters": counters}
 
 
-def measure_sequential_reads(cluster: LocalCluster, load: LoadGenerator, name: str, seconds: float) -> JsonObject:
-    return measure_load(cluster, name, lambda: parse_report(load.run(
-        "--sizes", "1M", "--pattern", "sequential", "--write-percent", 0, "--depth", 8, "--threads", 2,
-        "--active-volumes", READ_VOLUME_COUNT, "--duration", seconds)))
+def measure_reads(cluster: LocalCluster, load: LoadGenerator, state: str,
+                  options: argparse.Namespace) -> list[JsonObject]:
+    """Reads every volume once, and then the two that the cloud load writes most."""
+    def read_all_volumes() -> LoadResult:
+        return parse_report(load.verify_volumes("--depth", max(1, 64 // options.volumes), "--threads", 2))
+
+    return [row for _ in range(options.runs) for row in (
+        measure_load(cluster, f"read_{state}", read_all_volumes),
+        measure_load(cluster, f"read_{state}_busiest", lambda: parse_report(load.run(
+            "--preset", "verify", "--passes", 0, "--depth", 32, "--threads", 2, "--active-volumes", 2,
+            "--duration", options.seconds))))]
 
 
 def measure_rebuild_reads(cluster: LocalCluster, load: LoadGenerator, rate: int) -> JsonObject:
@@ -89,11 +95,11 @@ def main(arguments: list[str]) -> None:
         load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
                              options.strew_load)
         load.fill_volumes("--sizes", "4M", "--depth", 1, "--threads", 2)
-        rows = [measure_sequential_reads(cluster, load, "read_fresh", options.seconds) for _ in range(options.runs)]
+        rows = measure_reads(cluster, load, "fresh", options)
         rows.append(measure_load(cluster, "aging",
                                  lambda: parse_report(write_passes(load, options, live_bytes, options.aging_passes))))
         rows += [measure_writes(cluster, load, options, live_bytes) for _ in range(options.runs)]
-        rows += [measure_sequential_reads(cluster, load, "read_aged", options.seconds) for _ in range(options.runs)]
+        rows += measure_reads(cluster, load, "aged", options)
         if options.rebuild_iops > 0:
             rows.append(measure_rebuild_reads(cluster, load, options.rebuild_iops))
         load.verify_volumes("--depth", 1, "--threads", 2)

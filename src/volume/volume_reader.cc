@@ -1,9 +1,13 @@
 #include "volume/volume_reader.h"
 
+#include <algorithm>
+
 namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentExtents = 64;
+// Reading this many unneeded blocks between two extents costs less than a second request.
+constexpr uint32_t kMaxGapBlocks = 4;
 constexpr size_t kMaxAllocationSources = 16384;
 constexpr Duration kRetryDelay = 100ms;
 
@@ -38,12 +42,57 @@ Task<Result<BufferChain>> read_source(Volume& volume, BlockSource source, TimePo
   }
 }
 
+struct StoredPart {
+  Extent extent;
+  Result<BufferChain>* data;
+};
+
+uint32_t get_end_offset(const Extent& extent) { return extent.chunk_offset + extent.blocks.get_count(); }
+
+// Reads parts of one chunk, which are in offset order, with one request.
+Task<> read_neighbors(Volume& volume, std::span<const StoredPart> parts, TimePoint deadline) {
+  Extent whole = parts.front().extent;
+  whole.blocks.end = whole.blocks.first + get_end_offset(parts.back().extent) - whole.chunk_offset;
+  const Result<BufferChain> data = co_await read_extent(volume, whole);
+  volume.get_runtime().count_event("volume.extents_read_together", parts.size());
+  for (const auto& [extent, part_data] : parts) {
+    if (data) {
+      *part_data = slice_chain(*data, (extent.chunk_offset - whole.chunk_offset) * kBlockBytes,
+                               extent.blocks.get_count() * kBlockBytes);
+    } else {
+      *part_data = co_await read_source(volume, extent, deadline);
+    }
+  }
+}
+
 Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
   std::vector<Result<BufferChain>> parts(sources.size());
+  std::vector<StoredPart> stored;
+  const auto read_part = [&](BlockSource source, Result<BufferChain>& data) -> Task<> {
+    data = co_await read_source(volume, std::move(source), deadline);
+  };
   TaskScope reads(volume.get_runtime());
   for (size_t index = 0; index < sources.size(); ++index) {
+    const Extent* extent = std::get_if<Extent>(&sources[index]);
+    if (extent != nullptr && extent->kind == Extent::Kind::kStored) {
+      stored.push_back({*extent, &parts[index]});
+      continue;
+    }
     co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn([&, index]() -> Task<> { parts[index] = co_await read_source(volume, sources[index], deadline); });
+    reads.spawn(read_part(std::move(sources[index]), parts[index]));
+  }
+  std::ranges::sort(stored, {}, [](const StoredPart& part) {
+    return std::pair(part.extent.chunk.id.get_serial(), part.extent.chunk_offset);
+  });
+  for (size_t first = 0, end = 1; first < stored.size(); ++end) {
+    if (end < stored.size() && stored[end].extent.chunk == stored[first].extent.chunk &&
+        stored[end].extent.chunk_offset <= get_end_offset(stored[end - 1].extent) + kMaxGapBlocks) {
+      continue;
+    }
+    co_await reads.join(kMaxConcurrentExtents - 1);
+    reads.spawn(end == first + 1 ? read_part(stored[first].extent, *stored[first].data)
+                                 : read_neighbors(volume, std::span(stored).subspan(first, end - first), deadline));
+    first = end;
   }
   co_await reads.join();
   BufferChain data;
