@@ -121,7 +121,7 @@ def wait_for_idle_flushes(cluster: LocalCluster) -> None:
 def main(arguments: list[str]) -> None:
     options = parse_options(arguments)
     options.set.append(f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s")
-    with run_benchmark_cluster(options) as cluster:
+    with run_benchmark_cluster(options, is_sparse=True) as cluster:
         names = create_volumes(cluster, range(options.volumes))
         uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
         loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
