@@ -41,6 +41,23 @@ TEST_P(PauseDuringReleaseTest, BufferedWriteDoesNotReplaceNewerData) {
 
 INSTANTIATE_TEST_SUITE_P(PauseDuration, PauseDuringReleaseTest, testing::Values(4500ms, 40s));
 
+TEST_F(HandoffTest, SlowWriteOfASilentForwarderDoesNotReplaceNewerData) {
+  SimulatedProcess& owner = get_gateway(0);
+  const std::unique_ptr<Session> owner_session = open_session(owner, 0).value();
+  ASSERT_TRUE(owner.run(owner_session->write(0, make_block('a'))));
+  {
+    // A write of this size goes into a chunk, which takes longer than the journal's batch of the next write.
+    const std::unique_ptr<Session> session = open_session(get_gateway(1), 0).value();
+    get_gateway(1).spawn([&]() -> Task<> { (void)co_await session->write(0, make_block('b', 128)); });
+    ASSERT_TRUE(wait_for_event("volume.blocks_written_directly"));
+    get_gateway(1).pause();
+    ASSERT_TRUE(owner.run(owner_session->write(0, make_block('c'))));
+    get_gateway(1).resume();
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(read_block(0, 0).value_or(0), 'c');
+}
+
 TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutDoesNotStrandTheVolume) {
   ASSERT_TRUE(open_session(get_gateway(0), 0));
   simulator.run_for(2s);
