@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import LocalCluster, reserve_ports, wait_until
 
-LOADER_COUNT = 4
+LOADER_COUNT = 8
 LOADER_NAMES = [f"loader{index}" for index in range(LOADER_COUNT)]
 
 
@@ -52,7 +52,7 @@ def fill_disks(cluster: LocalCluster, load: LoadGenerator, volume_names: Sequenc
     """Overwrites the volumes, and leaves them attached to the cluster's own gateways."""
     with run_loaders(cluster, disk_ids):
         move_volumes(cluster, load, volume_names, LOADER_NAMES)
-        load.fill_volumes("--sizes", "4M", "--depth", 2, "--threads", 4, "--timeout", 120)
+        load.fill_volumes("--sizes", "4M", "--depth", 2, "--threads", LOADER_COUNT, "--timeout", 120)
         move_volumes(cluster, load, volume_names, list(cluster.get_pids("gateway")))
     # The gateway that takes over a loader's journal finds no volume in it.
     wait_until(lambda: list_up_gateways(cluster).isdisjoint(LOADER_NAMES), "the loaders are down")

@@ -64,8 +64,9 @@ Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub) {
   const TimePoint start_time = runtime.now();
   TimePoint hedge_time = kNoDeadline;
   TaskScope reads(runtime);
+  Plan plan;
   while (true) {
-    const Plan plan = make_plan(is_scrub);
+    if (std::exchange(needs_plan_, false)) plan = make_plan(is_scrub);
     if (!start_reads(plan, reads)) {
       finish(plan);
       co_return std::move(result_);
@@ -154,6 +155,7 @@ Task<> ChunkRebuilder::read_source(size_t index, BlockRuns runs) {
   co_await defer_until_idle();  // The read may not have suspended, and run() must be waiting before it is notified.
   source.is_reading = false;
   --running_read_count_;
+  needs_plan_ |= !data || source.is_slow;
   if (data) {
     ++completed_read_count_;
     if (!source.is_slow) context_.clear_penalty(*source.copies.front());
@@ -187,6 +189,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
 }
 
 void ChunkRebuilder::hedge_running_reads() {
+  needs_plan_ = true;
   for (Source& source : sources_) {
     if (!source.is_reading || source.is_slow) continue;
     context_.get_runtime().count_event("repair.read_hedged");

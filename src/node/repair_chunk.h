@@ -1,6 +1,6 @@
 // Obtains the missing fragments of one chunk: by copying those that a former home holds, and decoding the others.
 //
-// Every change of state is followed by a new plan. A read that fails removes its copy from the choices, and one that is
+// A failed or slow read is followed by a new plan. A read that fails removes its copy from the choices, and one that is
 // slow moves its fragment to the end of them while it keeps running. So a Clay repair from 11 sources becomes a decode
 // from fewer, which keeps the blocks that it has read.
 #pragma once
@@ -63,6 +63,7 @@ class ChunkRebuilder {
   FragmentSet writable_;
   FragmentSet missing_;
   std::array<Source, kFragmentCount> sources_;
+  bool needs_plan_ = true;
   size_t running_read_count_ = 0;
   size_t completed_read_count_ = 0;
   Condition read_finished_;

@@ -11,7 +11,8 @@
 namespace strew {
 
 struct DiskSchedulerSettings {
-  WindowSettings window;
+  // A journal append can wait for two writes in turn, each behind the whole window.
+  WindowSettings window{.target_delay = 700us, .pieces_per_window = 1};
   // An operation is allowed these times, plus the time for its bytes at min_bytes_per_second.
   Duration slow_latency = 500ms;
   Duration hang_timeout = 2s;

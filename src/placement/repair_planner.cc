@@ -10,6 +10,8 @@ namespace {
 
 // How far equal shares for machines may push a disk above its share by weight.
 constexpr double kMaxShareSkew = 1.25;
+// Twice a disk's share by weight, as a multiple of its skewed share.
+constexpr double kMaxDiskLoad = 2 / kMaxShareSkew;
 // A target can exceed its share by one piece.
 constexpr double kMaxPiecePerDiskShare = 0.6;
 constexpr double kMaxPiecePerMachineShare = 1.0 / 16;
@@ -199,9 +201,11 @@ std::optional<uint32_t> RepairPlanner::probe_target(const Demand& demand) const 
 }
 
 // Compares the disks of the least loaded machines. A disk's cost is its load at half the piece, which serves idle disks
-// first, plus that of its machine, which weighs more because its bound is tighter.
+// first, plus that of its machine, which weighs more because its bound is tighter. A load above kMaxDiskLoad outweighs
+// both.
 std::optional<uint32_t> RepairPlanner::find_least_loaded_target(Demand& demand) const {
   constexpr double kMachineCostFactor = 4;
+  constexpr double kExcessCostFactor = 1000;
   const auto get_cost = [](const Load& load, double bytes) {
     return (load.assigned_bytes + bytes / 2) / load.share_bytes;
   };
@@ -214,8 +218,11 @@ std::optional<uint32_t> RepairPlanner::find_least_loaded_target(Demand& demand) 
     if (!demand.allows_machine(ring_.get_disks()[machine.disk_indexes.front()].machine)) continue;
     for (const uint32_t index : machine.disk_indexes) {
       if (!demand.allows_disk(ring_.get_disks()[index].id)) continue;
-      const double cost = get_cost(disks_[index], static_cast<double>(demand.piece.stored_bytes)) +
-                          kMachineCostFactor * get_cost(machine, get_link_bytes(demand));
+      const auto bytes = static_cast<double>(demand.piece.stored_bytes);
+      const Disk& disk = disks_[index];
+      const double excess = (disk.assigned_bytes + bytes) / std::max(disk.share_bytes, bytes) - kMaxDiskLoad;
+      const double cost = get_cost(disk, bytes) + kMachineCostFactor * get_cost(machine, get_link_bytes(demand)) +
+                          kExcessCostFactor * std::max(excess, 0.0);
       if (!has_room(index, demand)) {
         has_full_candidate = true;
       } else if (cost < best_cost) {

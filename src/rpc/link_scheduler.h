@@ -7,12 +7,11 @@ namespace strew {
 // Paces the background payloads of all connections that share one network link.
 struct LinkScheduler {
   // A piece is in flight for a round trip: from its grant to its arrival, or from its sending to its acknowledgement.
-  // The delay is therefore shared by the queues of both links in both directions. On fast links the egress
-  // window is the larger one, so that it limits only a source that many machines read at once.
+  // The delay is therefore shared by the queues of both links in both directions.
   static constexpr WindowSettings kIngress{
-      .target_delay = 3ms, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
+      .target_delay = 2500us, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
   static constexpr WindowSettings kEgress{
-      .target_delay = 4ms, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
+      .target_delay = 2500us, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
 
   explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kIngress,
                          const WindowSettings& egress_settings = kEgress)

@@ -59,6 +59,12 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
 }
 
+size_t WindowEstimator::compute_floor_bytes(double rate) const {
+  const bool is_slow = get_min_estimate_bytes() > rate * to_seconds(2 * settings_.target_delay);
+  return is_slow ? std::min(settings_.min_window_bytes, static_cast<size_t>(rate * to_seconds(settings_.max_delay)))
+                 : 0;
+}
+
 void WindowEstimator::finish_sample(TimePoint now) {
   if (sample_.was_window_full) {
     const double seconds = to_seconds(std::max(now - sample_.start_time, Duration(1)));
@@ -69,7 +75,7 @@ void WindowEstimator::finish_sample(TimePoint now) {
     // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
     const double min_goal_bytes = queue_delay < settings_.target_delay / 2 ? kGrowthWithoutQueue * window_bytes_ : 0;
     const double goal_bytes = std::clamp(rate * goal_seconds, min_goal_bytes, 2 * window_bytes_);
-    floor_bytes_ = std::min(settings_.min_window_bytes, static_cast<size_t>(rate * to_seconds(settings_.max_delay)));
+    floor_bytes_ = compute_floor_bytes(rate);
     queued_fraction_ = to_seconds(settings_.target_delay) / goal_seconds;
     window_bytes_ += (goal_bytes - window_bytes_) * (goal_bytes > window_bytes_ ? kGrowthGain : kShrinkGain);
     window_bytes_ =

@@ -25,8 +25,8 @@ struct WindowSettings {
   // Bounds the processor time per byte on slow resources. A multiple of kBlockBytes.
   size_t min_piece_bytes = 16 * kKiB;
   size_t max_piece_bytes = kMiB;
-  // Keeps enough pieces in flight on a slow resource, without changing their size. It applies only as far as the
-  // resource serves it within max_delay, because handshakes and heartbeats wait in the same queue.
+  // Keeps enough pieces in flight on a resource so slow that its smallest window takes twice target_delay. It applies
+  // only as far as the resource serves it within max_delay, because handshakes and heartbeats wait in the same queue.
   size_t min_window_bytes = 0;
   Duration max_delay = 100ms;
   size_t max_window_bytes = 64 * kMiB;
@@ -65,6 +65,7 @@ class WindowEstimator {
   using LatencyHistory = std::array<Duration, 4>;
 
   double get_min_estimate_bytes() const;
+  size_t compute_floor_bytes(double rate) const;
   void finish_sample(TimePoint now);
 
   WindowSettings settings_;

@@ -76,16 +76,17 @@ def inject_random_faults(cluster, run, generator, cycle_count):
         cluster.wait_for_health("ok")
 
 
-@pytest.mark.parametrize(("seed", "cycle_count"), [
-    (1, 1), (2, 1),
-    *(pytest.param(FIRST_LONG_SEED + index, LONG_CYCLE_COUNT, marks=[pytest.mark.long, pytest.mark.timeout(7200)])
-      for index in range(4)),
+@pytest.mark.parametrize(("seed", "cycle_count", "code"), [
+    (1, 1, "clay"), (2, 1, "clay"), (3, 1, "reed-solomon"),
+    *(pytest.param(FIRST_LONG_SEED + index, LONG_CYCLE_COUNT, code, marks=[pytest.mark.long, pytest.mark.timeout(7200)])
+      for index, code in enumerate(["clay"] * 4 + ["reed-solomon"] * 2)),
 ])
-def test_random_faults_lose_nothing_and_return_nothing_stale(start_cluster, seed, cycle_count):
+def test_random_faults_lose_nothing_and_return_nothing_stale(start_cluster, seed, cycle_count, code):
     # With 12 machines every fault hits every stripe. With 14, repair moves data between machines.
     cluster = start_cluster(machine_count=14 if seed % 2 else 12, disks_per_machine=2, disk_size_bytes=96 * MIB,
                             gateway_count=2,
-                            settings=("controller.disk_grace_period=5s", "controller.machine_grace_period=8s"))
+                            settings=("controller.disk_grace_period=5s", "controller.machine_grace_period=8s",
+                                      f"gateway.code={code}"))
     load = create_filled_load(cluster, 4, 32 * MIB)
     cluster.create_volume("contended", CONTENDED_BLOCK_COUNT * BLOCK_BYTES)
     uris = [cluster.get_uri("contended", gateway) for gateway in GATEWAYS]
