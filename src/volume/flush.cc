@@ -6,6 +6,8 @@ namespace strew {
 namespace {
 
 constexpr uint64_t kMaxCarriedRecordBlocks = 64;
+// More do not shorten a snapshot, and delay client requests (journal/snapshots.md).
+constexpr size_t kMaxConcurrentCopiedChunks = 2;
 
 struct FlushedBlock {
   uint64_t address;
@@ -81,15 +83,20 @@ Task<Result<>> flush_blocks(Volume& volume, std::vector<FlushedBlock> blocks,
     volume.get_progress().notify_all();
   });
   const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
-  std::vector<Task<Result<>>> flushes;
+  Result<> result;
+  TaskScope flushes(volume.get_runtime());
   for (size_t first = 0; first < blocks.size(); first += chunk_blocks) {
-    const size_t count = std::min(chunk_blocks, blocks.size() - first);
-    flushes.push_back(flush_chunk(volume, std::span(blocks).subspan(first, count), on_written));
+    if (on_written) co_await flushes.join(kMaxConcurrentCopiedChunks - 1);
+    if (on_written && !result) break;
+    flushes.spawn([&, first]() -> Task<> {
+      const size_t count = std::min(chunk_blocks, blocks.size() - first);
+      Result<> flushed = co_await flush_chunk(volume, std::span(blocks).subspan(first, count), on_written);
+      if (result) result = std::move(flushed);
+    });
   }
-  const std::vector<Result<>> results = co_await await_all(std::move(flushes));
+  co_await flushes.join();
   volume.get_state().update_memtable_sequence();
-  for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
-  co_return {};
+  co_return result;
 }
 
 // Waits until every record that has been submitted is applied, so that no block is left in an old batch.
