@@ -11,7 +11,7 @@ from bench.client_measurement import (LoadResult, add_cluster_options, create_vo
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
 from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
-from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, run_cloud_load
+from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 REBUILD_TIMEOUT_SECONDS = 300
 
@@ -49,7 +49,7 @@ def measure_writes(cluster: LocalCluster, load: LoadGenerator, options: argparse
 
     initial_counters = read_counters(cluster)
     row = measure_load(cluster, options.load, lambda: parse_report(run_load()))
-    counters = read_counters(cluster) - initial_counters
+    counters = read_increase(cluster, initial_counters)
     # In the last seconds some volumes have finished their passes.
     windows = report["seconds"][:max(1, len(report["seconds"]) * 4 // 5)]
     rates = sorted(window["reads"]["count"] + window["writes"]["count"] for window in windows)

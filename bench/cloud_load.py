@@ -10,7 +10,7 @@ from bench.client_measurement import (add_cluster_options, create_volumes, measu
                                       run_benchmark_cluster)
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
-from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, run_cloud_load
+from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 MACHINE_COUNT = 24
 DISKS_PER_MACHINE = 12
@@ -57,7 +57,7 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
     counters = read_counters(cluster)
     row = measure_load(cluster, "machine_death" if victim else "healthy",
                        lambda: parse_report(run_load(), "marked", options.seconds), victim)
-    counters = read_counters(cluster) - counters
+    counters = read_increase(cluster, counters)
     figures = {"burst_factor": burst_factor} | {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3
                                                 for kind in ("reads", "writes")} | {
         "write_amplification": compute_amplification(counters,
@@ -81,7 +81,8 @@ def main(arguments: list[str]) -> None:
             "--volume-skew", options.volume_skew, *threads)))
         cluster.set_throttle(DISK_BYTES_PER_SECOND, LINK_BYTES_PER_SECOND)
         rows = [measure_run(cluster, load, options, rate, burst_factor)
-                for rate in options.iops_per_machine for burst_factor in options.burst_factors for _ in range(options.runs)]
+                for rate in options.iops_per_machine for burst_factor in options.burst_factors
+                for _ in range(options.runs)]
         victim = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
         rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], options.burst_factors[-1],
                                 victim))

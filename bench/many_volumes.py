@@ -16,7 +16,7 @@ from pathlib import Path
 from bench.client_measurement import add_cluster_options, read_cpu_seconds, run_benchmark_cluster
 from bench.load_generator import LoadGenerator, LoadRun
 from bench.local_cluster import GIB, KIB, MIB, CommandError, JsonObject, LocalCluster
-from bench.steady_state import BLOCK_BYTES, read_counters
+from bench.steady_state import BLOCK_BYTES, read_counters, read_event_counts, read_increase
 
 CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
@@ -26,7 +26,7 @@ SPAN_BYTES = 128 * KIB
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.many_volumes", description=__doc__)
-    add_cluster_options(parser, gateway_count=8)
+    add_cluster_options(parser, gateway_count=4)
     parser.add_argument("--volumes", type=int, default=40_000, help="that are connected and have data")
     parser.add_argument("--catalog-volumes", type=int, default=200_000, help="that exist at the end")
     parser.add_argument("--iops", type=int, default=3000, help="over all connected volumes")
@@ -89,16 +89,16 @@ def measure_interval(cluster: LocalCluster, seconds: float) -> tuple[Counter[str
     counters, cpu_seconds = read_counters(cluster), read_cpu_seconds(pids)
     time.sleep(seconds)
     cores = {role: round((total - cpu_seconds[role]) / seconds, 2) for role, total in read_cpu_seconds(pids).items()}
-    return read_counters(cluster) - counters, cores
+    return read_increase(cluster, counters), cores
 
 
-def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> int:
-    """Returns the gateways' memory."""
+def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> tuple[int, int]:
+    """Returns the gateways' allocated and resident bytes. A gateway keeps freed memory resident for reuse."""
     counters, cores = measure_interval(cluster, seconds)
     memory_bytes = read_memory_bytes(cluster, "gateway")
     print(f"{name}: the gateways send {counters['bytes_sent'] / seconds:.0f} bytes per second, and use "
           f"{cores['gateway']} cores and {memory_bytes >> 20} MiB", flush=True)
-    return memory_bytes
+    return read_event_counts(cluster, "gateway")["heap.allocated_bytes"], memory_bytes
 
 
 def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator, kind: str) -> None:
@@ -106,10 +106,10 @@ def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator, kind:
     busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
     counters = read_counters(cluster)
     written_bytes = busy_load.fill_volumes("--sizes", "32K", "--passes", 2)["total"]["writes"]["bytes"]
-    counters = read_counters(cluster) - counters
+    counters = read_increase(cluster, counters)
     carried_bytes = counters["flush.blocks_carried"] * BLOCK_BYTES + counters["checkpoint.bytes_carried"]
     print(f"Carry-forward: {carried_bytes / counters['checkpoint.carried']:.0f} bytes per {kind} volume and length "
-          f"of the journal, or {carried_bytes / written_bytes:.2f} bytes per byte that the clients write", flush=True)
+          f"of the journal, or {carried_bytes / written_bytes:.3f} bytes per byte that the clients write", flush=True)
 
 
 def wait_for_idle_flushes(cluster: LocalCluster) -> None:
@@ -132,6 +132,7 @@ def main(arguments: list[str]) -> None:
                      for index in range(options.gateways)]
         busy_load = LoadGenerator(busy_uris, cluster.directory.parent / "busy", options.strew_load)
         busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
+        wait_for_idle_flushes(cluster)
         base_memory_bytes = measure_idle_cost(cluster, "One volume per gateway", options.seconds)
         run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "16K", "--passes", 0.125, "--depth", 1)
         run_loads("Cloud load", loads, "--preset", "cloud", "--duration", options.seconds,
@@ -143,7 +144,9 @@ def main(arguments: list[str]) -> None:
             for run in runs:
                 run.wait_for_increase("read_count", 0)
             memory_bytes = measure_idle_cost(cluster, "All connected and idle", options.seconds)
-            print(f"An idle volume adds {(memory_bytes - base_memory_bytes) / options.volumes / KIB:.1f} KiB")
+            allocated_kib, resident_kib = ((total - base) / options.volumes / KIB
+                                           for total, base in zip(memory_bytes, base_memory_bytes))
+            print(f"An idle volume adds {allocated_kib:.1f} KiB allocated and {resident_kib:.1f} KiB resident")
             time_commands(cluster, options.volumes)
         run_loads("Verify", loads, "--preset", "verify", "--depth", 1)
         create_volumes(cluster, range(options.volumes, options.catalog_volumes))

@@ -41,12 +41,13 @@ def read_event_counts(cluster: LocalCluster, role: str) -> Counter[str]:
 
 
 def read_tcp_bytes(pids: Iterable[int]) -> Counter[str]:
-    """Returns `bytes_sent` and `bytes_received` over the open TCP connections of the processes."""
+    """Returns the bytes of each open TCP connection of the processes, under `bytes_sent|bytes_received ADDRESSES`."""
     owners = [f"pid={pid}," for pid in pids]
     counts: Counter[str] = Counter()
     for line in subprocess.run(["ss", "-tinpOH"], check=True, capture_output=True, text=True).stdout.splitlines():
         if any(owner in line for owner in owners):
-            counts.update({name: int(count) for name, count in re.findall(r"(bytes_sent|bytes_received):(\d+)", line)})
+            counts.update({f"{name} {line.split()[3:5]}": int(count)
+                           for name, count in re.findall(r"(bytes_sent|bytes_received):(\d+)", line)})
     return counts
 
 
@@ -56,8 +57,16 @@ def read_counters(cluster: LocalCluster) -> Counter[str]:
             read_tcp_bytes(cluster.get_pids("gateway").values()))
 
 
+def read_increase(cluster: LocalCluster, initial_counters: Counter[str]) -> Counter[str]:
+    """Returns the increase of read_counters, with the TCP bytes summed over the connections that are still open."""
+    increase: Counter[str] = Counter()
+    for name, count in (read_counters(cluster) - initial_counters).items():
+        increase[name.split()[0]] += count
+    return increase
+
+
 def compute_amplification(counters: Counter[str], client_bytes: int) -> JsonObject:
-    """counters holds the increase of read_counters while the clients wrote client_bytes."""
+    """counters holds the result of read_increase while the clients wrote client_bytes."""
     gc_bytes = counters["gc.blocks_written"] * BLOCK_BYTES
     stored_bytes = (counters["flush.blocks_written"] + counters["volume.blocks_written_directly"]) * BLOCK_BYTES
     ratios = {

@@ -66,7 +66,19 @@ void reserve_huge_page_heap(size_t size_bytes) {
   start_prefault_thread({start, size_bytes});
 }
 
+size_t count_allocated_bytes() {
+  size_t size_bytes = 0;
+  const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t block_bytes, void* total) {
+    *static_cast<size_t*>(total) += area->used * block_bytes;
+    return true;
+  };
+  mi_heap_visit_blocks(mi_heap_get_default(), /*visit_all_blocks=*/false, add_area, &size_bytes);
+  return size_bytes;
+}
+
 #else
+
+size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}
 void reserve_huge_page_heap(size_t /*size_bytes*/) {}

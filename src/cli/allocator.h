@@ -12,4 +12,7 @@ void delay_page_release();
 // up to 96 MiB ahead of their use. If the address space cannot be had, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
 
+// The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.
+size_t count_allocated_bytes();
+
 }  // namespace strew

@@ -120,7 +120,7 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
 void log_event_counts(Runtime& runtime) {
   std::string fields;
   for (const auto& [name, count] : runtime.get_event_counts()) fields += fmt::format(" {}={}", name, count);
-  runtime.get_logger().info("event_counts{}", fields);
+  runtime.get_logger().info("event_counts heap.allocated_bytes={}{}", count_allocated_bytes(), fields);
 }
 
 Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_other_threads = {}) {
