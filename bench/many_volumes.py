@@ -98,7 +98,7 @@ def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> tuple
     memory_bytes = read_memory_bytes(cluster, "gateway")
     print(f"{name}: the gateways send {counters['bytes_sent'] / seconds:.0f} bytes per second, and use "
           f"{cores['gateway']} cores and {memory_bytes >> 20} MiB", flush=True)
-    return read_event_counts(cluster, "gateway")["heap.allocated_bytes"], memory_bytes
+    return read_event_counts(cluster, cluster.get_pids("gateway"))["heap.allocated_bytes"], memory_bytes
 
 
 def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator, kind: str) -> None:

@@ -25,13 +25,13 @@ def run_cloud_load(load: LoadGenerator, rate: int, written_bytes: float, *option
     return load.run("--preset", "cloud", "--rate", rate, "--duration", duration_seconds, "--timeout", 120, *options)
 
 
-def read_event_counts(cluster: LocalCluster, role: str) -> Counter[str]:
-    """Makes each single-threaded process of the role log its counters, and returns their sums."""
+def read_event_counts(cluster: LocalCluster, names: Iterable[str]) -> Counter[str]:
+    """Makes the named single-threaded processes log their counters, and returns their sums."""
     def read_lines(name: str) -> list[str]:
         return re.findall(r" event_counts(.*)\n", (cluster.directory / "logs" / f"{name}.log").read_text())
 
     counts: Counter[str] = Counter()
-    line_counts = {name: len(read_lines(name)) for name in cluster.get_pids(role)}
+    line_counts = {name: len(read_lines(name)) for name in names}
     with open_processes(line_counts, cluster.get_pids) as processes:
         processes.send_signal(signal.SIGUSR1)
     for name, line_count in line_counts.items():
@@ -53,8 +53,8 @@ def read_tcp_bytes(pids: Iterable[int]) -> Counter[str]:
 
 def read_counters(cluster: LocalCluster) -> Counter[str]:
     """Returns the events of gateways and nodes, and the gateways' TCP bytes, which exclude NBD on unix sockets."""
-    return (read_event_counts(cluster, "gateway") + read_event_counts(cluster, "node") +
-            read_tcp_bytes(cluster.get_pids("gateway").values()))
+    gateway_pids = cluster.get_pids("gateway")
+    return read_event_counts(cluster, gateway_pids | cluster.get_pids("node")) + read_tcp_bytes(gateway_pids.values())
 
 
 def read_increase(cluster: LocalCluster, initial_counters: Counter[str]) -> Counter[str]:

@@ -1,10 +1,10 @@
 """Reads what a local cluster's processes log and count."""
 
 import re
-import signal
 
 from bench.fault_injection import get_status
-from bench.local_cluster import open_processes, wait_until
+from bench.local_cluster import wait_until
+from bench.steady_state import read_event_counts
 
 
 def find_log_events(cluster, role, event):
@@ -15,15 +15,7 @@ def find_log_events(cluster, role, event):
 
 def get_event_count(cluster, name, event):
     """Returns a running process's counter for `event`."""
-    def read_reports():
-        return re.findall(r"event_counts.*\n", (cluster.directory / "logs" / f"{name}.log").read_text())
-
-    report_count = len(read_reports())
-    with open_processes([name], cluster.get_pids) as process:
-        process.send_signal(signal.SIGUSR1)
-    wait_until(lambda: len(read_reports()) > report_count, f"{name} logs its counters")
-    match = re.search(rf" {re.escape(event)}=(\d+)", read_reports()[-1])
-    return int(match.group(1)) if match else 0
+    return read_event_counts(cluster, [name])[event]
 
 
 def get_repair_written_bytes(cluster):
