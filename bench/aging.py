@@ -14,6 +14,7 @@ from bench.rebuild_measurement import compute_shares, read_settled_disks, time_r
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 REBUILD_TIMEOUT_SECONDS = 300
+MERGE_SECONDS = 130  # A short chunk is merged within twice gateway.merge_age.
 
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
@@ -28,7 +29,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--passes", type=float, default=0.3, help="the same for each measurement")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rebuild-iops", type=int, default=0,
-                        help="at the end, run the cloud load at this rate for 3 minutes, and fail a disk under it")
+                        help="at the end, fail a disk under the cloud load at this rate, and another after it")
     return parser.parse_args(arguments)
 
 
@@ -75,16 +76,23 @@ def measure_reads(cluster: LocalCluster, load: LoadGenerator, state: str,
             "--duration", options.seconds))))]
 
 
-def measure_rebuild_reads(cluster: LocalCluster, load: LoadGenerator, rate: int) -> JsonObject:
-    with load.start("--preset", "cloud", "--rate", rate) as run:
-        time.sleep(180)
-        disks = cluster.get_disks()
-        time_rebuild(cluster, min(disks), "fail", REBUILD_TIMEOUT_SECONDS)
-        shares = compute_shares(disks, read_settled_disks(cluster))
-        run.stop()
+def measure_rebuild_reads(cluster: LocalCluster, name: str) -> JsonObject:
+    disks, initial_counters = cluster.get_disks(), read_counters(cluster)
+    disk_id = min(disk_id for disk_id, disk in disks.items() if disk["state"] == "up")
+    time_rebuild(cluster, disk_id, "fail", REBUILD_TIMEOUT_SECONDS)
+    shares = compute_shares(disks, read_settled_disks(cluster))
     ratio = sum(share.read_bytes for share in shares) / sum(share.written_bytes for share in shares)
-    print(f"The rebuild read {ratio:.2f} bytes per byte rebuilt", flush=True)
-    return {"name": "rebuild", "read_bytes_per_byte": ratio}
+    print(f"{name}: {ratio:.2f} bytes read per byte rebuilt", flush=True)
+    return {"name": name, "read_bytes_per_byte": ratio, "counters": read_increase(cluster, initial_counters)}
+
+
+def measure_rebuilds(cluster: LocalCluster, load: LoadGenerator, rate: int) -> list[JsonObject]:
+    with load.start("--preset", "cloud", "--rate", rate) as run:
+        time.sleep(MERGE_SECONDS)
+        loaded_row = measure_rebuild_reads(cluster, "rebuild_under_load")
+        run.stop()
+    time.sleep(MERGE_SECONDS)
+    return [loaded_row, measure_rebuild_reads(cluster, "rebuild_after_load")]
 
 
 def main(arguments: list[str]) -> None:
@@ -101,7 +109,7 @@ def main(arguments: list[str]) -> None:
         rows += [measure_writes(cluster, load, options, live_bytes) for _ in range(options.runs)]
         rows += measure_reads(cluster, load, "aged", options)
         if options.rebuild_iops > 0:
-            rows.append(measure_rebuild_reads(cluster, load, options.rebuild_iops))
+            rows += measure_rebuilds(cluster, load, options.rebuild_iops)
         load.verify_volumes("--depth", 1, "--threads", 2)
     if options.output:
         options.output.write_text(json.dumps(rows))
