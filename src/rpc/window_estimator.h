@@ -28,7 +28,7 @@ struct WindowSettings {
   // Keeps enough pieces in flight on a resource so slow that its smallest window takes twice target_delay. It applies
   // only as far as the resource serves it within max_delay, because handshakes and heartbeats wait in the same queue.
   size_t min_window_bytes = 0;
-  Duration max_delay = 100ms;
+  Duration max_delay = 200ms;
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
 };
