@@ -25,6 +25,7 @@ else ifeq ($(SUITE),reduced)
 TIDY_STRIDE := 8
 SANITIZED_TARGETS := simulation_test fuzzers
 SANITIZED_TEST_DIRECTORIES := tests/simulation tests/fuzz
+SANITIZED_TEST_OPTIONS := --exclude-regex 'ChurnTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])'
 CLUSTER_TEST_MARKS := not long and not slow
 else
 $(error SUITE must be full or reduced, not '$(SUITE)')
@@ -85,7 +86,8 @@ planted-bugs: ## Plant bugs in a copy of the source, and show the test or seed t
 test-sanitize: test-dependencies ## Run the unit and simulation tests, and each fuzzer briefly, under ASan and UBSan
 	cmake --preset sanitize
 	cmake --build build-sanitize --parallel $(JOBS) --target $(SANITIZED_TARGETS)
-	for directory in $(SANITIZED_TEST_DIRECTORIES); do $(CTEST) --test-dir build-sanitize/$$directory || exit; done
+	for directory in $(SANITIZED_TEST_DIRECTORIES); do \
+		$(CTEST) --test-dir build-sanitize/$$directory $(SANITIZED_TEST_OPTIONS) || exit; done
 
 test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
