@@ -5,6 +5,7 @@ import contextlib
 import functools
 import json
 import os
+import signal
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -142,6 +143,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
     shape = ClusterShape(options.machines, options.disks_per_machine, MACHINE_BYTES // options.disks_per_machine, 2)
     with tempfile.TemporaryDirectory(prefix="strew-stalls-", dir=options.data_directory) as directory:
         with run_local_cluster(options.strew, Path(directory) / "cluster", shape) as cluster:
