@@ -29,7 +29,7 @@ nothing can be truncated, so no lane can be replaced. Adding and retiring are th
 
 A timeout alone cannot stop a dead forwarder's write from landing after its client has reconnected and written again, unless each
 reconnect waits for that timeout. Deduplication by (session, sequence) does not help either, because the resend is a new session.
-The built rule: a forwarded write carries a token that every new session on the volume invalidates, and a deadline on the owner's
+The first rule: a forwarded write carries a token that every new session on the volume invalidates, and a deadline on the owner's
 own clock. A live forwarder just fetches the new token. A write with an unknown outcome is never repeated; its connection closes.
 
 The token is fetched before every forwarded write, which costs a second round trip. In return the forwarder keeps no clock
@@ -40,3 +40,13 @@ Forwarding lasts about a second before the handoff, so the cost is small.
 
 Storing each volume's live set in etcd would be about 300 KB per TiB, rewritten often. A sweep record, once true, stays true,
 so it needs no durability and no fencing. The leader keeps the records in memory, and owners publish them again to a new leader.
+
+That rule left a client unprotected that continues on a connection that was already open (`bugs.md`). The options:
+
+| Option | Outcome |
+|---|---|
+| Document the limit | Rejected: multipath would lose acknowledged writes. |
+| Invalidate the tokens when the forwarder's connection closes | Not built: a partition or a power loss closes nothing. |
+| A write waits for the overlapping forwarded writes that have arrived | Built first. It misses a write that is still in the network. |
+| A write revokes all overlapping tokens at once | Not built: a large forwarded write would starve under small local ones. |
+| A token names its blocks, and overlapping writes wait for it for up to 500 ms, then revoke it (built) | A dead forwarder fetched its token before it died, so every later write is ordered after it. Writes that do not overlap never wait. |

@@ -72,15 +72,17 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
     owned->open_session();
-  } else if (owned->is_rolled_back_since(body.rollback_count())) {
+    co_return reply;
+  }
+  if (owned->is_rolled_back_since(body.rollback_count())) {
     co_return make_error(ErrorCode::kSessionEnded, "volume {} was rolled back", body.volume());
   }
-  if (body.operation() == wire::ForwardRequest::OPEN_SESSION || body.operation() == wire::ForwardRequest::GET_TOKEN) {
-    reply.body.set_token(owned->get_token());
+  CO_RETURN_IF_ERROR(validate_request(request));
+  if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
+    reply.body.set_token(owned->issue_token(body.offset(), body.size_bytes()));
     reply.body.set_clock_ns(now.time_since_epoch().count());
     co_return reply;
   }
-  CO_RETURN_IF_ERROR(validate_request(request));
   volume.get_runtime().count_event("forward.request_served");
   owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));

@@ -1,13 +1,14 @@
 // A volume that this gateway serves, and the order of the writes that reach it from different sessions.
 //
-// A forwarded write can be delayed without limit in the network, while its client reconnects and writes newer data. So
-// each forwarded write carries a token that every new session invalidates, and no write starts until the forwarded
-// writes of earlier tokens have ended. A forwarder can also die while its client continues on a connection that is
-// already open. So a write also waits for the overlapping forwarded writes that arrived before it.
+// A forwarded write can be delayed without limit in the network, while its forwarder dies and its client writes newer
+// data through another gateway. So the forwarder first fetches a token, which fixes the write's position in the order.
+//
+// Invariant: a write starts only when each overlapping write with an earlier token has ended or has lost its token.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "gateway/io_limiter.h"
 #include "protocol/controller.pb.h"
@@ -27,11 +28,12 @@ class OwnedVolume {
 
   // A session that began before a rollback has ended.
   bool is_rolled_back_since(uint32_t rollback_count) const { return record_.rollback_count() > rollback_count; }
-  uint64_t get_token() const { return token_; }
-  void open_session() { ++token_; }
+  uint64_t issue_token(uint64_t offset, uint64_t size_bytes);
+  // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
+  void open_session();
 
   Task<Result<>> write_local(WriteRequest request, TimePoint deadline);
-  // Gives kConflict, and changes nothing, if the token is not current.
+  // Gives kConflict, and changes nothing, if the token was revoked.
   Task<Result<>> write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline);
 
   // A handoff waits for a pause in local requests.
@@ -40,21 +42,21 @@ class OwnedVolume {
 
  private:
   struct ForwardedWrite {
-    uint64_t token;
     BlockRange blocks;
+    TimePoint issue_time;
+    bool has_arrived = false;
   };
 
-  // Considers the forwarded writes with a number below end_number.
-  bool has_older_write(const WriteRequest& request, uint64_t end_number) const;
-  Task<Result<>> wait_for_older_writes(const WriteRequest& request, uint64_t end_number, TimePoint deadline);
+  // Revokes overdue tokens below end_token. Returns when to look again, or nothing if no older write overlaps blocks.
+  std::optional<TimePoint> check_older_writes(BlockRange blocks, uint64_t end_token);
+  Task<Result<>> wait_for_older_writes(BlockRange blocks, uint64_t end_token, TimePoint deadline);
   Task<Result<>> write_after_older_writes(WriteRequest request, TimePoint deadline);
 
   std::shared_ptr<Volume> volume_;
   wire::VolumeRecord record_;
   IoLimiter limiter_;
-  uint64_t token_;
-  std::map<uint64_t, ForwardedWrite> forwarded_writes_;  // Those in progress, numbered in the order of arrival.
-  uint64_t next_write_number_ = 0;
+  uint64_t next_token_;  // Starts at random, so that a token of an earlier attachment is unknown.
+  std::map<uint64_t, ForwardedWrite> forwarded_writes_;  // By token.
   Condition older_write_ended_;
   TimePoint last_use_time_;
 };

@@ -163,9 +163,10 @@ Task<Result<std::vector<AllocationExtent>>> RoutedSession::forward_allocation(st
 
 Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest request, TimePoint deadline) {
   // Fetching the token first also keeps the write from being sent to an owner that is already dead.
-  CO_ASSIGN_OR_RETURN(const auto token,
-                      co_await forward_query(address, make_request(wire::ForwardRequest::GET_TOKEN, 0, 0),
-                                             runtime_.now() + kTokenTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const auto token,
+      co_await forward_query(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
+                             runtime_.now() + kTokenTimeout));
   const TimePoint now = runtime_.now();
   if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
   wire::ForwardRequest message = make_request(wire::ForwardRequest::WRITE, request.offset, request.size_bytes);

@@ -41,21 +41,44 @@ TEST_P(PauseDuringReleaseTest, BufferedWriteDoesNotReplaceNewerData) {
 
 INSTANTIATE_TEST_SUITE_P(PauseDuration, PauseDuringReleaseTest, testing::Values(4500ms, 40s));
 
-TEST_F(HandoffTest, SlowWriteOfASilentForwarderDoesNotReplaceNewerData) {
-  SimulatedProcess& owner = get_gateway(0);
-  const std::unique_ptr<Session> owner_session = open_session(owner, 0).value();
-  ASSERT_TRUE(owner.run(owner_session->write(0, make_block('a'))));
-  {
-    // A write of this size goes into a chunk, which takes longer than the journal's batch of the next write.
-    const std::unique_ptr<Session> session = open_session(get_gateway(1), 0).value();
-    get_gateway(1).spawn([&]() -> Task<> { (void)co_await session->write(0, make_block('b', 128)); });
-    ASSERT_TRUE(wait_for_event("volume.blocks_written_directly"));
-    get_gateway(1).pause();
-    ASSERT_TRUE(owner.run(owner_session->write(0, make_block('c'))));
-    get_gateway(1).resume();
-    simulator.run_for(1s);
+// The client continues on a session that is already open, as multipath does.
+class DeadForwarderTest : public HandoffTest {
+ protected:
+  void SetUp() override {
+    HandoffTest::SetUp();
+    owner_session = open_session(get_gateway(0), 0).value();
+    ASSERT_TRUE(get_gateway(0).run(owner_session->write(0, make_block('a'))));
   }
-  EXPECT_EQ(read_block(0, 0).value_or(0), 'c');
+
+  void start_forwarded_write(size_t block_count, Duration link_delay) {
+    std::shared_ptr<Session> session = open_session(get_gateway(1), 0).value();
+    ASSERT_TRUE(get_gateway(1).run(session->write(0, make_block('a'))));  // Opens the connections.
+    simulator.get_network().set_link_delay(get_gateway(1), get_gateway(0), link_delay);
+    get_gateway(1).spawn(
+        [session, block_count]() -> Task<> { (void)co_await session->write(0, make_block('b', block_count)); });
+  }
+
+  void expect_overwrite_to_last() {
+    get_gateway(1).pause();
+    ASSERT_TRUE(get_gateway(0).run(owner_session->write(0, make_block('c'))));
+    simulator.run_for(2s);
+    EXPECT_EQ(flatten(get_gateway(0).run(owner_session->read(0, kBlockBytes)).value()).data()[0], 'c');
+  }
+
+  std::unique_ptr<Session> owner_session;
+};
+
+TEST_F(DeadForwarderTest, WriteThatIsSlowAtTheOwnerDoesNotReplaceNewerData) {
+  start_forwarded_write(128, 0s);  // It goes into a chunk, which takes longer than the next write's batch.
+  ASSERT_TRUE(wait_for_event("volume.blocks_written_directly"));
+  expect_overwrite_to_last();
+}
+
+TEST_F(DeadForwarderTest, WriteThatIsStillInTheNetworkDoesNotReplaceNewerData) {
+  start_forwarded_write(1, 900ms);
+  simulator.run_for(950ms);
+  expect_overwrite_to_last();
+  EXPECT_EQ(simulator.get_event_count("forward.stale_token_refused"), 1);
 }
 
 TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutDoesNotStrandTheVolume) {

@@ -73,15 +73,5 @@ TEST(LinearizabilityTest, RejectsFailedWriteOverALaterAcknowledgedWrite) {
   }
 }
 
-TEST(LinearizabilityTest, RejectsUnansweredWriteOverAWriteOfALaterSession) {
-  BlockOperation unanswered = make_failed_write(2, 3, 1);
-  unanswered.is_unanswered = true;
-  BlockOperation write = make_write(5, 6, 2);
-  write.session_start = 1;
-  EXPECT_TRUE(check_block_history({unanswered, write, make_read(7, 8, 1)}));
-  write.session_start = 4;
-  EXPECT_FALSE(check_block_history({unanswered, write, make_read(7, 8, 1)}));
-}
-
 }  // namespace
 }  // namespace strew

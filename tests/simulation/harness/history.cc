@@ -39,12 +39,10 @@ void History::record_start(ClientRequest& request) {
   request.start = next_position_++;
 }
 
-void History::record_write_end(const ClientRequest& request, WriteOutcome outcome) {
+void History::record_write_end(const ClientRequest& request, bool is_acknowledged) {
   const uint32_t value = request.kind == ClientRequest::Kind::kWrite ? request.id : 0;
-  const auto kind = outcome == WriteOutcome::kAcknowledged ? BlockOperation::Kind::kAcknowledgedWrite
-                                                           : BlockOperation::Kind::kFailedWrite;
-  add_operations(request, {.kind = kind, .is_unanswered = outcome == WriteOutcome::kUnanswered},
-                 std::vector(request.size_bytes / kTestSectorBytes, value));
+  const auto kind = is_acknowledged ? BlockOperation::Kind::kAcknowledgedWrite : BlockOperation::Kind::kFailedWrite;
+  add_operations(request, {.kind = kind}, std::vector(request.size_bytes / kTestSectorBytes, value));
 }
 
 Result<> History::record_read_end(const ClientRequest& request, Bytes data) {
@@ -72,7 +70,6 @@ void History::add_operations(const ClientRequest& request, BlockOperation operat
   operation.end = next_position_++;
   operation.sector_mask = 0;
   operation.request_id = request.id;
-  operation.session_start = request.session_start;
   BlockOperation* part = nullptr;
   for (size_t index = 0; index < values.size(); ++index) {
     const uint64_t sector = (request.offset / kTestSectorBytes) + index;

@@ -22,20 +22,16 @@ struct ClientRequest {
   VolumeId volume{};
   uint64_t offset = 0;  // The offset and the size are multiples of kTestSectorBytes.
   uint64_t size_bytes = 0;
-  uint64_t session_start = 0;  // From History::record_session_start.
-  uint32_t id = 0;             // The ID and the start are set by History::record_start.
+  uint32_t id = 0;  // The ID and the start are set by History::record_start.
   uint64_t start = 0;
 };
-
-enum class WriteOutcome : uint8_t { kAcknowledged, kFailed, kUnanswered };
 
 Buffer generate_write_data(const ClientRequest& request);
 
 class History {
  public:
-  uint64_t record_session_start() { return next_position_++; }
   void record_start(ClientRequest& request);
-  void record_write_end(const ClientRequest& request, WriteOutcome outcome);
+  void record_write_end(const ClientRequest& request, bool is_acknowledged);
   // Fails if a sector holds bytes that no write sent to it.
   Result<> record_read_end(const ClientRequest& request, Bytes data);
 

@@ -27,10 +27,9 @@ uint32_t get_written_value(const BlockOperation& write) { return std::ranges::ma
 
 std::string describe_operation(const BlockOperation& operation) {
   static constexpr std::array kNames{"read", "acknowledged write", "failed write"};
-  return fmt::format(
-      "\n  request={} {} session_start={} start={} end={} sector_mask={:#04x} values={}", operation.request_id,
-      operation.is_unanswered ? "unanswered write" : kNames[std::to_underlying(operation.kind)],
-      operation.session_start, operation.start, operation.end, operation.sector_mask, apply_write({}, operation));
+  return fmt::format("\n  request={} {} start={} end={} sector_mask={:#04x} values={}", operation.request_id,
+                     kNames[std::to_underlying(operation.kind)], operation.start, operation.end, operation.sector_mask,
+                     apply_write({}, operation));
 }
 
 // A depth-first search for a valid order, which visits each (set of ordered operations, block value) once.
@@ -90,8 +89,7 @@ class OrderSearch {
     const BlockOperation& operation = history_[index];
     for (size_t earlier = 0; operation.kind == Kind::kAcknowledgedWrite && earlier < index; ++earlier) {
       const BlockOperation& failed = history_[earlier];
-      const uint64_t start = failed.is_unanswered ? operation.session_start : operation.start;
-      if (state.first[earlier] || failed.end > start || (failed.sector_mask & operation.sector_mask) == 0) {
+      if (state.first[earlier] || failed.end > operation.start || (failed.sector_mask & operation.sector_mask) == 0) {
         continue;
       }
       // A failed write of data is in the history only if a read saw it, so it has to be ordered first.

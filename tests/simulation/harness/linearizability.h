@@ -2,8 +2,7 @@
 //
 // A block is a register of eight sectors. A sector's value is the ID of the write that set it, or 0 for zeros.
 // A failed write may take effect at any later time, or never, but not after an acknowledged write to one of its sectors
-// that started after the failure. If its connection closed instead of answering, this holds for the acknowledged writes
-// of sessions opened after that.
+// that started after the failure. A write whose connection closed instead of answering has failed.
 #pragma once
 
 #include <array>
@@ -30,8 +29,6 @@ struct BlockOperation {
   uint8_t sector_mask = 0xff;
   SectorValues values{};  // Those written or read. Only the sectors in sector_mask count.
   uint32_t request_id = 0;
-  uint64_t session_start = 0;  // The position at which the client began to open its session.
-  bool is_unanswered = false;
 };
 
 // The error lists the operations at which no order was found. The block starts as zeros.

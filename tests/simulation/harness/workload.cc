@@ -102,10 +102,9 @@ Task<> Workload::run_volume_client(SimulatedProcess& process, SessionProvider& s
   while (true) {
     co_await sleep_for(cluster_.get_simulator().get_random().generate_duration(kReconnectDelay));
     if (!is_enabled_.is_set() && !volumes_to_scan_.contains(volume.id)) continue;
-    const uint64_t session_start = history_.record_session_start();
     const auto session = co_await sessions.open_session(volume.export_name);
     if (session) {
-      co_await use_session({process, **session, volume.id, session_start});
+      co_await use_session({process, **session, volume.id});
     } else {
       process.count_event("client.session_refused");
       process.get_logger().debug("client_session_refused volume={} error={}", volume.id, session.error().message);
@@ -114,7 +113,7 @@ Task<> Workload::run_volume_client(SimulatedProcess& process, SessionProvider& s
 }
 
 Task<> Workload::use_session(Connection connection) {
-  auto& [process, session, volume, session_start] = connection;
+  auto& [process, session, volume] = connection;
   process.count_event("client.session_opened");
   process.get_logger().debug("client_session_opened volume={}", volume);
   SeededRandom& random = cluster_.get_simulator().get_random();
@@ -148,7 +147,7 @@ Task<> Workload::use_session(Connection connection) {
 }
 
 Task<> Workload::send_requests(Connection connection, TimePoint end_time) {
-  auto& [process, session, volume, session_start] = connection;
+  auto& [process, session, volume] = connection;
   SeededRandom& random = cluster_.get_simulator().get_random();
   while (process.now() < end_time && !session.get_end_event().is_set()) {
     Result<> result;
@@ -258,15 +257,13 @@ Task<Result<>> Workload::execute_read(Connection connection, ClientRequest reque
 Task<Result<>> Workload::execute_write(Connection connection, ClientRequest request) {
   Runtime& runtime = connection.process;
   Session& session = connection.session;
-  request.session_start = connection.session_start;
   history_.record_start(request);
   cluster_.get_durability_monitor().record_write_start(request);
   ++outstanding_count_;
-  WriteOutcome outcome = WriteOutcome::kUnanswered;
+  bool is_acknowledged = false;
   const ScopeExit finish([&] {
-    const bool is_acknowledged = outcome == WriteOutcome::kAcknowledged;
     --outstanding_count_;
-    history_.record_write_end(request, outcome);
+    history_.record_write_end(request, is_acknowledged);
     cluster_.get_durability_monitor().record_write_end(request, is_acknowledged);
     runtime.count_event(is_acknowledged ? "client.write_acknowledged" : "client.write_unacknowledged");
     runtime.get_logger().debug("client_write request={} volume={} offset={} size={} is_zeros={} is_acknowledged={}",
@@ -277,11 +274,10 @@ Task<Result<>> Workload::execute_write(Connection connection, ClientRequest requ
       co_await (request.kind == Kind::kWrite ? session.write(request.offset, generate_write_data(request))
                                              : session.write_zeros(request.offset, request.size_bytes));
   if (!result) {
-    if (result.error().code != ErrorCode::kSessionEnded) outcome = WriteOutcome::kFailed;
     record_error(runtime, request, result.error());
     co_return result;
   }
-  outcome = WriteOutcome::kAcknowledged;
+  is_acknowledged = true;
   ++counts_.write_count;
   if (request.kind == Kind::kWrite) counts_.written_bytes += request.size_bytes;
   successes_.insert({request.volume, request.kind});

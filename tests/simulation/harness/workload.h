@@ -67,7 +67,6 @@ class Workload {
     SimulatedProcess& process;
     Session& session;
     VolumeId volume;
-    uint64_t session_start;
   };
 
   Task<> run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions);
