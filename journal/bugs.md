@@ -28,5 +28,4 @@
 | A disk's cleanup waited for its uncommitted moves. A move back to that disk ended one without a commit, so the cleanup never resumed, and a fragment of another index stayed. This was a fourth cause of surplus fragments. | Simulation without the periodic cleanup, space check: seed 312614 and 2 others of 12,938 at commit 78a900d; now `RepairTest` | A move back marks the disk again. |
 | Repair tasks that a node's limit on running handlers had refused were all retried at the same instant, every 10 s, and failed again. | Simulation with lowered queue limits, health check: seed 338830 at commit 78a900d; no scripted test | The retry delay has jitter. |
 | The HTTP API listened with cpp-httplib's backlog of 5. When 40 machines created volumes at once, 2 of 160 commands timed out. | A run on 243 machines | The backlog is `SOMAXCONN`. |
-| A write that a killed gateway had forwarded replaced newer writes on connections that were already open. The docs promised otherwise. | The independent check, seed 9 | Not fixed in the code. The docs now require a new connection after a gateway's death; see [independent-check.md](independent-check.md). |
 | A forwarding gateway died while the owner was still writing its 2 MiB request into a chunk. The client overwrote those blocks on a connection that was already open, so no new session fenced the old write, which then replaced the acknowledged data. The simulator's checker had an exception for this order. | The independent check, P3, and `make test-faults`; now `DeadForwarderTest` | A forwarded write is ordered from its token, and overlapping writes wait for it or revoke it. The checker has no exception any more. |

@@ -28,9 +28,9 @@ Three bugs of `scripts/plant_bugs.py` were built into the binary.
 
 - **A dead gateway's write replaced newer, acknowledged writes** (seed 9, 79 blocks). It had been forwarded, and waited at the owner for
   10 machines when its gateway was killed. It took effect 5 s later, over writes on connections that had been open all along. Only a new
-  connection fences forwarded writes, and the simulator requires only that, but the docs said that a gateway's exit suffices. The
-  history is linearizable, since the write was never answered. The docs and the check now state the weaker rule; the code is unchanged.
-  Fencing when the forwarder's connection closes would shorten the exposure, but a partition hides that close.
+  connection fenced forwarded writes, and the simulator required only that, but the docs said that a gateway's exit suffices. The
+  docs and the check were first weakened to match the code. The owner now orders such a write before later ones (`bugs.md`), and both
+  are strict again.
 - P7 failed on small clusters, where a share is 1 to 1.5 fragments: 1.82 to 2.33 times the share in 8 rebuilds on 13 machines, 1.34 to
   1.99 in 8 on 14 (and once 2.10), and 1.00 to 2.00 in 8 on 16. On 13 machines it reached 5.8 when some machines had one disk, and 6.4
   after two machines had returned half rebuilt, because only those were eligible. The docs had excepted only 12 machines. They now

@@ -50,8 +50,7 @@ class Connection:
         send = {"read": self.handle.aio_pread, "write": self.handle.aio_pwrite,
                 "trim": self.handle.aio_trim, "zero": self.handle.aio_zero}[kind]
         operation = Operation(
-            self.volume, kind, first_sector, [[sector_count, write_id]], time.monotonic(), uri=self.uri,
-            connect_time=self.open_time)
+            self.volume, kind, first_sector, [[sector_count, write_id]], time.monotonic(), uri=self.uri)
         try:
             self.pending[send(length if buffer is None else buffer, offset)] = (operation, buffer)
         except nbd.Error:

@@ -44,7 +44,6 @@ class Operation:
     end: float = 0.0
     error: str | None = None
     uri: str = ""
-    connect_time: float | None = None  # When the client began to open the connection; None for a command.
 
 
 @dataclasses.dataclass(slots=True)

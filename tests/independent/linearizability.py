@@ -4,14 +4,13 @@ A block is a register of 8 sectors that starts as zeros. The search visits calls
 every possible state, which is (block content, the pending operations that have already taken effect).
 
 A failed write is optional. It may take effect at any later time, but not over an acknowledged write that was sent after
-the failure. After a disconnect, that bound covers only connections that were opened later. An abandoned write has no
-bound, because the client cannot know when its session ends.
+the failure. An abandoned write has no such bound, because the client cannot know when its session ends.
 """
 
 import collections
 import math
 
-from tests.independent.history import ABANDONED, DISCONNECTED, READ_KINDS, SECTORS_PER_BLOCK, ZERO_ID
+from tests.independent.history import ABANDONED, READ_KINDS, SECTORS_PER_BLOCK, ZERO_ID
 
 UNOBSERVED_ID = -2
 MAX_STATE_COUNT = 500_000
@@ -64,9 +63,7 @@ def matches_content(values, content):
 def is_superseded_by(failed_write, write):
     """Whether `failed_write` can no longer take effect once `write` has."""
     failure_time = math.inf if failed_write.operation.error == ABANDONED else failed_write.operation.end
-    needs_new_connection = failed_write.operation.error == DISCONNECTED and write.operation.connect_time is not None
-    fence_time = write.operation.connect_time if needs_new_connection else write.operation.start
-    return (not write.operation.error and failure_time < fence_time
+    return (not write.operation.error and failure_time < write.operation.start
             and any(left is not None and right is not None for left, right in zip(failed_write.values, write.values)))
 
 

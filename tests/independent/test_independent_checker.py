@@ -12,8 +12,8 @@ from tests.independent.linearizability import check_linearizability
 MIB = 1 << 20
 
 
-def make_write(write_id, start, end, first_sector=0, sector_count=8, error=None, kind="write", connect_time=0):
-    return Operation("volume", kind, first_sector, [[sector_count, write_id]], start, end, error, "", connect_time)
+def make_write(write_id, start, end, first_sector=0, sector_count=8, error=None, kind="write"):
+    return Operation("volume", kind, first_sector, [[sector_count, write_id]], start, end, error)
 
 
 def make_read(runs, start, end, error=None, kind="read"):
@@ -37,8 +37,8 @@ INVALID_HISTORIES = {
     "trim_applied_twice": [make_write(0, 0, 9, kind="trim"), make_write(1, 1, 2), make_read(0, 3, 4),
                            make_write(2, 5, 6), make_read(0, 7, 8)],
     "failed_write_replaces_later_write": [make_write(1, 0, 1, error="ENOSPC"), make_write(2, 2, 3), make_read(1, 4, 5)],
-    "disconnected_trim_replaces_write_after_reconnect": [
-        make_write(0, 0, 1, error=DISCONNECTED, kind="trim"), make_write(2, 3, 4, connect_time=2), make_read(0, 5, 6)],
+    "disconnected_trim_replaces_later_write": [make_write(0, 0, 1, error=DISCONNECTED, kind="trim"),
+                                               make_write(2, 2, 3), make_read(0, 4, 5)],
     "failed_write_disappears": [make_write(1, 0, 1, error="ENOSPC"), make_read(1, 2, 3), make_read(0, 4, 5)],
     "one_block_of_large_write_lost": [make_write(1, 0, 1, 0, 800), make_read([[400, 1], [8, 0], [392, 1]], 2, 3)],
     "snapshot_has_later_write": [make_read(1, 0, 1, kind="snapshot"), make_write(1, 2, 3)],
@@ -52,8 +52,6 @@ VALID_HISTORIES = {
     "failed_write_takes_effect_late": [make_write(1, 0, 1, error="ENOSPC"), make_read(0, 2, 3), make_read(1, 4, 5)],
     "abandoned_write_replaces_later_write": [make_write(1, 0, 1, error=ABANDONED), make_write(2, 2, 3),
                                              make_read(1, 4, 5)],
-    "disconnected_write_replaces_write_of_older_connection": [
-        make_write(1, 0, 1, error=DISCONNECTED), make_write(2, 2, 3), make_read(1, 4, 5)],
     "failed_read_has_no_content": [make_write(1, 0, 1), make_read(0, 2, 3, error="EIO")],
 }
 
