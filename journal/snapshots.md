@@ -54,7 +54,7 @@ With disks throttled to 250 MB/s and links to 10 Gb/s, 2 chunks gave 0.11 to 0.1
 
 A 384 MiB volume had three snapshots, with 63% of its blocks overwritten between them. Deleting the middle one during a rebuild
 took its stored bytes from 963 MiB to 823 MiB, where the test stops waiting; about 152 MiB were exclusive to that snapshot. No
-sample was above the start. On a cluster with room the same deletion frees little, because chunks that are 37% live are above
+sample was above the start. A second run went from 966 MiB to 805 MiB, with a peak of 982 MiB: one pass of 16 MiB. On a cluster with room the same deletion frees little, because chunks that are 37% live are above
 GC's threshold of 25%.
 
 ## What the tests found
