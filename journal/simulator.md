@@ -50,6 +50,9 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 - A process crash can interrupt a write after all of its sectors are stored. The restarted node rightly acknowledges the
   resent slice without another write, and the P1 monitor, which saw only completed writes, reported a violation (seed
   10137 at density 3). It now also sees an interrupted write whose bytes are all on the disk.
+- The P1 monitor credited a slice to the machine that wrote it. Two disks were exchanged while a batch waited for its quorum, and
+  both had written their slice in the same machine, so the monitor counted 9 for 10 disks on 10 machines (seed 400435 at commit
+  ea56c79). It now follows a disk to its new machine, and counts each disk once.
 - The simulated operator removed a disk by force that had only been moved, which left 11 machines. It now replaces it. The
   log of seed 31, rerun at the commit where it failed, confirms this: disk 4 moved from node0 to node3, was removed by force,
   and was refused there.

@@ -148,8 +148,10 @@ void SimulatedCluster::swap_disks(ClusterMember& first_node, ClusterMember& seco
 }
 
 void SimulatedCluster::observe_disk(const ClusterMember& node, size_t disk_index) {
-  get_disk(node, disk_index).set_write_observer([this, &node](uint64_t /*offset*/, const Buffer& data) {
-    monitor_.observe_device_write(node.process.index, data.span());
+  SimulatedDisk& disk = get_disk(node, disk_index);
+  monitor_.observe_disk_move(node.process.index, disk);
+  disk.set_write_observer([this, &node, &disk](uint64_t /*offset*/, const Buffer& data) {
+    monitor_.observe_device_write(node.process.index, disk, data.span());
   });
 }
 

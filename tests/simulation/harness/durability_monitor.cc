@@ -64,7 +64,7 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
     if (request.is_spare()) return;
     Stripe& stripe = batches_[{request.target().journal(), request.sequence(), request.target().lane()}];
-    if (stripe.durable_machines.size() >= kPromisedMachineCount) return;
+    if (stripe.count_machines() >= kPromisedMachineCount) return;
     stripe.journal = JournalId{request.target().journal()};
     stripe.sequence = request.sequence();
     stripe.slices.push_back(payload);
@@ -77,19 +77,31 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
   }
 }
 
-void DurabilityMonitor::observe_device_write(size_t machine_index, Bytes data) {
+void DurabilityMonitor::observe_device_write(size_t machine_index, const SimulatedDisk& disk, Bytes data) {
   durable_fragments_.emplace(machine_index, get_last_nonzero_word(data));
   std::erase_if(pending_slices_[machine_index], [&](const PendingSlice& slice) {
     Stripe& stripe = *slice.stripe;
-    if (stripe.durable_machines.size() >= kPromisedMachineCount) return true;
+    if (stripe.count_machines() >= kPromisedMachineCount) return true;
     if (!contains_slice(data, slice.data.span())) return events_.get_time() - slice.send_time > kSliceTimeout;
-    stripe.durable_machines.insert(machine_index);
-    if (stripe.durable_machines.size() == kPromisedMachineCount) {
-      process_durable_batch(stripe);
-      stripe.slices.clear();
-    }
+    add_durable_slice(stripe, machine_index, disk);
     return true;
   });
+}
+
+void DurabilityMonitor::observe_disk_move(size_t machine_index, const SimulatedDisk& disk) {
+  for (auto& [key, stripe] : batches_) {
+    if (stripe.count_machines() < kPromisedMachineCount && stripe.durable_disks.contains(&disk)) {
+      add_durable_slice(stripe, machine_index, disk);
+    }
+  }
+}
+
+void DurabilityMonitor::add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk) {
+  stripe.durable_machines.insert(machine_index);
+  stripe.durable_disks.insert(&disk);
+  if (stripe.count_machines() < kPromisedMachineCount) return;
+  process_durable_batch(stripe);
+  stripe.slices.clear();
 }
 
 size_t DurabilityMonitor::count_durable_machines(const ChunkId& chunk) {

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "rpc/frame.h"
+#include "runtime/simulator/disk.h"
 #include "runtime/simulator/network.h"
 #include "tests/simulation/harness/history.h"
 #include "volume/batch_format.h"
@@ -30,7 +31,9 @@ class DurabilityMonitor {
 
   // Returns an observer for one RPC connection to a node.
   SimulatedNetwork::SendObserver observe_connection(size_t machine_index);
-  void observe_device_write(size_t machine_index, Bytes data);
+  void observe_device_write(size_t machine_index, const SimulatedDisk& disk, Bytes data);
+  // The disk's slices are then durable on this machine, without another write.
+  void observe_disk_move(size_t machine_index, const SimulatedDisk& disk);
 
   void record_write_start(const ClientRequest& request);
   void record_write_end(const ClientRequest& request, bool is_acknowledged);
@@ -38,7 +41,11 @@ class DurabilityMonitor {
  private:
   // A batch on one lane.
   struct Stripe {
+    // A disk that has moved adds two machines, but counts once.
+    size_t count_machines() const { return std::min(durable_machines.size(), durable_disks.size()); }
+
     std::set<size_t> durable_machines;
+    std::set<const SimulatedDisk*> durable_disks;
     std::vector<Buffer> slices;  // Until the stripe is durable.
     JournalId journal{};
     uint64_t sequence = 0;
@@ -65,6 +72,7 @@ class DurabilityMonitor {
   void observe_frames(size_t machine_index, const Buffer& data, PartialRequests& requests);
   void observe_request(size_t machine_index, uint16_t method_number, Bytes body, const Buffer& payload);
   size_t count_durable_machines(const ChunkId& chunk);
+  void add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk);
   void process_durable_batch(const Stripe& stripe);
   void process_durable_record(const Record& record, Duration send_time);
   void mark_durable(VolumeId volume, BlockRange blocks, Duration send_time);
