@@ -51,3 +51,4 @@ The runs that docs/performance.md does not list:
 
 The 614 ms and 177 ms are not explained. Reads and writes stalled alike, and neither recurred in the runs that followed.
 The first was taken before the wake-up delay was measured. During the second that delay was only 10 ms.
+[stalls.md](stalls.md) has a cause that was found later.

@@ -104,6 +104,12 @@ including those of empty ranges. So at such low rates the limit is after dispatc
 | Busiest sender / mean, if nodes follow the advice | 1.05 | 1.01 | 1.06 |
 | Peak memory, with a gateway's map and the model of etcd | 23 MiB | 265 MiB | 1,213 MiB |
 
+On real processes (`make bench-control-plane`, load average 50 to 150), the first map of 12,000 disks took 67 s to build and 35 s
+to store. The builder waited for two cache misses per probe, one probe after another. Computing the first four probes of all 12
+fragments together gives the same map in 4.9 s instead of 21.5 s, measured alone and side by side; three probes gave 6.5 s. Each page is
+now also built while the previous one is committed. Both together took 103 s to 45 s, and 9.9 s to 3.8 s for 2,400 disks, in
+single runs under different load. What remains is probably etcd's JSON gateway, at 30 ms for each of 1,172 pages.
+
 A pass over the whole map finds a failed disk's ranges within these times, so there is no index from disks to ranges.
 
 ## Wrong guesses

@@ -39,6 +39,23 @@ A second run at load average 34 had the same bytes and fills, and these read and
 The share is computed from `used_bytes`, which includes journals. The goal of a p99 under 10 ms was met in only one of these cases; how
 much of that is the shared machine was not determined.
 
+## Client latency
+
+`make bench-rebalance` showed that the misses above were waits for a core. On 6 cores, the nodes' loop iterations during a drain
+took up to 26 ms of wall time for 7 ms of processor time, and mostly 3 to 15 ms for 1 or 2.
+
+| Setup | Write p99: add a machine | Drain | Drain and fail |
+|---|---|---|---|
+| 6 cores | 11.0 ms | 34 ms | 61, 64 ms |
+| 10 cores | 7.8 ms | 22 ms | 36 ms |
+| 18 or 32 cores, with [prefaulted huge pages](stalls.md) | 4.2 to 5.9 ms | 7.2 ms | 9.0 to 15.6 ms |
+| `experiments/rebuild` with `drain=1` and `drain=2`: no processor cost | | 5.2 ms | 7.4 ms |
+
+The evacuation of a journal flushes up to 16 chunks at once, which looked like the cause of the last column. In the model,
+16, 2 and 1 chunks at once gave 6.4, 7.0 and 7.2 ms, so that was left alone.
+
+The fill first seemed to miss its 5%, at 7 to 9%. It did so before any change too: the journals were a tenth of the data.
+
 ## Wrong guesses
 
 - A new third disk of one machine among 14 received 0.80 of "its share". The guess was rounding: many sources, each with less
