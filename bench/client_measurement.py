@@ -146,7 +146,7 @@ def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
 
 
 def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0) -> list[str]:
-    """Returns the URIs of new volumes. Each goes to the gateway with the least load, for rates of that Zipf exponent."""
+    """Returns the URIs of new volumes. Each goes to the least loaded gateway, for rates of that Zipf exponent."""
     loads = [0.0] * cluster.shape.gateway_count
     gateway_indexes = []
     for index in range(volume_count):

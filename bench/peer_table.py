@@ -47,7 +47,8 @@ AGED_WORKLOADS = {
 ROW_NAMES = [*FRESH_WORKLOADS, *AGED_WORKLOADS, "pause", "rebuild"]
 
 
-def run_strew_load(load: LoadGenerator, thread_count: int, workload: Workload, seconds: float, *options: object) -> LoadResult:
+def run_strew_load(load: LoadGenerator, thread_count: int, workload: Workload, seconds: float,
+                   *options: object) -> LoadResult:
     return parse_report(load.run("--sizes", workload.size, "--pattern", workload.pattern, "--depth", workload.depth,
                                  "--write-percent", workload.write_percent, "--duration", seconds,
                                  "--active-volumes", workload.volume_count, "--threads", thread_count, *options))
@@ -99,7 +100,8 @@ def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator
     yield from measure_workloads(FRESH_WORKLOADS)
     if options.aging_seconds > 0 and not options.rows.isdisjoint(AGED_WORKLOADS):
         row = measure_load(cluster, "aging", partial(run_strew_load, load, options.load_threads,
-                                                     AGED_WORKLOADS["write_peak"], options.aging_seconds, "--passes", 2))
+                                                     AGED_WORKLOADS["write_peak"], options.aging_seconds,
+                                                     "--passes", 2))
         row["passes"] = round(row["mb_per_second"] * 1e6 * row["seconds"] / (VOLUME_COUNT * volume_mib * MIB), 2)
         print(f"The live data was overwritten {row['passes']} times", flush=True)
         yield row

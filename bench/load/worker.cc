@@ -52,7 +52,7 @@ Worker::Worker(const WorkerSettings& settings, std::vector<Volume*> volumes, con
     rates.push_back(volume->rate);
     for (Endpoint& endpoint : volume->endpoints) {
       endpoint.volume = volume;
-      watch_connection(endpoint);
+      watch_connection(endpoint, EPOLL_CTL_ADD);
     }
   }
   if (settings.rate > 0) schedule_.emplace(std::move(rates), settings.workload.burst_factor, start_time, ~seed);
@@ -145,7 +145,11 @@ void Worker::serve_volume(Volume& volume) {
 }
 
 void Worker::send_commands(Endpoint& endpoint) {
-  if (const auto sent = endpoint.connection->send_commands(); !sent) handle_connection_loss(endpoint, sent.error());
+  if (const auto sent = endpoint.connection->send_commands(); !sent) {
+    handle_connection_loss(endpoint, sent.error());
+  } else if (endpoint.is_blocked != (endpoint.connection->get_unsent_bytes() > 0)) {
+    watch_connection(endpoint, EPOLL_CTL_MOD);
+  }
 }
 
 void Worker::issue_request(Endpoint& endpoint, const Request& request) {
@@ -165,7 +169,8 @@ void Worker::issue_request(Endpoint& endpoint, const Request& request) {
 void Worker::poll_connections(TimePoint deadline) {
   std::array<epoll_event, 256> events;
   const Duration remaining = std::min(deadline - Clock::now(), kMaintenanceInterval);
-  const timespec timeout{.tv_nsec = is_polling_ ? 0 : std::max(remaining, Duration(0)) / 1ns};
+  const timespec timeout{.tv_nsec =
+                             is_polling_ || !ready_volumes_.empty() ? 0 : std::max(remaining, Duration(0)) / 1ns};
   const int event_count = epoll_pwait2(epoll_descriptor_, events.data(), events.size(), &timeout, nullptr);
   if (is_polling_ && event_count == 0) std::this_thread::yield();
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
@@ -227,9 +232,13 @@ void Worker::record_request(const Request& request, std::string_view error) {
   }
 }
 
-void Worker::watch_connection(Endpoint& endpoint) {
-  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &endpoint}};
-  if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.connection->get_descriptor(), &event) != 0) {
+// EPOLLOUT is watched only while a send is blocked, because otherwise it adds an event for each request.
+void Worker::watch_connection(Endpoint& endpoint, int operation) {
+  endpoint.is_blocked = endpoint.connection->get_unsent_bytes() > 0;
+  mark_ready(*endpoint.volume);
+  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET | (endpoint.is_blocked ? EPOLLOUT : 0U),
+                    .data = {.ptr = &endpoint}};
+  if (epoll_ctl(epoll_descriptor_, operation, endpoint.connection->get_descriptor(), &event) != 0) {
     handle_connection_loss(endpoint, "epoll_ctl failed");
   }
 }
@@ -261,7 +270,7 @@ void Worker::reconnect_endpoints() {
         auto connection = endpoint.reconnection.get();
         if (!connection) continue;
         endpoint.connection = std::move(*connection);
-        watch_connection(endpoint);
+        watch_connection(endpoint, EPOLL_CTL_ADD);
       }
     }
   }

@@ -42,6 +42,7 @@ struct Endpoint {
   std::unique_ptr<NbdConnection> connection;  // Null while disconnected.
   std::future<Result<std::unique_ptr<NbdConnection>>> reconnection;
   Volume* volume = nullptr;
+  bool is_blocked = false;  // By a full send buffer.
 };
 
 struct Volume {
@@ -83,7 +84,7 @@ class Worker {
                         const std::byte* data);
   void verify_block(Volume& volume, uint64_t block_index, LogicalTime start_time, const std::byte* block);
   void record_request(const Request& request, std::string_view error);
-  void watch_connection(Endpoint& endpoint);
+  void watch_connection(Endpoint& endpoint, int operation);
   void close_connection(Endpoint& endpoint, std::string_view error);
   void handle_connection_loss(Endpoint& endpoint, std::string_view cause);
   void reconnect_endpoints();
