@@ -30,3 +30,4 @@
 | The HTTP API listened with cpp-httplib's backlog of 5. When 40 machines created volumes at once, 2 of 160 commands timed out. | A run on 243 machines | The backlog is `SOMAXCONN`. |
 | A forwarding gateway died while the owner was still writing its 2 MiB request into a chunk. The client overwrote those blocks on a connection that was already open, so no new session fenced the old write, which then replaced the acknowledged data. The simulator's checker had an exception for this order. | The independent check, P3, and `make test-faults`; now `DeadForwarderTest` | A forwarded write is ordered from its token, and overlapping writes wait for it or revoke it. The checker has no exception any more. |
 | A gateway's event loop stopped for up to 55 ms per chunk while its heap grew, and a request took 185 ms without any fault. | `make bench-stalls` at high priority, with the processor time of each loop iteration | A thread makes the huge pages resident ahead of their use ([stalls.md](stalls.md)). |
+| The per-thread block cache was not freed at thread exit, and every etcd call runs on a new thread. An idle controller grew by about 1 MB per minute. | Review, then the resident size of idle controllers; now `BlockCache.ThreadExitDoesNotLeakCachedBlocks` | A thread's first deallocation registers an exit handler that frees its cache. |

@@ -43,6 +43,8 @@ struct Config {
   GatewaySettings gateway;
   uint32_t gateway_thread_count = 1;
   uint32_t gateway_copy_thread_count = 2;
+  // Polling lowers the latency of a lone request and raises peak throughput, but takes processor time from guests, so
+  // it is off. Turn it on where cores are spare (journal/client-path.md).
   uint32_t busy_poll_us = 0;
   NodeSettings node;
   CertificateFiles server_files;  // For NBD and the HTTP API.

@@ -3,12 +3,15 @@
 // mimalloc reuses a freed block only after the other free blocks of its page, by when it has left the CPU's cache. A
 // request allocates a dozen coroutine frames and buffers, and this file hands it those of the previous request.
 //
-// Invariant: every block from operator new has the full size of its class, so any block of a class can replace another.
+// Invariants:
+// - Every block from operator new has the full size of its class, so any block of a class can replace another.
+// - A thread caches blocks only while a handler is registered that frees them at its exit.
 #include <mimalloc.h>
 
 #include <array>
 #include <cstdint>
 #include <new>
+#include <utility>
 
 namespace {
 
@@ -22,10 +25,28 @@ struct FreeBlock {
 
 struct Cache {
   std::array<FreeBlock*, kMaxCachedSize / kClassBytes + 1> lists;
-  size_t size_bytes;
+  size_t available_bytes;  // 0 before the thread's first deallocation, and after its exit handler.
+  bool is_initialized;
 };
 
+// It has no destructor, which would add a check of its initialization to every access.
 constinit thread_local Cache cache{};
+
+struct CacheExitHandler {
+  ~CacheExitHandler() {
+    cache.available_bytes = 0;
+    for (FreeBlock*& list : cache.lists) {
+      while (list != nullptr) mi_free(std::exchange(list, list->next));
+    }
+  }
+};
+
+[[gnu::noinline]] void free_uncached_block(void* pointer) {
+  mi_free(pointer);
+  if (std::exchange(cache.is_initialized, true)) return;
+  thread_local const CacheExitHandler exit_handler;
+  cache.available_bytes = kMaxCachedBytes;
+}
 
 size_t get_class(size_t size) { return (size + kClassBytes - 1) / kClassBytes; }
 
@@ -37,7 +58,7 @@ void* operator new(size_t size) {
   FreeBlock* block = cache.lists[index];
   if (block == nullptr) return mi_new(index * kClassBytes);
   cache.lists[index] = block->next;
-  cache.size_bytes -= index * kClassBytes;
+  cache.available_bytes += index * kClassBytes;
   return block;
 }
 
@@ -48,10 +69,10 @@ void* operator new(size_t size, const std::nothrow_t& /*tag*/) noexcept {
 void operator delete(void* pointer) noexcept { mi_free(pointer); }
 
 void operator delete(void* pointer, size_t size) noexcept {
-  if (pointer == nullptr || size == 0 || size > kMaxCachedSize || cache.size_bytes >= kMaxCachedBytes) {
-    return mi_free(pointer);
+  if (pointer == nullptr || size == 0 || size > kMaxCachedSize || cache.available_bytes < kMaxCachedSize) {
+    return free_uncached_block(pointer);
   }
   const size_t index = get_class(size);
   cache.lists[index] = new (pointer) FreeBlock{cache.lists[index]};
-  cache.size_bytes += index * kClassBytes;
+  cache.available_bytes -= index * kClassBytes;
 }

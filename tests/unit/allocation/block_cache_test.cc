@@ -1,0 +1,38 @@
+#include <gtest/gtest.h>
+#include <mimalloc.h>
+
+#include <thread>
+#include <vector>
+
+#include "cli/allocator.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kAllocationBytes = 1000;
+
+TEST(BlockCache, FreedBlockIsReusedFirst) {
+  ::operator delete(::operator new(kAllocationBytes), kAllocationBytes);  // Initializes the cache.
+  void* const block = ::operator new(kAllocationBytes);
+  const auto address = reinterpret_cast<uintptr_t>(block);
+  ::operator delete(block, kAllocationBytes);
+  void* const next_block = ::operator new(kAllocationBytes);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(next_block), address);
+  ::operator delete(next_block, kAllocationBytes);
+}
+
+TEST(BlockCache, ThreadExitDoesNotLeakCachedBlocks) {
+  constexpr size_t kBlockCount = 2000;
+  const size_t initial_bytes = count_allocated_bytes();
+  std::vector<void*> blocks(kBlockCount);
+  for (void*& block : blocks) block = ::operator new(kAllocationBytes);
+  ASSERT_GT(count_allocated_bytes(), initial_bytes + kBlockCount * kAllocationBytes / 2);
+  std::thread([&] {
+    for (void* block : blocks) ::operator delete(block, kAllocationBytes);
+  }).join();
+  mi_collect(/*force=*/true);
+  EXPECT_LT(count_allocated_bytes(), initial_bytes + kBlockCount * kAllocationBytes / 10);
+}
+
+}  // namespace
+}  // namespace strew
