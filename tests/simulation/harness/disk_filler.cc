@@ -57,12 +57,15 @@ Task<std::vector<ChunkId>> DiskFiller::write_fragments(uint32_t disk, std::strin
   request.set_range_version(UINT32_MAX - 1);
   request.set_traffic_class(wire::TRAFFIC_GC);
   std::vector<ChunkId> chunks;
-  for (;; ++chunk.id.sequence) {
+  // On a slow disk, sweep can remove the fragments as fast as they are written.
+  const uint64_t max_count = cluster_.get_settings().disk_bytes / (data.size() / kDataFragmentCount);
+  for (; chunks.size() < max_count; ++chunk.id.sequence) {
     *request.mutable_chunk() = to_wire(chunk);
     CallOptions options{.payload = {get_codec(chunk.code).encode_chunk(chunk, {data}).front()}};
-    if (!co_await cluster_.get_admin_rpc().call(kWriteFragment, address, request, std::move(options))) co_return chunks;
+    if (!co_await cluster_.get_admin_rpc().call(kWriteFragment, address, request, std::move(options))) break;
     chunks.push_back(chunk.id);
   }
+  co_return chunks;
 }
 
 Task<> DiskFiller::append_slices(wire::LaneTarget target, std::string address) {
