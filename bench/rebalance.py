@@ -119,7 +119,7 @@ def measure_change(cluster: LocalCluster, load: LoadGenerator, options: argparse
         wait_for_end = CHANGES[name](cluster)
         start_time = time.monotonic()
         with run.mark_interval():
-            result = {"change": name} | wait_for_end()
+            result: JsonObject = {"change": name} | wait_for_end()
         result["seconds"] = round(time.monotonic() - start_time, 1)
         report = run.stop()
     empty_journals(cluster)
