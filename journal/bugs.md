@@ -31,3 +31,5 @@
 | A forwarding gateway died while the owner was still writing its 2 MiB request into a chunk. The client overwrote those blocks on a connection that was already open, so no new session fenced the old write, which then replaced the acknowledged data. The simulator's checker had an exception for this order. | The independent check, P3, and `make test-faults`; now `DeadForwarderTest` | A forwarded write is ordered from its token, and overlapping writes wait for it or revoke it. The checker has no exception any more. |
 | A gateway's event loop stopped for up to 55 ms per chunk while its heap grew, and a request took 185 ms without any fault. | `make bench-stalls` at high priority, with the processor time of each loop iteration | A thread makes the huge pages resident ahead of their use ([stalls.md](stalls.md)). |
 | The per-thread block cache was not freed at thread exit, and every etcd call runs on a new thread. An idle controller grew by about 1 MB per minute. | Review, then the resident size of idle controllers; now `BlockCache.ThreadExitDoesNotLeakCachedBlocks` | A thread's first deallocation registers an exit handler that frees its cache. |
+| The controller refuses a release whose root exceeds 256 KiB, which about 7 TiB of random writes reach. The gateway retried it for ever, and served neither reads nor writes of the volume meanwhile. | Review; not reproduced at that size; `OversizedRootTest` lowers the limit | The gateway checks the size first and keeps the volume. |
+| A rollback to a snapshot with a root of nearly 512 KiB stored it twice in one etcd value. That exceeded the size of a transaction and aborted the controller. | Review, then `SnapshotCatalogTest.RollbackToTheLargestRootFitsInOneValue` | The limit is 500 KiB, with a static assertion. |

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/text.h"
+#include "volume/volume_root.h"
 
 namespace strew {
 namespace {
@@ -15,7 +16,6 @@ constexpr char kCountersKey[] = "counter/journal";
 constexpr int kInitialLaneCount = 3;
 constexpr int kMaxLaneCount = 16;
 constexpr int kMaxMoveCount = 64;
-constexpr size_t kMaxRootBytes = 256 * kKiB;
 constexpr size_t kMaxTextBytes = 1024;
 // Without this many members, a lane cannot renew a lease.
 constexpr size_t kFenceQuorum = kFragmentCount - kDataFragmentCount + 1;
@@ -31,9 +31,9 @@ Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t call
                       "the move of volume {} from journal {} to {} is not an attach, release or adoption by journal {}",
                       move.volume(), move.from_journal(), move.to_journal(), caller);
   }
-  if (move.root().size() > kMaxRootBytes) {
+  if (move.root().size() > kMaxReleasedRootBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}", move.volume(),
-                      move.root().size(), kMaxRootBytes);
+                      move.root().size(), kMaxReleasedRootBytes);
   }
   return {};
 }

@@ -12,8 +12,11 @@
 namespace strew {
 
 inline constexpr int kMaxSnapshotCount = 100;
-// A volume is one value in etcd, with the roots of all of its snapshots.
-inline constexpr size_t kMaxSnapshotRootBytes = 512 * kKiB;
+// A volume is one value in etcd, with the roots of all of its snapshots. A rollback stores one of them a second time.
+inline constexpr size_t kMaxSnapshotRootBytes = 500 * kKiB;
+// The rest of the value: names, numbers and credentials.
+inline constexpr size_t kMaxVolumeMetadataBytes = 16 * kKiB;
+static_assert(2 * kMaxSnapshotRootBytes + kMaxVolumeMetadataBytes <= ChangeGroup::kMaxBytes);
 
 class SnapshotCatalog {
  public:

@@ -66,6 +66,19 @@ Task<Result<>> store_in_chunks(Volume& volume) {
   co_return {};
 }
 
+// The size is checked here, because a release cannot be abandoned once it has been requested.
+Task<Result<Buffer>> prepare_released_root(Volume& volume) {
+  CO_RETURN_IF_ERROR(co_await store_in_chunks(volume));
+  wire::VolumeRoot root = volume.get_state().get_root();
+  root.set_settled_serial(volume.get_settled_serial());
+  Buffer encoded = encode_root(std::move(root));
+  const size_t max_bytes = volume.get_context().settings.max_released_root_bytes;
+  if (encoded.size() <= max_bytes) co_return encoded;
+  volume.get_runtime().count_event("volume.root_too_large");
+  co_return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}",
+                       volume.get_id(), encoded.size(), max_bytes);
+}
+
 }  // namespace
 
 Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
@@ -82,16 +95,15 @@ Task<Result<>> release_volume(Volume& volume) {
   if (volume.get_phase() != Volume::Phase::kServing)
     co_return make_error(ErrorCode::kBusy, "the volume is not serving");
   volume.set_phase(Volume::Phase::kDraining);
-  if (Result<> stored = co_await store_in_chunks(volume); !stored) {
+  const Result<Buffer> root = co_await prepare_released_root(volume);
+  if (!root) {
     volume.set_phase(Volume::Phase::kServing);
-    co_return stored;
+    co_return std::unexpected(root.error());
   }
   volume.set_phase(Volume::Phase::kReleasing);
   Move move = make_move(std::to_underlying(volume.get_id()), std::to_underlying(context.journal.get_id()),
                         volume.get_epoch(), JournalId{});
-  wire::VolumeRoot root = volume.get_state().get_root();
-  root.set_settled_serial(volume.get_settled_serial());
-  move.set_root(std::string(to_string_view(encode_root(std::move(root)).span())));
+  move.set_root(std::string(to_string_view(root->span())));
   (void)co_await complete_move(context, move);
   context.services.runtime.count_event("volume.released");
   co_return {};

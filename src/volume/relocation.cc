@@ -7,7 +7,7 @@ constexpr size_t kMaxConcurrentReads = 16;
 // Dead blocks up to this many between live ones are read too, which saves a request.
 constexpr uint32_t kMaxReadGapBlocks = 16;
 
-// Requires extents of one chunk, in chunk order.
+// Requires disjoint extents of one chunk, in chunk order.
 Task<> read_adjacent_extents(Volume& volume, std::span<LiveExtent> extents) {
   const Extent& first = extents.front().extent;
   const Extent& last = extents.back().extent;
@@ -20,8 +20,6 @@ Task<> read_adjacent_extents(Volume& volume, std::span<LiveExtent> extents) {
   for (LiveExtent& live : extents) {
     uint64_t offset = live.extent.chunk_offset * kBlockBytes;
     const uint64_t end_offset = offset + live.extent.blocks.get_count() * kBlockBytes;
-    // Extents of several snapshots may overlap.
-    while (piece_offset > offset) piece_offset -= (--piece)->size();
     for (; offset < end_offset; offset += live.data.back().size()) {
       while (piece_offset + piece->size() <= offset) piece_offset += (piece++)->size();
       live.data.push_back(

@@ -12,7 +12,7 @@ struct LiveExtent {
   BufferChain data;  // Empty until it has been read.
 };
 
-// Requires extents in chunk and offset order. The data of those that cannot be read stays empty.
+// Requires disjoint extents in chunk and offset order. The data of those that cannot be read stays empty.
 Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live);
 
 // Cuts the extents into groups of exactly group_blocks, apart from the last.

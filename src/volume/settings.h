@@ -2,6 +2,7 @@
 
 #include "erasure/geometry.h"
 #include "runtime/units.h"
+#include "volume/volume_root.h"
 
 namespace strew {
 
@@ -36,6 +37,8 @@ struct VolumeSettings {
   // The extents in a page of an index, and the fewest changes that are merged into pages.
   uint32_t index_page_extents = 512;
   uint64_t min_merged_extents = 8192;
+  // A volume with a larger root is not handed off. Other gateways go on forwarding to its owner.
+  size_t max_released_root_bytes = kMaxReleasedRootBytes;
   // After this long without a request, a volume flushes its memtable and gives up the memory of its index.
   Duration idle_timeout = 5min;
   // The interval between sweep records of a volume that changes, after a missed delete and otherwise.

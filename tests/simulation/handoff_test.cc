@@ -100,5 +100,27 @@ TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutDoesNotStrandTheVolume) {
   EXPECT_TRUE(get_gateway(1).run((*session)->write(0, make_block('a'))));
 }
 
+class OversizedRootTest : public SessionFixture {
+ protected:
+  OversizedRootTest() : SessionFixture(make_settings()) {}
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings;
+    settings.gateway.volume.max_released_root_bytes = 1;
+    return settings;
+  }
+};
+
+TEST_F(OversizedRootTest, OwnerKeepsServingInsteadOfReleasing) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  const uint64_t journal = locate_volume(0).journal();
+  simulator.run_for(2s);
+  EXPECT_EQ(read_block(1, 0).value(), 'a');  // Starts the handoff.
+  ASSERT_TRUE(wait_for_event("volume.root_too_large"));
+  ASSERT_TRUE(write_blocks(1, 0, 'b'));
+  EXPECT_EQ(read_block(0, 0).value(), 'b');
+  EXPECT_EQ(locate_volume(0).journal(), journal);
+}
+
 }  // namespace
 }  // namespace strew

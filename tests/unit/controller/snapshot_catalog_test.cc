@@ -29,14 +29,15 @@ class SnapshotCatalogTest : public ControllerTest {
     request.set_name(name);
     return call(kLocateVolume, request).value().volume();
   }
-  // With a revision, it asks to replace the root of "s" by "new".
-  Result<wire::SyncSnapshotsResponse> sync_snapshots(uint32_t epoch, std::optional<uint64_t> revision = std::nullopt) {
+  // With a revision, it asks to replace the root of "s" by new_root.
+  Result<wire::SyncSnapshotsResponse> sync_snapshots(uint32_t epoch, std::optional<uint64_t> revision = std::nullopt,
+                                                     const std::string& new_root = "new") {
     wire::SyncSnapshotsRequest request;
     request.set_volume(1);
     request.set_journal(1);
     request.set_epoch(epoch);
     request.set_revision(revision.value_or(0));
-    if (revision) request.add_replacements()->set_root("new");
+    if (revision) request.add_replacements()->set_root(new_root);
     return call(kSyncSnapshots, request);
   }
 };
@@ -57,6 +58,15 @@ TEST_F(SnapshotCatalogTest, RootsThatWouldNotFitInOneValueAreRefused) {
   ASSERT_TRUE(move_volume(1, 1, 1, 3, 0, std::string(256 * kKiB, 'x')));
   ASSERT_TRUE(create_snapshot("large"));
   EXPECT_THAT(create_snapshot("larger").error().message, HasSubstr("would exceed"));
+}
+
+TEST_F(SnapshotCatalogTest, RollbackToTheLargestRootFitsInOneValue) {
+  ASSERT_TRUE(move_volume(1, 1, 0, 2, 1));
+  const std::string root(kMaxSnapshotRootBytes, 'x');
+  ASSERT_TRUE(sync_snapshots(3, sync_snapshots(3).value().revision(), root));
+  ASSERT_TRUE(move_volume(1, 1, 1, 3, 0, "later"));
+  ASSERT_TRUE(call_api("POST", "/v1/snapshots/a/s/rollback", {}));
+  EXPECT_TRUE(get_record("a").root() == root);
 }
 
 TEST_F(SnapshotCatalogTest, CloneBlocksDeletionAlsoUnderANewLeader) {
