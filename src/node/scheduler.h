@@ -11,8 +11,9 @@
 namespace strew {
 
 struct DiskSchedulerSettings {
-  // A journal append can wait for two writes in turn, each behind the whole window.
-  WindowSettings window{.target_delay = 700us, .pieces_per_window = 1};
+  // A journal append can wait for two writes in turn, each behind the whole window. With one piece in flight, the
+  // disks of a journal lane would be the last to finish a rebuild.
+  WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB};
   // An operation is allowed these times, plus the time for its bytes at min_bytes_per_second.
   Duration slow_latency = 500ms;
   Duration hang_timeout = 2s;

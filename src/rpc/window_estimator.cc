@@ -9,7 +9,7 @@ namespace {
 // A sample spans several windows, so that a burst of completions cannot inflate its rate by much.
 constexpr size_t kWindowsPerSample = 4;
 // Stalls of this process and of peers only lower a sample's rate, so high samples get more weight.
-constexpr double kGrowthGain = 0.5;
+constexpr double kFastGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
@@ -77,7 +77,10 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const double goal_bytes = std::clamp(rate * goal_seconds, min_goal_bytes, 2 * window_bytes_);
     floor_bytes_ = compute_floor_bytes(rate);
     queued_fraction_ = to_seconds(settings_.target_delay) / goal_seconds;
-    window_bytes_ += (goal_bytes - window_bytes_) * (goal_bytes > window_bytes_ ? kGrowthGain : kShrinkGain);
+    // A low rate together with a long queue means that the resource has become slower.
+    const bool is_oversized = goal_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;
+    const double gain = goal_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
+    window_bytes_ += (goal_bytes - window_bytes_) * gain;
     window_bytes_ =
         std::clamp(window_bytes_, get_min_estimate_bytes(), static_cast<double>(settings_.max_window_bytes));
   }
