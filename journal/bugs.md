@@ -33,3 +33,4 @@
 | The per-thread block cache was not freed at thread exit, and every etcd call runs on a new thread. An idle controller grew by about 1 MB per minute. | Review, then the resident size of idle controllers; now `BlockCache.ThreadExitDoesNotLeakCachedBlocks` | A thread's first deallocation registers an exit handler that frees its cache. |
 | The controller refuses a release whose root exceeds 256 KiB, which about 7 TiB of random writes reach. The gateway retried it for ever, and served neither reads nor writes of the volume meanwhile. | Review; not reproduced at that size; `OversizedRootTest` lowers the limit | The gateway checks the size first and keeps the volume. |
 | A rollback to a snapshot with a root of nearly 512 KiB stored it twice in one etcd value. That exceeded the size of a transaction and aborted the controller. | Review, then `SnapshotCatalogTest.RollbackToTheLargestRootFitsInOneValue` | The limit is 500 KiB, with a static assertion. |
+| Linux 6.1 can return `EAGAIN` from io_uring for a healthy device, and any error failed the disk. | [Reading the kernel's source](external-assumptions.md); never observed; now `TransientFailureTest` | The operation is repeated once on a worker thread. |

@@ -65,5 +65,6 @@ TLS. Two passes of AES-GCM at the 2.05 GB/s of `openssl speed` account for 1,020
 profile, to copies: OpenSSL copies each record in and out at both ends. So removing every copy would save at most a third, and
 the larger lever is a cipher kernel with VAES, which this processor has and OpenSSL 3.0 does not use for GCM. Neither was tried.
 
-A gateway's resident memory grew by 37 KiB per idle TLS connection, over 2,000 of them. A connection that has received bulk
-data keeps an input buffer of up to 256 KiB.
+A gateway's resident memory grew by 37 KiB per idle TLS connection, over 2,000 of them. A connection that had received bulk
+data kept an input buffer of up to 256 KiB. It now waits with 8 KiB whenever its reader waits with a small buffer, at the cost of
+one more receive when bulk data resumes. The throughput figures above predate that change.

@@ -73,6 +73,8 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   // A write that an earlier process left unfinished may be readable from a cache, and must be durable before it is
   // read.
   if (::fdatasync(descriptor) != 0) return make_system_error(ErrorCode::kIo, "sync", path);
+  // Pages whose writeback failed are marked clean, so only eviction keeps a buffered read from returning them.
+  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   return file;
 }
 
@@ -87,6 +89,10 @@ bool is_same_file(const struct statx& left, const struct statx& right) {
 bool is_aligned(const Buffer& buffer) {
   return (reinterpret_cast<uintptr_t>(buffer.data()) | buffer.size()) % kBlockBytes == 0;
 }
+
+// io_uring first tries without blocking. If that attempt is refused in an interrupt or another thread, Linux 6.1
+// returns the refusal instead of repeating the operation.
+bool is_transient_failure(ssize_t result) { return result == -EAGAIN || result == -EOPNOTSUPP || result == -EINTR; }
 
 class LinuxDevice final : public Device {
  public:
@@ -153,9 +159,12 @@ class LinuxDevice final : public Device {
       if (file_->is_in_memory) {
         result = transfer_inline(opcode, offset + transferred, request->vectors);
       } else {
-        io_uring_prep_rw(opcode, request.allocate_entry(), file_->descriptor.get(), request->vectors.data(),
-                         request->vectors.size(), offset + transferred);
+        prepare_transfer(request, opcode, offset + transferred);
         result = co_await request;
+        if (is_transient_failure(result)) {
+          prepare_transfer(request, opcode, offset + transferred).flags |= IOSQE_ASYNC;  // A worker thread may block.
+          result = co_await request;
+        }
       }
       if (result < 0) co_return make_system_error(ErrorCode::kIo, action, file_->path, static_cast<int>(-result));
       if (result == 0) {
@@ -166,6 +175,12 @@ class LinuxDevice final : public Device {
     }
     if (file_->is_in_memory && size <= kMaxSmallOperationBytes && has_used_inline_budget(2)) co_await yield_to_io();
     co_return {};
+  }
+
+  io_uring_sqe& prepare_transfer(IoRing::Request& request, int opcode, uint64_t offset) const {
+    io_uring_sqe* entry = request.allocate_entry();
+    io_uring_prep_rw(opcode, entry, file_->descriptor.get(), request->vectors.data(), request->vectors.size(), offset);
+    return *entry;
   }
 
   bool has_used_inline_budget(uint64_t factor = 1) const {

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // A large send is encrypted in steps, which bounds its memory and lets the peer decrypt in parallel.
 constexpr size_t kRecordsPerSend = 16;
+// The input buffer between records while the caller's buffer is smaller. It holds a message of one block.
+constexpr size_t kIdleInputBytes = 8 * kKiB;
 // A peer can provoke replies, such as key updates, that wait for the next send.
 constexpr size_t kMaxUnsentRecordCount = 256;
 // OpenSSL treats a pre-shared key as a session. A server that verifies peers needs a context for it, and a client fails
@@ -189,7 +191,8 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   while (true) {
     const Result<size_t> size = decrypt_input(destination.span());
     if (!size || *size > 0) co_return size;
-    CO_RETURN_IF_ERROR(co_await input_.fill(1));
+    const bool may_be_idle = destination.size() < kIdleInputBytes && SSL_has_pending(ssl_.get()) == 0;
+    CO_RETURN_IF_ERROR(co_await (may_be_idle ? input_.fill_at_most(kIdleInputBytes) : input_.fill(1)));
   }
 }
 

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -44,6 +45,21 @@ TEST_P(DeviceTest, IsOpenedForSynchronousWrites) {
     are_synchronous.push_back((::fcntl(std::stoi(entry.path().filename()), F_GETFL) & O_DSYNC) != 0);
   }
   EXPECT_EQ(are_synchronous, std::vector{true});
+}
+
+using DeviceOpenTest = LinuxTest;
+
+TEST_F(DeviceOpenTest, EvictsCachedPages) {
+  const TemporaryDirectory device_directory("/var/tmp");
+  const std::string cached_path = device_directory.get_path("cached");
+  std::ofstream(cached_path) << std::string(kBlockBytes, 'a');
+  const FileDescriptor file(::open(cached_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_TRUE(run(runtime->open_device(cached_path)));
+  void* page = ::mmap(nullptr, kBlockBytes, PROT_READ, MAP_SHARED, file.get(), 0);
+  unsigned char residency = 1;
+  EXPECT_EQ(::mincore(page, kBlockBytes, &residency), 0);
+  EXPECT_EQ(residency & 1, 0);
+  ::munmap(page, kBlockBytes);
 }
 
 TEST_P(DeviceTest, WritePastTheEndDoesNotGrowTheFile) {

@@ -24,13 +24,17 @@ struct Wire {
   std::string bytes;
   std::optional<size_t> inverted_offset;  // The lowest bit of this byte is inverted in transit.
   bool is_local = false;
+  size_t receive_bytes = 0;  // The size of the buffer of the sending end's last receive.
 };
 
 class RecordingSocket final : public Socket {
  public:
   RecordingSocket(std::unique_ptr<Socket> inner, Wire& wire) : inner_(std::move(inner)), wire_(wire) {}
 
-  Task<Result<size_t>> receive(Buffer destination) override { return inner_->receive(std::move(destination)); }
+  Task<Result<size_t>> receive(Buffer destination) override {
+    wire_.receive_bytes = destination.size();
+    return inner_->receive(std::move(destination));
+  }
   Task<Result<>> send(BufferChain data) override {
     const Buffer copy = Buffer::copy_from(flatten(data).span());
     const size_t index = wire_.inverted_offset.value_or(SIZE_MAX) - wire_.bytes.size();
@@ -123,6 +127,14 @@ TEST_F(TlsTest, ChainsOfAnyShapeArriveIntactAcrossKeyUpdates) {
     const auto [sender, receiver] = round % 2 == 0 ? std::tie(*client, *server) : std::tie(*server, *client);
     ASSERT_TRUE(transfer(sender, receiver, data, 1 + random() % 40'000) == to_string_view(flatten(data).span()));
   }
+}
+
+TEST_F(TlsTest, SmallReceiveAfterBulkDataWaitsWithASmallInputBuffer) {
+  start_tls();
+  ASSERT_TRUE(transfer(*client, *server, {Buffer::allocate_zeroed(4 * kMiB)}, kMiB));
+  ASSERT_GT(server_wire.receive_bytes, 32 * kKiB);
+  ASSERT_EQ(transfer(*client, *server, message, 4 * kKiB), kMessage);
+  EXPECT_LE(server_wire.receive_bytes, 8 * kKiB);
 }
 
 TEST_F(TlsTest, KeyIsUpdatedAfterItsRecordLimit) {
