@@ -235,6 +235,19 @@ TEST_F(ClayChunkRead, SuspectSourceIsNotRead) {
   EXPECT_EQ(cluster.nodes[8].read_count, 0);
 }
 
+TEST_F(ClayChunkRead, LateSourceIsNotHedgedIntoALargeReadWhileTwoFragmentsAreUnreadable) {
+  run_load(200, 1ms);
+  for (const size_t index : {0, 4}) cluster.nodes[index].info.set_state(wire::DISK_SUSPECT);
+  cluster.propagate_changes();
+  cluster.nodes[8].service_time = 10ms;
+  for (uint32_t block = 0; block < kMaxFragmentBlocks; ++block) {
+    const size_t previous_count = count_read_blocks();
+    expect_read(block);
+    cluster.simulator.run_for(20ms);
+    EXPECT_LE(count_read_blocks() - previous_count, 128) << block;
+  }
+}
+
 TEST_F(ClayChunkRead, TwoPausedNodesStallNoRead) {
   cluster.nodes[2].process.pause();
   cluster.nodes[9].process.pause();

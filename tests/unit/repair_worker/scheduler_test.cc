@@ -96,6 +96,15 @@ TEST_F(SchedulerTest, WindowShrinksWhenTheDeviceSlowsDown) {
   EXPECT_LT(measure_max_client_latency_ms(100), 2.5);
 }
 
+TEST_F(SchedulerTest, WindowShrinksWithinTwoSecondsWhenTheDeviceBecomes80TimesSlower) {
+  model_device.bandwidth = 80 * kDiskRate;
+  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
+  simulator.run_for(100ms);
+  model_device.bandwidth = kDiskRate;
+  simulator.run_for(2s);
+  EXPECT_LT(measure_max_client_latency_ms(10), 2.5);
+}
+
 TEST_F(SchedulerTest, WindowGrowsWhenTheBaseLatencyRises) {
   start_load(wire::TRAFFIC_FLUSH, kFragmentBytes, 8);
   simulator.run_for(1s);
