@@ -1,6 +1,8 @@
 #include "tests/simulation/harness/durability_monitor.h"
 
+#include <bitset>
 #include <cstring>
+#include <ranges>
 
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
@@ -28,6 +30,18 @@ uint32_t get_last_nonzero_word(Bytes data) {
 // A slice starts with its checksum, and then names its journal and sequence. The disk's framing splits at most one.
 bool contains_slice(Bytes data, Bytes slice) {
   return contains_bytes(data, slice.first(6)) || contains_bytes(data, slice.subspan(8, 16));
+}
+
+// Returns the most distinct machines that result from choosing one machine for each disk. Few disks have a choice.
+size_t count_distinct_machines(const std::map<const SimulatedDisk*, std::set<size_t>>& machines_by_disk) {
+  using MachineSet = std::bitset<256>;
+  std::vector<MachineSet> masks(1);
+  for (const auto& [disk, machines] : machines_by_disk) {
+    for (const MachineSet& mask : std::exchange(masks, {})) {
+      for (const size_t machine : machines) masks.push_back(MachineSet(mask).set(machine));
+    }
+  }
+  return std::ranges::max(masks | std::views::transform([](const MachineSet& mask) { return mask.count(); }));
 }
 
 }  // namespace
@@ -64,7 +78,7 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
     if (request.is_spare()) return;
     Stripe& stripe = batches_[{request.target().journal(), request.sequence(), request.target().lane()}];
-    if (stripe.count_machines() >= kPromisedMachineCount) return;
+    if (stripe.is_durable) return;
     stripe.journal = JournalId{request.target().journal()};
     stripe.sequence = request.sequence();
     stripe.slices.push_back(payload);
@@ -81,7 +95,7 @@ void DurabilityMonitor::observe_device_write(size_t machine_index, const Simulat
   durable_fragments_.emplace(machine_index, get_last_nonzero_word(data));
   std::erase_if(pending_slices_[machine_index], [&](const PendingSlice& slice) {
     Stripe& stripe = *slice.stripe;
-    if (stripe.count_machines() >= kPromisedMachineCount) return true;
+    if (stripe.is_durable) return true;
     if (!contains_slice(data, slice.data.span())) return events_.get_time() - slice.send_time > kSliceTimeout;
     add_durable_slice(stripe, machine_index, disk);
     return true;
@@ -90,16 +104,18 @@ void DurabilityMonitor::observe_device_write(size_t machine_index, const Simulat
 
 void DurabilityMonitor::observe_disk_move(size_t machine_index, const SimulatedDisk& disk) {
   for (auto& [key, stripe] : batches_) {
-    if (stripe.count_machines() < kPromisedMachineCount && stripe.durable_disks.contains(&disk)) {
+    if (!stripe.is_durable && stripe.machines_by_disk.contains(&disk)) {
       add_durable_slice(stripe, machine_index, disk);
     }
   }
 }
 
 void DurabilityMonitor::add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk) {
-  stripe.durable_machines.insert(machine_index);
-  stripe.durable_disks.insert(&disk);
-  if (stripe.count_machines() < kPromisedMachineCount) return;
+  stripe.machines_by_disk[&disk].insert(machine_index);
+  if (stripe.machines_by_disk.size() < kPromisedMachineCount) return;
+  if (count_distinct_machines(stripe.machines_by_disk) < kPromisedMachineCount) return;
+  stripe.is_durable = true;
+  stripe.machines_by_disk.clear();
   process_durable_batch(stripe);
   stripe.slices.clear();
 }

@@ -41,11 +41,9 @@ class DurabilityMonitor {
  private:
   // A batch on one lane.
   struct Stripe {
-    // A disk that has moved adds two machines, but counts once.
-    size_t count_machines() const { return std::min(durable_machines.size(), durable_disks.size()); }
-
-    std::set<size_t> durable_machines;
-    std::set<const SimulatedDisk*> durable_disks;
+    // The machines that each disk has been in since it stored its slice. The order of the disks has no effect.
+    std::map<const SimulatedDisk*, std::set<size_t>> machines_by_disk;
+    bool is_durable = false;
     std::vector<Buffer> slices;  // Until the stripe is durable.
     JournalId journal{};
     uint64_t sequence = 0;
