@@ -155,7 +155,8 @@ void FragmentRead::mark_late_fetches() {
     if (now_ - fetch.start_time >= get_stall_delay()) {
       context_.runtime.count_event("chunk.read_stalled");
       fetch.state = State::kLate;
-    } else if (is_cheap_to_replace(index) && policy_.try_spend_budget(index == target_index_ ? kDataFragmentCount : 1)) {
+    } else if (is_cheap_to_replace(index) &&
+               policy_.try_spend_budget(index == target_index_ ? kDataFragmentCount : 1)) {
       context_.runtime.count_event("chunk.read_hedged");
       fetch.state = State::kLate;
     } else {

@@ -13,12 +13,6 @@ namespace {
 constexpr char kKeyFileName[] = "keys.psk";
 constexpr char kCaFileName[] = "ca-cert.pem";
 
-Result<Json> call_for_volume(ApiClient& api, const std::string& method, std::string_view collection,
-                             const std::string& name, const Json& body = {}) {
-  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "the volume name is empty");
-  return api.call(method, fmt::format("/v1/{}/{}", collection, escape_url_component(name)), body);
-}
-
 // Prefers the gateway that serves the volume, and otherwise spreads volumes over the gateways that are up.
 Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name) {
   std::vector<Json> candidates;
@@ -71,7 +65,7 @@ Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_vie
 
 Result<> print_volume_uri(const Config& config, const AccessOptions& options, OutputFormat format) {
   ApiClient api(config);
-  ASSIGN_OR_RETURN(const Json volume, call_for_volume(api, "GET", "volumes", options.volume_name));
+  ASSIGN_OR_RETURN(const Json volume, api.call_for_volume("GET", "volumes", options.volume_name));
   ASSIGN_OR_RETURN(const Json gateways, api.get("/v1/gateways"));
   ASSIGN_OR_RETURN(const Json gateway, choose_gateway(gateways, volume, options.gateway_name));
   std::string username;
@@ -93,11 +87,11 @@ Result<> print_volume_uri(const Config& config, const AccessOptions& options, Ou
 
 Result<> write_volume_credentials(const Config& config, const AccessOptions& options, OutputFormat format) {
   ApiClient api(config);
-  ASSIGN_OR_RETURN(Json reply, call_for_volume(api, "GET", "credentials", options.volume_name));
+  ASSIGN_OR_RETURN(Json reply, api.call_for_volume("GET", "credentials", options.volume_name));
   if (options.directory.empty()) return print_reply(reply, format);
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.directory));
-  ASSIGN_OR_RETURN(reply, call_for_volume(api, "POST", "credentials", get_text(reply, "export_name"),
-                                          {{"only_if_none", !options.should_issue}}));
+  ASSIGN_OR_RETURN(reply, api.call_for_volume("POST", "credentials", get_text(reply, "export_name"),
+                                              {{"only_if_none", !options.should_issue}}));
   const Json& usernames = get_field(reply, "usernames");
   const auto credential = VolumeCredential::parse_username(
       usernames.empty() || !usernames.back().is_string() ? "" : usernames.back().get<std::string>());
@@ -118,7 +112,7 @@ Result<> write_volume_credentials(const Config& config, const AccessOptions& opt
 Result<> revoke_volume_credentials(const Config& config, const AccessOptions& options, OutputFormat format) {
   ApiClient api(config);
   const Json body = options.username ? Json{{"username", *options.username}} : Json::object();
-  return print_reply(call_for_volume(api, "DELETE", "credentials", options.volume_name, body), format);
+  return print_reply(api.call_for_volume("DELETE", "credentials", options.volume_name, body), format);
 }
 
 Result<> print_ca_certificate(const Config& config, OutputFormat format) {

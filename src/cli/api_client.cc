@@ -29,6 +29,12 @@ Result<Json> ApiClient::call(const std::string& method, const std::string& path,
   return result;
 }
 
+Result<Json> ApiClient::call_for_volume(const std::string& method, std::string_view collection, const std::string& name,
+                                        const Json& body) {
+  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "the volume name is empty");
+  return call(method, fmt::format("/v1/{}/{}", collection, escape_url_component(name)), body);
+}
+
 Result<std::string> ApiClient::find_address() {
   if (addresses_.empty()) return make_error(ErrorCode::kInvalidArgument, "cluster.api_addresses is not set");
   RETURN_IF_ERROR(ca_pem_);

@@ -14,11 +14,6 @@ constexpr uint16_t kControllerPort = 7700;
 constexpr uint16_t kApiPort = 7701;
 constexpr uint16_t kEtcdPort = 2379;
 
-Result<Json> call_volume(ApiClient& api, const std::string& method, const std::string& name, const Json& body = {}) {
-  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "the volume name is empty");
-  return api.call(method, "/v1/volumes/" + escape_url_component(name), body);
-}
-
 Result<Json> make_limit_fields(const VolumeOptions& options) {
   Json fields = Json::object();
   if (options.iops_limit) {
@@ -55,25 +50,25 @@ Result<> list_volumes(const Config& config, OutputFormat format) {
 
 Result<> show_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ApiClient api(config);
-  return print_reply(call_volume(api, "GET", options.name), format);
+  return print_reply(api.call_for_volume("GET", "volumes", options.name), format);
 }
 
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(options.size));
   ApiClient api(config);
-  return print_reply(call_volume(api, "PATCH", options.name, {{"size_bytes", size_bytes}}), format);
+  return print_reply(api.call_for_volume("PATCH", "volumes", options.name, {{"size_bytes", size_bytes}}), format);
 }
 
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json body, make_limit_fields(options));
   if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
   ApiClient api(config);
-  return print_reply(call_volume(api, "PATCH", options.name, body), format);
+  return print_reply(api.call_for_volume("PATCH", "volumes", options.name, body), format);
 }
 
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ApiClient api(config);
-  RETURN_IF_ERROR(call_volume(api, "DELETE", options.name, {{"force", options.force}}));
+  RETURN_IF_ERROR(api.call_for_volume("DELETE", "volumes", options.name, {{"force", options.force}}));
   print_object(format, {{"deleted", options.name}});
   return {};
 }

@@ -134,8 +134,8 @@ Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& re
   CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, api::get_boolean_field(body, "force"));
   CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
-  const std::string name =
-      volume->get_record().export_name();  // The wait must not end on a successor of the same name.
+  // The wait must not end on a successor of the same name.
+  const std::string name = volume->get_record().export_name();
   std::vector<std::string> gateways;
   if (force != true) gateways = co_await api::wait_for_disconnection(state, volume->get_id());
   CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(name));

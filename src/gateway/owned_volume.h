@@ -47,7 +47,8 @@ class OwnedVolume {
     bool has_arrived = false;
   };
 
-  // Revokes overdue tokens below end_token. Returns when to look again, or nothing if no older write overlaps blocks.
+  // Revokes overdue tokens below end_token. Returns the time of the next check, or nothing if no older write overlaps
+  // blocks.
   std::optional<TimePoint> check_older_writes(BlockRange blocks, uint64_t end_token);
   Task<Result<>> wait_for_older_writes(BlockRange blocks, uint64_t end_token, TimePoint deadline);
   Task<Result<>> write_after_older_writes(WriteRequest request, TimePoint deadline);

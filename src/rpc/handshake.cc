@@ -91,10 +91,10 @@ Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>&
   CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
   CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
-  const Result<> verdict = check_proof(proof, greetings.derive(key, "client"));
+  const Result<> verified = check_proof(proof, greetings.derive(key, "client"));
   // A proof of zeros lets the client report the cause of the refusal.
-  CO_RETURN_IF_ERROR(co_await socket->send({Buffer::copy_from(verdict ? greetings.derive(key, "server") : Secret{})}));
-  if (!verdict || !greetings.requires_tls()) co_return verdict;
+  CO_RETURN_IF_ERROR(co_await socket->send({Buffer::copy_from(verified ? greetings.derive(key, "server") : Secret{})}));
+  if (!verified || !greetings.requires_tls()) co_return verified;
   const auto find_key = [tls_key = greetings.derive(key, "tls")](std::string_view /*identity*/) { return tls_key; };
   co_return co_await wrap_in_tls(runtime, socket).handshake_as_server(find_key);
 }
