@@ -108,6 +108,7 @@ Result<Disk*> DiskService::find_lane_member(const wire::LaneTarget& target) cons
 Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Message<wire::AppendSliceRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, find_lane_member(request.body.target()));
   CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, get_total_size(request.payload), wire::TRAFFIC_CLIENT));
+  disk->get_scheduler().record_journal_append();
   CO_RETURN_IF_ERROR(co_await disk->get_lanes().append(request.body, flatten(request.payload)));
   Message<wire::AppendSliceResponse> response;
   response.body.set_machine(std::to_underlying(disk->get_machine()));

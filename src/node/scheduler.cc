@@ -52,6 +52,7 @@ Task<Result<>> DiskScheduler::transfer(Operation operation, uint64_t offset, Buf
 Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data,
                                                  Priority priority) {
   const size_t size = get_total_size(data);
+  scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_ ? 0 : settings_.piece_bytes_without_journal);
   const TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(priority, flow_, operation);
   Result<> result;
   TaskScope pieces(runtime_);

@@ -14,6 +14,10 @@ struct DiskSchedulerSettings {
   // A journal append can wait for two writes in turn, each behind the whole window. With one piece in flight, the
   // disks of a journal lane would be the last to finish a rebuild.
   WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB};
+  // Pieces are at least this large once the disk has had no journal append for journal_idle_time. On a slow disk that
+  // halves the operations of a Clay repair.
+  size_t piece_bytes_without_journal = 36 * kKiB;
+  Duration journal_idle_time = 1s;
   // An operation is allowed these times, plus the time for its bytes at min_bytes_per_second.
   Duration slow_latency = 500ms;
   Duration hang_timeout = 2s;
@@ -51,6 +55,8 @@ class DiskScheduler {
   // result until it ends. Gives kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
   Result<Admission> admit(size_t size_bytes, wire::TrafficClass traffic_class);
 
+  void record_journal_append() { journal_idle_start_time_ = runtime_.now() + settings_.journal_idle_time; }
+
   // True while an operation has been in the device for longer than hang_timeout with no completion of any other.
   bool is_hung() const;
   // Also true while the disk is hung.
@@ -74,6 +80,7 @@ class DiskScheduler {
   TrafficScheduler scheduler_;
   IntrusiveList<DeviceOperation> operations_;  // The oldest first.
   TimePoint last_completion_time_{};
+  TimePoint journal_idle_start_time_ = TimePoint::min();
   uint32_t consecutive_slow_count_ = 0;
   size_t admitted_requests_ = 0;
   size_t admitted_bytes_ = 0;

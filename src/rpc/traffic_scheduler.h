@@ -109,6 +109,7 @@ class TrafficScheduler {
     dispatch();
   }
 
+  void set_piece_floor(size_t size) { estimator_.set_piece_floor(size); }
   size_t get_window_bytes() const { return estimator_.get_window_bytes(); }
   // True for a few seconds after a priority has needed its floor.
   bool is_overloaded() const { return executor_.now() < overload_end_time_; }

@@ -29,7 +29,8 @@ double WindowEstimator::get_min_estimate_bytes() const {
 // Only the part of the window that queues is divided. The part that covers the base latency adds more pieces.
 size_t WindowEstimator::get_piece_bytes() const {
   const size_t size = static_cast<size_t>(window_bytes_ * queued_fraction_) / settings_.pieces_per_window;
-  return std::clamp(size / kBlockBytes * kBlockBytes, settings_.min_piece_bytes, settings_.max_piece_bytes);
+  return std::max(get_piece_floor_bytes(),
+                  std::clamp(size / kBlockBytes * kBlockBytes, settings_.min_piece_bytes, settings_.max_piece_bytes));
 }
 
 bool WindowEstimator::is_probe_due(TimePoint now) const {

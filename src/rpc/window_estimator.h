@@ -37,7 +37,11 @@ class WindowEstimator {
  public:
   explicit WindowEstimator(const WindowSettings& settings);
 
-  size_t get_window_bytes() const { return std::max(static_cast<size_t>(window_bytes_), floor_bytes_); }
+  size_t get_window_bytes() const {
+    return std::max({static_cast<size_t>(window_bytes_), floor_bytes_, get_piece_floor_bytes()});
+  }
+  // Raises the piece size to at least size, a multiple of kBlockBytes, and the window to one such piece.
+  void set_piece_floor(size_t size) { piece_floor_bytes_ = size; }
   size_t get_piece_bytes() const;
   size_t get_probe_bytes() const { return settings_.min_piece_bytes; }
   // A piece that takes longer is probably stalled at its peer.
@@ -64,6 +68,8 @@ class WindowEstimator {
   // The minimum latency since each of the last probes, the latest first. Duration::max() until a probe counts.
   using LatencyHistory = std::array<Duration, 4>;
 
+  // One piece in flight keeps the resource busy only if its base latency is below the target delay.
+  size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
   double get_min_estimate_bytes() const;
   size_t compute_floor_bytes(double rate) const;
   void finish_sample(TimePoint now);
@@ -71,6 +77,7 @@ class WindowEstimator {
   WindowSettings settings_;
   double window_bytes_;
   size_t floor_bytes_ = 0;
+  size_t piece_floor_bytes_ = 0;
   double queued_fraction_ = 1;
   Sample sample_;
   std::array<LatencyHistory, 2> min_latencies_{};

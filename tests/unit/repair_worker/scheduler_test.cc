@@ -87,6 +87,15 @@ TEST_F(SchedulerTest, ClientWaitsUnder2AndAHalfMillisecondsBehindRepairForAMinut
   EXPECT_LT(measure_max_client_latency_ms(3500), 2.5);
 }
 
+TEST_F(SchedulerTest, JournalAppendsShortenTheQueue) {
+  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
+  simulator.run_for(1s);
+  const double idle_latency_ms = measure_max_client_latency_ms(40);
+  disk_scheduler.record_journal_append();
+  simulator.run_for(200ms);
+  EXPECT_LT(measure_max_client_latency_ms(40), 0.8 * idle_latency_ms);
+}
+
 TEST_F(SchedulerTest, WindowShrinksWhenTheDeviceSlowsDown) {
   model_device.bandwidth = 10 * kDiskRate;
   start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
