@@ -53,6 +53,10 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 - The P1 monitor credited a slice to the machine that wrote it. Two disks were exchanged while a batch waited for its quorum, and
   both had written their slice in the same machine, so the monitor counted 9 for 10 disks on 10 machines (seed 400435 at commit
   ea56c79). It now follows a disk to its new machine, and counts each disk once.
+- `fault.full_disk` wrote fragments until the disk refused one. On a slow disk sweep removed them as fast, so the fault never
+  ended, and 30 of 41,175 seeds failed. All 30 pass when the writer stops after 5,000 fragments and nothing else changes. One of them
+  (578202) showed a limit that remains: while an undecodable chunk holds a range's commit, its former homes cannot take another
+  index, so on 13 machines a third move waited for the sweep of that chunk.
 - The simulated operator removed a disk by force that had only been moved, which left 11 machines. It now replaces it. The
   log of seed 31, rerun at the commit where it failed, confirms this: disk 4 moved from node0 to node3, was removed by force,
   and was refused there.
