@@ -103,6 +103,7 @@ def test_nothing_crosses_the_network_in_clear_and_every_port_needs_its_own_key(n
         assert namespace.try_command(*metrics_request, *options, "--write-out", "%{http_code}").stdout == "401"
     assert namespace.try_command(*curl, f"http://{CONTROL_HOST}:7701/").returncode != 0
 
+    assert "ignoring common name" not in (data_directory / "etcd.log").read_text()
     etcd_directory = data_directory / "etcd"
     etcd_request = (*curl, "--cacert", etcd_directory / "ca-cert.pem", "--data", '{"key": "AA==", "range_end": "AA=="}',
                     f"https://{CONTROL_HOST}:2379/v3/kv/range")

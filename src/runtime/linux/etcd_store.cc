@@ -127,8 +127,9 @@ class EtcdStore::Client {
  private:
   // Tries each endpoint at most once, starting with the last one that answered.
   Result<Json> call(std::string_view path, const Json& body, Repetition repetition, Duration timeout) {
+    // "Accept:" removes libcurl's default. With that header, etcd logs a warning for each request over TLS.
     HttpRequest request{.method = "POST",
-                        .headers = {"Content-Type: application/json", "Grpc-Metadata-Hasleader: true"},
+                        .headers = {"Content-Type: application/json", "Grpc-Metadata-Hasleader: true", "Accept:"},
                         .body = body.dump(),
                         .timeout = timeout};
     std::unique_ptr<HttpClient> http = acquire_http_client();

@@ -1,0 +1,56 @@
+# Runs on separate machines
+
+One host cannot show real power loss, links that are capped from outside, or a thousand kernels. These runs used VMs joined by
+tunnels. [performance.md](../docs/performance.md#separate-machines) has the hardware and the figures that hold.
+
+## Method
+
+Every role was started with the commands of [cli.md](../docs/cli.md#separate-machines).
+
+| Step | Command |
+|---|---|
+| Even fill, on each gateway | `strew_load --preset fill --sizes 4M --depth 2 --state FILE URI...` |
+| Load during a rebuild | `strew_load --rate R --sizes 4K,8K,16K --write-percent 75 --pattern zipf --uniform-read-percent 50 --state FILE URI...` |
+| Peak load | `strew_load --sizes 4K,16K,64K --write-percent 75 --pattern zipf --depth 16 --state FILE URI...` |
+| Disk failure | `truncate -s 0 DISK_FILE` |
+| Time | `strew status --json` every 0.1 s, from the last poll without the failed disk until health is `ok` |
+
+## Rebuild on 50 and 200 machines
+
+| Commit | Fill | Code | Lost | Seconds on 200 machines | Read per byte | Client p99 of the median gateway |
+|---|---|---|---|---|---|---|
+| 78a900d | 1 MiB writes | Clay | 0.75 GB | 6.8, 7.7, 8.6 | 3.6 | 141 / 168 ms |
+| 78a900d | 4 MiB writes | Clay | 0.68 GB | 5.0, 5.0, 4.8 | 2.75 | 150 / 123 ms |
+| 78a900d | 4 MiB writes | Reed-Solomon | 0.76 GB | 11.3, 10.8, 10.7 | 8.0 | 199 / 143 ms |
+| 20b8afb, with TLS | 4 MiB writes | Clay | 1.29 GB | 12.0, 9.4, 8.7 | 2.8 | 655 / 885 ms |
+| 20b8afb, with TLS | 4 MiB writes | Reed-Solomon | 1.29 GB | 25.1, 17.7, 18.6 | | 410 / 639 ms |
+
+- The first fill was a mistake that showed something real. A sequential writer with 1 MiB requests at a low depth leaves 1 MiB
+  chunks, which Clay repairs from 3.67 bytes per byte until GC has merged them.
+- The last row's times are from the leader's log. Its first rebuild ended a second before the next failure, too late for the poller.
+  The p99 of the last two rows covers 23 of the 40 gateways.
+- The first rebuild of a cluster with TLS took 3 to 7 s longer than the later ones. It opens a connection between nearly every
+  pair of machines; that this is the cause was not confirmed.
+- p99 is three to seven times worse at 20b8afb. TLS, the larger loss and the repair tuning between the commits were not separated.
+  The built-in throttle does not show this, and a link that takes 12 ms per packet cannot meet 10 ms in any case.
+- The second and third Reed-Solomon rebuilds on 50 machines were slower than the first (71 s and more, against 55 s). The cause is unknown.
+
+## 1,000 machines
+
+At 9b92b4b, 950 nodes registered within 15 s, the map of 160,867 ranges took 2.7 s, and 47 gateways wrote 197 GB in 100 s.
+These tunnels delay the first packet between two machines by up to seconds when many start at once, which a rebuild does.
+
+| Failure | Result |
+|---|---|
+| First | 471 machines were silent for 1 to 4 s. The mass-silence rule held, and no healthy disk failed. The rebuild took 7.3 s, read 7.4 bytes per byte, and put 3 fragments on one disk. |
+| Second | 3.4 s, 2.76 bytes per byte, at most one fragment per disk |
+| Third | Not ended when the run stopped 20 s later. About 20 machines had lost their tunnel to one other, which still reached the leader. |
+
+No request failed. Three of the 47 generators reported foreign blocks. On exactly those three, the fill was still running when the
+measurement started, so there was no state file, and the second generator expected another volume tag. The other 44 read no wrong block.
+
+## What only these runs found
+
+- The HTTP API's listen backlog of 5 ([bugs.md](bugs.md)).
+- etcd logged a warning for each of a controller's requests over TLS, several per second, because libcurl sends `Accept`.
+- The independent check's recorder leaked its buffers, and was killed after 11 minutes on an 8 GiB machine.
