@@ -34,3 +34,4 @@
 | The controller refuses a release whose root exceeds 256 KiB, which about 7 TiB of random writes reach. The gateway retried it for ever, and served neither reads nor writes of the volume meanwhile. | Review; not reproduced at that size; `OversizedRootTest` lowers the limit | The gateway checks the size first and keeps the volume. |
 | A rollback to a snapshot with a root of nearly 512 KiB stored it twice in one etcd value. That exceeded the size of a transaction and aborted the controller. | Review, then `SnapshotCatalogTest.RollbackToTheLargestRootFitsInOneValue` | The limit is 500 KiB, with a static assertion. |
 | Linux 6.1 can return `EAGAIN` from io_uring for a healthy device, and any error failed the disk. | [Reading the kernel's source](external-assumptions.md); never observed; now `TransientFailureTest` | The operation is repeated once on a worker thread. |
+| A repair task always ran on its target's node. If that node heard the controller but could not reach 8 sources, the range was never rebuilt. No seed found it, because every simulated partition ends. | A rebuild on 950 machines, then `PartitionedRepairTest` | After 3 failures, the range's other members take turns to run the task. |

@@ -10,6 +10,7 @@ namespace {
 // A range that has lost n fragments has priority kRebalancePriority + n.
 constexpr uint8_t kScrubPriority = 0;
 constexpr uint8_t kRebalancePriority = 1;
+constexpr uint32_t kMaxTargetFailureCount = 3;
 
 wire::TrafficClass get_class_of_priority(uint8_t priority) {
   constexpr std::array kClasses = {wire::TRAFFIC_SCRUB, wire::TRAFFIC_REBALANCE, wire::TRAFFIC_REPAIR_1_LOST,
@@ -194,7 +195,9 @@ void RepairQueue::derive_phase(RepairItem& item, const RangeAssessment& assessme
   } else {
     item.phase = item.retry_time > context_.runtime.now() ? RepairPhase::kDelayed : RepairPhase::kQueued;
     // The node that receives the fragments runs the task. After a failure, the next such node does.
-    const FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
+    FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
+    // The controller cannot see a partition between that node and the sources, so the other members take turns.
+    if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
     const size_t index =
         find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
     item.executor_disk = planned[index] ? item.targets[index] : item.range.layout[index];

@@ -69,6 +69,26 @@ TEST_F(StaleWriterTest, ChunksWrittenWithAnOldLayoutReachTheNewHome) {
   EXPECT_EQ(wait_for_full_redundancy(), "");
 }
 
+using PartitionedRepairTest = StaleWriterTest;
+
+// The controller hears every node. In each range that lacks the second node, that node is the only possible target.
+TEST_F(PartitionedRepairTest, TargetThatCannotReachEightSourcesIsRebuiltByAnotherNode) {
+  for (size_t index = 0; index < 8; ++index)
+    ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+  for (size_t index = 2; index < 8; ++index) {
+    simulator.get_network().partition(cluster.get_node(1).process, cluster.get_node(index).process);
+  }
+  crash_nodes({0});
+  ASSERT_TRUE(wait_for_event("repair.too_few_fenced"));
+  const auto check_repaired = [this]() -> Result<> {
+    ASSIGN_OR_RETURN(const nlohmann::json repair, cluster.call_api("GET", "/v1/repair"));
+    if (repair.at("degraded_ranges") == 0) return verify_chunks(cluster);
+    return make_error(ErrorCode::kTimeout, "{}", repair.dump());
+  };
+  const Result<> result = cluster.wait_until(check_repaired, 300s);
+  EXPECT_TRUE(result) << result.error().message;
+}
+
 class SurplusFragmentTest : public StaleWriterTest {
  protected:
   void write_chunks() {
