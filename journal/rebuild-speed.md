@@ -5,6 +5,7 @@
 The Reed-Solomon roofline is 256 s, and the target is 360 s with client p99 under 10 ms. On `latency`, the clients' own
 journal and flush traffic takes about a tenth of each incoming link, so repair must use about 80% of what is left.
 
+This file covers the first tuning; [rebuild-roofline.md](rebuild-roofline.md) continues it and has today's settings.
 All figures are for Reed-Solomon, and each is **one run**. Differences of a few percent, or of 1 ms of p99, are within
 the noise. There are three sources:
 
@@ -92,8 +93,8 @@ host) and 380 s after (idle host).
 | 64 MiB in flight | 361 s | 309 s |
 
 `literal` with a silent disk and 1.9 GiB lost took 63 s to detect and 281 s to rebuild (busy host). It read 8.88 bytes
-per lost byte, with 2,398 failed reads. The probable cause is their timeout of 60 s, since 24 MiB take 40 s at 625 KB/s.
-It is not fixed. Clients saw no error, and no other disk was failed, but 24 were suspect for a moment.
+per lost byte, with 2,398 failed reads. The cause was their timeout of 60 s ([rebuild-roofline.md](rebuild-roofline.md)).
+Clients saw no error, and no other disk was failed, but 24 were suspect for a moment.
 
 ## Overload
 
@@ -113,7 +114,7 @@ a disk and two links in turn, so a nominal 37% gave 23%. The target is met by 2%
 with 512 MiB, health also stayed `degraded` for 14 s after the last range was repaired, and later runs showed the reason:
 gateways still had writes with fewer than 12 fragments.
 
-## Not solved
+## Not solved at that point
 
 - Unthrottled, nodes read 0.52 GB per processor second (busy host, a rebuild of 1.4 s), and 0.15 GB on `latency`. There,
   a profile has about 30% in wake-ups and context switches, and under 20% in copies, checksums and decoding.

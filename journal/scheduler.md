@@ -55,7 +55,7 @@ window, or one paused peer would stop all background transfers of a machine.
 
 | Option | Outcome |
 |---|---|
-| Fixed rate or window | Needs the bandwidth. [rebuild-speed.md](rebuild-speed.md) measures it, and has today's settings. |
+| Fixed rate or window | Needs the bandwidth. [rebuild-speed.md](rebuild-speed.md) measures it, and [rebuild-roofline.md](rebuild-roofline.md) has today's settings. |
 | Shrink on each slow piece | Not built. On a busy host, scheduling delay looks like queueing. |
 | **Served rate x (base latency + target delay)** | In the model of `scheduler_test.cc`, background work alone gets over 90% of a disk from 100 KB/s to 2 GB/s, and at 25 MB/s no client read takes 2.5 ms. |
 
