@@ -20,7 +20,7 @@ from bench.steady_state import BLOCK_BYTES, read_counters, read_event_counts, re
 
 CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
-IDLE_TIMEOUT_SECONDS = 60
+IDLE_TIMEOUT_SECONDS = 40
 SPAN_BYTES = 128 * KIB
 
 
@@ -97,7 +97,7 @@ def measure_idle_cost(cluster: LocalCluster, name: str, seconds: float) -> tuple
     counters, cores = measure_interval(cluster, seconds)
     memory_bytes = read_memory_bytes(cluster, "gateway")
     print(f"{name}: the gateways send {counters['bytes_sent'] / seconds:.0f} bytes per second, and use "
-          f"{cores['gateway']} cores and {memory_bytes >> 20} MiB", flush=True)
+          f"{cores['gateway']} cores and {memory_bytes >> 20} MiB; events: {sorted(counters)}", flush=True)
     return read_event_counts(cluster, cluster.get_pids("gateway"))["heap.allocated_bytes"], memory_bytes
 
 
@@ -114,41 +114,46 @@ def measure_carry_forward(cluster: LocalCluster, busy_load: LoadGenerator, kind:
 
 def wait_for_idle_flushes(cluster: LocalCluster) -> None:
     time.sleep(IDLE_TIMEOUT_SECONDS)
-    while measure_interval(cluster, 2)[0]["flush.idle_volume_flushed"] > 0:
+    while {"flush.blocks_written", "gc.blocks_written"} & measure_interval(cluster, 10)[0].keys():
         pass
+
+
+def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    names = create_volumes(cluster, range(options.volumes))
+    uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
+    loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
+                           cluster.directory.parent / f"load{index}", options.strew_load)
+             for index, uri in enumerate(uris)]
+    # A gateway keeps the heap that its journal and its flushes have used, however few volumes it has.
+    busy_uris = [cluster.create_volume(f"busy{index}", BUSY_VOLUME_BYTES, f"gateway{index}")
+                 for index in range(options.gateways)]
+    busy_load = LoadGenerator(busy_uris, cluster.directory.parent / "busy", options.strew_load)
+    busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
+    wait_for_idle_flushes(cluster)
+    base_memory_bytes = measure_idle_cost(cluster, "One volume per gateway", options.seconds)
+    run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "16K", "--passes", 0.125, "--depth", 1)
+    run_loads("Cloud load", loads, "--preset", "cloud", "--duration", options.seconds,
+              "--rate", options.iops / options.gateways)
+    measure_carry_forward(cluster, busy_load, "recently written")
+    wait_for_idle_flushes(cluster)
+    measure_carry_forward(cluster, busy_load, "idle")
+    with start_loads(loads, "--preset", "verify", "--sizes", "4K", "--passes", 0, "--rate", 0.01) as runs:
+        for run in runs:
+            run.wait_for_increase("read_count", 0)
+        memory_bytes = measure_idle_cost(cluster, "All connected and idle", options.seconds)
+        allocated_kib, resident_kib = ((total - base) / options.volumes / KIB
+                                       for total, base in zip(memory_bytes, base_memory_bytes))
+        print(f"An idle volume adds {allocated_kib:.1f} KiB allocated and {resident_kib:.1f} KiB resident")
+        time_commands(cluster, options.volumes)
+    run_loads("Verify", loads, "--preset", "verify", "--depth", 1)
 
 
 def main(arguments: list[str]) -> None:
     options = parse_options(arguments)
-    options.set.append(f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s")
+    options.set += [f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s", "gateway.merge_age=5s"]
     with run_benchmark_cluster(options, is_sparse=True) as cluster:
-        names = create_volumes(cluster, range(options.volumes))
-        uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
-        loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
-                               cluster.directory.parent / f"load{index}", options.strew_load)
-                 for index, uri in enumerate(uris)]
-        # A gateway keeps the heap that its journal and its flushes have used, however few volumes it has.
-        busy_uris = [cluster.create_volume(f"busy{index}", BUSY_VOLUME_BYTES, f"gateway{index}")
-                     for index in range(options.gateways)]
-        busy_load = LoadGenerator(busy_uris, cluster.directory.parent / "busy", options.strew_load)
-        busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
-        wait_for_idle_flushes(cluster)
-        base_memory_bytes = measure_idle_cost(cluster, "One volume per gateway", options.seconds)
-        run_loads("Attach and fill", loads, "--preset", "fill", "--sizes", "16K", "--passes", 0.125, "--depth", 1)
-        run_loads("Cloud load", loads, "--preset", "cloud", "--duration", options.seconds,
-                  "--rate", options.iops / options.gateways)
-        measure_carry_forward(cluster, busy_load, "recently written")
-        wait_for_idle_flushes(cluster)
-        measure_carry_forward(cluster, busy_load, "idle")
-        with start_loads(loads, "--preset", "verify", "--sizes", "4K", "--passes", 0, "--rate", 0.01) as runs:
-            for run in runs:
-                run.wait_for_increase("read_count", 0)
-            memory_bytes = measure_idle_cost(cluster, "All connected and idle", options.seconds)
-            allocated_kib, resident_kib = ((total - base) / options.volumes / KIB
-                                           for total, base in zip(memory_bytes, base_memory_bytes))
-            print(f"An idle volume adds {allocated_kib:.1f} KiB allocated and {resident_kib:.1f} KiB resident")
-            time_commands(cluster, options.volumes)
-        run_loads("Verify", loads, "--preset", "verify", "--depth", 1)
+        if options.volumes > 0:
+            measure_attached_volumes(cluster, options)
         create_volumes(cluster, range(options.volumes, options.catalog_volumes))
         time_commands(cluster, options.catalog_volumes)
         print(f"The controllers use {read_memory_bytes(cluster, 'controller') >> 20} MiB")
