@@ -34,7 +34,14 @@ between all GC and none. It also kept 9% free at 70% live data, and the only bac
 - Choosing a sixteenth of all chunks at once costs nothing against choosing 1/256 (2.16 and 2.15), if they are moved only
   when space is needed. So one index scan can serve many steps.
 
-@POLICY@
+On the cluster (`bench.aging --disk-mib 512 --iops 7000 --aging-passes 1.5`: cloud load, 8 volumes, 80% live data), with the age
+weight fixed at 1 for greedy. The two ran side by side on different cores, and the third run with age was stopped for lack
+of memory on the host.
+
+| Victims | Blocks written per flushed block | 1 + GC bytes per client byte |
+|---|---|---|
+| Greedy | 3.30, 3.19, 3.55 | 2.77, 2.71, 2.93 |
+| Square root of age | 2.49, 2.43 | 2.15, 2.09 |
 
 **Wrong guess.** The model promised 0.9 chunk bytes per client byte on the cloud load, and the cluster writes 1.7. The
 cost per flushed byte was predicted well. But the model's memtable absorbed 58% of the writes, and the cluster's 23%: writes of
@@ -81,7 +88,15 @@ pointless on 2,400 disks. It is the setting `gateway.spare_capacity_percent`.
 
 A 1 MiB read of an aged volume needs up to 256 requests. Extents of one chunk that are at most 4 blocks apart now share one.
 Before, the busier half of the volumes read at 0.31 of their fresh rate. After, the busiest two read at 0.42 and all at 0.64;
-the sets differ, so that understates the gain. Defragmenting by address would cost amplification, and was not tried.
+the sets of volumes differ, so the gain by itself is not known. Defragmenting by address would cost amplification, and was not tried.
+
+## The cloud load on 24 x 12
+
+It missed its p99 at every rate tried. At 36,000 IOPS a request cost 790 us of CPU with 8 gateways, which were saturated, and
+950 us with 14, which saturated the host. At 9,000 IOPS it cost 2,200 us, because little is batched: a write wakes 12 nodes,
+each with timers for its emulated disk and link. The profile is flat below the wake-ups. The load's bursts alone doubled the
+p99 (25 against 13 ms). 288 disks large enough for a normal journal do not fit in memory, so the benchmark uses sparse disks
+and `gateway.spare_capacity_percent`. A journal then takes a tenth of the open part of each of its disks, which makes GC's work uneven.
 
 ## Many volumes
 
