@@ -17,7 +17,8 @@ both ends together.
 | 1 MiB write | 2 copies for NBD, 1.5 x 4 for coding, sockets and the disk; 50 messages per 4 MiB | 2.3 ms | 6,400 MB/s |
 | 1 MiB read | 5 copies and a checksum | 1.5 ms | 9,800 MB/s |
 
-The measured costs are about twice these: 104, 56, 5,200 and 2,900 us.
+The measured costs were about twice these at first: 104, 56, 5,200 and 2,900 us. After the second round they are 111,
+45, 3,200 and 1,800 us. The first two include 27 and 14 us of a load generator that now polls, and needs about 4.
 
 ## What the profile showed
 
@@ -51,8 +52,8 @@ The run before the first two rows was disturbed by other tenants, so they are ov
   not built, since reference counts and all volume state would need locks. The default is one thread, because each costs
   up to 256 MiB of memtables, a copy of the placement map and three lanes, and one serves 50 times a machine's mean load.
   On the loaded host four threads read 126,000 IOPS twice, and four processes 184,000 and 161,000. The threads were
-  evenly loaded, but waited for a core as long as they ran. The likely cause is autogroup scheduling, which gives each
-  daemon of a local cluster one share. So the benchmarks use processes by default.
+  evenly loaded, but waited for a core as long as they ran. Autogroup scheduling was suspected, but it is off on that
+  host, so the cause is unknown. The benchmarks use processes by default.
 
 ## What did not help
 
@@ -62,11 +63,76 @@ The run before the first two rows was disturbed by other tenants, so they are ov
 | Polling for 60 us before sleeping | Reads at depth 1 fell from 0.24 to 0.19 ms and peak reads rose by a quarter, but not with eight gateways. A write at depth 1 took 1.6 ms of CPU instead of 0.9. It is the switch `cluster.busy_poll_us`. |
 | `SCHED_BATCH` for nodes (loaded host) | A quarter less node CPU, but 40% fewer IOPS. |
 
+## Second round
+
+A profile of 4 KiB reads had 61% of a gateway in the kernel, and 24% in waking nodes and the client. `operator new` was
+our top function on both sides. Counters showed that 1 MiB writes still got one chunk each: a saturated gateway takes
+them from the socket one at a time, so 4 MiB were never in flight.
+
+Each row is the same build with and without one change, alternately, on a separate host, with 768 or 512 MiB disks and
+runs of 1.5 s. The host's speed drifted by 20% between runs, so only costs per request and large differences count.
+
+| Change | Measure | Without | With | Verdict |
+|---|---|---|---|---|
+| Queued large writes start together | Node CPU per 1 MiB write, us | 1,938, 2,201, 2,025 | 1,509, 1,422, 1,439 | 28% less |
+| | 1 MiB writes per second | 2,703, 2,726, 2,445 | 2,437, 2,634, 2,692 | No gain: the gateway is the limit |
+| Two kernel threads copy large messages | 1 MiB reads per second | 3,623, 3,625, 4,039 | 4,085, 3,997, 5,141 | 10 to 27% more, for 4 to 21% more gateway CPU per request |
+| | 1 MiB writes per second | 2,175, 2,170, 2,240 | 2,154, 2,193, 2,502 | Within the noise, for 21 to 30% more gateway CPU |
+| LIFO cache of freed blocks | 4 KiB reads, 1,000 IOPS | 250, 290, 266 | 311, 292, 320 | Likely 10%. Other variants with the cache had 269 to 317 |
+| GFNI kernel | 1 MiB writes per second | 2,671, 2,677, 2,397 | 2,437, 2,634, 2,692 | No gain: encoding waits for memory |
+| `cluster.busy_poll_us = 1000`, pinned | Writes at depth 1, IOPS | 2,281, 3,010, 2,400 | 5,070, 4,127, 4,594 | 1.8 times, for 2.1 times the CPU per write |
+| | Reads at depth 1, IOPS | 3,592, 3,902, 3,273 | 6,768, 6,629, 5,735 | 1.8 times |
+| | 4 KiB writes, 1,000 IOPS | 101, 117, 100 | 135, 115, 115 | About 15%, for 1.7 times the node CPU |
+| `--pin`, one core for each gateway | 4 KiB reads, 1,000 IOPS | 279, 263, 231 | 250, 306, 218 | No gain |
+
+These have single runs on the loaded host or only a profile behind them, so no gain is claimed for them:
+
+| Change | Evidence |
+|---|---|
+| Little buffering ahead of a large payload | `memmove` was 7% of a gateway in 1 MiB reads. It stayed until the fragments were 512 KiB. |
+| Interpolated search in an index page | The search was 7% of a gateway in aged 4 KiB reads. |
+| Prefetching Clay's operands | The coupling steps were 12% of a gateway in 1 MiB writes. |
+| At most 256 KiB of carry-forward in flight | With 100 volumes a gateway paused for 5 to 10 ms to apply carried indexes, 12 times in 2.5 s. Afterwards no such pause exceeded 3 ms. |
+| No scan of a disk's queue | The scans were 19% of a node in a rebuild. |
+| Small background chunks share a loop iteration; a disk in memory copies 512 KiB per iteration | Flushes were limited to one chunk per two iterations, and a node's iterations took up to 13 ms. |
+
+- **Polling** now happens only while the mean idle period is under half of the limit, and stops for a while when the loop
+  loses its core. It stays off, because IOPS per core matter more than latency that already meets its target. With 14
+  polling gateways on 32 cores the fleet load collapsed to a p99 of 1.5 to 3 s, against 32 to 59 ms without it.
+- **Pinning** looked like a gain of 35% in the first single runs, which repetition did not confirm. It also confines the
+  copy threads to their gateway's core.
+- **GFNI** first computed wrong parity, which `strew_load` reported as wrong reads before the commit. clang 19 scales the
+  8-bit displacement of a broadcast operand of `vgf2p8affineqb` wrongly. The matrix is now forced into a register.
+- **jemalloc**, preloaded, was within the noise of mimalloc in two runs.
+
+## A disk failure under the fleet load
+
+With fast disks and links, the processor limits a rebuild, and no scheduler saw that. Repair fills the nodes' loops,
+flushes slow down behind it, the journal fills, and writes wait for seconds. `RepairPacer` slows a node's repair while
+its timer is late, but not below `node.min_repair_bandwidth`. The default of 128 MiB/s is what P6 needs with 8 TB disks.
+On 16 nodes it still is 2 GB/s, or several cores, so the stall remains at 300,000 IOPS.
+
+| Load, single runs | Floor | p99 during the rebuild |
+|---|---|---|
+| 80,000 IOPS on 14 loaded cores | 128 MiB/s | 229 ms |
+| 60,000 IOPS there, with the two changes to the node above | 32 MiB/s | 17 ms |
+| 200,000 IOPS on a separate host | 16 MiB/s | 19 ms |
+| 300,000 IOPS there | 128 MiB/s | 8.7 and 11.5 s |
+| The same, in four layouts | 16 or 32 MiB/s | 0.2, 1.4, 8.7 and 13.6 s |
+
+Sending flushes in the client class once the journal is 69% full did not shorten the stall (3.5 s at 100,000 IOPS on the
+loaded host), and was dropped.
+
+A different stall hits a small cluster that fails right after peak random writes. GC keeps about a tenth free, the rebuild of
+one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. `gateway.spare_capacity_percent` exists for that.
+
 ## Open
 
-- Flush and GC payloads travel in paced pieces, with three messages each. By an estimate from the counters, that is half
-  of a node's wake-ups under random writes. Larger pieces on fast links were not tried.
-- Random writes swing between 33,000 and 125,000 IOPS from one second to the next at 70% fill. GC's threshold follows the
-  free space with a lag, which may be the cause.
+- With 1,000 connections nothing batches on the NBD side, and a gateway thread saturates at about 30,000 IOPS. Below that
+  rate its journal batches shrink until the loop is full anyway, so no core is ever spare for a burst of flushes. A
+  minimum interval between batches would free those cores, but would slow clients at depths 4 to 8.
+- Evacuating a journal flushes all of it at once, at the moment when repair starts.
+- Random writes are limited by the gateway loops, which also encode, flush and collect. Encoding on another thread needs
+  buffers that can cross threads.
 - Volumes take turns among threads without regard to their load, so a skewed load saturates one thread first.
-- GC copies what it reads once more than it needs to. Multishot receive and zero-copy sends were not tried.
+- Multishot receive, zero-copy sends, unix sockets for RPC, larger paced pieces and LTO were not tried.
