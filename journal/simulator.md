@@ -20,21 +20,50 @@ repeats. The goal is 100,000 whole-cluster seeds, so a seed may cost about two C
 The P1 monitor shares the frame and batch decoders with the product. It matches a write to a batch by address and time,
 so a concurrent write to the same block can hide one early acknowledgement. It sees only a fragment's last device write.
 
+## The recorded run
+
+Seeds 1,000,000 to 1,099,999 all pass at commit a8dfa02. They ran in shards on separate machines, and were added up with
+`--merge`. Two shards of 2,000 seeds were missing from the first sum and were added afterwards.
+[simulation-run.txt](simulation-run.txt) is the output, with every counter.
+
+| Total | Value |
+|---|---|
+| Successful requests | 515,779,218; at least 1,000 in each seed |
+| Faults, without the operator's changes | 1,090,012; at least 5 in each seed |
+| Time | 79 simulated days in 61 CPU hours |
+| Declared rare paths | All 103 were reached. The rarest is `fragments.drop_superseded`, in 18 seeds. |
+
+No seed reaches the counters of NBD, TLS and the real etcd client, which the simulator does not run, `volume.root_too_large`, or the
+four that the last section leaves to scripted tests. 8,877 further seeds pass with `--fault-density 3`.
+
+The campaigns before it:
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| 1e965bd | 30,000, and 17,740 at density 3 | 4 and 3 | A volume deleted during its takeover |
+| 78a900d | 12,938 | 4 | A cleanup that never resumed (3); retries in lockstep (1) |
+| ea56c79 | 8,979 | 1 | The P1 monitor |
+| 9b92b4b | 41,175 | 29, and 1 in a shard that did not finish | A fault that never ended |
+
+Two bugs escaped all of them (`bugs.md`): one that an exception in the checker permitted, and one that needs a partition that
+never ends. The schedule still has no such partition.
+
 ## Can the checks fail?
 
-`make planted-bugs` catches all 9 variants of the six bugs, in 2 minutes on 4 cores with a warm compiler cache.
+`make planted-bugs` catches all 9 variants of the six bugs and 3 bugs in snapshots (commit a8dfa02).
 
 | Planted bug | Caught by |
 |---|---|
-| A batch is acknowledged at 9 slices | Seed 2, P1 |
-| A chunk is committed at 9 fragments | Seed 1, P1 |
+| A batch is acknowledged at 9 slices | Seed 1, P1 |
+| A chunk is committed at 9 fragments | Seed 2, P1 |
 | A slice is acknowledged before its write | Seed 1, P1 |
 | A fragment is acknowledged before its catalog record | The node's `CrashTest`. It survived 60 seeds, because the P1 monitor does not watch the catalog. |
 | The device is opened without `O_DSYNC` | `DeviceTest`. No test covered this before. |
 | Reads skip the lease check | `TakeoverTest` |
 | An erased disk counts as "absent" | `TakeoverTest` |
 | GC overwrites a newer write | Seed 1, P3 |
-| Repair lists without a fence | `StaleWriterTest`; also seed 27, the verifier |
+| Repair lists without a fence | `StaleWriterTest` |
+| A snapshot's chunk is freed (3 variants) | Seeds 1 and 2, the snapshot workload |
 
 ## Wrong guesses
 
