@@ -35,3 +35,4 @@
 | A rollback to a snapshot with a root of nearly 512 KiB stored it twice in one etcd value. That exceeded the size of a transaction and aborted the controller. | Review, then `SnapshotCatalogTest.RollbackToTheLargestRootFitsInOneValue` | The limit is 500 KiB, with a static assertion. |
 | Linux 6.1 can return `EAGAIN` from io_uring for a healthy device, and any error failed the disk. | [Reading the kernel's source](external-assumptions.md); never observed; now `TransientFailureTest` | The operation is repeated once on a worker thread. |
 | A repair task always ran on its target's node. If that node heard the controller but could not reach 8 sources, the range was never rebuilt. No seed found it, because every simulated partition ends. | A rebuild on 950 machines, then `PartitionedRepairTest` | After 3 failures, the range's other members take turns to run the task. |
+| A new leader gave each running repair a new task ID, and the node ran the old task beside the new one for 15 s. A small rebuild wrote 1.57 bytes per byte lost. | `test_leader_killed_during_rebuild_*` on real processes; the simulated case had shown 1.00 | A new task cancels the older one of its range. |

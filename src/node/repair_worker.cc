@@ -15,13 +15,20 @@ struct Job {
 };
 
 // A new leader may reuse a task ID, so the range and its version are part of a job's identity.
-using JobKey = std::tuple<uint64_t, RingPosition, uint64_t>;
+struct JobKey {
+  RingPosition first;
+  uint64_t version;
+  uint64_t task_id;
+
+  auto operator<=>(const JobKey&) const = default;
+};
 
 }  // namespace
 
 struct RepairWorker::State {
   Result<std::shared_ptr<Job>> find_or_start_job(const JobKey& key, const wire::ReconcileRequest& request) {
     if (const auto entry = jobs.find(key); entry != jobs.end()) return entry->second;
+    cancel_replaced_jobs(key);
     if (jobs.size() >= context.get_settings().max_task_count) {
       return make_error(ErrorCode::kBusy, "the node has {} repair tasks", jobs.size());
     }
@@ -31,6 +38,20 @@ struct RepairWorker::State {
     jobs.emplace(key, job);
     scope.spawn(run_job(key, job));
     return job;
+  }
+
+  // A range has one task at a time. The job of a former leader would rebuild the same chunks beside the new one until
+  // it expired. It cannot serve the new task, because its listing may predate damage that the new task must cover.
+  void cancel_replaced_jobs(const JobKey& key) {
+    auto entry = jobs.lower_bound({key.first, 0, 0});
+    while (entry != jobs.end() && entry->first.first == key.first && entry->first.version <= key.version) {
+      const std::shared_ptr<Job> job = entry->second;
+      entry = jobs.erase(entry);
+      if (job->result) continue;
+      context.get_runtime().count_event("repair.task_replaced");
+      job->expiry_time = TimePoint::min();
+      job->finished.set();
+    }
   }
 
   // A result that no request is waiting for stays for one reply interval.
@@ -70,7 +91,7 @@ Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<w
   if (!wire::TrafficClass_IsValid(body.traffic_class())) {
     co_return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown", int{body.traffic_class()});
   }
-  const JobKey key{body.task_id(), body.range().first(), body.range().version()};
+  const JobKey key{.first = body.range().first(), .version = body.range().version(), .task_id = body.task_id()};
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Job> job, state_->find_or_start_job(key, body));
   const RepairSettings& settings = state_->context.get_settings();
   const TimePoint now = state_->context.get_runtime().now();

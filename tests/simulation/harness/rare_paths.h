@@ -113,6 +113,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "repair.move_cancelled",
         "repair.target_lost",
         "repair.task_expired",
+        "repair.task_replaced",
         "repair.write_failed",
         "rpc.client_busy",
         "rpc.handshake_evicted",

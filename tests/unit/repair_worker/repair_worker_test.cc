@@ -417,5 +417,18 @@ TEST_F(RepairWorkerTest, TaskThatIsNotPolledStops) {
   EXPECT_TRUE(is_fully_stored());
 }
 
+TEST_F(RepairWorkerTest, TaskOfANewLeaderReplacesTheRunningOne) {
+  for (int count = 0; count < 40; ++count) add_chunk(8);
+  for (FakeDisk& disk : disks) disk.read_latency = 1s;
+  replace_failed_member(0, 13);
+  wire::ReconcileRequest request = make_request();
+  EXPECT_TRUE(process.run(worker.reconcile({.body = request}))->body.is_running());
+  request.set_task_id(request.task_id() + 1000);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+  simulator.run_for(60s);
+  EXPECT_EQ(written_classes.size(), 40);
+  EXPECT_TRUE(is_fully_stored());
+}
+
 }  // namespace
 }  // namespace strew
