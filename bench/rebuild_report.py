@@ -10,6 +10,9 @@ from bench.local_cluster import MIB, JsonObject
 from bench.rebuild_measurement import DiskShare, RebuildTimes
 from bench.rebuild_profiles import READ_BYTES_PER_LOST_BYTE, Profile
 
+# The load generator's clock starts once it has connected, so it sees the fault up to this much earlier.
+MAX_LOAD_START_SECONDS = 0.5
+
 
 @dataclass(frozen=True)
 class Rebuild:
@@ -40,7 +43,8 @@ class Rebuild:
     def compute_worst_second_ms(self, kind: str) -> float:
         """Returns the highest p99 of a 1 s window that overlaps the rebuild."""
         end_seconds = self.fault_offset_seconds + self.times.detection_seconds + self.times.transfer_seconds
-        windows = self.load["seconds"][int(self.fault_offset_seconds):int(end_seconds) + 1]
+        first_index = max(0, int(self.fault_offset_seconds - MAX_LOAD_START_SECONDS))
+        windows = self.load["seconds"][first_index:int(end_seconds) + 1]
         return float(max((window[kind]["p99_us"] for window in windows), default=0)) / 1000
 
 

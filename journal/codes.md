@@ -85,6 +85,21 @@ twelfth of them degraded, so the p99 is theirs.
 With one failure the difference is below the noise of the machine. With two, Clay is clearly worse: a degraded block then
 takes 22 blocks on average and up to 90. In a cluster of 12 every chunk has both failures; among 200 machines, 0.3% do.
 
+## After tuning
+
+[rebuild-roofline.md](rebuild-roofline.md) has the changes. On an idle VM, with the codes alternating on `latency` at full
+size, Clay projects 118 to 158 s and Reed-Solomon 327 to 376 s. The median write p99 is 11.2 against 11.5 ms, and the median
+read p99 7.9 against 6.5 ms. **Clay stays the default.**
+
+The 23 ms above were suspiciously constant: they are one whole fragment on a 25 MB/s disk. With two machines dead, a hedge
+made a third and fourth fragment unreadable, and the new plan read up to 512 blocks. A hedge is now refused if its plan reads
+over 32 blocks per block. The same test, alternating, on a shared host:
+
+| Read p99, ms | Clay before | Clay now | Reed-Solomon |
+|---|---|---|---|
+| One machine dead | 11.0, 2.0, 5.0 | 5.8, 8.1, 1.6 | 4.4, 5.5, 1.4 |
+| Two machines dead | 25.6, 26.6, 25.6 | 10.0, 12.0, 10.5 | 5.4, 6.0, 1.1 |
+
 ## One algorithm
 
 The paper gives separate procedures for decoding and repair, and none for a partial read. Here all three, and encoding, are

@@ -108,3 +108,26 @@ the failed disk's sibling. It now avoids twice a disk's share first. What remain
 
 A plan that is repeated, because a target went silent, does not count the bytes that disks have already received. Counting
 them was built and removed: in a test with 8 briefly silent machines, the busiest disk had 1.38 shares either way.
+
+## Where it ended
+
+[performance.md](../docs/performance.md#rebuild) has the final runs. The three settings ran on different VMs, so they are
+not an alternating comparison:
+
+| Real, Clay, a lane's disk fails | Projected | Lowest and median write p99 |
+|---|---|---|
+| Disks 1.5 ms, links 3 and 4 ms | 116 to 124 s | 11.8, 16.4 ms |
+| One piece of 16 KiB, links 2.5 ms | 144 to 163 s | 9.5, 12.0 ms |
+| **Two pieces of 12 KiB on journal disks, links 2.5 ms** | 139 to 158 s | 10.2, 11.1 ms |
+
+No setting meets both targets, and the second piece did not remove the tail as the model had predicted. The tail is 1 to
+1.5 s and comes almost only when a lane's disk fails, so blaming the journal disks does not explain all of it. Next to try: trace the
+links on real processes after a lane change, keep journal disks from being targets (a quarter of their repair bytes), and
+start their ranges first.
+
+The plot, drawn last, suggests where the p99 is lost. In the first final run, the write p99 was 8.7 to 9.0 ms in each full second
+after the first two, and 20 ms in the second around the fault. A slower start of the read budget was not tried.
+
+Real `spread` at half the size, on 12 shared cores, stayed far from the model: a median of 171 s. Its busiest sender had 1.23
+times the mean in a cluster's first failure and up to 1.77 later. Ranges that earlier rebuilds had split may skew the
+benchmark's fill; that was not checked. With real figures like these, a map with balanced pairs deserves another look.
