@@ -111,6 +111,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeat
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
   CO_RETURN_IF_ERROR(validate_heartbeat(request, state_.registry.get_cluster_id()));
   CO_RETURN_IF_ERROR(co_await check_control_version(request));
+  if (!has_enough_witnesses_.is_set()) CO_RETURN_IF_ERROR(co_await delay_new_disks(request));
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
     disk.set_failure(truncate_text(disk.failure(), kMaxFailureBytes));
   }
@@ -121,10 +122,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   wire::NodeHeartbeatResponse response;
   state_.registry.apply_heartbeat(request, response);
   state_.detector.record_heartbeat(request, is_registration);
-  if (!has_enough_witnesses_.is_set()) {
-    witnesses_.insert(response.machine());
-    if (witnesses_.size() >= kMinWitnessCount) has_enough_witnesses_.set();
-  }
+  add_witness(response.machine());
   state_.journals.apply_node_heartbeat(request, response);
   state_.placement.report_damage(request.damage_reports());
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
@@ -159,6 +157,25 @@ Task<bool> LeaderTerm::wait_for_witnesses() {
   if (has_enough_witnesses_.is_set() || !state_.placement.get_summary().has_map) co_return true;
   runtime_.count_event("controller.witnesses_awaited");
   co_return co_await has_enough_witnesses_.wait(runtime_.now() + kWitnessTimeout);
+}
+
+void LeaderTerm::add_witness(uint32_t machine) {
+  if (has_enough_witnesses_.is_set()) return;
+  witnesses_.insert(machine);
+  if (witnesses_.size() >= kMinWitnessCount) has_enough_witnesses_.set();
+}
+
+// A rolled-back etcd would give a new disk an ID that is in use, and the disk would then answer for the other one.
+Task<Result<>> LeaderTerm::delay_new_disks(const wire::NodeHeartbeatRequest& request) {
+  const auto is_new = [&](const DiskRegistry::DiskReport& report) {
+    return !report.uuid().empty() && state_.registry.find_disk(report.uuid()) == nullptr;
+  };
+  if (std::ranges::none_of(request.disks(), is_new)) co_return {};
+  // The machine counts already, because every machine may have a new disk.
+  if (const auto* machine = state_.registry.find_machine(request.machine_name())) add_witness(machine->record.id());
+  if (co_await wait_for_witnesses()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "new disks wait until {} machines have reported to the new leader",
+                       kMinWitnessCount);
 }
 
 // A UUID that another machine still reports as working is a copy of that disk, or was moved a moment ago.

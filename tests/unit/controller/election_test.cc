@@ -96,6 +96,24 @@ TEST_F(ElectionTest, RolledBackLeaderAttachesNoVolumeAndSendsNoViewBeforeItHasHe
   EXPECT_THAT(call(kGetClusterView, wire::GetClusterViewRequest()), has_error_code(ErrorCode::kUnavailable));
 }
 
+TEST_F(ElectionTest, NewLeaderGivesNoIdToANewDiskBeforeItHasHeardTheNodes) {
+  start_cluster();
+  for (ScriptedNode& node : nodes) {
+    node.process->crash();
+    node.get_disk().set_uuid("erased-" + node.process->name);
+    node.get_disk().clear_id();
+  }
+  restart_controllers();
+  restart_node(nodes[0]);
+  simulator.run_for(5s);
+  EXPECT_EQ(nodes[0].get_disk().id(), 0);
+
+  // Machines with a new disk still count as witnesses.
+  for (size_t index = 1; index < nodes.size(); ++index) restart_node(nodes[index]);
+  simulator.run_for(5s);
+  for (ScriptedNode& node : nodes) EXPECT_GT(node.get_disk().id(), 28);
+}
+
 TEST_F(ElectionTest, UnknownFormatVersionStopsTheControllerAndNamesTheKey) {
   start_cluster();
   ASSERT_TRUE(client_process.run(metadata.commit({.changes = {{"strew/state/cluster", "\x7f"}}})));
