@@ -15,6 +15,21 @@ Every role was started with the commands of [cli.md](../docs/cli.md#separate-mac
 | Disk failure | `truncate -s 0 DISK_FILE` |
 | Time | `strew status --json` every 0.1 s, from the last poll without the failed disk until health is `ok` |
 
+## Thirty minutes of faults
+
+At a8dfa02, the Debian package was installed by [the deployment guide](../docs/deployment.md) on 16 storage machines, 3 control
+machines and 2 gateways, with TLS on NBD, RPC, the API and etcd. The VMs have no running systemd, so each unit's `ExecStart` line was
+run directly as the unit's user, and the disks and etcd's directory were on the file system whose unsynced writes a power loss drops.
+
+| Faults | 70 in 30 minutes, 54 of them drawn at random: power loss, pauses of up to 50 s, partitions (one-way, split, control plane), 5 storage machines and 1 gateway replaced by empty ones, and 3 power losses of all 21 machines, two of them 13 s apart |
+|---|---|
+| `strew_load`, 4 volumes through both gateways | 897,000 requests answered and no wrong block. The only errors were lost connections. A final read of every block was right. |
+| The independent check, 2 volumes | 499,459 requests, no violation, and no error but lost connections |
+| Afterwards | Health `ok` unaided; `strew verify` found 1,547 chunks whole |
+
+An earlier run at 1e965bd, without TLS, also returned no wrong block in 1,064,000 requests. In this power loss, `O_DIRECT` writes stay
+and no 4 KiB block tears, so torn and dropped sectors are tested only by the simulator.
+
 ## Rebuild on 50 and 200 machines
 
 | Commit | Fill | Code | Lost | Seconds on 200 machines | Read per byte | Client p99 of the median gateway |

@@ -73,7 +73,8 @@ never ends. The schedule still has no such partition.
 - The first P1 monitor reported a violation that was none. Repair had written a fragment before the gateway's delayed
   request arrived, so the node rightly answered without another device write. The monitor now remembers all writes.
 - A write dropped with its connection cannot be ordered before later writes of a connection that was already open: a
-  forwarded write may still be in the network. Opening a session fences it, and the checker requires exactly that.
+  forwarded write may still be in the network. So the checker first required only that opening a session fences it. That exception hid a
+  real violation (`bugs.md`), and is gone.
 - Bit rot in a disk's catalog fails the whole disk at its next start, and 12 machines then cannot return to full
   redundancy. That is correct, so the schedule replaces such a disk, as an operator would.
 - A process crash can interrupt a write after all of its sectors are stored. The restarted node rightly acknowledges the
