@@ -41,6 +41,7 @@ def start_cluster(request, strew_binary, data_directory):
     """Starts a cluster with the given ClusterShape fields. Its logs are kept in build/test-logs/."""
     with contextlib.ExitStack() as stack:
         def start(parent_directory=data_directory, **shape):
+            shape["settings"] = (*os.environ.get("STREW_TEST_SETTINGS", "").split(), *shape.get("settings", ()))
             directory = Path(tempfile.mkdtemp(dir=parent_directory))
             stack.callback(shutil.rmtree, directory)
             stack.callback(save_logs, directory, LOG_DIRECTORY / request.node.name)
