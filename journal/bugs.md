@@ -37,3 +37,4 @@
 | A repair task always ran on its target's node. If that node heard the controller but could not reach 8 sources, the range was never rebuilt. No seed found it, because every simulated partition ends. | A rebuild on 950 machines, then `PartitionedRepairTest` | After 3 failures, the range's other members take turns to run the task. |
 | A new leader gave each running repair a new task ID, and the node ran the old task beside the new one for 15 s. A small rebuild wrote 1.57 bytes per byte lost. | `test_leader_killed_during_rebuild_*` on real processes; the simulated case had shown 1.00 | A new task cancels the older one of its range. |
 | A leader on a rolled-back etcd gave an erased disk the ID of its predecessor, before any heartbeat revealed the rollback. The disk took writes under that ID, and kept them as surplus fragments when the restored etcd gave it a new one. | Simulation, space check: seed 3069391 at commit 377ae47, 1 of 96,000 | A new term registers no disk until enough machines have checked the control version. |
+| A leader on a rolled-back etcd registered a node whose disk was rolled back too, and whose detection had not been committed. The node then advanced its generation, so the restored etcd saw no rollback. A chunk stayed at 11 fragments with health `ok` until a scrub. | Simulation, verifier: seed 4072773 at commit 45a3256, 1 of 113,286 | A new term registers no node until enough machines have checked the control version. |

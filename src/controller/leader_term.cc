@@ -111,7 +111,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeat
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
   CO_RETURN_IF_ERROR(validate_heartbeat(request, state_.registry.get_cluster_id()));
   CO_RETURN_IF_ERROR(co_await check_control_version(request));
-  if (!has_enough_witnesses_.is_set()) CO_RETURN_IF_ERROR(co_await delay_new_disks(request));
+  if (!has_enough_witnesses_.is_set()) CO_RETURN_IF_ERROR(co_await delay_registration(request));
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
     disk.set_failure(truncate_text(disk.failure(), kMaxFailureBytes));
   }
@@ -165,16 +165,17 @@ void LeaderTerm::add_witness(uint32_t machine) {
   if (witnesses_.size() >= kMinWitnessCount) has_enough_witnesses_.set();
 }
 
-// A rolled-back etcd would give a new disk an ID that is in use, and the disk would then answer for the other one.
-Task<Result<>> LeaderTerm::delay_new_disks(const wire::NodeHeartbeatRequest& request) {
+// A term on a rolled-back etcd would give a new disk an ID that is in use. It would also accept a rolled-back disk,
+// which then advances its generation, so that the restored etcd could no longer detect that rollback.
+Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& request) {
   const auto is_new = [&](const DiskRegistry::DiskReport& report) {
     return !report.uuid().empty() && state_.registry.find_disk(report.uuid()) == nullptr;
   };
-  if (std::ranges::none_of(request.disks(), is_new)) co_return {};
-  // The machine counts already, because every machine may have a new disk.
+  if (!state_.registry.is_registration(request) && std::ranges::none_of(request.disks(), is_new)) co_return {};
+  // The machine counts already, because every machine may be registering.
   if (const auto* machine = state_.registry.find_machine(request.machine_name())) add_witness(machine->record.id());
   if (co_await wait_for_witnesses()) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "new disks wait until {} machines have reported to the new leader",
+  co_return make_error(ErrorCode::kUnavailable, "registration waits until {} machines have reported to the new leader",
                        kMinWitnessCount);
 }
 

@@ -57,7 +57,7 @@ class LeaderTerm {
   // Gives false unless enough machines have confirmed, within a moment, that etcd is not behind them.
   Task<bool> wait_for_witnesses();
   void add_witness(uint32_t machine);
-  Task<Result<>> delay_new_disks(const wire::NodeHeartbeatRequest& request);
+  Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
   Task<> load_and_tick();
   Task<Result<>> load();
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);

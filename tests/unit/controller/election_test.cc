@@ -114,6 +114,19 @@ TEST_F(ElectionTest, NewLeaderGivesNoIdToANewDiskBeforeItHasHeardTheNodes) {
   for (ScriptedNode& node : nodes) EXPECT_GT(node.get_disk().id(), 28);
 }
 
+TEST_F(ElectionTest, NewLeaderRegistersNoRestartedNodeBeforeItHasHeardTheNodes) {
+  start_cluster();
+  for (ScriptedNode& node : nodes) node.process->crash();
+  restart_controllers();
+  restart_node(nodes[0]);
+  simulator.run_for(5s);
+  EXPECT_THAT(nodes[0].reply, has_error_code(ErrorCode::kUnavailable));
+
+  for (size_t index = 1; index < nodes.size(); ++index) restart_node(nodes[index]);
+  simulator.run_for(5s);
+  for (const ScriptedNode& node : nodes) EXPECT_TRUE(node.reply);
+}
+
 TEST_F(ElectionTest, UnknownFormatVersionStopsTheControllerAndNamesTheKey) {
   start_cluster();
   ASSERT_TRUE(client_process.run(metadata.commit({.changes = {{"strew/state/cluster", "\x7f"}}})));
