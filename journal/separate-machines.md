@@ -27,6 +27,9 @@ run directly as the unit's user, and the disks and etcd's directory were on the 
 | The independent check, 2 volumes | 499,459 requests, no violation, and no error but lost connections |
 | Afterwards | Health `ok` unaided; `strew verify` found 1,547 chunks whole |
 
+The same cluster was then upgraded to 45a3256 one machine at a time, under the independent check, and took 7 more faults, one of them
+a power loss of all machines: 128,996 requests and no violation.
+
 An earlier run at 1e965bd, without TLS, also returned no wrong block in 1,064,000 requests. In this power loss, `O_DIRECT` writes stay
 and no 4 KiB block tears, so torn and dropped sectors are tested only by the simulator.
 
@@ -59,7 +62,7 @@ These tunnels delay the first packet between two machines by up to seconds when 
 |---|---|
 | First | 471 machines were silent for 1 to 4 s. The mass-silence rule held, and no healthy disk failed. The rebuild took 7.3 s, read 7.4 bytes per byte, and put 3 fragments on one disk. |
 | Second | 3.4 s, 2.76 bytes per byte, at most one fragment per disk |
-| Third | Not ended when the run stopped 20 s later. About 20 machines had lost their tunnel to one other, which still reached the leader. |
+| Third | Not ended when the run stopped 20 s later. About 20 machines had lost their tunnel to one other, which still reached the leader. A test of that case found that a task only ever ran on its target ([bugs.md](bugs.md)). The run was not repeated after the fix. |
 
 No request failed. Three of the 47 generators reported foreign blocks. On exactly those three, the fill was still running when the
 measurement started, so there was no state file, and the second generator expected another volume tag. The other 44 read no wrong block.
