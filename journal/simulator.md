@@ -22,19 +22,18 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 
 ## The recorded run
 
-Seeds 1,000,000 to 1,099,999 all pass at commit a8dfa02. They ran in shards on separate machines, and were added up with
-`--merge`. Two shards of 2,000 seeds were missing from the first sum and were added afterwards.
+105,549 seeds all pass at commit 5c3fcf3. They ran as 63 shards on separate machines, and were added up with `--merge`. Shard N
+ran `--seed (5000000 + 2000 N) --seed-count 2000 --time-limit 460`, so the slower machines ran only a prefix of their seeds.
 [simulation-run.txt](simulation-run.txt) is the output, with every counter.
 
 | Total | Value |
 |---|---|
-| Successful requests | 515,779,218; at least 1,000 in each seed |
-| Faults, without the operator's changes | 1,090,012; at least 5 in each seed |
-| Time | 79 simulated days in 61 CPU hours |
-| Declared rare paths | All 103 were reached. The rarest is `fragments.drop_superseded`, in 18 seeds. |
+| Successful requests and faults | At least 1,000 and 5 in each seed, without the operator's changes |
+| Time | 84 simulated days in 63 CPU hours |
+| Declared rare paths | All 104 were reached. The rarest is `fragments.drop_superseded`, in 32 seeds. |
 
 No seed reaches the counters of NBD, TLS and the real etcd client, which the simulator does not run, `volume.root_too_large`, or the
-four that the last section leaves to scripted tests. 8,877 further seeds pass with `--fault-density 3`.
+four that the last section leaves to scripted tests.
 
 The campaigns before it:
 
@@ -44,6 +43,12 @@ The campaigns before it:
 | 78a900d | 12,938 | 4 | A cleanup that never resumed (3); retries in lockstep (1) |
 | ea56c79 | 8,979 | 1 | The P1 monitor |
 | 9b92b4b | 41,175 | 29, and 1 in a shard that did not finish | A fault that never ended |
+| a8dfa02 | 100,000, and 8,877 at density 3 | 0 | |
+| 377ae47 | 96,000 | 1 | A leader on a rolled-back etcd reused a disk ID |
+| 45a3256 | 113,286 | 1 | Such a leader hid the rollback of a disk |
+
+The last two bugs were already in a8dfa02, whose 100,000 seeds passed. So a clean run of this size does not rule out bugs that
+one seed in 100,000 finds.
 
 Two bugs escaped all of them (`bugs.md`): one that an exception in the checker permitted, and one that needs a partition that
 never ends. The schedule still has no such partition.
