@@ -47,7 +47,8 @@ def test_disk_that_breaks_on_an_idle_cluster_is_rebuilt_and_is_never_a_target(st
         os.truncate(victim["path"], 128 * MIB)
     wait_for_disk_state(cluster, victim["id"], "failed")
     assert_fully_redundant(cluster)
-    assert get_repair_written_bytes(cluster) > 0
+    # The counters reach the controller with heartbeats, so they can trail the health.
+    wait_until(lambda: get_repair_written_bytes(cluster) > 0, "the disks report repair writes", 10)
 
     modification_time = os.stat(victim["path"]).st_mtime_ns
     with load.start("--rate", 300, *MIXED_LOAD) as run:

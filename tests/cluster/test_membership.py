@@ -125,6 +125,17 @@ def test_added_disk_finishes_rebuild_that_is_short_of_space(start_cluster):
     wait_until(lambda: "short of space" in cluster.run_command("status"), "status reports the lack of space")
     load.verify_volumes()
     cluster.run_command("local", "add-disk", cluster.directory, "node0", "--size", 128 * MIB)
+    # The cluster was filled until it refused writes, so health can stay read_only after the rebuild.
+    expected_problems = ("the cluster is full", "cannot write", "is drained", "it holds no data")
+
+    def is_rebuilt():
+        problems = query_object(cluster, "status")["problems"]
+        return any("it holds no data" in problem for problem in problems) and all(
+            any(text in problem for text in expected_problems) for problem in problems)
+
+    wait_until(is_rebuilt, "the failed disk is rebuilt, and status has no problem but the lack of room for writes")
+    cluster.run_command("verify")
+    cluster.run_command("volume", "delete", "rest", "--force")
     assert_fully_redundant(cluster)
     load.verify_volumes()
 
