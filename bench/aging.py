@@ -2,12 +2,10 @@
 throughput, sequential reads, and optionally the bytes that a rebuild reads."""
 
 import argparse
-import json
-import sys
 import time
 
-from bench.client_measurement import (LoadResult, add_cluster_options, create_volumes, measure_load, parse_report,
-                                      run_benchmark_cluster)
+from bench.benchmark_cluster import create_client_parser, create_load, create_volumes, run_client_cluster, save_results
+from bench.client_measurement import LoadResult, measure_load, parse_report
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
 from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
@@ -17,9 +15,8 @@ REBUILD_TIMEOUT_SECONDS = 300
 MERGE_SECONDS = 130  # A short chunk is merged within twice gateway.merge_age.
 
 
-def parse_options(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.aging", description=__doc__)
-    add_cluster_options(parser, gateway_count=1)
+def parse_options() -> argparse.Namespace:
+    parser = create_client_parser(__doc__, gateway_count=1)
     parser.set_defaults(seconds=3)
     parser.add_argument("--load", choices=("cloud", "uniform"), default="cloud")
     parser.add_argument("--live-percent", type=float, default=80, help="of the usable capacity")
@@ -30,7 +27,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rebuild-iops", type=int, default=0,
                         help="at the end, fail a disk under the cloud load at this rate, and another after it")
-    return parser.parse_args(arguments)
+    return parser.parse_args()
 
 
 def write_passes(load: LoadGenerator, options: argparse.Namespace, live_bytes: int, pass_count: float) -> JsonObject:
@@ -95,13 +92,12 @@ def measure_rebuilds(cluster: LocalCluster, load: LoadGenerator, rate: int) -> l
     return [loaded_row, measure_rebuild_reads(cluster, "rebuild_after_load")]
 
 
-def main(arguments: list[str]) -> None:
-    options = parse_options(arguments)
-    with run_benchmark_cluster(options) as cluster:
+def main() -> None:
+    options = parse_options()
+    with run_client_cluster(options) as cluster:
         volume_bytes = get_volume_bytes(cluster, options.live_percent, options.volumes)
         live_bytes = volume_bytes * options.volumes
-        load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
-                             options.strew_load)
+        load = create_load(cluster, options, create_volumes(cluster, options.volumes, volume_bytes))
         load.fill_volumes("--sizes", "4M", "--depth", 1, "--threads", 2)
         rows = measure_reads(cluster, load, "fresh", options)
         rows.append(measure_load(cluster, "aging",
@@ -111,9 +107,8 @@ def main(arguments: list[str]) -> None:
         if options.rebuild_iops > 0:
             rows += measure_rebuilds(cluster, load, options.rebuild_iops)
         load.verify_volumes("--depth", 1, "--threads", 2)
-    if options.output:
-        options.output.write_text(json.dumps(rows))
+    save_results(options, rows)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()

@@ -1,24 +1,15 @@
-"""What the client benchmarks share: their cluster, and the rate, latency and CPU time of one load."""
+"""Measures the rate, latency and CPU time of one client load."""
 
-import argparse
-import contextlib
 import os
 import resource
-import shutil
-import signal
-import sys
-import tempfile
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
 
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import (BINARY_DIRECTORY, MIB, ClusterShape, CommandError, JsonObject, LocalCluster,
-                                 run_local_cluster)
+from bench.local_cluster import JsonObject, LocalCluster
+from bench.process_metrics import sum_cpu_seconds
 from bench.rebuild_measurement import time_rebuild
 
-CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 REBUILD_TIMEOUT_SECONDS = 120
 
 
@@ -47,9 +38,8 @@ def read_cpu_seconds(pids: dict[str, int]) -> dict[str, float]:
     children = resource.getrusage(resource.RUSAGE_CHILDREN)
     seconds = {"client": children.ru_utime + children.ru_stime}
     for name, pid in pids.items():
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
         role = name.rstrip("0123456789")
-        seconds[role] = seconds.get(role, 0) + (int(fields[11]) + int(fields[12])) / CLOCK_TICKS_PER_SECOND
+        seconds[role] = seconds.get(role, 0) + sum_cpu_seconds([pid])
     return seconds
 
 
@@ -77,84 +67,9 @@ def measure_load(cluster: LocalCluster, name: str, run_load: Callable[[], LoadRe
 
 def run_through_rebuild(cluster: LocalCluster, load: LoadGenerator, *options: object) -> LoadResult:
     """Fails a disk of a journal's first lane under load, and summarizes the requests until health is `ok` again."""
-    disk_id = next(disk_id for disk_id, disk in cluster.get_disks().items() if 0 in disk["lane_indexes"])
+    disk_id = cluster.list_lane_disks()[0]["id"]
     with load.start(*options) as run:
         run.wait_for_increase("write_count", 1)
         with run.mark_interval():
             times = time_rebuild(cluster, disk_id, "fail", REBUILD_TIMEOUT_SECONDS)
         return parse_report(run.stop(), "marked", times.detection_seconds + times.transfer_seconds)
-
-
-def parse_pinning(text: str) -> tuple[str, range]:
-    role, cores = text.split("=")
-    first_core, last_core = map(int, cores.split("-"))
-    if role not in ("node", "gateway", "client"):
-        raise ValueError(role)
-    return role, range(first_core, last_core + 1)
-
-
-def pin_processes(cluster: LocalCluster, role: str, cores: range) -> None:
-    if role == "client":
-        os.sched_setaffinity(0, cores)
-        return
-    for index, pid in enumerate(cluster.get_pids(role).values()):
-        os.sched_setaffinity(pid, [cores[index % len(cores)]])
-
-
-def add_cluster_options(parser: argparse.ArgumentParser, gateway_count: int) -> None:
-    parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
-    parser.add_argument("--strew-load", type=Path, default=BINARY_DIRECTORY / "strew_load")
-    parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"))
-    parser.add_argument("--disk-mib", type=int, default=2048, help="the size of each of the 16 disks")
-    parser.add_argument("--gateways", type=int, default=gateway_count, help="gateway processes")
-    parser.add_argument("--threads", type=int, default=1, help="of each gateway")
-    parser.add_argument("--nbd-transport", choices=("unix", "tcp"), default="unix")
-    parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
-    parser.add_argument("--pin", action="append", default=[], type=parse_pinning, metavar="ROLE=FIRST-LAST",
-                        help="pins each node or gateway to one of these cores, or the client to all of them")
-    parser.add_argument("--seconds", type=float, default=15, help="the duration of each measurement")
-    parser.add_argument("--output", type=Path, help="file for all results as JSON")
-
-
-def preallocate_file(path: Path) -> None:
-    with path.open("r+b") as disk_file:
-        os.posix_fallocate(disk_file.fileno(), 0, path.stat().st_size)
-
-
-@contextlib.contextmanager
-def run_benchmark_cluster(options: argparse.Namespace, machine_count: int = 16,
-                          disks_per_machine: int = 1, is_sparse: bool = False) -> Iterator[LocalCluster]:
-    """Yields a running cluster. A failed command or a timeout ends the program."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
-    settings = [f"local.nbd_transport={options.nbd_transport}", *options.set]
-    if options.threads > 1:
-        settings.append(f"gateway.threads={options.threads}")
-    shape = ClusterShape(machine_count, disks_per_machine, options.disk_mib * MIB, options.gateways,
-                         settings=tuple(settings))
-    directory = Path(tempfile.mkdtemp(prefix="strew-bench-", dir=options.data_directory))
-    try:
-        with run_local_cluster(options.strew, directory / "cluster", shape) as cluster:
-            with ThreadPoolExecutor(16) as pool:
-                list(pool.map(preallocate_file, [] if is_sparse else cluster.directory.glob("node*/disk*")))
-            for role, cores in options.pin:
-                pin_processes(cluster, role, cores)
-            yield cluster
-    except (CommandError, TimeoutError) as error:
-        sys.exit(f"error: {error}")
-    finally:
-        shutil.rmtree(directory)
-
-
-def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0) -> list[str]:
-    """Returns the URIs of new volumes. Each goes to the least loaded gateway, for rates of that Zipf exponent."""
-    loads = [0.0] * cluster.shape.gateway_count
-    gateway_indexes = []
-    for index in range(volume_count):
-        gateway_indexes.append(loads.index(min(loads)))
-        loads[gateway_indexes[-1]] += (index + 1) ** -volume_skew
-
-    def create_volume(index: int) -> str:
-        return cluster.create_volume(f"volume{index}", size_bytes, f"gateway{gateway_indexes[index]}")
-
-    with ThreadPoolExecutor(8) as pool:
-        return list(pool.map(create_volume, range(volume_count)))

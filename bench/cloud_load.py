@@ -2,26 +2,22 @@
 through the death of a machine."""
 
 import argparse
-import json
-import sys
 import time
 
-from bench.client_measurement import (add_cluster_options, create_volumes, measure_load, parse_report,
-                                      run_benchmark_cluster)
+from bench.benchmark_cluster import create_client_parser, create_load, create_volumes, run_client_cluster, save_results
+from bench.client_measurement import measure_load, parse_report
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
+from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 MACHINE_COUNT = 24
 DISKS_PER_MACHINE = 12
-DISK_BYTES_PER_SECOND = 250_000_000
-LINK_BYTES_PER_SECOND = 1_250_000_000
 WARMUP_SECONDS = 3
 
 
-def parse_options(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.cloud_load", description=__doc__)
-    add_cluster_options(parser, gateway_count=8)
+def parse_options() -> argparse.Namespace:
+    parser = create_client_parser(__doc__, gateway_count=8)
     parser.set_defaults(disk_mib=1024, seconds=10)
     parser.add_argument("--open-percent", type=int, default=8,
                         help="the share of each sparse disk that GC treats as its capacity, which saves memory")
@@ -33,7 +29,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
     parser.add_argument("--load-threads", type=int, default=6)
     parser.add_argument("--runs", type=int, default=3, help="before the machine dies")
-    return parser.parse_args(arguments)
+    return parser.parse_args()
 
 
 def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, iops_per_machine: int,
@@ -67,29 +63,27 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
     return row | figures | {"counters": counters, "report": report}
 
 
-def main(arguments: list[str]) -> None:
-    options = parse_options(arguments)
+def main() -> None:
+    options = parse_options()
     options.set.append(f"gateway.spare_capacity_percent={100 - options.open_percent}")
-    with run_benchmark_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE, is_sparse=True) as cluster:
+    with run_client_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE, is_sparse=True) as cluster:
         volume_bytes = get_volume_bytes(cluster, options.live_percent * options.open_percent / 100, options.volumes)
-        load = LoadGenerator(create_volumes(cluster, options.volumes, volume_bytes), cluster.directory.parent / "load",
-                             options.strew_load)
+        load = create_load(cluster, options, create_volumes(cluster, options.volumes, volume_bytes))
         threads = ("--threads", options.load_threads)
         load.fill_volumes("--sizes", "4M", "--depth", 1, *threads)
         measure_load(cluster, "aging", lambda: parse_report(run_cloud_load(
             load, max(options.iops_per_machine) * MACHINE_COUNT, options.aging_passes * volume_bytes * options.volumes,
             "--volume-skew", options.volume_skew, *threads)))
-        cluster.set_throttle(DISK_BYTES_PER_SECOND, LINK_BYTES_PER_SECOND)
+        cluster.set_throttle(REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)
         rows = [measure_run(cluster, load, options, rate, burst_factor)
                 for rate in options.iops_per_machine for burst_factor in options.burst_factors
                 for _ in range(options.runs)]
-        victim = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
+        victim = cluster.list_lane_disks()[0]["machine"]
         rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], options.burst_factors[-1],
                                 victim))
         load.verify_volumes("--depth", 1, *threads)
-    if options.output:
-        options.output.write_text(json.dumps(rows))
+    save_results(options, rows)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()

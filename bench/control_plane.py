@@ -1,14 +1,12 @@
 """Measures the memory and times of a controller and a gateway with the full-size placement map, on real processes."""
 
-import argparse
 import re
 import signal
-import tempfile
 import time
-from pathlib import Path
 
-from bench.local_cluster import BINARY_DIRECTORY, GIB, MIB, ClusterShape, LocalCluster, run_local_cluster, wait_until
-from bench.rebuild_measurement import read_peak_memory_bytes
+from bench.benchmark_cluster import create_parser, run_cluster
+from bench.local_cluster import GIB, MIB, ClusterShape, LocalCluster, wait_until
+from bench.process_metrics import read_peak_memory_bytes
 
 DISKS_PER_MACHINE = 12
 DISK_BYTES = 4 * GIB  # From 2,400 MiB on, a disk is in as many ranges as one of 8 TB.
@@ -16,7 +14,7 @@ DISK_BYTES = 4 * GIB  # From 2,400 MiB on, a disk is in as many ranges as one of
 
 def read_log_events(cluster: LocalCluster, name: str, event: str) -> list[str]:
     """Returns the fields of each line for `event` in the log of the process `name`."""
-    return re.findall(rf" {event} (.*)", (cluster.directory / "logs" / f"{name}.log").read_text())
+    return re.findall(rf" {event} (.*)", cluster.get_log_path(name).read_text())
 
 
 def format_peak_memory(cluster: LocalCluster, name: str) -> str:
@@ -42,8 +40,7 @@ def measure_failover(cluster: LocalCluster) -> str:
 def measure_gateway_start(cluster: LocalCluster) -> str:
     """A gateway opens its journal as soon as it has the whole map."""
     journal_count = len(read_log_events(cluster, "gateway0", "journal_opened"))
-    cluster.end_processes(["gateway0"], signal.SIGTERM)
-    cluster.start_processes(["gateway0"])
+    cluster.restart_processes(["gateway0"], signal.SIGTERM)
     start_time = time.monotonic()
     wait_until(lambda: len(read_log_events(cluster, "gateway0", "journal_opened")) > journal_count,
                "the gateway opens a journal")
@@ -51,16 +48,12 @@ def measure_gateway_start(cluster: LocalCluster) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = create_parser(__doc__, has_output=False)
     parser.add_argument("--machines", type=int, default=200, help=f"each has {DISKS_PER_MACHINE} disks")
     parser.add_argument("--repeats", type=int, default=3, help="of the failover and of the gateway's start")
-    parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
-    parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), help="the parent of the cluster")
     options = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
-    shape = ClusterShape(options.machines, DISKS_PER_MACHINE, DISK_BYTES)
-    with tempfile.TemporaryDirectory(prefix="strew-control-", dir=options.data_directory) as directory, \
-            run_local_cluster(options.strew, Path(directory) / "cluster", shape) as cluster:
+    shape = ClusterShape(options.machines, DISKS_PER_MACHINE, DISK_BYTES, settings=tuple(options.set))
+    with run_cluster(options, shape) as cluster:
         leader = get_leader(cluster)
         creations = [fields for name in cluster.get_pids("controller")
                      for fields in read_log_events(cluster, name, "placement_map_created")]

@@ -1,15 +1,10 @@
 """Faults of a local cluster that last for the duration of a `with` block."""
 
 import contextlib
-import json
 import signal
 from collections.abc import Iterator, Sequence
 
-from bench.local_cluster import JsonObject, LocalCluster, open_processes
-
-
-def get_status(cluster: LocalCluster) -> JsonObject:
-    return dict(json.loads(cluster.run_command("status", "--json")))
+from bench.local_cluster import LocalCluster, open_processes
 
 
 @contextlib.contextmanager
@@ -31,9 +26,9 @@ def kill_and_restart(cluster: LocalCluster, names: Sequence[str]) -> Iterator[No
 
 @contextlib.contextmanager
 def inject_disk_fault(cluster: LocalCluster, disk_path: str, fault: str) -> Iterator[None]:
-    cluster.run_command("local", "fault", cluster.directory, disk_path, fault)
+    cluster.inject_fault(disk_path, fault)
     yield
-    cluster.run_command("local", "fault", cluster.directory, disk_path, "resume")
+    cluster.inject_fault(disk_path, "resume")
 
 
 @contextlib.contextmanager

@@ -23,7 +23,7 @@ def run_loaders(cluster: LocalCluster, disk_ids: Sequence[int]) -> Iterator[None
     with contextlib.ExitStack() as stack:
         base_port = stack.enter_context(reserve_ports(2 * LOADER_COUNT))
         for index, name in enumerate(LOADER_NAMES):
-            log_file = stack.enter_context((cluster.directory / "logs" / f"{name}.log").open("a"))
+            log_file = stack.enter_context(cluster.get_log_path(name).open("a"))
             process = stack.enter_context(subprocess.Popen(
                 [cluster.binary, "gateway", "--config", cluster.config_path, "--name", name,
                  "--listen", f"127.0.0.1:{base_port + 2 * index}",

@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,9 @@ from typing import Any
 KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
-BINARY_DIRECTORY = Path(__file__).resolve().parent.parent / "build" / "bin"
+BLOCK_BYTES = 4 * KIB
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+BINARY_DIRECTORY = REPOSITORY_ROOT / "build" / "bin"
 
 # Below Linux's ephemeral range, so that no outgoing connection can take a port.
 PORTS = range(27000, 32000)
@@ -140,11 +142,22 @@ class LocalCluster:
     def config_path(self) -> Path:
         return self.directory / "strew.toml"
 
+    @property
+    def cluster_settings(self) -> JsonObject:
+        return dict(tomllib.loads(self.config_path.read_text())["cluster"])
+
+    @functools.cached_property
+    def api_token(self) -> str:
+        return self.run_command("api-token").strip()
+
     @functools.cached_property
     def api(self) -> ApiClient:
-        settings = tomllib.loads(self.config_path.read_text())["cluster"]
+        settings = self.cluster_settings
         ca_certificate = self.run_command("ca-certificate") if settings.get("encryption") == "always" else None
-        return ApiClient(settings["api_addresses"], self.run_command("api-token").strip(), ca_certificate)
+        return ApiClient(settings["api_addresses"], self.api_token, ca_certificate)
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
 
     def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=1800,
@@ -159,6 +172,9 @@ class LocalCluster:
 
     def query_list(self, *arguments: object) -> list[JsonObject]:
         return list(json.loads(self.run_command(*arguments, "--json")))
+
+    def query_object(self, *arguments: object) -> JsonObject:
+        return dict(json.loads(self.run_command(*arguments, "--json")))
 
     def start(self) -> None:
         self.run_command("local", "up", self.directory, "--machines", self.shape.machine_count,
@@ -186,12 +202,16 @@ class LocalCluster:
     def start_processes(self, names: Iterable[str]) -> None:
         self.run_command("local", "start", self.directory, *names)
 
+    def restart_processes(self, names: Collection[str], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        self.end_processes(names, signal_number)
+        self.start_processes(names)
+
     def set_throttle(self, disk_bytes_per_second: int, link_bytes_per_second: int) -> None:
         self.run_command("local", "throttle", self.directory, "--disk-bandwidth", disk_bytes_per_second,
                          "--link-bandwidth", link_bytes_per_second)
 
-    def inject_fault(self, disk_id: int, fault: str) -> None:
-        self.run_command("local", "fault", self.directory, disk_id, fault)
+    def inject_fault(self, disk_id_or_path: int | str, fault: str) -> None:
+        self.run_command("local", "fault", self.directory, disk_id_or_path, fault)
 
     def create_volume(self, name: str, size_bytes: int, gateway: str | None = None) -> str:
         """Returns the new volume's URI."""
@@ -212,6 +232,13 @@ class LocalCluster:
 
     def get_disks(self) -> dict[int, JsonObject]:
         return {disk["id"]: disk for disk in self.query_list("disk", "list")}
+
+    def list_lane_disks(self) -> list[JsonObject]:
+        """Returns the disks of each journal's first lane, which is the one that a healthy journal uses."""
+        return [disk for disk in self.get_disks().values() if 0 in disk["lane_indexes"]]
+
+    def get_status(self) -> JsonObject:
+        return self.query_object("status")
 
     def get_health(self) -> str:
         output = self.try_command("status", "--json").stdout

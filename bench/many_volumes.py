@@ -5,18 +5,17 @@ import argparse
 import contextlib
 import http.client
 import json
-import sys
 import time
-import tomllib
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from bench.client_measurement import add_cluster_options, read_cpu_seconds, run_benchmark_cluster
+from bench.benchmark_cluster import create_client_parser, create_load, run_client_cluster
+from bench.client_measurement import read_cpu_seconds
 from bench.load_generator import LoadGenerator, LoadRun
-from bench.local_cluster import GIB, KIB, MIB, CommandError, JsonObject, LocalCluster
-from bench.steady_state import BLOCK_BYTES, read_counters, read_event_counts, read_increase
+from bench.local_cluster import BLOCK_BYTES, GIB, KIB, MIB, CommandError, JsonObject, LocalCluster
+from bench.process_metrics import read_event_counts, read_status_bytes
+from bench.steady_state import read_counters, read_increase
 
 CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
@@ -24,21 +23,19 @@ IDLE_TIMEOUT_SECONDS = 40
 SPAN_BYTES = 128 * KIB
 
 
-def parse_options(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.many_volumes", description=__doc__)
-    add_cluster_options(parser, gateway_count=4)
+def parse_options() -> argparse.Namespace:
+    parser = create_client_parser(__doc__, gateway_count=4, has_output=False)
     parser.add_argument("--volumes", type=int, default=40_000, help="that are connected and have data")
     parser.add_argument("--catalog-volumes", type=int, default=200_000, help="that exist at the end")
     parser.add_argument("--iops", type=int, default=3000, help="over all connected volumes")
-    return parser.parse_args(arguments)
+    return parser.parse_args()
 
 
-def create_volumes(cluster: LocalCluster, indexes: range) -> list[str]:
+def create_volumes_through_api(cluster: LocalCluster, indexes: range) -> list[str]:
     """Returns the export names of new volumes. It uses the API, since a command per volume would cost more."""
-    addresses = tomllib.loads(cluster.config_path.read_text())["cluster"]["api_addresses"]
+    addresses = cluster.cluster_settings["api_addresses"]
     address = addresses[int(cluster.api.get("/v1/status")["leader"].removeprefix("controller"))]
-    headers = {"Authorization": f"Bearer {cluster.run_command('api-token').strip()}",
-               "Content-Type": "application/json"}
+    headers = {"Authorization": f"Bearer {cluster.api_token}", "Content-Type": "application/json"}
 
     def create_volume(index: int) -> str:
         with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
@@ -64,8 +61,7 @@ def time_commands(cluster: LocalCluster, volume_count: int) -> None:
 
 
 def read_memory_bytes(cluster: LocalCluster, role: str) -> int:
-    return sum(int(Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]) * KIB
-               for pid in cluster.get_pids(role).values())
+    return sum(read_status_bytes(pid, "RssAnon") for pid in cluster.get_pids(role).values())
 
 
 @contextlib.contextmanager
@@ -119,15 +115,15 @@ def wait_for_idle_flushes(cluster: LocalCluster) -> None:
 
 
 def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace) -> None:
-    names = create_volumes(cluster, range(options.volumes))
+    names = create_volumes_through_api(cluster, range(options.volumes))
     uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
-    loads = [LoadGenerator([uri.replace(names[0], name) for name in names[index::options.gateways]],
-                           cluster.directory.parent / f"load{index}", options.strew_load)
+    loads = [create_load(cluster, options, [uri.replace(names[0], name) for name in names[index::options.gateways]],
+                         f"load{index}")
              for index, uri in enumerate(uris)]
     # A gateway keeps the heap that its journal and its flushes have used, however few volumes it has.
     busy_uris = [cluster.create_volume(f"busy{index}", BUSY_VOLUME_BYTES, f"gateway{index}")
                  for index in range(options.gateways)]
-    busy_load = LoadGenerator(busy_uris, cluster.directory.parent / "busy", options.strew_load)
+    busy_load = create_load(cluster, options, busy_uris, "busy")
     busy_load.fill_volumes("--sizes", "32K", "--passes", 2)
     wait_for_idle_flushes(cluster)
     base_memory_bytes = measure_idle_cost(cluster, "One volume per gateway", options.seconds)
@@ -148,16 +144,16 @@ def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace)
     run_loads("Verify", loads, "--preset", "verify", "--depth", 1)
 
 
-def main(arguments: list[str]) -> None:
-    options = parse_options(arguments)
+def main() -> None:
+    options = parse_options()
     options.set += [f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s", "gateway.merge_age=5s"]
-    with run_benchmark_cluster(options, is_sparse=True) as cluster:
+    with run_client_cluster(options, is_sparse=True) as cluster:
         if options.volumes > 0:
             measure_attached_volumes(cluster, options)
-        create_volumes(cluster, range(options.volumes, options.catalog_volumes))
+        create_volumes_through_api(cluster, range(options.volumes, options.catalog_volumes))
         time_commands(cluster, options.catalog_volumes)
         print(f"The controllers use {read_memory_bytes(cluster, 'controller') >> 20} MiB")
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()

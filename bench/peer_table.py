@@ -4,20 +4,20 @@ import argparse
 import json
 import os
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
-from bench.client_measurement import (LoadResult, add_cluster_options, create_volumes, measure_load, parse_report,
-                                      run_benchmark_cluster, run_through_rebuild)
+from bench.benchmark_cluster import (CLIENT_MACHINE_COUNT, create_client_parser, create_load, create_volumes,
+                                     run_client_cluster, save_results)
+from bench.client_measurement import LoadResult, measure_load, parse_report, run_through_rebuild
 from bench.fault_injection import pause_processes
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, JsonObject, LocalCluster
+from bench.reference_cluster import USABLE_FRACTION
 
 VOLUME_COUNT = 8
-USABLE_FRACTION = 0.95 / 1.5
 LIVE_FRACTION = 0.7
 FAULT_LOAD_OPTIONS = ("--sizes", "4K", "--write-percent", 70, "--pattern", "uniform")
 
@@ -74,7 +74,7 @@ def run_fio(uris: list[str], workload: Workload, seconds: float) -> LoadResult:
 
 def run_through_pause(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace) -> LoadResult:
     """Stops the node of a disk in a journal's first lane for `pause_seconds`, and resumes it."""
-    machine = next(disk["machine"] for disk in cluster.get_disks().values() if 0 in disk["lane_indexes"])
+    machine = cluster.list_lane_disks()[0]["machine"]
     with load.start("--rate", options.fault_iops, *FAULT_LOAD_OPTIONS) as run:
         run.wait_for_increase("write_count", 1)
         with pause_processes(cluster, [machine]):
@@ -85,9 +85,9 @@ def run_through_pause(cluster: LocalCluster, load: LoadGenerator, options: argpa
 
 def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator[JsonObject]:
     """The rows with faults come last, because a failed disk stays failed."""
-    volume_mib = int(16 * options.disk_mib * USABLE_FRACTION * LIVE_FRACTION / VOLUME_COUNT)
+    volume_mib = int(CLIENT_MACHINE_COUNT * options.disk_mib * USABLE_FRACTION * LIVE_FRACTION / VOLUME_COUNT)
     uris = create_volumes(cluster, VOLUME_COUNT, volume_mib * MIB)
-    load = LoadGenerator(uris, cluster.directory.parent / "load", options.strew_load)
+    load = create_load(cluster, options, uris)
     load.fill_volumes("--threads", 4)
     run_workload: Callable[[Workload, float], LoadResult] = (
         partial(run_fio, uris) if options.generator == "fio" else partial(run_strew_load, load, options.load_threads))
@@ -118,9 +118,8 @@ def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator
         load.verify_volumes("--threads", 4)
 
 
-def parse_options(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.peer_table", description=__doc__)
-    add_cluster_options(parser, gateway_count=4)
+def parse_options() -> argparse.Namespace:
+    parser = create_client_parser(__doc__, gateway_count=4)
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--cores", type=int, default=14, help="for the daemons and the client together")
     parser.add_argument("--generator", choices=("strew_load", "fio"), default="strew_load",
@@ -135,23 +134,22 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--pause-seconds", type=float, default=20)
     parser.add_argument("--fault-iops", type=int, default=1000, help="the rate of the rows with faults")
     parser.add_argument("--no-verify", dest="verify", action="store_false", help="do not read everything at the end")
-    options = parser.parse_args(arguments)
+    options = parser.parse_args()
     options.rows = set(options.rows)
     return options
 
 
-def main(arguments: list[str]) -> None:
-    options = parse_options(arguments)
+def main() -> None:
+    options = parse_options()
     os.sched_setaffinity(0, range(options.first_core, options.first_core + options.cores))
     rows = []
     try:
-        with run_benchmark_cluster(options) as cluster:
+        with run_client_cluster(options) as cluster:
             for row in measure_rows(cluster, options):
                 rows.append(row)
     finally:
-        if options.output:
-            options.output.write_text(json.dumps(rows))
+        save_results(options, rows)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()

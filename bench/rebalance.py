@@ -1,26 +1,22 @@
 """Adds a disk, adds a machine, and drains a disk while another fails, all under verified client load."""
 
 import argparse
-import json
 import math
 import os
 import signal
 import statistics
 import sys
-import tempfile
 import time
 from collections.abc import Callable
-from pathlib import Path
 
+from bench.benchmark_cluster import create_load, create_parser, create_volumes, run_cluster, save_results
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import (BINARY_DIRECTORY, MIB, ClusterShape, JsonObject, LocalCluster, run_local_cluster,
-                                 wait_until)
+from bench.local_cluster import MIB, ClusterShape, JsonObject, LocalCluster, wait_until
 from bench.rebuild_measurement import read_settled_disks, time_rebuild
-from bench.rebuild_profiles import (REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND,
-                                    SMALL_REQUEST_OPTIONS)
+from bench.rebuild_profiles import SMALL_REQUEST_OPTIONS
+from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND, STORAGE_OVERHEAD
 
 VOLUME_COUNT = 16
-STORAGE_OVERHEAD = 1.5
 TIMEOUT_SECONDS = 600
 BASELINE_SECONDS = 10
 MAX_MOVED_PER_SHARE = 1.1
@@ -64,8 +60,8 @@ def start_addition(cluster: LocalCluster, command: str, *arguments: str) -> Call
 
 def choose_lane_disks(cluster: LocalCluster) -> list[int]:
     """Returns the disks of the journals' active lanes, one per machine."""
-    return list({disk["machine"]: disk["id"] for disk in cluster.get_disks().values()
-                 if 0 in disk["lane_indexes"] and disk["state"] == "up"}.values())
+    return list({disk["machine"]: disk["id"] for disk in cluster.list_lane_disks()
+                 if disk["state"] == "up"}.values())
 
 
 def start_drain(cluster: LocalCluster, has_failure: bool) -> Callable[[], JsonObject]:
@@ -106,9 +102,7 @@ def describe_addition(before: Disks, after: Disks) -> JsonObject:
 
 def empty_journals(cluster: LocalCluster) -> None:
     """Journals take a tenth of these small disks' data, and would hide the fill that placement is responsible for."""
-    gateways = list(cluster.get_pids("gateway"))
-    cluster.end_processes(gateways, signal.SIGTERM)
-    cluster.start_processes(gateways)
+    cluster.restart_processes(cluster.get_pids("gateway"), signal.SIGTERM)
     cluster.wait_for_health("ok", TIMEOUT_SECONDS)
 
 
@@ -143,9 +137,8 @@ def list_misses(result: JsonObject) -> list[str]:
 
 def run_changes(cluster: LocalCluster, options: argparse.Namespace) -> list[JsonObject]:
     data_mib = options.machines * options.disks_per_machine * options.fill_mib_per_disk / STORAGE_OVERHEAD
-    uris = [cluster.create_volume(f"volume{index}", round(data_mib / VOLUME_COUNT / 4) * 4 * MIB,
-                                  f"gateway{index % options.gateways}") for index in range(VOLUME_COUNT)]
-    load = LoadGenerator(uris, cluster.directory.parent / "load")
+    uris = create_volumes(cluster, VOLUME_COUNT, round(data_mib / VOLUME_COUNT / 4) * 4 * MIB)
+    load = create_load(cluster, options, uris)
     load.fill_volumes("--sizes", "4M", "--depth", 2, "--threads", 4)
     cluster.set_throttle(round(REFERENCE_DISK_BYTES_PER_SECOND / options.bandwidth_divisor),
                          round(REFERENCE_LINK_BYTES_PER_SECOND / options.bandwidth_divisor))
@@ -163,7 +156,7 @@ def run_changes(cluster: LocalCluster, options: argparse.Namespace) -> list[Json
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = create_parser(__doc__)
     parser.add_argument("--changes", nargs="+", choices=CHANGES, default=list(CHANGES), metavar="CHANGE",
                         help="in the order in which they are made")
     parser.add_argument("--machines", type=int, default=24, help="before the additions")
@@ -173,22 +166,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--iops", type=int, default=4800, help="of 4 to 16 KiB, 75%% writes, open loop")
     parser.add_argument("--bandwidth-divisor", type=float, default=10, help="of 250 MB/s per disk and 10 Gb/s per link")
     parser.add_argument("--warmup-seconds", type=float, default=8, help="of load before each change")
-    parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
-    parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
-    parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), help="the parent of the cluster")
-    parser.add_argument("--output", type=Path, help="a file for the results as JSON")
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
     shape = ClusterShape(options.machines, options.disks_per_machine, 1024 * MIB, options.gateways, tuple(options.set))
-    with tempfile.TemporaryDirectory(prefix="strew-rebalance-", dir=options.data_directory) as directory, \
-            run_local_cluster(options.strew, Path(directory) / "cluster", shape) as cluster:
+    with run_cluster(options, shape) as cluster:
         results = run_changes(cluster, options)
-    if options.output:
-        options.output.write_text(json.dumps(results, indent=2) + "\n")
+    save_results(options, results)
     sys.exit(int(any(map(list_misses, results))))
 
 

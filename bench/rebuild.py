@@ -3,27 +3,25 @@
 import argparse
 import contextlib
 import dataclasses
-import json
 import os
 import random
-import shutil
 import signal
 import sys
-import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.benchmark_cluster import create_data_directory, create_load, create_parser, create_volumes, save_results
 from bench.focused_fill import fill_disks
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, CommandError, LocalCluster, run_local_cluster
-from bench.rebuild_measurement import (compute_shares, find_first_read_seconds, read_cpu_seconds,
-                                       read_peak_memory_bytes, read_settled_disks, time_recovery)
-from bench.rebuild_profiles import DATA_FRAGMENT_COUNT, PROFILES, Profile
+from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
+from bench.process_metrics import read_peak_memory_bytes, sum_cpu_seconds
+from bench.rebuild_measurement import compute_shares, find_first_read_seconds, read_settled_disks, time_recovery
+from bench.rebuild_profiles import PROFILES, Profile
 from bench.rebuild_report import Rebuild, format_rebuild, format_summary, make_results
+from bench.reference_cluster import DATA_FRAGMENT_COUNT, STORAGE_OVERHEAD
 from bench.tc_links import ShapedLinks, create_bridge, move_nodes_behind_links
 
-STORAGE_OVERHEAD = 1.5
 CHUNK_MIB = 4
 
 
@@ -72,13 +70,13 @@ class MainJob:
                 elif self.fault == "kill":
                     cluster.kill_processes([victim["machine"]])
                 else:
-                    cluster.run_command("local", "fault", cluster.directory, victim["path"], self.fault)
+                    cluster.inject_fault(victim["path"], self.fault)
 
-            node_cpu_seconds, leader_cpu_seconds = read_cpu_seconds(node_pids), read_cpu_seconds([leader_pid])
+            node_cpu_seconds, leader_cpu_seconds = sum_cpu_seconds(node_pids), sum_cpu_seconds([leader_pid])
             with run.mark_interval():
                 times = time_recovery(cluster, inject_fault, self.profile.timeout_seconds)
-            node_cpu_seconds = read_cpu_seconds(node_pids) - node_cpu_seconds
-            leader_cpu_seconds = read_cpu_seconds([leader_pid]) - leader_cpu_seconds
+            node_cpu_seconds = sum_cpu_seconds(node_pids) - node_cpu_seconds
+            leader_cpu_seconds = sum_cpu_seconds([leader_pid]) - leader_cpu_seconds
             shares = compute_shares(disks_before, read_settled_disks(cluster))
             report = run.stop()
         self.set_throttle(False)
@@ -106,15 +104,10 @@ class MainJob:
         return rebuilds
 
 
-def create_volumes(cluster: LocalCluster, profile: Profile) -> dict[str, str]:
-    """Maps the names of the new volumes to their URIs."""
+def compute_volume_mib(profile: Profile) -> int:
     data_mib = (profile.lost_mib * DATA_FRAGMENT_COUNT or
                 profile.machines * profile.disks_per_machine * profile.fill_mib_per_disk / STORAGE_OVERHEAD)
-    volume_mib = max(1, round(data_mib / profile.volumes / CHUNK_MIB)) * CHUNK_MIB
-    print(f"Filling {profile.volumes} volumes of {volume_mib} MiB", flush=True)
-    gateways = list(cluster.get_pids("gateway"))
-    return {f"volume{index}": cluster.create_volume(f"volume{index}", volume_mib * MIB, gateways[index % len(gateways)])
-            for index in range(profile.volumes)}
+    return max(1, round(data_mib / profile.volumes / CHUNK_MIB)) * CHUNK_MIB
 
 
 def create_double_size_disks(directory: Path, shape: ClusterShape) -> None:
@@ -137,26 +130,22 @@ def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path)
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(run_local_cluster(options.strew, directory / "cluster", shape))
         links = stack.enter_context(move_nodes_behind_links(cluster)) if options.tc else None
-        uris = create_volumes(cluster, profile)
-        load = LoadGenerator(list(uris.values()), directory / "load", options.strew_load)
-        rebuilds = MainJob(cluster, profile, options.fault, links, list(uris), load).run(random.Random(options.seed))
+        volume_mib = compute_volume_mib(profile)
+        print(f"Filling {profile.volumes} volumes of {volume_mib} MiB", flush=True)
+        load = create_load(cluster, options, create_volumes(cluster, profile.volumes, volume_mib * MIB))
+        names = [f"volume{index}" for index in range(profile.volumes)]
+        rebuilds = MainJob(cluster, profile, options.fault, links, names, load).run(random.Random(options.seed))
     return rebuilds
 
 
 def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.rebuild", description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="small")
-    parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
-    parser.add_argument("--strew-load", type=Path, default=BINARY_DIRECTORY / "strew_load")
-    parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"))
-    parser.add_argument("--keep-data", action="store_true", help="keep the disks and logs")
     parser.add_argument("--fault", choices=("fail", "pause", "kill"), default="fail",
                         help="a disk returns errors, a disk goes silent, or a whole machine dies")
     parser.add_argument("--mixed-weights", action="store_true", help="double the size of every second disk")
     parser.add_argument("--tc", action="store_true", help="shape the links with tc; run it under `unshare --net`")
-    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of strew.toml")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="selects the disks that fail")
-    parser.add_argument("--output", type=Path, help="file for all results as JSON, with each disk's share")
     field_names = [field.name for field in dataclasses.fields(Profile)]
     for name in field_names:
         parser.add_argument("--" + name.replace("_", "-"), type=int, metavar="N", help="overrides the profile")
@@ -171,17 +160,9 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
 
 def main(arguments: list[str]) -> None:
     profile, options = parse_options(arguments)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
-    directory = Path(tempfile.mkdtemp(prefix="strew-bench-", dir=options.data_directory))
-    try:
+    with create_data_directory(options) as directory:
         results = make_results(run_main_job(profile, options, directory), profile, options.seed)
-    except (CommandError, TimeoutError) as error:
-        sys.exit(f"error: {error}")
-    finally:
-        if not options.keep_data:
-            shutil.rmtree(directory)
-    if options.output:
-        options.output.write_text(json.dumps(results))
+    save_results(options, results)
     summary = results["summary"]
     fill = "a fill of only the failing disks' ranges" if profile.lost_mib else "an even fill"
     print(f"All {profile.failures} rebuilds, after {fill}: {summary['total_lost_bytes'] / MIB:.0f} MiB lost, "

@@ -1,12 +1,10 @@
 """Fails disks, and measures their rebuild from outside the cluster."""
 
-import os
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
-from pathlib import Path
 
 from bench.local_cluster import KIB, JsonObject, LocalCluster
 
@@ -18,7 +16,7 @@ COUNTER_DELAY_SECONDS = 3
 
 @dataclass(frozen=True)
 class RebuildTimes:
-    """Polling cannot place an event exactly. Its error is charged to the transfer, which the projection multiplies."""
+    """Polling cannot time an event exactly. Its error is charged to the transfer, which the projection multiplies."""
     detection_seconds: float
     transfer_seconds: float
     detection_unix_time: float
@@ -79,19 +77,6 @@ def compute_shares(disks_before: dict[int, JsonObject], disks_after: dict[int, J
                       get_increase(disk, "repair_written_bytes"),
                       max(rebuilt_bytes * disk["weight"] / total_weight, FRAGMENT_BYTES))
             for disk in eligible_disks]
-
-
-def read_cpu_seconds(pids: Iterable[int]) -> float:
-    """Sums user and system time. A process that has exited counts as 0."""
-    tick_count = 0
-    for path in (Path(f"/proc/{pid}/stat") for pid in pids):
-        if path.exists():
-            tick_count += sum(map(int, path.read_text().rpartition(")")[2].split()[11:13]))
-    return tick_count / os.sysconf("SC_CLK_TCK")
-
-
-def read_peak_memory_bytes(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * KIB
 
 
 def find_first_read_seconds(cluster: LocalCluster, times: RebuildTimes) -> float | None:

@@ -3,11 +3,9 @@
 import dataclasses
 from dataclasses import dataclass
 
-REFERENCE_DISK_BYTES = 8e12
-REFERENCE_MACHINE_COUNT = 200
-REFERENCE_DISK_BYTES_PER_SECOND = 250e6
-REFERENCE_LINK_BYTES_PER_SECOND = 1250e6
-DATA_FRAGMENT_COUNT = 8
+from bench.reference_cluster import (REFERENCE_DISK_BYTES, REFERENCE_DISK_BYTES_PER_SECOND,
+                                     REFERENCE_LINK_BYTES_PER_SECOND, REFERENCE_MACHINE_COUNT)
+
 READ_BYTES_PER_LOST_BYTE = {"Reed-Solomon": 8, "Clay": 2.75}
 
 SMALL_REQUEST_OPTIONS = ("--sizes", "4K,8K,12K,16K", "--write-percent", 75, "--pattern", "zipf", "--volume-skew", 0.8,

@@ -1,14 +1,12 @@
 """Times snapshots and clones of a full volume under load, and serves a boot storm from the clones."""
 
 import argparse
-import json
 import shutil
 import statistics
-import sys
 import time
 
-from bench.client_measurement import (add_cluster_options, create_volumes, measure_load, parse_report,
-                                      run_benchmark_cluster)
+from bench.benchmark_cluster import create_client_parser, create_load, create_volumes, run_client_cluster, save_results
+from bench.client_measurement import measure_load, parse_report
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, JsonObject, LocalCluster
 
@@ -21,15 +19,14 @@ BOOT_LOAD = ("--sizes", "4K,16K,128K", "--size-weights", "50,30,20", "--write-pe
 SETTLING_SECONDS = 12
 
 
-def parse_options(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m bench.snapshots", description=__doc__)
-    add_cluster_options(parser, gateway_count=4)
+def parse_options() -> argparse.Namespace:
+    parser = create_client_parser(__doc__, gateway_count=4)
     parser.add_argument("--volume-mib", type=int, default=2048)
     parser.add_argument("--snapshots", type=int, default=20, help="taken under load")
     parser.add_argument("--snapshot-interval", type=float, default=1, help="in seconds")
     parser.add_argument("--clones", type=int, default=200)
     parser.add_argument("--boot-mib", type=int, default=64, help="what each clone transfers")
-    return parser.parse_args(arguments)
+    return parser.parse_args()
 
 
 def time_command(cluster: LocalCluster, *arguments: object) -> float:
@@ -73,9 +70,7 @@ def measure_snapshots(cluster: LocalCluster, load: LoadGenerator, options: argpa
 
 
 def measure_boot_storm(cluster: LocalCluster, options: argparse.Namespace) -> list[JsonObject]:
-    directory = cluster.directory.parent
-    LoadGenerator([cluster.create_volume("image", options.volume_mib * MIB)], directory / "image",
-                  options.strew_load).fill_volumes()
+    create_load(cluster, options, [cluster.create_volume("image", options.volume_mib * MIB)], "image").fill_volumes()
     cluster.run_command("snapshot", "create", "image", "golden")
     initial_bytes = measure_used_bytes(cluster)
     names = [f"clone{index}" for index in range(options.clones)]
@@ -84,8 +79,8 @@ def measure_boot_storm(cluster: LocalCluster, options: argparse.Namespace) -> li
     clone_bytes = measure_used_bytes(cluster) - initial_bytes
     print(f"{options.clones} clones of {options.volume_mib} MiB take {clone_bytes / MIB:.1f} MiB of raw space")
     uris = [cluster.get_uri(name, f"gateway{index % options.gateways}") for index, name in enumerate(names)]
-    load = LoadGenerator(uris, directory / "clones", options.strew_load)
-    shutil.copy(directory / "image" / "state", directory / "clones")
+    load = create_load(cluster, options, uris, "clones")
+    shutil.copy(cluster.directory.parent / "image" / "state", cluster.directory.parent / "clones")
     boot_options = (*BOOT_LOAD, "--clones", "--passes", options.boot_mib / options.volume_mib)
     rows.append(measure_load(cluster, "boot storm", lambda: parse_report(load.run(*boot_options))))
     owners = [volume["gateway"] for volume in cluster.query_list("volume", "list") if volume["name"] in names]
@@ -93,19 +88,17 @@ def measure_boot_storm(cluster: LocalCluster, options: argparse.Namespace) -> li
     return [*rows, {"name": "space of clones", "used_bytes": clone_bytes}]
 
 
-def main(arguments: list[str]) -> None:
-    options = parse_options(arguments)
-    with run_benchmark_cluster(options) as cluster:
+def main() -> None:
+    options = parse_options()
+    with run_client_cluster(options) as cluster:
         rows = measure_boot_storm(cluster, options)
-    with run_benchmark_cluster(options) as cluster:
-        load = LoadGenerator(create_volumes(cluster, 1, options.volume_mib * MIB), cluster.directory.parent / "load",
-                             options.strew_load)
+    with run_client_cluster(options) as cluster:
+        load = create_load(cluster, options, create_volumes(cluster, 1, options.volume_mib * MIB))
         load.fill_volumes()
         rows += measure_snapshots(cluster, load, options)
         load.verify_volumes()
-    if options.output:
-        options.output.write_text(json.dumps(rows))
+    save_results(options, rows)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:])
+    main()

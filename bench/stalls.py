@@ -3,18 +3,15 @@
 import argparse
 import contextlib
 import functools
-import json
 import os
-import signal
-import tempfile
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
-from bench.fault_injection import get_status, inject_disk_fault, kill_and_restart, pause_processes
+from bench.benchmark_cluster import create_load, create_parser, create_volumes, run_cluster, save_results
+from bench.fault_injection import inject_disk_fault, kill_and_restart, pause_processes
 from bench.load_generator import MIXED_LOAD, LoadGenerator
-from bench.local_cluster import (BINARY_DIRECTORY, MIB, ClusterShape, JsonObject, LocalCluster, run_local_cluster,
-                                 wait_until)
+from bench.local_cluster import MIB, ClusterShape, JsonObject, LocalCluster, wait_until
+from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 
 VOLUME_COUNT = 4
 VOLUME_BYTES = 256 * MIB
@@ -33,8 +30,7 @@ def choose_lane_disk(cluster: LocalCluster) -> JsonObject:
 
 @contextlib.contextmanager
 def restart_gateway(cluster: LocalCluster) -> Iterator[None]:
-    cluster.kill_processes(["gateway0"])
-    cluster.start_processes(["gateway0"])
+    cluster.restart_processes(["gateway0"])
     yield
 
 
@@ -42,12 +38,12 @@ FAULTS: dict[str, Fault] = {
     "none": lambda cluster: contextlib.nullcontext(),
     "kill_node": lambda cluster: kill_and_restart(cluster, [choose_lane_disk(cluster)["machine"]]),
     "pause_node": lambda cluster: pause_processes(cluster, [choose_lane_disk(cluster)["machine"]]),
-    "kill_leader": lambda cluster: kill_and_restart(cluster, [get_status(cluster)["leader"]]),
-    "pause_leader": lambda cluster: pause_processes(cluster, [get_status(cluster)["leader"]]),
+    "kill_leader": lambda cluster: kill_and_restart(cluster, [cluster.get_status()["leader"]]),
+    "pause_leader": lambda cluster: pause_processes(cluster, [cluster.get_status()["leader"]]),
     "hang_disk": lambda cluster: inject_disk_fault(cluster, choose_lane_disk(cluster)["path"], "pause"),
     "slow_disk": lambda cluster: inject_disk_fault(cluster, choose_lane_disk(cluster)["path"], "slow"),
 }
-# What happens to gateway0, and the gateway that the client turns to.
+# What happens to gateway0, and the gateway that the client connects to next.
 FAILOVERS: dict[str, tuple[Fault, str]] = {
     "restart_gateway": (restart_gateway, "gateway0"),
     "kill_gateway": (lambda cluster: kill_and_restart(cluster, ["gateway0"]), "gateway1"),
@@ -103,9 +99,7 @@ def measure_failover(cluster: LocalCluster, load: LoadGenerator, options: argpar
 
 
 def run_cases(cluster: LocalCluster, options: argparse.Namespace) -> list[JsonObject]:
-    uris = [cluster.create_volume(f"volume{index}", VOLUME_BYTES, f"gateway{index % 2}")
-            for index in range(VOLUME_COUNT)]
-    load = LoadGenerator(uris, cluster.directory.parent / "load")
+    load = create_load(cluster, options, create_volumes(cluster, VOLUME_COUNT, VOLUME_BYTES))
     load.fill_volumes()
     cluster.set_throttle(options.disk_mib_per_second * MIB, options.link_mib_per_second * MIB)
     measurements = {name: functools.partial(measure_stall, fault=fault) for name, fault in FAULTS.items()}
@@ -125,7 +119,7 @@ def run_cases(cluster: LocalCluster, options: argparse.Namespace) -> list[JsonOb
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = create_parser(__doc__)
     parser.add_argument("--cases", nargs="+", choices=[*FAULTS, *FAILOVERS], default=[*FAULTS, *FAILOVERS],
                         metavar="CASE", help="the faults to inject")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, in rotation")
@@ -133,23 +127,20 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=1000, help="client requests per second")
     parser.add_argument("--machines", type=int, default=12, help="with 12, every lane and chunk is on every machine")
     parser.add_argument("--disks-per-machine", type=int, default=1, help="with 1, every lane is on every disk")
-    parser.add_argument("--disk-mib-per-second", type=int, default=238, help="0 is unlimited")
-    parser.add_argument("--link-mib-per-second", type=int, default=1192, help="0 is unlimited")
-    parser.add_argument("--strew", type=Path, default=BINARY_DIRECTORY / "strew", help="the binary to measure")
-    parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), help="the parent of the cluster")
-    parser.add_argument("--output", type=Path, help="a file for the results as JSON")
+    parser.add_argument("--disk-mib-per-second", type=int, default=REFERENCE_DISK_BYTES_PER_SECOND // MIB,
+                        help="0 is unlimited")
+    parser.add_argument("--link-mib-per-second", type=int, default=REFERENCE_LINK_BYTES_PER_SECOND // MIB,
+                        help="0 is unlimited")
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
-    shape = ClusterShape(options.machines, options.disks_per_machine, MACHINE_BYTES // options.disks_per_machine, 2)
-    with tempfile.TemporaryDirectory(prefix="strew-stalls-", dir=options.data_directory) as directory:
-        with run_local_cluster(options.strew, Path(directory) / "cluster", shape) as cluster:
-            results = run_cases(cluster, options)
-    if options.output:
-        options.output.write_text(json.dumps(results, indent=2) + "\n")
+    shape = ClusterShape(options.machines, options.disks_per_machine, MACHINE_BYTES // options.disks_per_machine,
+                         gateway_count=2, settings=tuple(options.set))
+    with run_cluster(options, shape) as cluster:
+        results = run_cases(cluster, options)
+    save_results(options, results)
 
 
 if __name__ == "__main__":

@@ -1,16 +1,15 @@
 """Brings a cluster to GC's steady state, and counts what its processes write and send."""
 
 import re
-import signal
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
 
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import KIB, MIB, JsonObject, LocalCluster, open_processes, wait_until
+from bench.local_cluster import BLOCK_BYTES, KIB, MIB, JsonObject, LocalCluster
+from bench.process_metrics import read_event_counts
+from bench.reference_cluster import USABLE_FRACTION
 
-BLOCK_BYTES = 4 * KIB
-USABLE_FRACTION = 0.95 / 1.5
 CLOUD_WRITE_BYTES_PER_REQUEST = 0.75 * 32 * KIB
 
 
@@ -23,21 +22,6 @@ def get_volume_bytes(cluster: LocalCluster, live_percent: float, volume_count: i
 def run_cloud_load(load: LoadGenerator, rate: int, written_bytes: float, *options: object) -> JsonObject:
     duration_seconds = written_bytes / (rate * CLOUD_WRITE_BYTES_PER_REQUEST)
     return load.run("--preset", "cloud", "--rate", rate, "--duration", duration_seconds, "--timeout", 120, *options)
-
-
-def read_event_counts(cluster: LocalCluster, names: Iterable[str]) -> Counter[str]:
-    """Makes the named single-threaded processes log their counters, and returns their sums."""
-    def read_lines(name: str) -> list[str]:
-        return re.findall(r" event_counts(.*)\n", (cluster.directory / "logs" / f"{name}.log").read_text())
-
-    counts: Counter[str] = Counter()
-    line_counts = {name: len(read_lines(name)) for name in names}
-    with open_processes(line_counts, cluster.get_pids) as processes:
-        processes.send_signal(signal.SIGUSR1)
-    for name, line_count in line_counts.items():
-        wait_until(lambda: len(read_lines(name)) > line_count, f"{name} logs its counters")
-        counts.update({event: int(count) for event, count in re.findall(r"(\S+)=(\d+)", read_lines(name)[-1])})
-    return counts
 
 
 def read_tcp_bytes(pids: Iterable[int]) -> Counter[str]:

@@ -25,9 +25,9 @@ def create_bridge() -> None:
     if subprocess.run(["ip", "-oneline", "address"], check=True, capture_output=True).stdout:
         raise CommandError("--tc needs an empty network namespace: run the benchmark under `unshare --net`")
     run_script(f"""ip link set lo up
-                   ip link add name hub mtu {MTU_BYTES} type bridge
-                   ip address add {BRIDGE_ADDRESS}/16 dev hub
-                   ip link set hub up
+                   ip link add name bridge0 mtu {MTU_BYTES} type bridge
+                   ip address add {BRIDGE_ADDRESS}/16 dev bridge0
+                   ip link set bridge0 up
                    sysctl -w net.ipv4.conf.all.route_localnet=1""")
 
 
@@ -50,7 +50,7 @@ def create_namespace(stack: contextlib.ExitStack, index: int, address: str) -> i
     """Returns the PID of a process that holds the namespace until its input is closed."""
     holder = stack.enter_context(subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE))
     wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "cat\n", "the namespace exists")
-    run_script(f"""ip link add name port{index} mtu {MTU_BYTES} master hub type veth \
+    run_script(f"""ip link add name port{index} mtu {MTU_BYTES} master bridge0 type veth \
                        peer name uplink mtu {MTU_BYTES} netns {holder.pid}
                    ip link set port{index} up""")
     run_script(f"""ip link set lo up
@@ -73,7 +73,7 @@ def move_nodes_behind_links(cluster: LocalCluster) -> Iterator[ShapedLinks]:
             address = f"10.0.{index // 250}.{index % 250 + 1}"
             links.namespace_pids.append(create_namespace(stack, index, address))
             command[command.index("--listen") + 1] = f"{address}:7702"
-            log_file = stack.enter_context((cluster.directory / "logs" / f"{name}.log").open("a"))
+            log_file = stack.enter_context(cluster.get_log_path(name).open("a"))
             node = stack.enter_context(subprocess.Popen(
                 ["nsenter", "--net", "--target", str(links.namespace_pids[-1]), *command], stderr=log_file))
             stack.callback(node.kill)

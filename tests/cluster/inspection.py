@@ -2,9 +2,8 @@
 
 import re
 
-from bench.fault_injection import get_status
 from bench.local_cluster import wait_until
-from bench.steady_state import read_event_counts
+from bench.process_metrics import read_event_counts
 
 
 def find_log_events(cluster, role, event):
@@ -23,7 +22,7 @@ def get_repair_written_bytes(cluster):
 
 
 def wait_for_problem(cluster, pattern):
-    wait_until(lambda: any(re.search(pattern, problem) for problem in get_status(cluster)["problems"]),
+    wait_until(lambda: any(re.search(pattern, problem) for problem in cluster.get_status()["problems"]),
                f"status reports {pattern!r}")
 
 

@@ -6,10 +6,10 @@ from collections import Counter
 
 import pytest
 
-from bench.fault_injection import get_status, inject_disk_fault, kill_and_restart, partition_network
+from bench.fault_injection import inject_disk_fault, kill_and_restart, partition_network
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import GIB, MIB, wait_until
-from bench.steady_state import read_event_counts
+from bench.process_metrics import read_event_counts
 from disk_catalog import list_fragments
 from inspection import find_log_events, get_repair_written_bytes, wait_for_disk_state, wait_for_problem
 from support import assert_fully_redundant, create_filled_load
@@ -163,7 +163,7 @@ def test_disk_that_returns_during_rebuild_causes_no_extra_writes(start_cluster):
 
 def test_leader_killed_during_rebuild_writes_nothing_twice(start_cluster):
     filled = FilledCluster(start_cluster, settings=THROTTLED)
-    leader = get_status(filled.cluster)["leader"]
+    leader = filled.cluster.get_status()["leader"]
     filled.throttle_links()
     lost_bytes = filled.fail_disks("node0")
     filled.wait_for_written_bytes(lost_bytes // 4)

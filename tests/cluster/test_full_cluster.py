@@ -3,7 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.fault_injection import get_status, kill_and_restart
+from bench.fault_injection import kill_and_restart
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import MIB, wait_until
 from support import assert_fully_redundant, connect_nbd, create_filled_load, write_until_full
@@ -13,7 +13,7 @@ def fill_cluster(cluster, uris, data):
     """Writes until ENOSPC, requires that status reports it, and returns the size that all volumes have reached."""
     with ThreadPoolExecutor() as executor:
         writer = executor.submit(write_until_full, uris, data)
-        wait_until(lambda: get_status(cluster)["is_full"], "status reports a full cluster", 300)
+        wait_until(lambda: cluster.get_status()["is_full"], "status reports a full cluster", 300)
     return writer.result()
 
 

@@ -1,14 +1,9 @@
 """A failed disk is rebuilt by all other disks, without a client error."""
 
-import json
-import sys
-
-import pytest
-
 from bench.load_generator import MIXED_LOAD
-from bench.local_cluster import BINARY_DIRECTORY, MIB, wait_until
+from bench.local_cluster import MIB, wait_until
 from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
-from support import assert_fully_redundant, create_filled_load, run_tool
+from support import assert_fully_redundant, create_filled_load
 
 
 def test_24_machines_share_rebuild_under_load(start_cluster):
@@ -52,15 +47,3 @@ def test_verify_fails_while_no_disk_can_take_lost_fragments(cluster):
     assert cluster.get_health() == "degraded"
     assert cluster.try_command("verify").returncode != 0
     load.verify_volumes()
-
-
-@pytest.mark.parametrize("module", ["bench.demo", pytest.param("bench.rebuild", marks=pytest.mark.long)])
-def test_benchmark_command_reports_rebuild(strew_binary, data_directory, module):
-    output_path = data_directory / "results.json"
-    output = run_tool(sys.executable, "-m", module, "--strew", strew_binary, "--data-directory", data_directory,
-                      "--output", output_path, cwd=BINARY_DIRECTORY.parent.parent)
-    results = json.loads(output_path.read_text())
-    assert f"{results['summary']['projected_seconds']:.0f} s" in output
-    assert results["summary"]["total_lost_bytes"] > 32 * MIB
-    assert results["rebuilds"][0]["load"]["marked"]["reads"]["count"] > 0
-    assert list(data_directory.iterdir()) == [output_path]

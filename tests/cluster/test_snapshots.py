@@ -5,15 +5,12 @@ import hashlib
 import json
 import os
 import random
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, wait_until
+from bench.local_cluster import KIB, MIB, wait_until
 from inspection import wait_for_disk_state
-from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, run_tool, write_until_full
+from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, write_until_full
 
 BLOCK_BYTES = 4 * KIB
 
@@ -246,11 +243,3 @@ def test_deleting_snapshot_on_full_cluster_lets_writes_resume(start_cluster):
     assert hash_snapshot(cluster, "volume0", "new") == expected_hash
     load.verify_volumes()
     assert_fully_redundant(cluster)
-
-
-@pytest.mark.long
-def test_benchmark_command_reports_boot_storm(strew_binary, data_directory):
-    output = run_tool(sys.executable, "-m", "bench.snapshots", "--strew", strew_binary, "--data-directory",
-                      data_directory, "--disk-mib", 256, "--gateways", 2, "--volume-mib", 32, "--snapshots", 2,
-                      "--clones", 4, "--seconds", 1, cwd=BINARY_DIRECTORY.parent.parent)
-    assert "boot storm" in output

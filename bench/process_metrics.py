@@ -1,0 +1,43 @@
+"""Reads the CPU time, memory and event counters of a local cluster's processes."""
+
+import os
+import re
+import signal
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+from bench.local_cluster import KIB, LocalCluster, open_processes, wait_until
+
+
+def sum_cpu_seconds(pids: Iterable[int]) -> float:
+    """Sums user and system time. A process that has exited counts as 0."""
+    tick_count = 0
+    for path in (Path(f"/proc/{pid}/stat") for pid in pids):
+        if path.exists():
+            tick_count += sum(map(int, path.read_text().rpartition(")")[2].split()[11:13]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_status_bytes(pid: int, field: str) -> int:
+    """Returns a size from /proc/PID/status, such as RssAnon."""
+    return int(Path(f"/proc/{pid}/status").read_text().partition(f"{field}:")[2].split()[0]) * KIB
+
+
+def read_peak_memory_bytes(pid: int) -> int:
+    return read_status_bytes(pid, "VmHWM")
+
+
+def read_event_counts(cluster: LocalCluster, names: Iterable[str]) -> Counter[str]:
+    """Makes the named single-threaded processes log their counters, and returns their sums."""
+    def read_lines(name: str) -> list[str]:
+        return re.findall(r" event_counts(.*)\n", cluster.get_log_path(name).read_text())
+
+    counts: Counter[str] = Counter()
+    line_counts = {name: len(read_lines(name)) for name in names}
+    with open_processes(line_counts, cluster.get_pids) as processes:
+        processes.send_signal(signal.SIGUSR1)
+    for name, line_count in line_counts.items():
+        wait_until(lambda: len(read_lines(name)) > line_count, f"{name} logs its counters")
+        counts.update({event: int(count) for event, count in re.findall(r"(\S+)=(\d+)", read_lines(name)[-1])})
+    return counts
