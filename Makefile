@@ -34,7 +34,7 @@ endif
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
-.PHONY: test-reed-solomon test-independent test-faults bench-stalls test-model model fuzz test-seeds planted-bugs
+.PHONY: test-reed-solomon test-independent test-faults test-soak bench-stalls test-model model fuzz test-seeds planted-bugs
 .PHONY: bench-aging bench-cloud-load bench-many-volumes
 .PHONY: bench-snapshots bench-encryption bench-rebalance bench-control-plane bench-catalog
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
@@ -114,6 +114,9 @@ fuzz: ## Run the fuzzers on the corpora in build-fuzz/corpus: make fuzz FUZZ_SEC
 
 test-faults: test-dependencies ## Inject random faults into 4 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
 	$(PYTEST) -m long tests/cluster/test_random_faults.py $(PYTEST_OPTIONS)
+
+test-soak: test-dependencies ## Check that memory, descriptors and space stay flat under faults: STREW_SOAK_SECONDS=3600
+	$(PYTHON) -m pytest -m long --capture no tests/cluster/test_soak.py
 
 test-reed-solomon: test-dependencies ## Run the cluster fault tests with Reed-Solomon instead of the default code
 	STREW_TEST_SETTINGS=gateway.code=reed-solomon $(PYTEST) -m 'not long' $(PYTEST_OPTIONS) \

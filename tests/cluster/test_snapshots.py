@@ -1,7 +1,5 @@
 """Snapshots, rollback and clones, through the command line."""
 
-import contextlib
-import hashlib
 import json
 import os
 import random
@@ -11,33 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.local_cluster import KIB, MIB, wait_until
 from inspection import wait_for_disk_state
 from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, write_until_full
+from volume_content import hash_snapshot, hash_volume, open_volume, read_volume
 
 BLOCK_BYTES = 4 * KIB
-
-
-@contextlib.contextmanager
-def open_volume(cluster, name, gateway=None):
-    handle = connect_nbd(cluster.get_uri(name, gateway))
-    yield handle
-    handle.shutdown()
-
-
-def read_volume(cluster, name, gateway=None):
-    with open_volume(cluster, name, gateway) as handle:
-        size_bytes = handle.get_size()
-        return b"".join(handle.pread(min(4 * MIB, size_bytes - offset), offset)
-                        for offset in range(0, size_bytes, 4 * MIB))
-
-
-def hash_volume(cluster, name, gateway=None):
-    return hashlib.sha256(read_volume(cluster, name, gateway)).hexdigest()
-
-
-def hash_snapshot(cluster, volume_name, snapshot_name):
-    cluster.run_command("volume", "clone", volume_name, snapshot_name, "hashed")
-    digest = hash_volume(cluster, "hashed")
-    cluster.run_command("volume", "delete", "hashed", "--force")
-    return digest
 
 
 def write_randomly(cluster, name, gateway=None):

@@ -1,0 +1,40 @@
+"""Data that a release stored opens whole. The files in images/ are never changed or removed."""
+
+import contextlib
+import json
+from pathlib import Path
+
+import pytest
+
+from bench.local_cluster import reserve_ports
+from cluster_image import SHAPE, describe_content, restore_image, write_scattered
+from support import assert_fully_redundant
+from volume_content import hash_volume, open_volume
+
+IMAGE_DIRECTORY = Path(__file__).parent / "images"
+
+
+@pytest.mark.parametrize("version", ["0.1.0"])
+def test_image_of_a_release_opens_whole_and_takes_writes(strew_binary, data_directory, version):
+    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+        cluster = restore_image(IMAGE_DIRECTORY / f"{version}.tar.xz", strew_binary, data_directory / "cluster",
+                                base_port)
+        stack.callback(cluster.stop)
+        cluster.start()
+        expected_content = json.loads((cluster.directory / "expected.json").read_text())
+        assert describe_content(cluster) == expected_content
+        assert_fully_redundant(cluster)
+
+        # With four machines down, reads decode the parity that the release computed.
+        cluster.kill_processes(f"node{index}" for index in range(4, 8))
+        for name, volume in expected_content.items():
+            assert hash_volume(cluster, name) == volume["sha256"]
+        cluster.start()
+
+        with open_volume(cluster, "clay") as handle:
+            write_scattered(handle, 5)
+        expected_content["clay"]["sha256"] = hash_volume(cluster, "clay")
+        cluster.stop()
+        cluster.start()
+        assert describe_content(cluster) == expected_content
+        assert_fully_redundant(cluster)
