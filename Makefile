@@ -34,7 +34,7 @@ endif
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
-.PHONY: test-reed-solomon test-independent test-faults test-soak bench-stalls test-model model fuzz test-seeds planted-bugs
+.PHONY: test-reed-solomon test-acceptance test-independent test-faults test-soak bench-stalls test-model model fuzz test-seeds planted-bugs
 .PHONY: bench-aging bench-cloud-load bench-many-volumes
 .PHONY: bench-snapshots bench-encryption bench-rebalance bench-control-plane bench-catalog
 .PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
@@ -124,6 +124,9 @@ test-reed-solomon: test-dependencies ## Run the cluster fault tests with Reed-So
 
 test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=750
 	$(PYTHON) -m tests.independent.driver --seed $(SEED) --duration $(DURATION)
+
+test-acceptance: build ## Check every promise from outside, with snapshots, GC and rebalancing: SEED=1 DURATION=750
+	$(PYTHON) -m tests.acceptance.driver --seed $(SEED) --duration $(DURATION)
 
 bench-stalls: build ## Measure client stalls under single faults, and gateway failover: BENCH_OPTIONS=...
 	$(PYTHON) -m bench.stalls $(BENCH_OPTIONS)
