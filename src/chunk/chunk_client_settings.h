@@ -1,3 +1,4 @@
+// The code, timeouts and limits of a ChunkClient.
 #pragma once
 
 #include <vector>

@@ -1,3 +1,4 @@
+// The checksum of all disk formats.
 #pragma once
 
 #include <cstdint>

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "node/disk_set.h"
-#include "node/repair_context.h"
+#include "node/local_fragment_service.h"
 #include "rpc/server.h"
 
 namespace strew {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "node/disk.h"
-#include "node/node.h"
+#include "node/node_settings.h"
 
 namespace strew {
 

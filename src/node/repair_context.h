@@ -4,59 +4,15 @@
 #include <map>
 
 #include "chunk/fragment_format.h"
+#include "node/local_fragment_service.h"
 #include "node/repair_budget.h"
 #include "node/repair_pacer.h"
+#include "node/repair_settings.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
-
-// The node's own disks. The contracts are those of kReadFragment and kWriteFragment.
-class LocalFragmentService {
- public:
-  virtual ~LocalFragmentService() = default;
-  virtual bool has_disk(uint32_t disk_id) const = 0;
-  virtual Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) = 0;
-  virtual Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
-      Message<wire::WriteFragmentRequest> request) = 0;
-};
-
-struct RepairSettings {
-  // A reconcile request is answered after this long even if its task is still running.
-  Duration reply_interval = 2s;
-  // A task is cancelled when no request has asked for it for this long.
-  Duration poll_timeout = 15s;
-  size_t max_task_count = 4096;
-
-  Duration fence_timeout = 5s;
-  Duration suspect_fence_timeout = 1s;
-  // Lets writes and deletes in progress finish before a chunk with fewer than 8 fragments is listed again.
-  Duration relist_delay = 500ms;
-  // A read waits behind the whole read budget, which this allows on a link of 140 KB/s, and behind more urgent ones.
-  // Hedging and the RPC layer detect failures sooner.
-  Duration transfer_timeout = 180s;
-  // Once half of a chunk's reads have finished, the others get twice that time plus this before they are hedged.
-  Duration hedge_delay = 200ms;
-  // A disk whose read failed or was hedged is the last choice for this long, doubling until a read is in time. The
-  // first penalty is short, because a Clay repair without one survivor reads 2.9 times as much.
-  Duration min_source_penalty = 100ms;
-  Duration max_source_penalty = 5s;
-
-  // These bound memory. The disk and link schedulers set the pace.
-  size_t read_budget_bytes = 24 * kMiB;  // Per traffic class.
-  // Multiplies it while clients saturate the link. Each of a read's four trips then waits in their queues.
-  size_t overload_read_budget_factor = 4;
-  size_t write_budget_bytes = 64 * kMiB;
-  size_t max_chunks_per_task = 32;
-
-  // A fixed limit on a node's repair reads, on top of the schedulers. It lowers client latency at the price of a longer
-  // rebuild, so it is off (0). Set it only for a link that other services share (journal/rebuild-speed.md).
-  uint64_t max_read_bytes_per_second = 0;
-  // A node whose event loop lags slows its repair reads down to this rate, at which Clay still rebuilds 8 TB on 200
-  // machines in 15 minutes. 0 never slows them.
-  uint64_t min_read_bytes_per_second = 128 * kMiB;
-};
 
 class RepairContext {
  public:

@@ -6,10 +6,6 @@
 
 namespace strew {
 
-static_assert(to_priority(wire::TRAFFIC_FLUSH) == Priority::kFlush &&
-              to_priority(wire::TRAFFIC_REPAIR_1_LOST) == Priority::kRepair1Lost &&
-              wire::TrafficClass_ARRAYSIZE == kPriorityCount);
-
 DiskScheduler::Admission::Admission(DiskScheduler& scheduler, size_t size_bytes)
     : scheduler_(&scheduler), size_bytes_(size_bytes) {
   ++scheduler_->admitted_requests_;

@@ -1,3 +1,4 @@
+// A placement range: the unit of placement, fencing and repair.
 #pragma once
 
 #include <array>

@@ -1,3 +1,4 @@
+// The description of a chunk, as volume indexes and disk catalogs store it.
 #pragma once
 
 #include <cstdint>

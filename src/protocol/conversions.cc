@@ -1,6 +1,18 @@
 #include "protocol/conversions.h"
 
+#include "rpc/priority.h"
+
 namespace strew {
+
+static_assert(wire::TrafficClass_ARRAYSIZE == kPriorityCount &&
+              to_priority(wire::TRAFFIC_CLIENT) == Priority::kClient &&
+              to_priority(wire::TRAFFIC_FLUSH) == Priority::kFlush &&
+              to_priority(wire::TRAFFIC_REPAIR_3_LOST) == Priority::kRepair3Lost &&
+              to_priority(wire::TRAFFIC_REPAIR_2_LOST) == Priority::kRepair2Lost &&
+              to_priority(wire::TRAFFIC_REPAIR_1_LOST) == Priority::kRepair1Lost &&
+              to_priority(wire::TRAFFIC_GC) == Priority::kGc &&
+              to_priority(wire::TRAFFIC_REBALANCE) == Priority::kRebalance &&
+              to_priority(wire::TRAFFIC_SCRUB) == Priority::kScrub);
 
 wire::ChunkId to_wire(const ChunkId& id) {
   wire::ChunkId message;

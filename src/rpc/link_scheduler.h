@@ -1,3 +1,4 @@
+// The traffic schedulers of the two directions of a network link.
 #pragma once
 
 #include "rpc/traffic_scheduler.h"

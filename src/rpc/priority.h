@@ -1,3 +1,4 @@
+// The priorities that links and disks schedule by.
 #pragma once
 
 #include <cstddef>

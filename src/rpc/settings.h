@@ -1,3 +1,4 @@
+// The timeouts and per-connection limits of RPC clients and servers.
 #pragma once
 
 #include <cstddef>

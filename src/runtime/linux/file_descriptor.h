@@ -8,8 +8,14 @@
 #include <utility>
 
 #include "runtime/result.h"
+#include "runtime/units.h"
 
 namespace strew {
+
+// The kernel releases the sockets and files of a killed process's ring asynchronously, so its successor retries binding
+// and locking for this long.
+inline constexpr Duration kReleaseTimeout = 2s;
+inline constexpr Duration kReleasePollInterval = 5ms;
 
 class FileDescriptor {
  public:

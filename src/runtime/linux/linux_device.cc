@@ -9,7 +9,7 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
-#include "runtime/linux/linux_socket.h"
+#include "runtime/linux/file_descriptor.h"
 
 namespace strew {
 namespace {

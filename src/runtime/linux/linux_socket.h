@@ -8,11 +8,6 @@
 
 namespace strew {
 
-// The kernel releases the sockets and files of a killed process's ring asynchronously, so its successor retries binding
-// and locking for this long.
-inline constexpr Duration kReleaseTimeout = 2s;
-inline constexpr Duration kReleasePollInterval = 5ms;
-
 // Requires a connected socket.
 std::unique_ptr<Socket> wrap_socket(IoRing& ring, FileDescriptor socket);
 

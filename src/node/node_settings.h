@@ -1,0 +1,33 @@
+// The identity, disks and component settings of one node.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/disk_settings.h"
+#include "node/repair_settings.h"
+#include "rpc/message.h"
+#include "rpc/settings.h"
+
+namespace strew {
+
+struct NodeSettings {
+  std::string name;
+  std::string listen_address;
+  std::string advertised_address;
+  ClusterKey cluster_key;
+  std::vector<std::string> controller_addresses;
+  std::vector<std::string> disk_paths;
+  std::string rack;  // Empty for none.
+  // Formats a device that holds foreign data. A device with a valid Strew superblock is never formatted.
+  bool force_format = false;
+
+  Duration heartbeat_interval = 500ms;
+  Duration sweep_interval = 5s;         // Between two pulls of new sweep records.
+  Duration full_sweep_interval = 600s;  // Between two pulls of all sweep records.
+  DiskSettings disk;
+  RepairSettings repair;
+  RpcSettings rpc;
+};
+
+}  // namespace strew
