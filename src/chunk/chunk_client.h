@@ -21,14 +21,12 @@ class ChunkClient final : public ChunkStore {
                                        wire::TrafficClass traffic_class) override;
   void delete_chunk(const ChunkId& id) override;
   void request_check(const ChunkId& id) override;
+  bool has_unreported_damage() const override;
   uint64_t get_first_unsettled_serial(VolumeId volume) const override;
   Result<> check_writable(wire::TrafficClass traffic_class) override;
   Code get_code() const override;
   double get_free_fraction() override;
   uint64_t get_missed_delete_count() const override;
-
-  // Whether a chunk lacks a fragment and the controller has not recorded that yet.
-  bool has_unreported_damage() const;
 
  private:
   struct Components;

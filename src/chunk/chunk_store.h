@@ -34,6 +34,9 @@ class ChunkStore {
   // Asks the controller to check that the chunk has all of its fragments.
   virtual void request_check(const ChunkId& id) = 0;
 
+  // Whether a chunk lacks a fragment and the controller has not recorded that yet.
+  virtual bool has_unreported_damage() const = 0;
+
   // Returns the lowest serial of the volume's chunks that may lack a fragment without the controller having recorded
   // that, or UINT64_MAX. It covers the chunks that write_chunk has returned, and requested checks.
   virtual uint64_t get_first_unsettled_serial(VolumeId volume) const = 0;
@@ -42,7 +45,7 @@ class ChunkStore {
   virtual Result<> check_writable(wire::TrafficClass traffic_class) = 0;
 
   // The code of new chunks that are long enough for it.
-  virtual Code get_code() const { return Code::kReedSolomon; }
+  virtual Code get_code() const = 0;
 
   // The share of the space open to client writes that is still free, from 0 to 1, weighted to the fuller disks.
   virtual double get_free_fraction() = 0;

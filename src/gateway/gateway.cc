@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "chunk/chunk_client.h"
 #include "gateway/forwarding_service.h"
 #include "gateway/volume_access.h"
 #include "gateway/volume_router.h"
@@ -66,7 +67,7 @@ Task<> Gateway::Components::own_journals() {
   while (true) {
     const wire::JournalRecord record = co_await open_journal();
     runtime.get_logger().info("journal_opened journal={}", record.id());
-    owner = std::make_unique<JournalOwner>(services, chunks, meter, settings, record);
+    owner = std::make_unique<JournalOwner>(services, meter, settings, record);
     co_await owner->run();
     runtime.get_logger().warn("journal_fenced journal={}", record.id());
     runtime.count_event("gateway.journal_fenced");

@@ -15,10 +15,10 @@ constexpr size_t kMaxUsagesPerHeartbeat = 1024;
 
 }  // namespace
 
-JournalOwner::JournalOwner(ClusterServices services, const ChunkClient& chunk_client, IoMeter& meter,
-                           const GatewaySettings& settings, const wire::JournalRecord& record)
+JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
+                           const wire::JournalRecord& record)
     : services_(services),
-      chunk_client_(chunk_client),
+
       meter_(meter),
       settings_(settings),
       engine_(services, record, settings.volume),
@@ -205,7 +205,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_journal(std::to_underlying(journal.get_id()));
   request.set_nbd_address(settings_.nbd_advertised_address);
   const auto has_unchecked_chunks = [](const auto& entry) { return entry.second->has_unchecked_chunks(); };
-  request.set_is_degraded(journal.is_degraded() || chunk_client_.has_unreported_damage() ||
+  request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
                           std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
   for (const DiskId disk : lanes.get_needed_disks()) request.add_journal_disks(std::to_underlying(disk));
   request.set_is_writable(lanes.has_lease() && !journal.is_stalled() &&

@@ -7,7 +7,6 @@
 #include <map>
 #include <set>
 
-#include "chunk/chunk_client.h"
 #include "gateway/io_meter.h"
 #include "gateway/owned_volume.h"
 #include "gateway/settings.h"
@@ -19,8 +18,8 @@ namespace strew {
 
 class JournalOwner {
  public:
-  JournalOwner(ClusterServices services, const ChunkClient& chunk_client, IoMeter& meter,
-               const GatewaySettings& settings, const wire::JournalRecord& record);
+  JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
+               const wire::JournalRecord& record);
 
   // Returns when the journal is fenced.
   Task<> run();
@@ -61,7 +60,6 @@ class JournalOwner {
   Task<> follow_catalog();
 
   ClusterServices services_;
-  const ChunkClient& chunk_client_;
   IoMeter& meter_;
   const GatewaySettings& settings_;
   VolumeEngine engine_;
