@@ -5,6 +5,12 @@
 
 namespace strew {
 
+uint32_t DecodePlan::count_source_blocks() const {
+  uint32_t block_count = 0;
+  for (const BlockRuns& runs : source_runs) block_count += count_blocks(runs);
+  return block_count;
+}
+
 std::unexpected<Error> ChunkCodec::make_too_few_sources_error(FragmentSet readable) {
   return make_error(ErrorCode::kUnavailable, "{} fragments are readable, and decoding needs {}", readable.count(),
                     kDataFragmentCount);

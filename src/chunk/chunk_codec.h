@@ -25,6 +25,8 @@ struct DecodePlan {
   // Set only by the Clay codec, for decode_blocks: the candidates, and the 8 that it uses where more do not help.
   FragmentSet readable;
   FragmentSet base_sources;
+
+  uint32_t count_source_blocks() const;
 };
 
 class ChunkCodec {

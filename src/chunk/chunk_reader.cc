@@ -77,7 +77,7 @@ Task<bool> ChunkReader::refresh_range(RingPosition position, uint64_t known_vers
 void ChunkReader::report_absence(const ChunkId& id) {
   if (context_.deleter.was_deleted(id) || writer_.is_writing(id)) return;
   context_.runtime.count_event("chunk.fragment_absent");
-  context_.reporter.report_missing(id, {});
+  context_.reporter.request_check(id);
 }
 
 HedgePolicy& ChunkReader::get_policy(uint32_t block_count, wire::TrafficClass traffic_class) {

@@ -11,7 +11,7 @@ constexpr Duration kUsedBytesLifetime = 1s;
 
 bool DiskMonitor::is_avoided(DiskId disk, Access access, TimePoint now) const {
   const auto entry = observations_.find(disk);
-  return entry != observations_.end() && now < entry->second.avoidances[std::to_underlying(access)].end;
+  return entry != observations_.end() && entry->second.avoidances[std::to_underlying(access)].is_active(now);
 }
 
 uint64_t DiskMonitor::estimate_used_bytes(const wire::DiskInfo& disk, TimePoint now) const {
@@ -29,11 +29,9 @@ void DiskMonitor::record_success(DiskId disk, Access access) {
 
 void DiskMonitor::record_stall(DiskId disk, Access access) {
   Avoidance& avoidance = observations_[disk].avoidances[std::to_underlying(access)];
-  const TimePoint now = runtime_.now();
-  if (now < avoidance.end) return;
-  avoidance.length = std::clamp(avoidance.length * 2, settings_.min_avoidance, settings_.max_avoidance);
-  avoidance.end = now + avoidance.length;
-  runtime_.count_event("chunk.disk_avoided");
+  if (avoidance.try_start(runtime_.now(), settings_.min_avoidance, settings_.max_avoidance)) {
+    runtime_.count_event("chunk.disk_avoided");
+  }
 }
 
 void DiskMonitor::record_late_read(DiskId disk) {

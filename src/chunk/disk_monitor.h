@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "chunk/avoidance.h"
 #include "chunk/chunk_client_settings.h"
 #include "chunk/cluster_view.h"
 
@@ -39,10 +40,6 @@ class DiskMonitor {
   void add_pending_bytes(DiskId disk, int64_t delta_bytes) { observations_[disk].pending_bytes += delta_bytes; }
 
  private:
-  struct Avoidance {
-    TimePoint end = TimePoint::min();
-    Duration length{};
-  };
   struct Observation {
     std::array<Avoidance, 2> avoidances;  // By Access. Slow background writes say little about reads.
     uint32_t late_read_count = 0;

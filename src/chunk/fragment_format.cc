@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "erasure/checksum.h"
-#include "protocol/conversions.h"
 
 namespace strew {
 namespace {
@@ -27,6 +26,12 @@ uint32_t compute_block_checksum(const ChunkId& id, size_t fragment_index, uint32
 }
 
 }  // namespace
+
+size_t count_blocks(std::span<const BlockRun> runs) {
+  size_t block_count = 0;
+  for (const BlockRun& run : runs) block_count += run.block_count;
+  return block_count;
+}
 
 BlockMask to_block_mask(std::span<const BlockRun> runs) {
   BlockMask mask;
@@ -75,8 +80,7 @@ void write_block_checksums(const ChunkId& id, size_t fragment_index, uint32_t fi
 }
 
 Result<> verify_stored_blocks(const ChunkId& id, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored) {
-  size_t expected_bytes = 0;
-  for (const BlockRun& run : runs) expected_bytes += run.block_count * kStoredBlockBytes;
+  const size_t expected_bytes = count_blocks(runs) * kStoredBlockBytes;
   if (stored.size() != expected_bytes) {
     return make_error(ErrorCode::kCorrupt, "fragment {} has {} bytes, expected {}", fragment_index, stored.size(),
                       expected_bytes);
@@ -102,20 +106,6 @@ void append_block_data(const Buffer& stored, BufferChain& blocks) {
   for (size_t offset = 0; offset < stored.size(); offset += kStoredBlockBytes) {
     blocks.push_back(stored.slice(offset, kBlockBytes));
   }
-}
-
-wire::ReadFragmentRequest make_read_request(DiskId disk, const ChunkId& id, size_t fragment_index,
-                                            std::span<const BlockRun> runs, wire::TrafficClass traffic_class) {
-  wire::ReadFragmentRequest request;
-  request.set_disk(std::to_underlying(disk));
-  *request.mutable_chunk() = to_wire(id);
-  request.set_fragment_index(fragment_index);
-  request.set_traffic_class(traffic_class);
-  for (const BlockRun& run : runs) {
-    request.add_block_runs(run.first_block);
-    request.add_block_runs(run.block_count);
-  }
-  return request;
 }
 
 }  // namespace strew

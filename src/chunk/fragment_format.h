@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "protocol/chunk.h"
-#include "protocol/node.pb.h"
 #include "runtime/buffer.h"
 
 namespace strew {
@@ -29,6 +28,7 @@ struct BlockRun {
 using BlockRuns = absl::InlinedVector<BlockRun, 1>;
 using BlockMask = std::bitset<kMaxFragmentBlocks>;
 
+size_t count_blocks(std::span<const BlockRun> runs);
 BlockMask to_block_mask(std::span<const BlockRun> runs);
 // Returns the fewest runs, in ascending order.
 BlockRuns to_block_runs(BlockMask mask);
@@ -51,8 +51,5 @@ Result<> verify_stored_fragment(const Chunk& chunk, size_t fragment_index, Bytes
 
 // Appends the data of each stored block to blocks, without copying.
 void append_block_data(const Buffer& stored, BufferChain& blocks);
-
-wire::ReadFragmentRequest make_read_request(DiskId disk, const ChunkId& id, size_t fragment_index,
-                                            std::span<const BlockRun> runs, wire::TrafficClass traffic_class);
 
 }  // namespace strew

@@ -1,5 +1,7 @@
 #include "chunk/fragment_read.h"
 
+#include "chunk/fragment_requests.h"
+
 namespace strew {
 namespace {
 
@@ -108,7 +110,7 @@ std::optional<Buffer> FragmentRead::execute_plan(const DecodePlan& plan) {
 
 Error FragmentRead::describe_failure() const {
   ErrorCode code = ErrorCode::kUnavailable;
-  if ((absent_ | corrupt_).count() > kFragmentCount - kDataFragmentCount) {
+  if ((absent_ | corrupt_).count() > kParityFragmentCount) {
     code = corrupt_.any() ? ErrorCode::kCorrupt : ErrorCode::kNotFound;
   }
   return {code, fmt::format("chunk {} of volume {} has fewer than {} readable fragments: {} failed, of which {} are "
@@ -142,10 +144,7 @@ bool FragmentRead::is_cheap_to_replace(size_t index) {
   const State state = std::exchange(fetches_[index].state, State::kLate);
   const Result<DecodePlan> plan = plan_reconstruction(false);
   fetches_[index].state = state;
-  if (!plan) return true;
-  size_t block_count = 0;
-  for (const BlockRuns& runs : plan->source_runs) block_count += to_block_mask(runs).count();
-  return block_count <= kMaxHedgeReadAmplification * run_.block_count;
+  return !plan || plan->count_source_blocks() <= kMaxHedgeReadAmplification * run_.block_count;
 }
 
 void FragmentRead::mark_late_fetches() {

@@ -8,6 +8,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "chunk/cluster_view.h"
+#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 
@@ -15,6 +16,7 @@ namespace strew {
 namespace {
 
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kFirstBusyBackoff = 10ms;
 
 // Re-encodes the data fragments, which also checks that the padding is zero.
 Result<> check_consistency(const Chunk& chunk, const StoredFragments& fragments) {
@@ -186,13 +188,10 @@ class Verifier {
     const CallOptions options{.timeout = settings_.read_timeout,
                               .channel = Channel::kBackground,
                               .priority = to_priority(wire::TRAFFIC_SCRUB)};
-    auto reply = co_await rpc_.call(kReadFragment, info->address(), request, options);
     // A full queue says nothing about the fragment.
-    for (Duration backoff = 10ms; has_error(reply, ErrorCode::kBusy) && backoff < settings_.read_timeout / 2;
-         backoff *= 2) {
-      co_await sleep_for(backoff);
-      reply = co_await rpc_.call(kReadFragment, info->address(), request, options);
-    }
+    const auto reply = co_await retry_while_busy(kFirstBusyBackoff, settings_.read_timeout / 2, [&] {
+      return rpc_.call(kReadFragment, info->address(), request, options);
+    });
     if (has_error(reply, ErrorCode::kTimeout)) silent_until_[disk] = runtime_.now() + settings_.read_timeout;
     if (!reply) co_return std::unexpected(reply.error());
     Buffer stored = flatten(reply->payload);

@@ -1,5 +1,6 @@
 #include "chunk/write_attempt.h"
 
+#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "protocol/space_reserve.h"
 
@@ -102,18 +103,13 @@ Task<Result<wire::WriteFragmentResponse>> WriteAttempt::send_fragment(size_t ind
   context_.monitor.add_pending_bytes(disk, size_bytes);
   const ScopeExit release_bytes([&] { context_.monitor.add_pending_bytes(disk, -size_bytes); });
 
-  wire::WriteFragmentRequest request;
-  request.set_disk(std::to_underlying(disk));
-  *request.mutable_chunk() = to_wire(chunk_);
-  request.set_fragment_index(index);
-  request.set_range_version(range_.version);
-  request.set_traffic_class(traffic_class_);
+  const wire::WriteFragmentRequest request = make_write_request(range_, chunk_, index, traffic_class_);
   const bool is_client = traffic_class_ == wire::TRAFFIC_CLIENT;
   CallOptions options{
       .timeout = is_client ? context_.settings.client_write_timeout : context_.settings.background_timeout,
       .channel = is_client ? Channel::kBulk : Channel::kBackground,
-      .payload = {std::move(fragment)}};
-  options.priority = to_priority(traffic_class_);
+      .payload = {std::move(fragment)},
+      .priority = to_priority(traffic_class_)};
   CO_ASSIGN_OR_RETURN(auto reply, co_await context_.rpc.call(kWriteFragment, context_.view.find_disk(disk)->address(),
                                                              request, std::move(options)));
   co_return std::move(reply.body);

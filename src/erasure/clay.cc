@@ -43,7 +43,7 @@ struct Symbol {
 };
 
 // ISA-L's expanded form of two coefficients.
-using SumTables = std::array<uint8_t, 64>;
+using SumTables = std::array<uint8_t, 2 * kCoefficientTableBytes>;
 
 SumTables make_sum_tables(std::array<uint8_t, 2> coefficients) {
   SumTables tables{};

@@ -11,6 +11,7 @@ namespace strew {
 
 inline constexpr size_t kDataFragmentCount = 8;
 inline constexpr size_t kFragmentCount = 12;
+inline constexpr size_t kParityFragmentCount = kFragmentCount - kDataFragmentCount;
 // A write is acknowledged when this many fragments are durable on distinct machines.
 inline constexpr size_t kWriteQuorum = 10;
 

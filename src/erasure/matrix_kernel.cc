@@ -18,7 +18,6 @@ namespace {
 #ifdef __x86_64__
 
 constexpr size_t kVectorBytes = 64;
-constexpr size_t kCoefficientTableBytes = 32;  // The table starts with the products of 0 and 1.
 constexpr unsigned kFieldPolynomial = 0x11d;
 
 // The multiplication by each coefficient as a matrix of 8 x 8 bits, in which byte 7 - i computes bit i of the product.

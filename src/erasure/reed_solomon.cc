@@ -14,10 +14,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kParityCount = kFragmentCount - kDataFragmentCount;
 constexpr size_t kSourceMaskCount = size_t{1} << kFragmentCount;
-// ISA-L expands each coefficient into a lookup table of at most this size.
-constexpr size_t kCoefficientTableBytes = 32;
 
 // Expresses one fragment as a combination of 8 others.
 using Row = std::array<uint8_t, kDataFragmentCount>;
@@ -26,9 +23,9 @@ using KernelTables = std::array<uint8_t, kRowCount * kDataFragmentCount * kCoeff
 
 // How to compute the 4 other fragments, in index order, from one set of 8 sources.
 struct Solution {
-  std::array<Row, kParityCount> rows;
-  std::array<KernelTables<1>, kParityCount> single_row_tables;
-  KernelTables<kParityCount> all_row_tables;
+  std::array<Row, kParityFragmentCount> rows;
+  std::array<KernelTables<1>, kParityFragmentCount> single_row_tables;
+  KernelTables<kParityFragmentCount> all_row_tables;
 };
 
 template <size_t kRowCount>
@@ -61,7 +58,8 @@ Solution solve_sources(const std::array<Row, kFragmentCount>& generator, Fragmen
     ec_init_tables(kDataFragmentCount, 1, solution.rows[rank].data(), solution.single_row_tables[rank].data());
     ++rank;
   }
-  ec_init_tables(kDataFragmentCount, kParityCount, get_matrix_data(solution.rows), solution.all_row_tables.data());
+  ec_init_tables(kDataFragmentCount, kParityFragmentCount, get_matrix_data(solution.rows),
+                 solution.all_row_tables.data());
   return solution;
 }
 
@@ -101,8 +99,8 @@ void decode_reed_solomon(const StripePointers& stripe, size_t size_bytes, Fragme
   if (targets.none() || size_bytes == 0) return;
 
   std::array<uint8_t*, kDataFragmentCount> inputs{};
-  std::array<uint8_t*, kParityCount> outputs{};
-  std::array<size_t, kParityCount> output_ranks{};
+  std::array<uint8_t*, kParityFragmentCount> outputs{};
+  std::array<size_t, kParityFragmentCount> output_ranks{};
   size_t input_count = 0;
   size_t output_count = 0;
   for (size_t index = 0; index < kFragmentCount; ++index) {
@@ -122,12 +120,12 @@ void decode_reed_solomon(const StripePointers& stripe, size_t size_bytes, Fragme
   const Solution& solution = get_solution(sources);
   if (output_count == 1) {
     run_kernel(solution.single_row_tables[output_ranks[0]].data());
-  } else if (output_count == kParityCount) {
+  } else if (output_count == kParityFragmentCount) {
     run_kernel(solution.all_row_tables.data());
   } else {
-    std::array<Row, kParityCount> rows{};
+    std::array<Row, kParityFragmentCount> rows{};
     for (size_t output = 0; output < output_count; ++output) rows[output] = solution.rows[output_ranks[output]];
-    KernelTables<kParityCount> tables{};
+    KernelTables<kParityFragmentCount> tables{};
     ec_init_tables(kDataFragmentCount, static_cast<int>(output_count), get_matrix_data(rows), tables.data());
     run_kernel(tables.data());
   }

@@ -28,7 +28,7 @@ class ExtentSorter {
 
   void add(const DiskExtents& extents) {
     for (const DiskExtent& extent : extents) {
-      buckets_[extent.first_sector >> kBucketBits].push_back(extent.first_sector << 16 | extent.sector_count);
+      buckets_[extent.first_sector >> kBucketBits].push_back(pack_extent(extent));
     }
   }
 
@@ -39,12 +39,12 @@ class ExtentSorter {
       if (bucket.empty()) continue;
       std::ranges::sort(bucket);
       for (const uint64_t packed : std::exchange(bucket, {})) {
-        const uint64_t first_sector = packed >> 16;
+        const auto [first_sector, sector_count] = unpack_extent(packed);
         if (first_sector < next_sector) {
           co_return make_error(ErrorCode::kCorrupt, "the catalog allocates sector {} twice", first_sector);
         }
         if (first_sector > next_sector) allocator.release({{next_sector, first_sector - next_sector}});
-        next_sector = first_sector + (packed & UINT16_MAX);
+        next_sector = first_sector + sector_count;
       }
       co_await yield_to_io();
     }
@@ -100,10 +100,10 @@ Task<Result<>> Catalog::rebuild_allocator() {
   for (const auto& [nonce, segment] : state_.segments) sorter.add(segment.extents);
   for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor; co_await yield_to_io()) {
     size_t count = 0;
-    state_.fragments.visit_from(*std::exchange(cursor, std::nullopt), [&](const FragmentEntry& entry) {
-      if (++count > kFragmentsPerStep) cursor = entry.get_key();
-      if (!cursor) sorter.add(state_.fragments.make_record(entry).extents);
-      return !cursor;
+    cursor = state_.fragments.visit_from(*cursor, [&](const FragmentEntry& entry) {
+      if (++count > kFragmentsPerStep) return false;
+      sorter.add(state_.fragments.make_record(entry).extents);
+      return true;
     });
   }
   co_return co_await sorter.release_gaps(areas_.data, allocator_);
@@ -180,10 +180,8 @@ Task<Result<>> Catalog::write_checkpoint() {
     };
     next_record = std::find_if_not(next_record, snapshot.end(), try_encode);
     if (next_record == snapshot.end()) {
-      state_.fragments.visit_from(*std::exchange(cursor, std::nullopt), [&](const FragmentEntry& entry) {
-        if (!try_encode(state_.fragments.make_record(entry))) cursor = entry.get_key();
-        return !cursor;
-      });
+      cursor = state_.fragments.visit_from(
+          *cursor, [&](const FragmentEntry& entry) { return try_encode(state_.fragments.make_record(entry)); });
     }
     if (count_commit_sectors(records.size()) > region.get_free_sector_count()) {
       co_return make_error(ErrorCode::kNoSpace, "the checkpoint exceeds its {} sectors", count_sectors(region.extents));

@@ -10,13 +10,12 @@ using Output = std::vector<uint8_t>;
 
 void encode_extents(const DiskExtents& extents, Output& output) {
   append_values(output, static_cast<uint16_t>(extents.size()));
-  for (const DiskExtent& extent : extents) append_values(output, extent.first_sector << 16 | extent.sector_count);
+  for (const DiskExtent& extent : extents) append_values(output, pack_extent(extent));
 }
 
 bool decode_extents(ByteReader& reader, DiskExtents& extents) {
   for (auto count = reader.read<uint16_t>(); count > 0; --count) {
-    const auto packed = reader.read<uint64_t>();
-    extents.push_back({packed >> 16, packed & UINT16_MAX});
+    extents.push_back(unpack_extent(reader.read<uint64_t>()));
     if (extents.back().sector_count == 0) return false;
   }
   return true;

@@ -6,9 +6,7 @@ namespace strew {
 namespace {
 
 Result<DiskScheduler::Admission> admit(Disk& disk, size_t size_bytes, wire::TrafficClass traffic_class) {
-  if (!wire::TrafficClass_IsValid(traffic_class)) {
-    return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown", std::to_underlying(traffic_class));
-  }
+  RETURN_IF_ERROR(check_traffic_class(traffic_class));
   return disk.get_scheduler().admit(size_bytes, traffic_class);
 }
 

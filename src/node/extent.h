@@ -21,6 +21,10 @@ struct DiskExtent {
   bool operator==(const DiskExtent&) const = default;
 };
 
+// The 8-byte form of an extent of at most UINT16_MAX sectors, as the catalog stores it. It sorts by first sector.
+inline uint64_t pack_extent(DiskExtent extent) { return extent.first_sector << 16 | extent.sector_count; }
+inline DiskExtent unpack_extent(uint64_t packed) { return {packed >> 16, packed & UINT16_MAX}; }
+
 // The sectors of one object, in the object's order.
 using DiskExtents = absl::InlinedVector<DiskExtent, 1>;
 

@@ -38,14 +38,16 @@ class FragmentIndex {
   DiskExtents put(const FragmentRecord& record);
   DiskExtents erase(const FragmentKey& key);
 
-  // Calls visit with each entry from first_key on, while it returns true. visit must not change the index.
-  void visit_from(const FragmentKey& first_key, auto visit) const {
+  // Calls visit with each entry from first_key on, while it returns true. visit must not change the index. Returns the
+  // key for which it returned false, where a later call can resume, or nothing at the end of the index.
+  std::optional<FragmentKey> visit_from(const FragmentKey& first_key, auto visit) const {
     auto page = std::prev(pages_.upper_bound(first_key));
     for (size_t index = find_index(page->second, first_key); page != pages_.end(); ++page, index = 0) {
       for (; index < page->second.size(); ++index) {
-        if (!visit(page->second[index])) return;
+        if (!visit(page->second[index])) return page->second[index].get_key();
       }
     }
+    return std::nullopt;
   }
 
   FragmentRecord make_record(const FragmentEntry& entry) const;

@@ -78,18 +78,17 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
   CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk().id(), request.fragment_index()));
   CO_RETURN_IF_ERROR(verify_stored_fragment(chunk, key.fragment_index, stored));
-  Result<wire::WriteFragmentResponse> response;
-  if (is_refused(request, response)) co_return response;
+  if (auto refusal = find_refusal(request)) co_return std::move(*refusal);
 
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
   if (is_repair || !get_index().find(key)) {
     CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
     CO_RETURN_IF_ERROR(co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class()));
-    if (is_refused(request, response)) {
+    if (auto refusal = find_refusal(request)) {
       io_.get_runtime().count_event("fragments.refused_after_write");
       catalog_.get_allocator().release(record.extents);
-      co_return response;
+      co_return std::move(*refusal);
     }
     if (is_repair) repair_written_bytes_ += stored.size();
   }
@@ -100,29 +99,29 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
     record.range_version = range_version;
   }
   CO_RETURN_IF_ERROR(co_await catalog_.sync(catalog_.append(record)));
-  response->set_used_bytes(get_used_bytes());
+  wire::WriteFragmentResponse response;
+  response.set_used_bytes(get_used_bytes());
   co_return response;
 }
 
-bool FragmentStore::is_refused(const wire::WriteFragmentRequest& request,
-                               Result<wire::WriteFragmentResponse>& refusal) {
+std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
+    const wire::WriteFragmentRequest& request) {
   const ChunkId id = from_wire(request.chunk().id());
   if (const Range* newer = get_fences().find_newer(id.position, id.position, request.range_version())) {
     io_.get_runtime().count_event("fragments.write_fenced");
-    *refusal->mutable_newer_range() = to_wire(*newer);
-    refusal->set_used_bytes(get_used_bytes());
-    return true;
+    wire::WriteFragmentResponse response;
+    *response.mutable_newer_range() = to_wire(*newer);
+    response.set_used_bytes(get_used_bytes());
+    return response;
   }
   if (vacated_.find_newer(id.position, id.position, request.range_version()) != nullptr) {
     io_.get_runtime().count_event("fragments.write_to_vacated_range");
-    refusal = make_error(ErrorCode::kFenced, "the disk has left the range since version {}", request.range_version());
-    return true;
+    return make_error(ErrorCode::kFenced, "the disk has left the range since version {}", request.range_version());
   }
   tombstones_.expire(io_.get_runtime().now());
-  if (!tombstones_.get_ids().contains(id)) return false;
+  if (!tombstones_.get_ids().contains(id)) return std::nullopt;
   io_.get_runtime().count_event("fragments.write_of_deleted_chunk");
-  refusal = make_error(ErrorCode::kConflict, "chunk {}/{}/{} was deleted", id.volume, id.epoch, id.sequence);
-  return true;
+  return make_error(ErrorCode::kConflict, "chunk {}/{}/{} was deleted", id.volume, id.epoch, id.sequence);
 }
 
 Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
@@ -300,10 +299,10 @@ Task<> FragmentStore::sweep(std::function<bool(const ChunkId&)> is_garbage) {
   for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
     std::vector<ChunkId> garbage;
     size_t visited_count = 0;
-    get_index().visit_from(*std::exchange(cursor, std::nullopt), [&](const FragmentEntry& entry) {
-      if (++visited_count > kFragmentsPerStep) cursor = entry.get_key();
-      if (!cursor && is_garbage(entry.chunk_id)) garbage.push_back(entry.chunk_id);
-      return !cursor;
+    cursor = get_index().visit_from(*cursor, [&](const FragmentEntry& entry) {
+      if (++visited_count > kFragmentsPerStep) return false;
+      if (is_garbage(entry.chunk_id)) garbage.push_back(entry.chunk_id);
+      return true;
     });
     for (const ChunkId& id : garbage) delete_chunk(id);
     io_.get_runtime().count_event("fragments.swept", garbage.size());

@@ -39,7 +39,8 @@ class FragmentStore {
   uint64_t get_repair_written_bytes() const { return repair_written_bytes_; }
 
  private:
-  bool is_refused(const wire::WriteFragmentRequest& request, Result<wire::WriteFragmentResponse>& refusal);
+  // Returns the reply to a write that a fence or a tombstone refuses.
+  std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<Buffer>> read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);

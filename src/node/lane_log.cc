@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaxCommitSectors = 272;
 constexpr uint64_t kMinSegmentSectors = 16;
 constexpr uint64_t kMaxReadGapSectors = 4;  // Slices that are this close are read together.
-static_assert(count_commit_sectors(kMaxSliceBytes + 64) <= kMaxCommitSectors);
+static_assert(count_commit_sectors(sizeof(SliceHeader) + kMaxSliceBytes) <= kMaxCommitSectors);
 
 uint64_t get_first_sector(const SliceLocation& location) { return location.stream_offset / kSectorPayloadBytes; }
 

@@ -25,6 +25,12 @@ struct SliceKey {
   uint64_t sequence = 0;
 };
 
+// Precedes each slice in a commit. The members are in their on-disk order and sizes.
+struct SliceHeader {
+  SliceKey key;
+  uint64_t size_bytes = 0;
+};
+
 struct SliceLocation {
   uint64_t segment_nonce = 0;
   uint32_t stream_offset = 0;
@@ -55,10 +61,6 @@ class LaneLog {
                                                  wire::TrafficClass traffic_class);
 
  private:
-  struct SliceHeader {
-    SliceKey key;
-    uint64_t size_bytes = 0;
-  };
   struct QueuedSlice {
     SliceHeader header;
     Buffer content;

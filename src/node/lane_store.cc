@@ -10,7 +10,6 @@ constexpr LaneId kAllLanes{UINT64_MAX};
 constexpr size_t kMaxLaneCount = 2 * kMaxLiveLanes;
 constexpr uint64_t kMaxPageBytes = 2 * kMiB;
 constexpr Duration kReclaimDelay = 100ms;
-constexpr uint64_t kSliceOverheadBytes = 24;
 
 std::unexpected<Error> make_retired_error(LaneId id) {
   return make_error(ErrorCode::kFenced, "lane {} is retired", id);
@@ -188,14 +187,14 @@ void LaneStore::index_slice(SliceKey key, SliceLocation location) {
   if (lane == nullptr || key.sequence < lane->record.truncation) return;
   SegmentUsage& usage = usages_[location.segment_nonce];
   if (usage.live_bytes == 0) usage.creation_time = io_.get_runtime().now();
-  usage.live_bytes += kSliceOverheadBytes + location.size_bytes;
+  usage.live_bytes += sizeof(SliceHeader) + location.size_bytes;
   const auto [slice, is_new] = lane->slices.try_emplace(key.sequence, location);
   if (!is_new) release_slice(std::exchange(slice->second, location));
 }
 
 void LaneStore::release_slice(const SliceLocation& location) {
   const auto segment = usages_.find(location.segment_nonce);
-  segment->second.live_bytes -= kSliceOverheadBytes + location.size_bytes;
+  segment->second.live_bytes -= sizeof(SliceHeader) + location.size_bytes;
   if (segment->second.live_bytes == 0) usages_.erase(segment);
   has_garbage_.set();
 }

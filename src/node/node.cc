@@ -5,18 +5,11 @@
 #include "node/heartbeat_sender.h"
 #include "node/repair_worker.h"
 #include "node/sweeper.h"
-#include "rpc/link_scheduler.h"
 
 namespace strew {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
-
-// The node's client and server share one network link.
-NodeSettings add_link_scheduler(Runtime& runtime, NodeSettings settings) {
-  if (!settings.rpc.link) settings.rpc.link = std::make_shared<LinkScheduler>(runtime);
-  return settings;
-}
 
 }  // namespace
 
@@ -51,8 +44,11 @@ Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<w
   co_return response;
 }
 
-Node::Node(Runtime& runtime, NodeSettings settings)
-    : state_(new State{runtime, add_link_scheduler(runtime, std::move(settings))}) {}
+Node::Node(Runtime& runtime, NodeSettings settings) {
+  // The node's client and server share one network link.
+  settings.rpc = add_missing_link(runtime, std::move(settings.rpc));
+  state_ = std::make_unique<State>(runtime, std::move(settings));
+}
 
 Node::~Node() = default;
 

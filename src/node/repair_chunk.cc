@@ -17,10 +17,7 @@ constexpr int kPartialReadHedgeFactor = 3;
 size_t estimate_read_bytes(const Chunk& chunk, FragmentSet targets) {
   constexpr std::array<uint8_t, kFragmentCount> kAllIndexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   const auto plan = get_codec(chunk.code).plan_decode(chunk, kAllIndexes, targets, get_whole_fragment_run(chunk));
-  if (!plan) return kDataFragmentCount * get_stored_fragment_bytes(chunk);
-  size_t block_count = 0;
-  for (const BlockRuns& runs : plan->source_runs) block_count += to_block_mask(runs).count();
-  return block_count * kStoredBlockBytes;
+  return plan ? plan->count_source_blocks() * kStoredBlockBytes : kDataFragmentCount * get_stored_fragment_bytes(chunk);
 }
 
 FragmentSet find_missing_fragments(const Layout& layout, const ChunkInventory& inventory) {

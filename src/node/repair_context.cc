@@ -1,5 +1,7 @@
 #include "node/repair_context.h"
 
+#include "chunk/fragment_requests.h"
+
 namespace strew {
 namespace {
 
@@ -10,15 +12,6 @@ constexpr Duration kQuietPeriod = 10s;
 size_t get_count(const std::map<uint32_t, size_t>& counts, uint32_t key) {
   const auto entry = counts.find(key);
   return entry == counts.end() ? 0 : entry->second;
-}
-
-template <typename SendRequest>
-std::invoke_result_t<SendRequest> retry_while_busy(SendRequest send_request) {
-  for (Duration backoff = kFirstBusyBackoff;; backoff *= 2) {
-    auto reply = co_await send_request();
-    if (!has_error(reply, ErrorCode::kBusy) || backoff > kMaxBusyBackoff) co_return reply;
-    co_await sleep_for(backoff);
-  }
 }
 
 }  // namespace
@@ -80,7 +73,7 @@ Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Ch
     --reads_by_disk_[disk_id];
   });
   if (settings_.max_read_bytes_per_second != 0) {
-    co_await wait_for_rate_limit(to_block_mask(runs).count() * kStoredBlockBytes);
+    co_await wait_for_rate_limit(count_blocks(runs) * kStoredBlockBytes);
   }
   const auto request = make_read_request(DiskId{disk.id()}, id, fragment_index, runs, traffic_class);
   const auto send_request = [&] {
@@ -88,7 +81,8 @@ Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Ch
                ? call_local(local_disks_.read_fragment({.body = request}))
                : rpc_.call(kReadFragment, disk.address(), request, make_options(traffic_class, {}));
   };
-  CO_ASSIGN_OR_RETURN(const Message<wire::Empty> reply, co_await retry_while_busy(send_request));
+  CO_ASSIGN_OR_RETURN(const Message<wire::Empty> reply,
+                      co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, send_request));
   Buffer stored = flatten(reply.payload);
   runtime_.count_event("repair.read_bytes", stored.size());
   CO_RETURN_IF_ERROR(verify_stored_blocks(id, fragment_index, runs, stored.span()));
@@ -97,7 +91,7 @@ Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Ch
 
 Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment(
     const wire::DiskInfo& disk, Message<wire::WriteFragmentRequest> request) {
-  co_return co_await retry_while_busy([&] {
+  co_return co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, [&] {
     return local_disks_.has_disk(disk.id()) ? call_local(local_disks_.write_fragment(request))
                                             : rpc_.call(kWriteFragment, disk.address(), request.body,
                                                         make_options(request.body.traffic_class(), request.payload));
@@ -110,17 +104,14 @@ size_t RepairContext::get_load(const wire::DiskInfo& disk) const {
 
 bool RepairContext::is_last_choice(const wire::DiskInfo& disk) const {
   if (disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) return true;
-  const auto penalty = penalties_.find(disk.id());
-  return penalty != penalties_.end() && runtime_.now() < penalty->second.end_time;
+  const auto avoidance = avoidances_.find(disk.id());
+  return avoidance != avoidances_.end() && avoidance->second.is_active(runtime_.now());
 }
 
 void RepairContext::penalize_disk(const wire::DiskInfo& disk) {
-  Penalty& penalty = penalties_[disk.id()];
-  if (runtime_.now() < penalty.end_time) return;
-  penalty.duration = std::clamp(2 * penalty.duration, settings_.min_source_penalty, settings_.max_source_penalty);
-  penalty.end_time = runtime_.now() + penalty.duration;
+  avoidances_[disk.id()].try_start(runtime_.now(), settings_.min_source_penalty, settings_.max_source_penalty);
 }
 
-void RepairContext::clear_penalty(const wire::DiskInfo& disk) { penalties_.erase(disk.id()); }
+void RepairContext::clear_penalty(const wire::DiskInfo& disk) { avoidances_.erase(disk.id()); }
 
 }  // namespace strew

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "chunk/avoidance.h"
 #include "chunk/fragment_format.h"
 #include "node/local_fragment_service.h"
 #include "node/repair_budget.h"
@@ -39,11 +40,6 @@ class RepairContext {
   Semaphore& get_write_budget() { return write_budget_; }
 
  private:
-  struct Penalty {
-    Duration duration{};
-    TimePoint end_time = TimePoint::min();
-  };
-
   template <typename T>
   Task<Result<T>> call_local(Task<Result<T>> handler);
   size_t get_read_budget_bytes() const;
@@ -59,7 +55,7 @@ class RepairContext {
   RepairPacer pacer_{runtime_, settings_.min_read_bytes_per_second};
   std::map<uint32_t, size_t> reads_by_machine_;
   std::map<uint32_t, size_t> reads_by_disk_;
-  std::map<uint32_t, Penalty> penalties_;
+  std::map<uint32_t, Avoidance> avoidances_;     // By disk ID.
   TimePoint next_read_time_ = TimePoint::min();  // Under max_read_bytes_per_second.
   TimePoint quiet_time_ = TimePoint::min();      // A read after this time is logged as the start of a repair.
   TaskScope local_calls_;

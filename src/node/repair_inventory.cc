@@ -70,8 +70,7 @@ bool has_fence_quorum(const Range& range, const std::set<DiskId>& fenced_disks) 
       all_homes_fenced.reset(home.fragment_index);
     }
   }
-  return any_home_fenced.count() >= kDataFragmentCount &&
-         all_homes_fenced.count() > kFragmentCount - kDataFragmentCount;
+  return any_home_fenced.count() >= kDataFragmentCount && all_homes_fenced.count() > kParityFragmentCount;
 }
 
 Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range& range, const DiskDirectory& disks,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -121,16 +122,11 @@ Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, RepairBudget::R
 
 Task<> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {
   const DiskId disk = range_.layout[index];
-  Message<wire::WriteFragmentRequest> request{.payload = {fragment}};
-  request.body.set_disk(std::to_underlying(disk));
-  *request.body.mutable_chunk() = to_wire(chunk);
-  request.body.set_fragment_index(index);
-  request.body.set_range_version(range_.version);
   // Only a repair class replaces a fragment that exists.
-  request.body.set_traffic_class(
+  const wire::TrafficClass traffic_class =
       is_replacement ? std::clamp(traffic_class_, wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
-                     : traffic_class_);
-
+                     : traffic_class_;
+  Message<wire::WriteFragmentRequest> request{make_write_request(range_, chunk, index, traffic_class), {fragment}};
   const auto reply = co_await context_.write_fragment(disks_.at(disk), std::move(request));
   Runtime& runtime = context_.get_runtime();
   if (reply && reply->body.has_newer_range()) {

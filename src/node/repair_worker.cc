@@ -88,9 +88,7 @@ RepairWorker::~RepairWorker() = default;
 
 Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<wire::ReconcileRequest> request) {
   const wire::ReconcileRequest& body = request.body;
-  if (!wire::TrafficClass_IsValid(body.traffic_class())) {
-    co_return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown", int{body.traffic_class()});
-  }
+  CO_RETURN_IF_ERROR(check_traffic_class(body.traffic_class()));
   const JobKey key{.first = body.range().first(), .version = body.range().version(), .task_id = body.task_id()};
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Job> job, state_->find_or_start_job(key, body));
   const RepairSettings& settings = state_->context.get_settings();

@@ -81,4 +81,9 @@ Result<Range> from_wire(const wire::Range& message) {
   return range;
 }
 
+Result<> check_traffic_class(wire::TrafficClass traffic_class) {
+  if (wire::TrafficClass_IsValid(traffic_class)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown", std::to_underlying(traffic_class));
+}
+
 }  // namespace strew

@@ -16,4 +16,7 @@ ChunkId from_wire(const wire::ChunkId& message);
 Result<Chunk> from_wire(const wire::Chunk& message);
 Result<Range> from_wire(const wire::Range& message);
 
+// Returns kInvalidArgument for a class that this version does not have.
+Result<> check_traffic_class(wire::TrafficClass traffic_class);
+
 }  // namespace strew

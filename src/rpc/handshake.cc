@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "runtime/stream.h"
 #include "runtime/tls/tls_socket.h"
 
 namespace strew {
@@ -20,10 +21,8 @@ constexpr char kTlsIdentity[] = "strew";
 
 Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   const Buffer buffer = Buffer::allocate(size);
-  for (size_t offset = 0; offset < size;) {
-    CO_ASSIGN_OR_RETURN(const size_t received, co_await socket.receive(buffer.slice(offset, size - offset)));
-    offset += received;
-  }
+  StreamReader reader(socket);
+  CO_RETURN_IF_ERROR(co_await reader.read_into(buffer));
   co_return buffer;
 }
 

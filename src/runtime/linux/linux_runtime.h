@@ -35,8 +35,7 @@ class LinuxRuntime : public Runtime {
     }
   }
 
-  // Under load, the loop polls for up to this long before it sleeps. 1 ms halves the latency of a lone write, but
-  // doubles its processor time, so it is off. Turn it on where cores are spare (journal/client-path.md).
+  // Under load, the loop polls for up to this long before it sleeps. The default of 0 disables polling.
   void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
   void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
 

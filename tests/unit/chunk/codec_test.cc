@@ -103,10 +103,8 @@ TEST_P(CodecTest, NoRebuildReadsMoreThanEightFragments) {
     chunk = {kId, block_count, GetParam()};
     for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
       if (std::popcount(lost) > 4) continue;
-      size_t read_blocks = 0;
       const DecodePlan plan = plan_without(lost, get_whole_fragment_run(chunk)).value();
-      for (const BlockRuns& runs : plan.source_runs) read_blocks += to_block_mask(runs).count();
-      ASSERT_LE(read_blocks, kDataFragmentCount * chunk.get_fragment_blocks()) << lost;
+      ASSERT_LE(plan.count_source_blocks(), kDataFragmentCount * chunk.get_fragment_blocks()) << lost;
     }
   }
 }
@@ -116,8 +114,7 @@ TEST_P(CodecTest, RepairBlockCountMatchesThePlans) {
     chunk = {kId, block_count, GetParam()};
     size_t read_blocks = 0;
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      const DecodePlan plan = plan_without(1U << index, get_whole_fragment_run(chunk)).value();
-      for (const BlockRuns& runs : plan.source_runs) read_blocks += to_block_mask(runs).count();
+      read_blocks += plan_without(1U << index, get_whole_fragment_run(chunk)).value().count_source_blocks();
     }
     ASSERT_EQ(codec.count_repair_blocks(chunk), read_blocks) << block_count;
   }

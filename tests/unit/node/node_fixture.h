@@ -8,6 +8,7 @@
 #include <random>
 
 #include "chunk/fragment_format.h"
+#include "chunk/fragment_requests.h"
 #include "node/node.h"
 #include "node/superblock.h"
 #include "protocol/conversions.h"
