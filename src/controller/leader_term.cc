@@ -124,7 +124,6 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   state_.detector.record_heartbeat(request, is_registration);
   add_witness(response.machine());
   state_.journals.apply_node_heartbeat(request, response);
-  state_.placement.report_damage(request.damage_reports());
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
   CO_RETURN_IF_ERROR(co_await state_.store.sync());
   response.set_control_version(state_.store.get_control_version());

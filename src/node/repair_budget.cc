@@ -4,8 +4,6 @@
 #include <numeric>
 #include <tuple>
 
-#include "runtime/task_scope.h"
-
 namespace strew {
 
 RepairBudget::Reservation::Reservation(RepairBudget& budget, Account& account, size_t size_bytes)

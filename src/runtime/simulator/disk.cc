@@ -166,13 +166,9 @@ Result<> SimulatedDisk::execute(const Operation& operation) {
   if (!operation.is_write) {
     copy_bytes(operation.offset, data.span());
     report_failed_writes(operation.offset, data.size());
-    read_bytes_ += data.size();
-    ++read_count_;
     return {};
   }
   write_bytes(operation.offset, data.span());
-  written_bytes_ += data.size();
-  ++write_count_;
   if (write_observer_) write_observer_(operation.offset, data);
   return {};
 }

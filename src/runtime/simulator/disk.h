@@ -39,7 +39,6 @@ class SimulatedDisk {
   Result<std::unique_ptr<Device>> open();
 
   void set_faults(const DiskFaults& faults);
-  const DiskFaults& get_faults() const { return faults_; }
   void flip_bit(uint64_t offset, unsigned bit_index = 0);
   // Flips one bit of a block that is not all zeros, if there is one.
   void flip_random_bit();
@@ -57,10 +56,6 @@ class SimulatedDisk {
   // A write that returned an error with all bytes stored is reported only when it is read back.
   void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
   uint64_t get_size_bytes() const { return size_bytes_; }
-  uint64_t get_read_bytes() const { return read_bytes_; }
-  uint64_t get_written_bytes() const { return written_bytes_; }
-  uint64_t get_read_count() const { return read_count_; }
-  uint64_t get_write_count() const { return write_count_; }
   size_t get_pending_operation_count() const { return pending_.size(); }
 
  private:
@@ -93,10 +88,6 @@ class SimulatedDisk {
   uint64_t next_operation_id_ = 0;
   WriteObserver write_observer_;
   std::vector<std::pair<uint64_t, Buffer>> failed_writes_;  // Offset and data, until they are read back.
-  uint64_t read_bytes_ = 0;
-  uint64_t written_bytes_ = 0;
-  uint64_t read_count_ = 0;
-  uint64_t write_count_ = 0;
 };
 
 }  // namespace strew

@@ -123,7 +123,6 @@ class SimulatedNetwork::StreamSocket : public Socket {
   }
 
   void transmit_from(uint64_t offset) {
-    network_.sent_bytes_ += remote_->sent_offset - offset;
     while (offset < remote_->sent_offset) {
       offset += choose_segment_size(remote_->sent_offset - offset);
       network_.transmit(remote_, offset, false);

@@ -62,7 +62,6 @@ class SimulatedNetwork {
   void retransmit_all();
 
   void set_connection_observer(ConnectionObserver observer) { connection_observer_ = std::move(observer); }
-  uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
   struct Endpoint;
@@ -91,7 +90,6 @@ class SimulatedNetwork {
   std::map<std::string, Binding> bindings_;
   std::list<EndpointPointer> open_endpoints_;
   ConnectionObserver connection_observer_;
-  uint64_t sent_bytes_ = 0;
 };
 
 }  // namespace strew

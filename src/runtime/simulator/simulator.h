@@ -54,7 +54,6 @@ class SimulatedProcess : public Runtime, public SimulatedHost {
   SimulatedDisk& add_disk(const std::string& path, uint64_t size_bytes);
   // Makes a disk, possibly of another process, available at the path.
   void attach_disk(const std::string& path, SimulatedDisk& disk) { disks_[path] = &disk; }
-  void detach_disk(const std::string& path) { disks_.erase(path); }
   SimulatedDisk& get_disk(const std::string& path) { return *disks_.at(path); }
 
   // Starts a Task, or a coroutine lambda, that lasts until it finishes or the process crashes.
