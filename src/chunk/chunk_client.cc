@@ -32,13 +32,13 @@ Task<Result<BufferChain>> ChunkClient::read_chunk(Chunk chunk, uint32_t first_bl
 }
 
 void ChunkClient::delete_chunk(const ChunkId& id) {
-  components_->context.reporter.forget_chunk(id);
+  components_->context.reporter.cancel_reports(id);
   components_->context.deleter.delete_chunk(id);
 }
 
 void ChunkClient::request_check(const ChunkId& id) { components_->context.reporter.request_check(id); }
 
-uint64_t ChunkClient::get_first_unsettled_serial(VolumeId volume) const {
+uint64_t ChunkClient::get_first_unchecked_serial(VolumeId volume) const {
   return std::min(components_->context.reporter.get_first_unreported_serial(volume),
                   components_->writer.get_first_writing_serial(volume));
 }

@@ -28,7 +28,7 @@ struct ChunkClientSettings {
   Duration max_avoidance = 2s;
 
   // GC treats this share of each disk's space as taken, so that garbage leaves it free for a rebuild. It is 0 because
-  // it raises write amplification, and GC makes room during a rebuild anyway. Set it where a machine holds several
+  // it raises write amplification, and GC frees space during a rebuild anyway. Set it where a machine holds several
   // percent of the cluster and its rebuild must not wait for GC (journal/garbage-collection.md).
   uint32_t spare_capacity_percent = 0;
 

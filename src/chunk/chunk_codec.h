@@ -38,8 +38,8 @@ class ChunkCodec {
   virtual StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data) const = 0;
 
   // Chooses what to read. candidates are the distinct indexes of the readable fragments, the most preferred first;
-  // targets among them are ignored. Gives kUnavailable if they do not suffice. A code may use all of them to read fewer
-  // bytes, so list slow fragments only to reach 8. When a read fails, plan again without its fragment.
+  // targets among them are ignored. Returns kUnavailable if they do not suffice. A code may use all of them to read
+  // fewer bytes, so list slow fragments only to reach 8. When a read fails, plan again without its fragment.
   virtual Result<DecodePlan> plan_decode(const Chunk& chunk, std::span<const uint8_t> candidates, FragmentSet targets,
                                          BlockRun target_run) const = 0;
 

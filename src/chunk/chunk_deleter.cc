@@ -5,24 +5,24 @@
 namespace strew {
 namespace {
 
-constexpr size_t kRememberedDeletionCount = 16384;
+constexpr size_t kMaxRecentDeletionCount = 16384;
 constexpr size_t kMaxAttempts = 3;
 constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
 void ChunkDeleter::delete_chunk(const ChunkId& id) {
-  remember_deletion(id);
+  record_deletion(id);
   const std::optional<Range> range = view_.get_map().find_range(id.position);
   if (!range) return count_missed(kFragmentCount);
   for (const DiskId disk : range->layout) queue_delete(disk, id);
   for (const FormerHome& home : range->former_homes) queue_delete(home.disk, id);
 }
 
-void ChunkDeleter::remember_deletion(const ChunkId& id) {
+void ChunkDeleter::record_deletion(const ChunkId& id) {
   if (!recent_serials_.emplace(id.volume, id.get_serial()).second) return;
   recent_order_.emplace_back(id.volume, id.get_serial());
-  if (recent_order_.size() <= kRememberedDeletionCount) return;
+  if (recent_order_.size() <= kMaxRecentDeletionCount) return;
   recent_serials_.erase(recent_order_.front());
   recent_order_.pop_front();
 }

@@ -27,7 +27,7 @@ class ChunkDeleter {
  private:
   using VolumeSerial = std::pair<VolumeId, uint64_t>;
 
-  void remember_deletion(const ChunkId& id);
+  void record_deletion(const ChunkId& id);
   void queue_delete(DiskId disk, const ChunkId& id);
   Task<> drain_queue(DiskId disk);
   Task<bool> send_batch(DiskId disk, const std::vector<ChunkId>& chunks);

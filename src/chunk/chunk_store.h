@@ -1,4 +1,4 @@
-// What a volume needs from the chunk layer.
+// The interface of the chunk layer to volumes and gateways.
 #pragma once
 
 #include <functional>
@@ -19,7 +19,7 @@ class ChunkStore {
 
   // Stores 1 to kMaxChunkBlocks blocks; each piece of data holds whole blocks. Returns once 10 fragments are durable
   // on distinct machines. The others complete in the background or are reported to the controller. It tries a few
-  // ranges, deletes the abandoned attempts, and then gives kTooFewHomes or kNoSpace.
+  // ranges, deletes the abandoned attempts, and then returns kTooFewHomes or kNoSpace.
   virtual Task<Result<Chunk>> write_chunk(BufferChain data, wire::TrafficClass traffic_class,
                                           IdAllocator allocate_id) = 0;
 
@@ -39,7 +39,7 @@ class ChunkStore {
 
   // Returns the lowest serial of the volume's chunks that may lack a fragment without the controller having recorded
   // that, or UINT64_MAX. It covers the chunks that write_chunk has returned, and requested checks.
-  virtual uint64_t get_first_unsettled_serial(VolumeId volume) const = 0;
+  virtual uint64_t get_first_unchecked_serial(VolumeId volume) const = 0;
 
   // Predicts in constant time whether write_chunk would find a range: success, kTooFewHomes or kNoSpace.
   virtual Result<> check_writable(wire::TrafficClass traffic_class) = 0;

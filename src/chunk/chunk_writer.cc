@@ -19,7 +19,7 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
   if (chunk.code == Code::kClay) context_.runtime.count_event("chunk.clay_encoded");
   if (traffic_class != wire::TRAFFIC_CLIENT) {
     // Encoding a full chunk blocks the event loop for about 1 ms, so client requests run after each such amount.
-    const Semaphore::Permit turn = co_await background_turn_.acquire(block_count + kFixedCostBlocks);
+    const Semaphore::Permit permit = co_await background_encoding_blocks_.acquire(block_count + kFixedCostBlocks);
     co_await yield_to_io();
   }
   for (size_t attempt_count = 1;; ++attempt_count) {

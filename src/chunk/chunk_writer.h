@@ -35,7 +35,7 @@ class ChunkWriter {
   ChunkContext& context_;
   PositionChooser& chooser_;
   std::list<WriteAttempt*> finishing_;  // The oldest first.
-  Semaphore background_turn_{kMaxChunkBlocks};
+  Semaphore background_encoding_blocks_{kMaxChunkBlocks};
   TaskScope tasks_;
 };
 

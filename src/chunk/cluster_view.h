@@ -13,7 +13,7 @@ class ClusterView {
  public:
   ClusterView(Runtime& runtime, ControllerClient& controller, Duration poll_interval = 250ms);
 
-  // Polls the controller for ever.
+  // Polls the controller until it is cancelled.
   Task<> run();
   // Waits until the map covers the whole ring.
   Task<> wait_until_loaded();

@@ -6,7 +6,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxBatchReports = 256;
-// Each report may cost the controller a write to its store, so reports are collected for a moment.
+// Each report may cost the controller a write to its store, so reports are batched.
 constexpr Duration kBatchInterval = 100ms;
 constexpr Duration kRetryDelay = 500ms;
 

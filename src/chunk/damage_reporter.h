@@ -18,7 +18,7 @@ class DamageReporter {
   void report_corrupt(const ChunkId& id, size_t index) { add_damage(id, FragmentSet().set(index), true); }
   void request_check(const ChunkId& id) { add_damage(id, {}, false); }
   // Withdraws the reports about a chunk that was deleted.
-  void forget_chunk(const ChunkId& id) { unreported_.erase(id); }
+  void cancel_reports(const ChunkId& id) { unreported_.erase(id); }
 
   bool has_unreported_damage() const { return !unreported_.empty(); }
   // UINT64_MAX if there is none.
@@ -28,7 +28,7 @@ class DamageReporter {
   struct Damage {
     FragmentSet fragments;
     bool is_corrupt = false;
-    uint64_t revision = 0;  // A reply settles only the revision that its request carried.
+    uint64_t revision = 0;  // A reply acknowledges only the revision that its request carried.
   };
 
   struct SerialOrder {
@@ -47,7 +47,7 @@ class DamageReporter {
   const ChunkClientSettings& settings_;
   absl::btree_map<ChunkId, Damage, SerialOrder> unreported_;
   uint64_t last_revision_ = 0;
-  ChunkId cursor_;  // Batches take turns over all chunks, so that new reports cannot starve old ones.
+  ChunkId cursor_;  // Batches cycle through all chunks, so that new reports cannot starve old ones.
   Condition damage_added_;
   TaskScope tasks_;
 };

@@ -1,5 +1,5 @@
-// Combines the controller's view of each disk with what this client has seen of it, which is newer and is all that
-// there is while no controller answers. An observation only changes preferences, and it expires.
+// Combines the controller's view of each disk with what this client has seen of it, which is newer and is the only
+// source while no controller answers. An observation only changes preferences, and it expires.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,7 +22,7 @@ class DiskMonitor {
     return disk != nullptr && (disk->state() == wire::DISK_UP || disk->state() == wire::DISK_DRAINING);
   }
   bool is_up(DiskId disk) const { return is_up(view_.find_disk(disk)); }
-  // Whether this client has lately seen the disk fail or stall.
+  // Whether this client has recently seen the disk fail or stall.
   bool is_avoided(DiskId disk, Access access, TimePoint now) const;
   bool is_healthy(DiskId disk, Access access, TimePoint now) const {
     return is_up(disk) && !is_avoided(disk, access, now);

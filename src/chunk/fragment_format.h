@@ -44,7 +44,7 @@ void copy_blocks(std::span<const uint8_t* const> blocks, size_t first_block, uin
 // Writes the checksum of each stored block. stored holds whole stored blocks, the first of which is first_block.
 void write_block_checksums(const ChunkId& id, size_t fragment_index, uint32_t first_block, MutableBytes stored);
 
-// Gives kCorrupt unless stored is exactly the blocks of the runs, in order, with valid checksums.
+// Returns kCorrupt unless stored is exactly the blocks of the runs, in order, with valid checksums.
 Result<> verify_stored_blocks(const ChunkId& id, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored);
 // As verify_stored_blocks, for a whole fragment.
 Result<> verify_stored_fragment(const Chunk& chunk, size_t fragment_index, Bytes stored);

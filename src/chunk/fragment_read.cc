@@ -165,7 +165,7 @@ void FragmentRead::mark_late_fetches() {
   }
 }
 
-// A disk is blamed only if the others were faster. Under overload the direct read wins, and no disk is avoided.
+// A disk is avoided only if the others were faster. Under overload the direct read finishes first, and none is.
 void FragmentRead::record_abandoned_fetches() {
   for (const Fetch& fetch : fetches_) {
     if (fetch.state != State::kLate) continue;

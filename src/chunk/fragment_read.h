@@ -2,7 +2,7 @@
 //
 // A healthy target is read directly. If it is not healthy, fails or is late, the blocks are reconstructed, and
 // whichever finishes first is returned. A source that fails or is late is replaced in the same way. Unhealthy disks are
-// the last resort, so a wrong opinion of a disk costs time but never a read. Only verified blocks are returned or
+// read last, so a wrong health estimate delays a read but never fails it. Only verified blocks are returned or
 // decoded.
 #pragma once
 
@@ -19,7 +19,7 @@ class FragmentRead {
   FragmentRead(ChunkContext& context, HedgePolicy& policy, const Chunk& chunk, const Range& range, size_t target_index,
                BlockRun run, wire::TrafficClass traffic_class);
 
-  // Returns the stored blocks. Gives kNotFound, kCorrupt or kUnavailable.
+  // Returns the stored blocks. Returns kNotFound, kCorrupt or kUnavailable.
   Task<Result<Buffer>> run();
 
   // Whether some fragment was absent from all of its homes.
@@ -30,7 +30,7 @@ class FragmentRead {
   struct Fetch {
     State state = State::kIdle;
     bool was_hedge_denied = false;
-    DiskId disk{};  // The home being asked.
+    DiskId disk{};  // The home being read.
     TimePoint start_time;
     FetchedBlocks blocks;  // Also those of earlier requests.
   };

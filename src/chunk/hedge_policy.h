@@ -27,7 +27,7 @@ class HedgePolicy {
     percentile_seconds_ = std::max(percentile_seconds_, kMinPercentileSeconds);
   }
 
-  // Earns budget. Called once for each read that a caller asks for.
+  // Adds to the budget. Called once for each read of a caller.
   void record_request() { budget_reads_ = std::min(budget_reads_ + kBudgetPerRequest, kMaxBudgetReads); }
 
   bool try_spend_budget(size_t read_count) {

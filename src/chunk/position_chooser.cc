@@ -10,7 +10,8 @@ namespace {
 
 // Sampling stops at this many ranges that have 12 healthy disks, or at kMaxSampleCount.
 constexpr size_t kComparedRangeCount = 4;
-// On a nearly full cluster an even fill is worth more comparisons, because GC works to keep room on the fullest disks.
+// On a nearly full cluster an even fill is worth more comparisons, because GC works to keep free space on the fullest
+// disks.
 constexpr size_t kComparedRangeCountWhenFull = 24;
 constexpr double kNearlyFullFreeFraction = 0.05;
 constexpr size_t kMaxSampleCount = 64;
@@ -37,19 +38,19 @@ class PositionChooser::Search {
     max_up_count_ = std::max(max_up_count_, rating.up_count);
     if (rating.usable.count() < kWriteQuorum) return;
     if (traffic_class_ == wire::TRAFFIC_CLIENT && rating.usable.count() < rating.up_count) return;
-    if (rating.healthy_count == kFragmentCount) ++perfect_count_;
+    if (rating.healthy_count == kFragmentCount) ++healthy_range_count_;
     if (best_ && rating.get_rank() <= best_rating_.get_rank()) return;
     best_ = WriteTarget{.range = range, .usable = rating.usable};
     best_rating_ = rating;
   }
 
   bool has_target() const { return best_.has_value(); }
-  size_t get_perfect_count() const { return perfect_count_; }
+  size_t get_healthy_range_count() const { return healthy_range_count_; }
 
   Result<WriteTarget> take_result() {
     if (best_) return std::move(*best_);
     if (max_up_count_ >= kWriteQuorum) {
-      return make_error(ErrorCode::kNoSpace, "the cluster is full: no placement range has room on its disks");
+      return make_error(ErrorCode::kNoSpace, "the cluster is full: no placement range has free space on its disks");
     }
     return make_error(ErrorCode::kTooFewHomes, "only {} of a range's {} disks are up, and a write needs {}",
                       max_up_count_, kFragmentCount, kWriteQuorum);
@@ -90,7 +91,7 @@ class PositionChooser::Search {
   std::optional<WriteTarget> best_;
   Rating best_rating_;
   size_t max_up_count_ = 0;
-  size_t perfect_count_ = 0;
+  size_t healthy_range_count_ = 0;
 };
 
 Result<WriteTarget> PositionChooser::choose_target(wire::TrafficClass traffic_class, uint64_t fragment_bytes) {
@@ -100,7 +101,7 @@ Result<WriteTarget> PositionChooser::choose_target(wire::TrafficClass traffic_cl
   Search search(context_, traffic_class, fragment_bytes);
   const size_t compared_count =
       free_fraction_ < kNearlyFullFreeFraction ? kComparedRangeCountWhenFull : kComparedRangeCount;
-  for (size_t count = 0; count < kMaxSampleCount && search.get_perfect_count() < compared_count; ++count) {
+  for (size_t count = 0; count < kMaxSampleCount && search.get_healthy_range_count() < compared_count; ++count) {
     search.consider_position(draw_position());
   }
   if (!search.has_target()) search.consider_position(state.last_position);

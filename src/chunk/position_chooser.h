@@ -1,8 +1,8 @@
 // Chooses the ring position, and so the 12 disks, of a new chunk.
 //
 // It takes the best of a few random ranges: most usable disks first, then most that this client has no reason to avoid,
-// then the emptiest. A range needs 10 usable disks. A client write also needs room on every disk that is up, because
-// repair would otherwise store its missing fragments in the reserves.
+// then the emptiest. A range needs 10 usable disks. A client write also needs free space on every disk that is up,
+// because repair would otherwise store its missing fragments in the reserves.
 #pragma once
 
 #include "chunk/chunk_context.h"
@@ -12,17 +12,17 @@ namespace strew {
 struct WriteTarget {
   RingPosition position = 0;
   Range range;
-  FragmentSet usable;  // The fragments whose disk is up and has room.
+  FragmentSet usable;  // The fragments whose disk is up and has free space.
 };
 
 class PositionChooser {
  public:
   explicit PositionChooser(ChunkContext& context) : context_(context) {}
 
-  // Gives kTooFewHomes or kNoSpace.
+  // Returns kTooFewHomes or kNoSpace.
   Result<WriteTarget> choose_target(wire::TrafficClass traffic_class, uint64_t fragment_bytes);
 
-  // These two are recomputed only now and then. ChunkStore describes them.
+  // These two cache their results for 100 ms. ChunkStore describes them.
   Result<> check_writable(wire::TrafficClass traffic_class);
   double get_free_fraction();
 

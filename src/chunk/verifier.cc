@@ -67,7 +67,7 @@ class Verifier {
       if (failures.empty()) break;
       runtime_.count_event("verify.chunk_rechecked", failures.size());
       co_await sleep_for(settings_.recheck_delay);
-      silent_until_.clear();
+      unresponsive_until_.clear();
       CO_ASSIGN_OR_RETURN(chunks, co_await list_chunks(volume));
       std::erase_if(chunks, [&](const Chunk& chunk) { return !failures.contains(chunk.id); });
       report_.dropped_chunk_count += failures.size() - chunks.size();
@@ -179,8 +179,9 @@ class Verifier {
   Task<Result<Buffer>> read_fragment(const Chunk& chunk, size_t index, DiskId disk) {
     const wire::DiskInfo* info = view_.find_disk(disk);
     if (info == nullptr) co_return make_error(ErrorCode::kNotFound, "the disk is unknown");
-    // Without this, each chunk on a silent disk would cost a whole timeout.
-    if (const auto entry = silent_until_.find(disk); entry != silent_until_.end() && runtime_.now() < entry->second) {
+    // Without this, each chunk on an unresponsive disk would cost a whole timeout.
+    if (const auto entry = unresponsive_until_.find(disk);
+        entry != unresponsive_until_.end() && runtime_.now() < entry->second) {
       co_return make_error(ErrorCode::kTimeout, "the disk did not answer an earlier read");
     }
     const auto request =
@@ -192,7 +193,7 @@ class Verifier {
     const auto reply = co_await retry_while_busy(kFirstBusyBackoff, settings_.read_timeout / 2, [&] {
       return rpc_.call(kReadFragment, info->address(), request, options);
     });
-    if (has_error(reply, ErrorCode::kTimeout)) silent_until_[disk] = runtime_.now() + settings_.read_timeout;
+    if (has_error(reply, ErrorCode::kTimeout)) unresponsive_until_[disk] = runtime_.now() + settings_.read_timeout;
     if (!reply) co_return std::unexpected(reply.error());
     Buffer stored = flatten(reply->payload);
     report_.read_bytes += stored.size();
@@ -218,7 +219,7 @@ class Verifier {
   const VerifierSettings settings_;
   ClusterView view_;
   Semaphore chunk_slots_;
-  std::map<DiskId, TimePoint> silent_until_;
+  std::map<DiskId, TimePoint> unresponsive_until_;
   VerifyReport report_;
 };
 

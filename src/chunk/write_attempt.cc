@@ -119,7 +119,7 @@ void WriteAttempt::record_failure(size_t index, const Error& error) {
   const DiskId disk = range_.layout[index];
   if (error.code == ErrorCode::kNoSpace) {
     full_.set(index);
-    // The disk has no room for this class. Classes with a smaller reserve may still use it.
+    // The disk has no free space for this class. Classes with a smaller reserve may still use it.
     const uint64_t capacity_bytes = context_.view.find_disk(disk)->capacity_bytes();
     const uint64_t reserved_bytes = std::min(capacity_bytes, get_reserved_bytes(capacity_bytes, traffic_class_));
     context_.monitor.record_used_bytes(disk, capacity_bytes - reserved_bytes);

@@ -15,13 +15,13 @@ class WriteAttempt {
   WriteAttempt(ChunkContext& context, const Chunk& chunk, WriteTarget target, wire::TrafficClass traffic_class,
                StoredFragments fragments);
 
-  // Waits until 10 fragments are durable on distinct machines, or cannot become so. Gives kTooFewHomes or kNoSpace.
+  // Waits until 10 fragments are durable on distinct machines, or cannot become so. Returns kTooFewHomes or kNoSpace.
   Task<Result<>> wait_for_quorum();
   // After the quorum: waits for the other healthy disks, about as long as the quorum took.
   Task<> wait_for_stragglers();
-  // Returns when a fragment has settled, or after a short time.
+  // Returns when a fragment write has ended, or after 100 ms.
   Task<> wait_for_change();
-  // Gives up on the fragments that are pending.
+  // Cancels the pending fragment writes.
   void abandon_pending();
 
   const Chunk& get_chunk() const { return chunk_; }

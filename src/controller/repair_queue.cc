@@ -366,7 +366,7 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
   RepairDispatch task{.first = item.range.first, .executor_disk = item.executor_disk};
   task.request.set_task_id(item.task_id);
   *task.request.mutable_range() = to_wire(item.range);
-  task.request.set_spare_source_mask(choose_spare_sources(item).to_ulong());
+  task.request.set_avoided_source_mask(choose_avoided_sources(item).to_ulong());
   task.request.set_scrub(item.is_scrub_due || item.active_damage.needs_scrub);
   for (const ChunkId& chunk : item.active_damage.corrupt_chunks) *task.request.add_scrub_chunks() = to_wire(chunk);
   const auto add_disk = [&](DiskId disk) {
@@ -381,7 +381,7 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
 
 // Layouts are random, so some machines share more ranges with a failed disk than others. Each task decodes from the 8
 // that have been asked for the least.
-FragmentSet RepairQueue::choose_spare_sources(const RepairItem& item) {
+FragmentSet RepairQueue::choose_avoided_sources(const RepairItem& item) {
   const RangeAssessment assessment = assess_range(item.range, context_.disks);
   if (assessment.rebuilding.none()) return {};
   const auto get_source_bytes = [&](size_t index) -> uint64_t& {
@@ -398,13 +398,13 @@ FragmentSet RepairQueue::choose_spare_sources(const RepairItem& item) {
                                 : (kReedSolomonReadAmplification - item.read_amplification) /
                                       (kReedSolomonReadAmplification - kClayReadAmplification);
   const auto stored_bytes = static_cast<double>(item.stored_bytes.value_or(0));
-  FragmentSet spare;
+  FragmentSet avoided;
   for (size_t rank = 0; rank < sources.size(); ++rank) {
-    spare[sources[rank].second] = rank >= kDataFragmentCount;
+    avoided[sources[rank].second] = rank >= kDataFragmentCount;
     const double read_share = clay_share / 4 + (rank < kDataFragmentCount ? 1 - clay_share : 0);
     get_source_bytes(sources[rank].second) += static_cast<uint64_t>(read_share * stored_bytes);
   }
-  return spare;
+  return avoided;
 }
 
 std::optional<wire::TrafficClass> RepairQueue::get_traffic_class(const RepairDispatch& task) const {

@@ -145,7 +145,7 @@ class RepairQueue {
 
   bool has_task_slot(MachineId machine, uint8_t priority) const;
   RepairDispatch begin_task(RepairItem& item);
-  FragmentSet choose_spare_sources(const RepairItem& item);
+  FragmentSet choose_avoided_sources(const RepairItem& item);
   // Returns whether the task did all that can be done now.
   bool apply_response(RepairItem& item, const wire::ReconcileResponse& response);
   void commit_moves(RepairItem& item, FragmentSet complete);

@@ -41,7 +41,7 @@ void append_values(std::vector<uint8_t>& output, const Values&... values) {
   ((store_value(output.data() + offset, values), offset += sizeof(values)), ...);
 }
 
-// Reading past the end gives zeros and sets has_overrun, so a parser checks once per record.
+// Reading past the end returns zeros and sets has_overrun, so a parser checks once per record.
 class ByteReader {
  public:
   explicit ByteReader(Bytes input) : input_(input) {}

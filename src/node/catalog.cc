@@ -131,7 +131,7 @@ Task<Result<>> Catalog::write_log() {
   while (true) {
     while (batches_.empty()) co_await batch_added_.wait();
     co_await defer_until_idle();
-    CO_RETURN_IF_ERROR(co_await make_room_in_log());
+    CO_RETURN_IF_ERROR(co_await switch_log_if_needed());
     const Batch batch = std::move(batches_.front());
     batches_.pop_front();
     const Bytes payload = batch.records;
@@ -144,7 +144,7 @@ Task<Result<>> Catalog::write_log() {
 }
 
 // Switches to the other log and starts a checkpoint when this log would take longer to load than a checkpoint.
-Task<Result<>> Catalog::make_room_in_log() {
+Task<Result<>> Catalog::switch_log_if_needed() {
   const bool is_full = log_.get_free_sector_count() < kMaxLogCommitSectors;
   while (superblock_.get().is_other_log_in_use != 0) {
     if (!is_full) co_return {};
@@ -205,11 +205,11 @@ uint64_t Catalog::get_record_budget_bytes() const {
 }
 
 // Fragments leave an eighth of the budget, so that a disk that is full of small fragments can still be fenced.
-bool Catalog::has_room_for_fragment() const {
+bool Catalog::has_capacity_for_fragment() const {
   return state_.fragments.get_encoded_bytes() + state_.fences.get_encoded_bytes() < get_record_budget_bytes() * 7 / 8;
 }
 
-bool Catalog::has_room_for_fence() const {
+bool Catalog::has_capacity_for_fence() const {
   return state_.fragments.get_encoded_bytes() + state_.fences.get_encoded_bytes() < get_record_budget_bytes();
 }
 

@@ -25,7 +25,7 @@ class Catalog {
   Catalog(DiskIo& io, SuperblockStore& superblock, const DiskSettings& settings)
       : io_(io), superblock_(superblock), settings_(settings), scope_(io.get_runtime()) {}
 
-  // Precedes every other call. Gives kCorrupt rather than a state that may lack a durable record.
+  // Precedes every other call. Returns kCorrupt rather than a state that may lack a durable record.
   Task<Result<>> open();
 
   // Returns a ticket for sync.
@@ -42,8 +42,8 @@ class Catalog {
   uint64_t get_capacity_bytes() const { return areas_.data.sector_count * kSectorBytes; }
   uint64_t get_free_bytes() const { return allocator_.get_free_sector_count() * kSectorBytes; }
   // Whether a checkpoint would still fit in its slot with one more such record.
-  bool has_room_for_fragment() const;
-  bool has_room_for_fence() const;
+  bool has_capacity_for_fragment() const;
+  bool has_capacity_for_fence() const;
 
  private:
   // The records of one commit.
@@ -55,7 +55,7 @@ class Catalog {
   Task<Result<CommitRegion>> replay_region(DiskExtent area, Superblock::Region region, uint64_t max_commit_sectors);
   Task<Result<>> rebuild_allocator();
   Task<Result<>> write_log();
-  Task<Result<>> make_room_in_log();
+  Task<Result<>> switch_log_if_needed();
   Task<Result<>> write_checkpoint();
   uint64_t get_record_budget_bytes() const;
 

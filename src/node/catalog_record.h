@@ -71,7 +71,7 @@ struct LaneRecord {
   bool operator==(const LaneRecord&) const = default;
 };
 
-// The lanes that are retired for ever: those below next_lane that are not in live_lanes.
+// The lanes that are permanently retired: those below next_lane that are not in live_lanes.
 struct LaneFloor {
   LaneId next_lane{};
   std::vector<LaneId> live_lanes;  // Ascending.
@@ -91,7 +91,7 @@ using CatalogRecord =
     std::variant<FragmentRecord, FragmentKey, FenceRecord, SegmentRecord, LaneRecord, LaneFloor, LaneDamageRecord>;
 
 void encode_record(const CatalogRecord& record, std::vector<uint8_t>& output);
-// Gives kCorrupt for a malformed record.
+// Returns kCorrupt for a malformed record.
 Result<CatalogRecord> decode_record(ByteReader& reader);
 
 }  // namespace strew

@@ -42,7 +42,7 @@ DiskExtents apply_fields(CatalogState& state, const LaneDamageRecord& record) {
   return {};
 }
 
-bool lies_within(const CatalogRecord& record, DiskExtent area) {
+bool is_within_area(const CatalogRecord& record, DiskExtent area) {
   const auto is_within = [&](const DiskExtent& extent) {
     return extent.first_sector >= area.first_sector && extent.get_end_sector() <= area.get_end_sector();
   };
@@ -63,7 +63,7 @@ Result<> CatalogState::replay(Bytes records, DiskExtent data_area) {
   for (ByteReader reader(records); !reader.is_at_end();) {
     const Result<CatalogRecord> record = decode_record(reader);
     if (!record) return std::unexpected(record.error());
-    if (!lies_within(*record, data_area)) {
+    if (!is_within_area(*record, data_area)) {
       return make_error(ErrorCode::kCorrupt, "a catalog record refers to sectors outside the data area");
     }
     apply(*record);

@@ -1,4 +1,4 @@
-// What the catalog's records add up to. It does no I/O.
+// The state that results from applying the catalog's records. It does no I/O.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,7 +14,7 @@ namespace strew {
 struct CatalogState {
   // Returns the extents that the record makes unreferenced.
   DiskExtents apply(const CatalogRecord& record);
-  // Applies the encoded records. Gives kCorrupt if one is malformed or refers to sectors outside data_area.
+  // Applies the encoded records. Returns kCorrupt if one is malformed or refers to sectors outside data_area.
   Result<> replay(Bytes records, DiskExtent data_area);
   // Returns records that recreate everything except the fragments.
   std::vector<CatalogRecord> make_snapshot_without_fragments() const;

@@ -17,8 +17,8 @@ struct CommitRegion {
   uint64_t get_free_sector_count() const { return count_sectors(extents) - end_sector; }
 };
 
-// Passes each intact commit to visit and sets region.end_sector. Gives kCorrupt if the region is damaged or ends before
-// min_sector_count, and otherwise the first error of the device or of visit.
+// Passes each intact commit to visit and sets region.end_sector. Returns kCorrupt if the region is damaged or ends
+// before min_sector_count, and otherwise the first error of the device or of visit.
 Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sector_count, uint64_t max_commit_sectors,
                               std::function<Result<>(const Commit&)> visit);
 

@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-// A process that was just killed may hold the device for a moment longer.
+// A process that was just killed may still hold the device.
 constexpr Duration kOpenGracePeriod = 1s;
 constexpr Duration kFirstOpenRetryDelay = 100ms;
 constexpr Duration kOpenRetryDelay = 2s;

@@ -21,7 +21,7 @@ class Disk {
        std::function<void(Disk&)> on_change);
   void start() { scope_.spawn(run()); }
 
-  // Both give kIo for a failed disk, and kUnavailable for one that is not yet in that state.
+  // Both return kIo for a failed disk, and kUnavailable for one that is not yet in that state.
   Result<> check_open() const;
   Result<> check_registered() const;
   bool is_opening() const { return !is_open_ && failure_.empty(); }

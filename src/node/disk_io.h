@@ -1,4 +1,4 @@
-// The one path to a disk's device: addresses it by extents, schedules the I/O and remembers a failure.
+// The one path to a disk's device: addresses it by extents, schedules the I/O and records a failure.
 //
 // Invariant: after the first error, every operation fails, including those that were in progress.
 #pragma once
@@ -32,9 +32,9 @@ class DiskIo {
   Task<Result<>> check_presence();
 
   void fail(const Error& error);
-  // Runs a background task of the disk. If it gives an error, fails the disk and wakes those who wait for its work.
+  // Runs a background task of the disk. If it returns an error, fails the disk and notifies waiters.
   Task<> fail_on_error(Task<Result<>> task, Condition& waiters);
-  // Gives kIo once the disk has failed.
+  // Returns kIo once the disk has failed.
   const Result<>& get_status() const { return status_; }
 
   uint64_t generate_nonce();

@@ -16,7 +16,7 @@ class DiskSet {
   DiskSet(Runtime& runtime, const NodeSettings& settings);
   void start();
 
-  // Gives kIo for a failed or unknown disk, and kUnavailable while an unknown one may be about to appear.
+  // Returns kIo for a failed or unknown disk, and kUnavailable while an unknown one may be about to appear.
   Result<Disk*> find_open_disk(DiskId id) const;
   Result<Disk*> find_registered_disk(DiskId id) const;
 

@@ -61,7 +61,7 @@ DiskExtents FragmentIndex::get_extents(const FragmentEntry& entry) const {
       {uint64_t{entry.first_sector_high} << 32 | entry.first_sector_low, count_fragment_sectors(entry.get_chunk())}};
 }
 
-// Forgets the extents of an entry that is about to be removed or overwritten, and returns them.
+// Removes the extents of an entry that is about to be removed or overwritten, and returns them.
 DiskExtents FragmentIndex::take_extents(const FragmentEntry& entry) {
   DiskExtents extents = get_extents(entry);
   if (entry.is_split) split_extents_.erase(entry.get_key());

@@ -132,7 +132,7 @@ Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::T
     return make_error(ErrorCode::kNoSpace, "the disk has {} free bytes, of which {} are reserved",
                       catalog_.get_free_bytes(), reserved_bytes);
   }
-  if (!catalog_.has_room_for_fragment()) {
+  if (!catalog_.has_capacity_for_fragment()) {
     io_.get_runtime().count_event("fragments.catalog_full");
     return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fragments",
                       get_index().get_fragment_count());
@@ -193,7 +193,7 @@ Result<> FragmentStore::raise_fence(const Range& range) {
     return make_error(ErrorCode::kInvalidArgument, "the range has {} former homes, more than {}",
                       range.former_homes.size(), kMaxFormerHomes);
   }
-  if (!catalog_.has_room_for_fence() && !get_fences().covers({range.first, range.last})) {
+  if (!catalog_.has_capacity_for_fence() && !get_fences().covers({range.first, range.last})) {
     io_.get_runtime().count_event("fragments.catalog_full");
     return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fences",
                       get_fences().get_pieces().size());

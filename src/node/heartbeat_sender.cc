@@ -18,7 +18,7 @@ bool belongs_to_other_cluster(const Disk& disk, std::string_view cluster_id) {
 
 Task<> HeartbeatSender::run() {
   Event& disk_changed = disks_.get_change_event();
-  // Disks that open promptly register together.
+  // Disks that open within one heartbeat interval register together.
   const TimePoint first_deadline = runtime_.now() + settings_.heartbeat_interval;
   while (std::ranges::any_of(disks_.get_disks(), &Disk::is_opening) && co_await disk_changed.wait(first_deadline)) {
     disk_changed.reset();

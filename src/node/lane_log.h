@@ -56,7 +56,7 @@ class LaneLog {
   void enqueue(SliceKey key, Buffer slice);
   // Waits until each slice enqueued so far is durable, or was discarded because the disk is full.
   Task<Result<>> flush();
-  // A corrupt slice gives kCorrupt in its element. The segments must not be deleted meanwhile.
+  // A corrupt slice returns kCorrupt in its element. The segments must not be deleted meanwhile.
   Task<Result<std::vector<Result<Buffer>>>> read(std::vector<SliceLocation> locations,
                                                  wire::TrafficClass traffic_class);
 

@@ -19,7 +19,7 @@ void RepairBudget::Reservation::release() {
   std::exchange(budget_, nullptr)->wake_next_request();
 }
 
-bool RepairBudget::has_room(Priority priority, size_t size_bytes) const {
+bool RepairBudget::has_capacity(Priority priority, size_t size_bytes) const {
   const size_t reserved_bytes =
       std::reduce(reserved_bytes_.begin(), reserved_bytes_.begin() + std::to_underlying(priority) + 1);
   return reserved_bytes == 0 || reserved_bytes + size_bytes <= get_capacity_bytes_();
@@ -34,7 +34,7 @@ Task<RepairBudget::Reservation> RepairBudget::reserve(Account& account, size_t s
     Request& next = find_next_request();
     if (&next != &request) {
       next.is_next.notify_all();
-    } else if (has_room(account.priority, size_bytes)) {
+    } else if (has_capacity(account.priority, size_bytes)) {
       co_return Reservation(*this, account, size_bytes);
     }
     co_await request.is_next.wait();

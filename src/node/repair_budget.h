@@ -54,7 +54,7 @@ class RepairBudget {
   };
 
   Request& find_next_request();
-  bool has_room(Priority priority, size_t size_bytes) const;
+  bool has_capacity(Priority priority, size_t size_bytes) const;
 
   std::function<size_t()> get_capacity_bytes_;
   std::array<size_t, kPriorityCount> reserved_bytes_{};

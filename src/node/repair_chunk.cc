@@ -6,10 +6,10 @@
 namespace strew {
 namespace {
 
-// The controller's advice outweighs this much load, since one node's reads say little about a source in a large
+// The controller's hint outweighs this much load, since one node's reads say little about a source in a large
 // cluster.
-constexpr uint64_t kSpareSourceLoad = 3;
-// Giving up one source of a Clay repair triples its bytes, so it waits this many times longer.
+constexpr uint64_t kAvoidedSourceLoad = 3;
+// Abandoning one source of a Clay repair triples its bytes, so it waits this many times longer.
 constexpr int kPartialReadHedgeFactor = 3;
 
 }  // namespace
@@ -31,7 +31,7 @@ FragmentSet find_missing_fragments(const Layout& layout, const ChunkInventory& i
 }
 
 ChunkRebuilder::ChunkRebuilder(RepairContext& context, const Layout& layout, const DiskDirectory& disks,
-                               const ChunkInventory& inventory, FragmentSet writable, FragmentSet spare_sources,
+                               const ChunkInventory& inventory, FragmentSet writable, FragmentSet avoided_sources,
                                const wire::TrafficClass& traffic_class)
     : context_(context),
       layout_(layout),
@@ -49,8 +49,8 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, const Layout& layout, con
     // A draining disk is always busy. Decoding in its place would multiply the reads of work that is not urgent.
     const bool must_copy =
         traffic_class == wire::TRAFFIC_REBALANCE && source.copies.front()->state() == wire::DISK_DRAINING;
-    source.is_slow = !must_copy && context.is_last_choice(*source.copies.front());
-    const uint64_t load = context.get_load(*source.copies.front()) + (spare_sources[index] ? kSpareSourceLoad : 0);
+    source.is_slow = !must_copy && context.is_avoided(*source.copies.front());
+    const uint64_t load = context.get_load(*source.copies.front()) + (avoided_sources[index] ? kAvoidedSourceLoad : 0);
     // The random low bits break ties, so that equal loads do not favor low indexes.
     source.load = load << 16 | (context.get_runtime().generate_random() & 0xffff);
   }
@@ -70,7 +70,7 @@ Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub) {
     }
     const size_t source_count = plan.decode ? plan.decode->sources.count() : 0;
     const bool is_partial_read = source_count > kDataFragmentCount;
-    // Partial reads are given up only once 8 sources have answered, because fewer cannot replace the others.
+    // Partial reads are abandoned only once 8 sources have answered, because fewer cannot replace the others.
     const bool can_hedge = completed_read_count_ >= (is_partial_read ? kDataFragmentCount : running_read_count_);
     if (hedge_time == kNoDeadline && can_hedge) {
       const int factor = is_partial_read ? kPartialReadHedgeFactor : 1;
@@ -155,7 +155,7 @@ Task<> ChunkRebuilder::read_source(size_t index, BlockRuns runs) {
   needs_plan_ |= !data || source.is_slow;
   if (data) {
     ++completed_read_count_;
-    if (!source.is_slow) context_.clear_penalty(*source.copies.front());
+    if (!source.is_slow) context_.clear_avoidance(*source.copies.front());
     source.blocks.add(std::move(runs), std::move(*data));
   } else {
     record_read_failure(index, data.error().code);
@@ -170,7 +170,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
   source.blocks = {};
   if (code != ErrorCode::kCorrupt && code != ErrorCode::kNotFound) {
     context_.get_runtime().count_event("repair.source_unreachable");
-    context_.penalize_disk(disk);
+    context_.avoid_disk(disk);
     source.has_unreachable_copy = true;
     result_.unreachable_disks.insert(DiskId{disk.id()});
     return;
@@ -190,7 +190,7 @@ void ChunkRebuilder::hedge_running_reads() {
   for (Source& source : sources_) {
     if (!source.is_reading || source.is_slow) continue;
     context_.get_runtime().count_event("repair.read_hedged");
-    context_.penalize_disk(*source.copies.front());
+    context_.avoid_disk(*source.copies.front());
     source.is_slow = true;
   }
 }

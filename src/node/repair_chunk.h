@@ -23,7 +23,7 @@ class ChunkRebuilder {
  public:
   // The references must outlive it. Only the layout members in writable get fragments.
   ChunkRebuilder(RepairContext& context, const Layout& layout, const DiskDirectory& disks,
-                 const ChunkInventory& inventory, FragmentSet writable, FragmentSet spare_sources,
+                 const ChunkInventory& inventory, FragmentSet writable, FragmentSet avoided_sources,
                  const wire::TrafficClass& traffic_class);
 
   // With is_scrub, it also reads every fragment in the layout.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kFirstBusyBackoff = 20ms;
 constexpr Duration kMaxBusyBackoff = 2s;
-constexpr Duration kQuietPeriod = 10s;
+constexpr Duration kIdlePeriod = 10s;
 
 size_t get_count(const std::map<uint32_t, size_t>& counts, uint32_t key) {
   const auto entry = counts.find(key);
@@ -63,12 +63,12 @@ Task<> RepairContext::wait_for_rate_limit(size_t size_bytes) {
 Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, ChunkId id, size_t fragment_index,
                                                   BlockRuns runs, wire::TrafficClass traffic_class) {
   if (traffic_class != wire::TRAFFIC_SCRUB &&
-      std::exchange(quiet_time_, runtime_.now() + kQuietPeriod) < runtime_.now()) {
+      std::exchange(idle_start_time_, runtime_.now() + kIdlePeriod) < runtime_.now()) {
     runtime_.get_logger().info("repair_reads_started");
   }
   ++reads_by_machine_[disk.machine()];
   ++reads_by_disk_[disk.id()];
-  const ScopeExit uncount([this, machine = disk.machine(), disk_id = disk.id()] {
+  const ScopeExit decrement_counts([this, machine = disk.machine(), disk_id = disk.id()] {
     --reads_by_machine_[machine];
     --reads_by_disk_[disk_id];
   });
@@ -102,16 +102,16 @@ size_t RepairContext::get_load(const wire::DiskInfo& disk) const {
   return get_count(reads_by_machine_, disk.machine()) + get_count(reads_by_disk_, disk.id());
 }
 
-bool RepairContext::is_last_choice(const wire::DiskInfo& disk) const {
+bool RepairContext::is_avoided(const wire::DiskInfo& disk) const {
   if (disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) return true;
   const auto avoidance = avoidances_.find(disk.id());
   return avoidance != avoidances_.end() && avoidance->second.is_active(runtime_.now());
 }
 
-void RepairContext::penalize_disk(const wire::DiskInfo& disk) {
-  avoidances_[disk.id()].try_start(runtime_.now(), settings_.min_source_penalty, settings_.max_source_penalty);
+void RepairContext::avoid_disk(const wire::DiskInfo& disk) {
+  avoidances_[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
 }
 
-void RepairContext::clear_penalty(const wire::DiskInfo& disk) { avoidances_.erase(disk.id()); }
+void RepairContext::clear_avoidance(const wire::DiskInfo& disk) { avoidances_.erase(disk.id()); }
 
 }  // namespace strew

@@ -27,10 +27,10 @@ class RepairContext {
 
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk) const;
-  // True if the disk is not up, or was slow or unreachable a moment ago.
-  bool is_last_choice(const wire::DiskInfo& disk) const;
-  void penalize_disk(const wire::DiskInfo& disk);
-  void clear_penalty(const wire::DiskInfo& disk);
+  // True if the disk is not up, or was recently slow or unreachable.
+  bool is_avoided(const wire::DiskInfo& disk) const;
+  void avoid_disk(const wire::DiskInfo& disk);
+  void clear_avoidance(const wire::DiskInfo& disk);
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc() { return rpc_; }
@@ -55,9 +55,9 @@ class RepairContext {
   RepairPacer pacer_{runtime_, settings_.min_read_bytes_per_second};
   std::map<uint32_t, size_t> reads_by_machine_;
   std::map<uint32_t, size_t> reads_by_disk_;
-  std::map<uint32_t, Avoidance> avoidances_;     // By disk ID.
-  TimePoint next_read_time_ = TimePoint::min();  // Under max_read_bytes_per_second.
-  TimePoint quiet_time_ = TimePoint::min();      // A read after this time is logged as the start of a repair.
+  std::map<uint32_t, Avoidance> avoidances_;      // By disk ID.
+  TimePoint next_read_time_ = TimePoint::min();   // Under max_read_bytes_per_second.
+  TimePoint idle_start_time_ = TimePoint::min();  // A read after this time is logged as the start of a repair.
   TaskScope local_calls_;
 };
 

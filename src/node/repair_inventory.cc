@@ -30,7 +30,7 @@ Result<> append_page(const wire::FenceRangeResponse& page, const Range& range, D
 
 Task<Result<DiskListing>> fence_and_list_disk(RepairContext& context, const Range& range, const wire::DiskInfo& disk) {
   const RepairSettings& settings = context.get_settings();
-  const Duration timeout = context.is_last_choice(disk) ? settings.suspect_fence_timeout : settings.fence_timeout;
+  const Duration timeout = context.is_avoided(disk) ? settings.suspect_fence_timeout : settings.fence_timeout;
   DiskListing listing{.disk = DiskId{disk.id()}};
   wire::FenceRangeRequest request;
   request.set_disk(disk.id());

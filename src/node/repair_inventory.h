@@ -28,7 +28,7 @@ std::set<DiskId> list_homes(const Range& range);
 // True if listings of the fenced disks are enough to reconcile the range.
 bool has_fence_quorum(const Range& range, const std::set<DiskId>& fenced_disks);
 
-// Disks that do not answer are left out. Gives kConflict if one has seen a newer version of the range.
+// Disks that do not answer are left out. Returns kConflict if one has seen a newer version of the range.
 Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range& range, const DiskDirectory& disks,
                                             bool includes_failed_disks);
 

@@ -14,9 +14,9 @@ constexpr Duration kRateLifetime = 5s;
 
 }  // namespace
 
-Task<> RepairPacer::wait_for_turn(size_t size_bytes) {
+Task<> RepairPacer::wait_for_admission(size_t size_bytes) {
   if (min_rate_ == 0) co_return;
-  const Semaphore::Permit turn = co_await turn_.acquire();
+  const Semaphore::Permit lock = co_await mutex_.acquire();
   const TimePoint now = runtime_.now();
   if (next_start_time_ < now - kRateLifetime) rate_ = min_rate_;
   const TimePoint start_time = std::max(next_start_time_, now);

@@ -19,14 +19,14 @@ class RepairPacer {
       : runtime_(runtime), min_rate_(static_cast<double>(min_bytes_per_second)) {}
 
   // Returns when reads of size_bytes may start. Callers are served in FIFO order.
-  Task<> wait_for_turn(size_t size_bytes);
+  Task<> wait_for_admission(size_t size_bytes);
 
  private:
   Runtime& runtime_;
   double min_rate_;
   double rate_ = 0;  // In bytes per second.
   TimePoint next_start_time_ = TimePoint::min();
-  Semaphore turn_{1};
+  Semaphore mutex_{1};
 };
 
 }  // namespace strew

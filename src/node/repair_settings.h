@@ -24,10 +24,10 @@ struct RepairSettings {
   Duration transfer_timeout = 180s;
   // Once half of a chunk's reads have finished, the others get twice that time plus this before they are hedged.
   Duration hedge_delay = 200ms;
-  // A disk whose read failed or was hedged is the last choice for this long, doubling until a read is in time. The
-  // first penalty is short, because a Clay repair without one survivor reads 2.9 times as much.
-  Duration min_source_penalty = 100ms;
-  Duration max_source_penalty = 5s;
+  // A disk whose read failed or was hedged is avoided for this long, doubling until a read is in time. The first period
+  // is short, because a Clay repair without one survivor reads 2.9 times as much.
+  Duration min_source_avoidance = 100ms;
+  Duration max_source_avoidance = 5s;
 
   // These bound memory. The disk and link schedulers set the pace.
   size_t read_budget_bytes = 24 * kMiB;  // Per traffic class.

@@ -26,7 +26,7 @@ RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& req
       traffic_class_(request.traffic_class()),
       account_{.priority = to_priority(traffic_class_), .sequence = sequence},
       is_scrub_(request.scrub()),
-      spare_sources_(request.spare_source_mask()) {
+      avoided_sources_(request.avoided_source_mask()) {
   for (const wire::DiskInfo& disk : request.disks()) disks_[DiskId{disk.id()}] = disk;
   for (const wire::ChunkId& id : request.scrub_chunks()) scrub_chunks_.insert(from_wire(id));
 }
@@ -44,7 +44,7 @@ Task<Result<wire::ReconcileResponse>> RepairTask::run() {
   co_return std::unexpected(result.error());
 }
 
-// Failed disks are asked only when the others do not suffice, because a silent one costs a timeout.
+// Failed disks are queried only when the others do not suffice, because an unresponsive one costs a timeout.
 Task<Result<>> RepairTask::repair_range() {
   CO_ASSIGN_OR_RETURN(RangeInventory inventory, co_await fence_and_list(context_, range_, disks_, false));
   if (!has_fence_quorum(range_, inventory.fenced_disks)) {
@@ -89,7 +89,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
     const size_t cost_bytes = std::max(read_bytes, kMinChunkCostBytes);
     RepairBudget::Reservation reservation = co_await context_.get_read_budget().reserve(account_, cost_bytes);
     // Stripes that lack several fragments do not wait for the pacer.
-    if (account_.priority >= Priority::kRepair1Lost) co_await context_.get_pacer().wait_for_turn(cost_bytes);
+    if (account_.priority >= Priority::kRepair1Lost) co_await context_.get_pacer().wait_for_admission(cost_bytes);
     chunks.spawn(repair_chunk(entry, std::move(reservation)));
   }
   co_await chunks.join();
@@ -102,7 +102,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
 Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, RepairBudget::Reservation read_reservation) {
   const Chunk& chunk = inventory.chunk;
   RebuiltChunk rebuilt =
-      co_await ChunkRebuilder(context_, range_.layout, disks_, inventory, writable_, spare_sources_, traffic_class_)
+      co_await ChunkRebuilder(context_, range_.layout, disks_, inventory, writable_, avoided_sources_, traffic_class_)
           .run(needs_scrub(chunk.id));
   incomplete_ |= rebuilt.unavailable;
   unreachable_disks_.merge(rebuilt.unreachable_disks);

@@ -10,7 +10,7 @@ class RepairTask {
   // sequence orders the tasks of one traffic class.
   RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence);
 
-  // Gives kConflict if the range has been superseded.
+  // Returns kConflict if the range has been superseded.
   Task<Result<wire::ReconcileResponse>> run();
 
   // Applies to the reads and writes that start from now on.
@@ -31,7 +31,7 @@ class RepairTask {
   RepairBudget::Account account_;
   DiskDirectory disks_;
   bool is_scrub_;
-  FragmentSet spare_sources_;
+  FragmentSet avoided_sources_;
   std::set<ChunkId> scrub_chunks_;
 
   FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.

@@ -52,7 +52,7 @@ class DiskScheduler {
   Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class);
 
   // Bounds the memory that requests for a slow or hung disk can hold. A request handler calls it first and keeps the
-  // result until it ends. Gives kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
+  // result until it ends. Returns kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
   Result<Admission> admit(size_t size_bytes, wire::TrafficClass traffic_class);
 
   void record_journal_append() { journal_idle_start_time_ = runtime_.now() + settings_.journal_idle_time; }

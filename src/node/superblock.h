@@ -55,7 +55,7 @@ struct Superblock {
 
 // Returns one aligned sector.
 Buffer encode_superblock(const Superblock& superblock);
-// Gives kNotFound without the magic number, kInvalidArgument for another format version, and otherwise kCorrupt.
+// Returns kNotFound without the magic number, kInvalidArgument for another format version, and otherwise kCorrupt.
 Result<Superblock> decode_superblock(Bytes sector);
 
 }  // namespace strew

@@ -18,7 +18,7 @@ class SuperblockStore {
   // Formats the device if it is blank, or if force_format is set and it has no valid superblock.
   Task<Result<>> open(bool force_format);
   Task<Result<>> update(std::function<void(Superblock&)> modify);
-  // Reads one copy, alternately. Repairs it if the other is intact, and otherwise gives kCorrupt.
+  // Reads one copy, alternately. Repairs it if the other is intact, and otherwise returns kCorrupt.
   Task<Result<>> verify();
 
   const Superblock& get() const { return superblock_; }

@@ -1,4 +1,4 @@
-// The chunks that a disk deleted recently. They keep a repair or a late write from restoring a fragment. Forgetting one
+// The chunks that a disk deleted recently. They keep a repair or a late write from restoring a fragment. Evicting one
 // early only leaves garbage for sweep.
 #pragma once
 

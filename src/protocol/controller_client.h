@@ -14,7 +14,7 @@ class ControllerClient {
   ControllerClient(RpcClient& rpc, std::vector<std::string> addresses) : rpc_(rpc), addresses_(std::move(addresses)) {}
 
   // Tries each controller at most once, the last known leader first, with the timeout for each. If none answers as the
-  // leader it gives kUnavailable, and the request may have taken effect.
+  // leader it returns kUnavailable, and the request may have taken effect.
   template <typename Request, typename Response>
   Task<Result<Response>> call(Method<Request, Response> method, Request request, Duration timeout = 2s) {
     std::string causes;

@@ -97,10 +97,10 @@ struct RpcClient::State {
     co_return socket;
   }
 
-  // Counts intervals instead of reading the clock, so that a pause of this process does not count as silence.
-  Task<> close_when_silent_or_idle(Connection& connection) {
-    Duration silence{};
-    while (silence < settings.silence_timeout) {
+  // Counts intervals instead of reading the clock, so that a pause of this process does not count against the peer.
+  Task<> close_when_unresponsive_or_idle(Connection& connection) {
+    Duration time_without_bytes{};
+    while (time_without_bytes < settings.receive_timeout) {
       if (connection.unanswered_count == 0) {
         const uint64_t call_count = connection.call_count;
         co_await connection.call_started.wait(runtime.now() + settings.idle_timeout);
@@ -108,19 +108,22 @@ struct RpcClient::State {
           connection.stream.close({ErrorCode::kClosed, "the connection is idle"});
           co_return;
         }
-        silence = {};
+        time_without_bytes = {};
       }
       const uint64_t received_bytes = connection.stream.get_received_bytes();
       co_await sleep_for(settings.keepalive_interval);
-      silence = connection.stream.get_received_bytes() == received_bytes ? silence + settings.keepalive_interval : 0s;
+      time_without_bytes = connection.stream.get_received_bytes() == received_bytes
+                               ? time_without_bytes + settings.keepalive_interval
+                               : 0s;
     }
-    runtime.count_event("rpc.silent_connection_closed");
-    connection.stream.close({ErrorCode::kTimeout, fmt::format("the peer was silent for {} s", to_seconds(silence))});
+    runtime.count_event("rpc.unresponsive_connection_closed");
+    connection.stream.close(
+        {ErrorCode::kTimeout, fmt::format("the peer sent nothing for {} s", to_seconds(time_without_bytes))});
   }
 
   Task<Error> exchange_frames(Connection& connection, std::unique_ptr<Socket> socket) {
     TaskScope monitor(runtime);
-    monitor.spawn(close_when_silent_or_idle(connection));
+    monitor.spawn(close_when_unresponsive_or_idle(connection));
     co_return co_await connection.stream.run(
         std::move(socket), [&](Frame& frame) { return connection.handle_frame(frame); }, SIZE_MAX);
   }

@@ -28,7 +28,7 @@ class RpcClient {
   RpcClient(Runtime& runtime, const ClusterKey& key, RpcSettings settings = {});
   ~RpcClient();
 
-  // Sends the request at most once. Gives the handler's error, kTimeout, kUnavailable if the connection failed, or
+  // Sends the request at most once. Returns the handler's error, kTimeout, kUnavailable if the connection failed, or
   // kBusy if too many bytes are unsent to this peer. address and request are not used after the first suspension.
   template <typename Request, typename Response>
   Task<Result<Message<Response>>> call(Method<Request, Response> method, const std::string& address,

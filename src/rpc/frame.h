@@ -43,7 +43,7 @@ struct FrameHeader {
   bool operator==(const FrameHeader&) const = default;
 };
 
-// Gives kInvalidArgument if a frame cannot carry these sizes.
+// Returns kInvalidArgument if a frame cannot carry these sizes.
 Result<> check_frame_sizes(size_t body_bytes, size_t payload_bytes);
 
 // Requires kFrameHeaderBytes of destination.

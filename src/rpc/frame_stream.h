@@ -31,12 +31,12 @@ class FrameStream : private Socket {
   Task<Error> run(std::unique_ptr<Socket> socket, FrameHandler handle_frame, size_t max_unsent_bytes);
   void close(Error cause);
 
-  // Sets the sizes in header. Gives kInvalidArgument if they exceed the limits.
+  // Sets the sizes in header. Returns kInvalidArgument if they exceed the limits.
   Result<> append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload);
   void append_error(uint32_t call_id, const Error& error);
   void append_keepalive();
 
-  // Awaiting it gives false if no byte arrived before the deadline.
+  // Awaiting it returns false if no byte arrived before the deadline.
   Condition::Awaiter wait_for_bytes(TimePoint deadline) { return bytes_received_.wait(deadline); }
   bool is_closed() const { return closed_.is_set(); }
   uint64_t get_received_bytes() const { return received_bytes_; }
@@ -69,7 +69,7 @@ class FrameStream : private Socket {
   PayloadPacer pacer_;
 };
 
-// Gives kInvalidArgument if bytes is not an encoding of the message's type.
+// Returns kInvalidArgument if bytes is not an encoding of the message's type.
 Result<> parse_body(Bytes bytes, google::protobuf::MessageLite& message);
 
 }  // namespace strew

@@ -51,7 +51,7 @@ Task<Result<Buffer>> receive_greeting(Socket& socket) {
 
 struct Greetings {
   bool requires_tls() const { return server.data()[kTlsFlagOffset] != 0 || client.data()[kTlsFlagOffset] != 0; }
-  Secret derive(const ClusterKey& key, std::string_view purpose) const {
+  Secret derive_value(const ClusterKey& key, std::string_view purpose) const {
     return derive_secret(key.bytes,
                          fmt::format("{}{}{}", purpose, to_string_view(server.span()), to_string_view(client.span())));
   }
@@ -78,11 +78,12 @@ Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>&
   Greetings greetings;
   CO_ASSIGN_OR_RETURN(greetings.server, co_await receive_greeting(*socket));
   greetings.client = make_greeting(runtime, *socket, key.encryption);
-  CO_RETURN_IF_ERROR(co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive(key, "client"))}));
+  CO_RETURN_IF_ERROR(
+      co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value(key, "client"))}));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
-  CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive(key, "server")));
+  CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive_value(key, "server")));
   if (!greetings.requires_tls()) co_return {};
-  co_return co_await wrap_in_tls(runtime, socket).handshake_as_client(kTlsIdentity, greetings.derive(key, "tls"));
+  co_return co_await wrap_in_tls(runtime, socket).handshake_as_client(kTlsIdentity, greetings.derive_value(key, "tls"));
 }
 
 Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
@@ -90,11 +91,14 @@ Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>&
   CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
   CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
-  const Result<> verified = check_proof(proof, greetings.derive(key, "client"));
+  const Result<> verified = check_proof(proof, greetings.derive_value(key, "client"));
   // A proof of zeros lets the client report the cause of the refusal.
-  CO_RETURN_IF_ERROR(co_await socket->send({Buffer::copy_from(verified ? greetings.derive(key, "server") : Secret{})}));
+  CO_RETURN_IF_ERROR(
+      co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value(key, "server") : Secret{})}));
   if (!verified || !greetings.requires_tls()) co_return verified;
-  const auto find_key = [tls_key = greetings.derive(key, "tls")](std::string_view /*identity*/) { return tls_key; };
+  const auto find_key = [tls_key = greetings.derive_value(key, "tls")](std::string_view /*identity*/) {
+    return tls_key;
+  };
   co_return co_await wrap_in_tls(runtime, socket).handshake_as_server(find_key);
 }
 

@@ -1,9 +1,9 @@
-// Mutual challenge-response authentication with the cluster key, and then TLS if either end insists on it.
+// Mutual challenge-response authentication with the cluster key, and then TLS if either end requires it.
 // docs/formats/rpc.md describes the messages.
 //
 // Invariants:
 // - The server reveals nothing derived from the key, and parses no TLS, before the client has proved that it knows it.
-// - The proofs cover both ends' demand for TLS, so nothing between them can remove it.
+// - The proofs cover both ends' TLS flags, so nothing between them can clear one.
 #pragma once
 
 #include "rpc/message.h"

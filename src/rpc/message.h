@@ -8,7 +8,7 @@
 
 namespace strew {
 
-// The connections on which a process insists on TLS. It also uses TLS whenever its peer insists.
+// The connections on which a process requires TLS. It also uses TLS whenever its peer requires it.
 enum class Encryption : uint8_t { kRemote, kAlways, kNever };
 
 // Both ends of every connection prove that they know it, and derive the connection's TLS key from it.

@@ -11,10 +11,10 @@ constexpr size_t kMaxExpectedBytes = 2 * kGiB;
 // Above the sequence of any request's payload.
 constexpr uint64_t kFirstResponseSequence = uint64_t{1} << 63;
 
-// Holds the permit until counter reaches goal.
-Task<> hold_permit(TrafficScheduler::Permit permit, const uint64_t& counter, uint64_t goal, Condition& changed) {
+// Holds the permit until counter reaches target.
+Task<> hold_permit(TrafficScheduler::Permit permit, const uint64_t& counter, uint64_t target, Condition& changed) {
   TimePoint deadline = permit.get_deadline();
-  while (counter < goal) {
+  while (counter < target) {
     if (co_await changed.wait(deadline)) continue;
     permit.mark_overdue();
     deadline = kNoDeadline;

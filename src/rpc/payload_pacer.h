@@ -2,9 +2,9 @@
 //
 //   sender                          receiver
 //   request or response     ->      (the frame without its payload)
-//                           <-      grant, once the ingress scheduler has room
+//                           <-      grant, once the ingress scheduler admits it
 //   piece, once the egress  ->
-//   scheduler has room      <-      acknowledgement
+//   scheduler admits it     <-      acknowledgement
 //
 // A socket accepts bytes long before the link has sent them, so only the peer's answer shows that a piece has left the
 // queues. A transfer is identified by its call ID.

@@ -20,7 +20,7 @@ struct RpcSettings {
   // A server that is working on a request sends at least one frame in every two such intervals.
   Duration keepalive_interval = 500ms;
   // A client closes a connection that has unanswered requests and delivers no byte for this long.
-  Duration silence_timeout = 4s;
+  Duration receive_timeout = 4s;
   // A client closes an unused connection after this long, and a server after four times as long.
   Duration idle_timeout = 30s;
 

@@ -6,8 +6,8 @@
 // Order of admission:
 // 1. A priority that is below its floor, even if the window is full.
 // 2. The most urgent priority.
-// 3. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers in turns
-// instead would finish them all at once, and leave the next stage of their pipeline idle until then.
+// 3. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers
+//    round-robin would finish them all at once, and leave the next stage of their pipeline idle until then.
 #pragma once
 
 #include <array>
@@ -97,7 +97,7 @@ class TrafficScheduler {
   Transfer start_transfer(Priority priority, Flow& flow, Operation operation = Operation::kRead) {
     return {priority, &flow, operation, next_sequence_++};
   }
-  // Awaiting it gives a permit for max_bytes, or for a smaller multiple of kBlockBytes.
+  // Awaiting it returns a permit for max_bytes, or for a smaller multiple of kBlockBytes.
   [[nodiscard]] Request acquire(const Transfer& transfer, size_t max_bytes) {
     return {.scheduler = this, .transfer = transfer, .max_bytes = max_bytes};
   }

@@ -1,4 +1,4 @@
-// Everything that a role may ask of its environment. There are two implementations: io_uring and the simulator.
+// The interface from a role to the operating system. There are two implementations: io_uring and the simulator.
 //
 // Every operation may be cancelled by destroying its task. The implementation then keeps the buffers alive until the
 // kernel is done with them, and a cancelled write may still take effect.
@@ -22,7 +22,7 @@ namespace strew {
 class Socket {
  public:
   virtual ~Socket() = default;
-  // Fills a non-empty prefix of destination and returns its size. Gives kClosed at the end of the stream.
+  // Fills a non-empty prefix of destination and returns its size. Returns kClosed at the end of the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
   // Sends all of data.
   virtual Task<Result<>> send(BufferChain data) = 0;

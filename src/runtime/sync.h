@@ -28,7 +28,7 @@ class Condition {
     Waiter waiter;
   };
 
-  // Awaiting it gives false if the deadline passed before a notification.
+  // Awaiting it returns false if the deadline passed before a notification.
   [[nodiscard]] Awaiter wait(TimePoint deadline = kNoDeadline) { return {this, deadline}; }
 
   void notify_all() {
@@ -42,7 +42,7 @@ class Condition {
 // A flag that can be awaited.
 class Event {
  public:
-  // Awaiting it gives false if the deadline passed before the flag was set.
+  // Awaiting it returns false if the deadline passed before the flag was set.
   [[nodiscard]] Condition::Awaiter wait(TimePoint deadline = kNoDeadline) { return {&condition_, deadline, is_set_}; }
 
   void set() {

@@ -118,7 +118,7 @@ Task<Result<UncommittedChunk>> Volume::write_chunk(BufferChain data, wire::Traff
 uint64_t Volume::get_settled_serial() {
   if (has_unchecked_chunks_) return state_.get_root().settled_serial();
   const uint64_t unsettled_serial =
-      std::min(get_sweep_watermark(), context_->services.chunks.get_first_unsettled_serial(id_));
+      std::min(get_sweep_watermark(), context_->services.chunks.get_first_unchecked_serial(id_));
   return std::max(state_.get_root().settled_serial(), unsettled_serial);
 }
 

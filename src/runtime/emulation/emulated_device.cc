@@ -22,7 +22,7 @@ Task<Result<>> EmulatedDevice::emulate(size_t size_bytes, Task<Result<>> transfe
   return run_emulated(size_bytes, std::move(transfer));
 }
 
-// A fault applies before the queue, so that a paused disk saves up no bandwidth, and after it, for queued requests.
+// A fault applies before the queue, so that a paused disk accumulates no bandwidth, and after it, for queued requests.
 Task<Result<>> EmulatedDevice::run_emulated(size_t size_bytes, Task<Result<>> transfer) {
   if (fault_ == DiskFault::kSlow) co_await sleep_for(kSlowDiskDelay);
   CO_RETURN_IF_ERROR(co_await apply_fault());

@@ -2,8 +2,8 @@
 //
 // Invariants:
 // - send() returns once its data fits into a socket buffer, as on a real link, so its duration does not reveal the
-// rate.
-// - Bytes join the receive queue when they arrive, not when the application asks for them. Each direction is therefore
+//   rate.
+// - Bytes join the receive queue when they arrive, not when the application reads them. Each direction is therefore
 //   one FIFO across connections.
 // - Destruction drops the bytes that the link has not yet sent, like a connection reset.
 #pragma once

@@ -2,9 +2,9 @@
 //
 // Invariants:
 // - Bytes are served in the order of enqueue(), whoever enqueued them, and also if their request was cancelled.
-// - An idle queue saves up at most kMaxBurst of service.
+// - An idle queue accumulates at most kMaxBurst of service.
 // - A request is a position in the stream of all bytes, not a finish time, so a new rate applies to queued requests
-// too.
+//   too.
 #pragma once
 
 #include <atomic>

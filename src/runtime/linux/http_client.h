@@ -30,7 +30,7 @@ class HttpClient {
   // For https, it trusts only credentials.ca_pem, and presents the certificate if there is one.
   explicit HttpClient(TlsCredentials credentials = {});
 
-  // Gives kUnavailable or kTimeout if no response arrives.
+  // Returns kUnavailable or kTimeout if no response arrives.
   Result<HttpResponse> send(const HttpRequest& request);
   // False only if the last request certainly did not reach the server.
   bool was_sent() const { return transmission_count_ > 0; }

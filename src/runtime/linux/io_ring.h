@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - An IoOperation owns all that the kernel may touch, and is freed only after its completion, even if it was
-// cancelled.
+//   cancelled.
 // - That includes the file descriptor, so a queued entry never refers to a number that was closed and reused.
 #pragma once
 
@@ -46,7 +46,7 @@ class IoRing {
 
     IoOperation* operator->() const { return operation_.get(); }
 
-    // The caller prepares the returned entry and then awaits this request, which gives a count or a negated errno.
+    // The caller prepares the returned entry and then awaits this request, which returns a count or a negated errno.
     io_uring_sqe* allocate_entry() { return entry_ = ring_.allocate_entry(); }
 
     static bool await_ready() { return false; }

@@ -26,7 +26,7 @@ struct OpenFile {
   uint64_t size_bytes = 0;
   bool is_in_memory = false;
   Semaphore operation_slots{kMaxOperationCount};
-  Semaphore inline_turn{1};
+  Semaphore inline_mutex{1};
 };
 
 Result<uint64_t> get_current_size(const OpenFile& file, const struct statx& status) {
@@ -66,7 +66,7 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   ASSIGN_OR_RETURN(const uint64_t size_bytes, get_current_size(*file, file->identity));
   file->size_bytes = size_bytes / kBlockBytes * kBlockBytes;
   file->is_in_memory = is_regular && file_system.f_type == TMPFS_MAGIC;
-  // A file system without O_DIRECT gives EINVAL. O_DSYNC alone still makes writes durable.
+  // A file system without O_DIRECT returns EINVAL. O_DSYNC alone still makes writes durable.
   if (!file->is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
     return make_system_error(ErrorCode::kIo, "set O_DIRECT on", path);
   }
@@ -150,7 +150,7 @@ class LinuxDevice final : public Device {
     if (!file_->is_in_memory) {
       request->permit = co_await file_->operation_slots.acquire();
     } else if (size > kMaxSmallOperationBytes) {
-      const Semaphore::Permit turn = co_await file_->inline_turn.acquire();
+      const Semaphore::Permit lock = co_await file_->inline_mutex.acquire();
       if (has_used_inline_budget()) co_await yield_to_io();
     }
     for (size_t transferred = 0; transferred < size;) {

@@ -13,7 +13,7 @@
 
 namespace strew {
 
-// Gives kBusy if another process holds the device, and kIo for every other failure.
+// Returns kBusy if another process holds the device, and kIo for every other failure.
 Task<Result<std::unique_ptr<Device>>> open_linux_device(IoRing& ring, std::shared_ptr<Mailbox> mailbox,
                                                         std::string path);
 

@@ -71,7 +71,7 @@ class SimulatedProcess : public Runtime, public SimulatedHost {
 
   // Destroys the spawned tasks and tears the writes in flight. Peers see their connections close.
   void crash();
-  // As crash, but the host is silent until the next spawn or run, and its clock restarts at another value.
+  // As crash, but the host sends nothing until the next spawn or run, and its clock restarts at another value.
   void cut_power();
   // While paused, the process runs no code. Its clock, its disk operations and its kernel's sockets continue.
   void pause() { is_paused_ = true; }

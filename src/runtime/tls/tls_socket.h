@@ -34,7 +34,7 @@ class TlsSocket final : public Socket {
   TlsSocket(const TlsSocket&) = delete;
   TlsSocket& operator=(const TlsSocket&) = delete;
 
-  // One of these must succeed before any other call. They give kUnauthenticated if TLS fails.
+  // One of these must succeed before any other call. They return kUnauthenticated if TLS fails.
   Task<Result<>> handshake_as_client(std::string identity, Secret key);
   Task<Result<>> handshake_as_server(KeyLookup find_key);
 

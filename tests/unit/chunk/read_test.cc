@@ -85,7 +85,7 @@ TEST_F(ChunkRead, SurvivesFourDifferentFaultsWithoutAController) {
   EXPECT_LT(expect_read(0, kBlockCount), 100ms);
 }
 
-TEST_F(ChunkRead, FailsPromptlyWithSevenFragments) {
+TEST_F(ChunkRead, FailsWithinTwoSecondsWithSevenFragments) {
   for (size_t index = 0; index < 5; ++index) cluster.nodes[index].process.crash();
   const TimePoint start_time = cluster.process.now();
   EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
@@ -93,7 +93,7 @@ TEST_F(ChunkRead, FailsPromptlyWithSevenFragments) {
   expect_read(20, 11);
 }
 
-TEST_F(ChunkRead, UsesSuspectDisksAsTheLastResort) {
+TEST_F(ChunkRead, ReadsSuspectDisksWhenNoOthersRemain) {
   for (FakeNode& node : cluster.nodes) node.info.set_state(wire::DISK_SUSPECT);
   cluster.nodes[0].process.crash();
   cluster.propagate_changes();
@@ -144,7 +144,7 @@ TEST_F(ChunkRead, FormerHomeServesUntilTheMoveIsDone) {
   EXPECT_TRUE(cluster.reports.empty());
 }
 
-TEST_F(ChunkRead, SilentFormerHomeIsNotAwaited) {
+TEST_F(ChunkRead, UnresponsiveFormerHomeIsNotAwaited) {
   cluster.record_move(0, 12);
   cluster.nodes[0].process.pause();
   cluster.nodes[0].info.set_state(wire::DISK_FAILED);

@@ -98,7 +98,7 @@ TEST_P(DeviceTest, ReopensAfterDestructionWithCancelledWrites) {
 TEST_P(DeviceTest, SuccessorOfAKilledProcessGetsItsDeviceAndAddress) {
   device.reset();
   const ReservedPort port;
-  const auto hold_and_die = [&] {
+  const auto acquire_and_exit = [&] {
     const auto child_runtime = get_value(LinuxRuntime::create("child"));
     child_runtime->run_until_complete([](Runtime& child, std::string device_path, std::string address) -> Task<> {
       const auto held_device = get_value(co_await child.open_device(device_path));
@@ -111,7 +111,7 @@ TEST_P(DeviceTest, SuccessorOfAKilledProcessGetsItsDeviceAndAddress) {
     }(*child_runtime, path, port.get_address()));
   };
   const pid_t child_pid = ::fork();
-  if (child_pid == 0) hold_and_die();
+  if (child_pid == 0) acquire_and_exit();
   int status = 0;
   ::waitpid(child_pid, &status, 0);
   ASSERT_EQ(WTERMSIG(status), SIGKILL);

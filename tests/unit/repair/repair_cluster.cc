@@ -249,7 +249,7 @@ Task<wire::ReconcileResponse> RepairCluster::reconcile(Node& node, wire::Reconci
       response.set_written_bytes(response.written_bytes() + kFragmentBytes);
     }
     if (response.written_bytes() == previous_bytes) continue;
-    const FragmentSet sources = available & ~FragmentSet(request.spare_source_mask());
+    const FragmentSet sources = available & ~FragmentSet(request.avoided_source_mask());
     for (size_t index = 0; index < kFragmentCount; ++index)
       disks_.at(range.layout[index]).read_count += sources[index] ? 1 : 0;
     co_await sleep_for(kChunkRepairTime);

@@ -22,7 +22,7 @@ class RepairCluster {
     DiskEntry entry;
     std::map<RingPosition, FragmentSet> fragments;  // A chunk is known by its position.
     uint64_t written_count = 0;
-    uint64_t read_count = 0;  // If nodes follow spare_source_mask.
+    uint64_t read_count = 0;  // If nodes follow avoided_source_mask.
     bool is_full = false;
   };
   struct TaskStart {

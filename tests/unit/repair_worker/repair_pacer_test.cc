@@ -13,7 +13,7 @@ class RepairPacerTest : public testing::Test {
  protected:
   RepairPacerTest() {
     node.spawn([this]() -> Task<> {
-      for (;; ++started_mib) co_await pacer.wait_for_turn(kMiB);
+      for (;; ++started_mib) co_await pacer.wait_for_admission(kMiB);
     });
   }
 

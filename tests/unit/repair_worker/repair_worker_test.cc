@@ -199,12 +199,12 @@ TEST_F(RepairWorkerTest, ReadsSpreadOverAllSurvivors) {
   for (size_t index = 1; index < kFragmentCount; ++index) EXPECT_NEAR(get_member(index).read_count, 80, 12);
 }
 
-TEST_F(RepairWorkerTest, ClayFragmentIsRepairedFromOneRequestPerSurvivorDespiteSpareSources) {
+TEST_F(RepairWorkerTest, ClayFragmentIsRepairedFromOneRequestPerSurvivorDespiteAvoidedSources) {
   add_clay_chunk();
   replace_failed_member(9, 13);
   for (size_t index = 0; index < kDataFragmentCount; ++index) get_member(index).read_latency = 1ms * (index + 1);
   wire::ReconcileRequest request = make_request();
-  request.set_spare_source_mask(0b111);
+  request.set_avoided_source_mask(0b111);
   EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
   EXPECT_TRUE(is_fully_stored());
   EXPECT_EQ(get_read_count(), 11);
@@ -346,7 +346,7 @@ TEST_F(RepairWorkerTest, UnrecoverableChunkIsReportedAndItsFragmentsAreStillCopi
   EXPECT_TRUE(disks[14].fragments.contains(id));
 }
 
-TEST_F(RepairWorkerTest, FailedDiskThatStillAnswersIsTheLastResort) {
+TEST_F(RepairWorkerTest, FailedDiskThatStillAnswersIsReadWhenNoOthersRemain) {
   const ChunkId id = add_chunk();
   for (size_t index = 0; index < 4; ++index) get_member(index).fragments.erase(id);
   get_member(11).state = wire::DISK_FAILED;

@@ -113,13 +113,13 @@ TEST_F(RpcTest, OversizedPayloadIsRefusedBeforeSending) {
 
 TEST_F(RpcTest, WrongKeyIsRefusedWithItsCause) {
   start_server();
-  RpcClient stranger(client_process, ClusterKey{{9}});
-  const Result<Text> reply = client_process.run(stranger.call(kEcho, server_address, text_request));
+  RpcClient other_client(client_process, ClusterKey{{9}});
+  const Result<Text> reply = client_process.run(other_client.call(kEcho, server_address, text_request));
   ASSERT_TRUE(has_error(reply, ErrorCode::kUnavailable));
   EXPECT_THAT(reply.error().message, HasSubstr("different cluster key"));
 }
 
-TEST_F(RpcTest, SilentOrForeignPeerIsDisconnectedBeforeAuthentication) {
+TEST_F(RpcTest, UnresponsiveOrForeignPeerIsDisconnectedBeforeAuthentication) {
   start_server();
   EXPECT_TRUE(is_disconnected_after({}, false));
   EXPECT_TRUE(is_disconnected_after({make_random_bytes(100)}, false));
@@ -167,13 +167,13 @@ TEST_F(RpcTest, DeadPeerFailsFastAndRestartedPeerIsReachedWithin100Milliseconds)
   EXPECT_TRUE(call(kEcho, {.timeout = 10ms}));
 }
 
-TEST_F(RpcTest, SilentConnectionIsReplacedEvenIfEveryCallTimedOut) {
+TEST_F(RpcTest, UnresponsiveConnectionIsReplacedEvenIfEveryCallTimedOut) {
   start_server();
   ASSERT_TRUE(call(kEcho));
   simulator.get_network().partition(client_process, server_process);
   EXPECT_TRUE(has_error(call(kEcho, {.timeout = 100ms}), ErrorCode::kTimeout));
   simulator.run_for(6s);
-  EXPECT_EQ(simulator.get_event_count("rpc.silent_connection_closed"), 1);
+  EXPECT_EQ(simulator.get_event_count("rpc.unresponsive_connection_closed"), 1);
   simulator.get_network().heal();
   EXPECT_TRUE(call(kEcho));
 }
@@ -182,7 +182,7 @@ TEST_F(RpcTest, BlockedHandlerNeitherBlocksNorClosesItsConnection) {
   start_server();
   EXPECT_TRUE(has_error(call(kBlock, {.timeout = 60s}), ErrorCode::kTimeout));
   EXPECT_TRUE(call(kEcho));
-  EXPECT_EQ(simulator.get_event_count("rpc.silent_connection_closed"), 0);
+  EXPECT_EQ(simulator.get_event_count("rpc.unresponsive_connection_closed"), 0);
 }
 
 TEST_F(RpcTest, HandlerFinishesAfterItsCallerHasGone) {

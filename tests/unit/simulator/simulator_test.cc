@@ -78,7 +78,7 @@ TEST(SimulatedNetworkTest, OneWayPartitionStallsOneDirectionUntilHealed) {
   EXPECT_TRUE(connection.receive_with_timeout(connection.server, *connection.server_socket));
 }
 
-TEST(SimulatedNetworkTest, PowerLossIsSilentUntilTheHostReturns) {
+TEST(SimulatedNetworkTest, PowerLossSendsNothingUntilTheHostReturns) {
   Connection connection;
   connection.server.cut_power();
   connection.server_socket.reset();

@@ -179,7 +179,7 @@ TEST_F(TlsTest, ClientRefusesAServerThatAnswersWithACertificateInsteadOfTheKey) 
   EXPECT_FALSE(results[1]);
 }
 
-TEST_F(TlsTest, RpcIsEncryptedIfEitherEndInsists) {
+TEST_F(TlsTest, RpcIsEncryptedIfEitherEndRequiresIt) {
   using enum Encryption;
   struct Case {
     Encryption client;
