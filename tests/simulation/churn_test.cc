@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "chunk/fragment_format.h"
+#include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
 
 namespace strew {
@@ -43,6 +44,8 @@ class ChurnTest : public testing::Test {
     ASSERT_GE(filled_holders.size(), kFilledChunkCount);
     ASSERT_EQ(get_written_bytes(), 0);
   }
+
+  void TearDown() override { EXPECT_TRUE(is_success(cluster.check_no_violation())); }
 
   Task<> write_chunks(SimulatedProcess& process, SessionProvider& sessions) {
     while (requested_chunk_count == 0) co_await sleep_for(100ms);
@@ -187,12 +190,10 @@ TEST_F(ChurnTest, DiskThatReturnsDuringRebuildCausesNoExtraWrites) {
 }
 
 TEST_F(ChurnTest, LeaderKilledDuringRebuildWritesNothingTwice) {
-  const std::string leader = cluster.call_api("GET", "/v1/status")->at("leader");
+  ClusterMember& leader = cluster.find_leader();
   const uint64_t lost_bytes = fail_disk(0);
   run_until_written(lost_bytes / 3);
-  for (ClusterMember& member : cluster.get_members()) {
-    if (member.process.name == leader) cluster.crash(member);
-  }
+  cluster.crash(leader);
   expect_rebuilt_once(lost_bytes);
 }
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/random_run.h"
 #include "tests/simulation/harness/recovery_checks.h"
 
@@ -12,19 +13,11 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Key;
 
-testing::AssertionResult is_success(const Result<>& result) {
-  return result ? testing::AssertionSuccess() : testing::AssertionFailure() << result.error().message;
-}
-
 // Sessions stay open, so that every request gets a response.
 constexpr WorkloadSettings kSteadyWorkload{.session_duration = {1h, 1h}};
 
 void crash_nodes(SimulatedCluster& cluster, size_t count) {
   for (size_t index = 0; index < count; ++index) cluster.crash(cluster.get_node(index), index % 2 == 1);
-}
-
-void start_all(SimulatedCluster& cluster) {
-  for (ClusterMember& member : cluster.get_members()) cluster.start(member);
 }
 
 TEST(ClusterTest, FailedDiskIsRebuiltByAllEligibleDisksWithoutClientErrors) {
@@ -62,7 +55,7 @@ TEST(ClusterTest, ReadsAndWritesWorkWithTwoOfTwelveMachinesDown) {
   EXPECT_TRUE(is_success(workload.wait_for_progress(5s)));
   EXPECT_TRUE(is_success(wait_for_health(cluster, "degraded")));
 
-  start_all(cluster);
+  cluster.start_all();
   EXPECT_TRUE(is_success(check_recovery(cluster, workload)));
   EXPECT_THAT(workload.get_counts().read_errors, IsEmpty());
   EXPECT_THAT(workload.get_counts().write_errors, IsEmpty());
@@ -86,7 +79,7 @@ TEST_P(BelowWriteQuorumTest, ReadsWorkAndWritesGetTheRetryableError) {
   EXPECT_THAT(workload.get_counts().write_errors, ElementsAre(Key(ErrorCode::kTooFewHomes)));
   EXPECT_THAT(workload.get_counts().read_errors, IsEmpty());
 
-  start_all(cluster);
+  cluster.start_all();
   EXPECT_TRUE(is_success(check_recovery(cluster, workload)));
 }
 
@@ -104,7 +97,7 @@ TEST_P(TotalCrashTest, AcknowledgedWritesSurvive) {
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return disk.get_pending_operation_count() > 1; }));
   for (ClusterMember& member : cluster.get_members()) cluster.crash(member, GetParam());
   ASSERT_TRUE(is_success(workload.suspend()));
-  start_all(cluster);
+  cluster.start_all();
   ASSERT_TRUE(is_success(workload.read_all_volumes(60s)));
   workload.resume();
   EXPECT_TRUE(is_success(check_recovery(cluster, workload)));
@@ -149,7 +142,7 @@ TEST(ClusterTest, FullClusterRestartsServesReadsAndResumesWritesAfterTrims) {
 
   for (ClusterMember& member : cluster.get_members()) cluster.crash(member);
   ASSERT_TRUE(is_success(workload.suspend()));
-  start_all(cluster);
+  cluster.start_all();
   ASSERT_TRUE(is_success(workload.read_all_volumes(60s)));
 
   workload.reset_counts();

@@ -54,17 +54,14 @@ class CredentialTest : public SessionFixture, public testing::WithParamInterface
 
   void inject_fault() {
     has_fault = true;
-    for (size_t index = 0; index < cluster.get_settings().controller_count; ++index) {
-      ClusterMember& member = cluster.get_member(ClusterMember::Role::kController, index);
+    for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) {
       if (random() % 3 == 0 && member.is_running) cluster.crash(member);
     }
     simulator.get_network().reset_connections(gateway);
   }
 
   void heal_and_check_connections() {
-    for (ClusterMember& member : cluster.get_members()) {
-      if (!member.is_running) cluster.start(member);
-    }
+    cluster.start_all();
     simulator.run_for(kSettlingTime);
     has_fault = false;
     for (TestCredential& credential : credentials) {
@@ -76,8 +73,8 @@ class CredentialTest : public SessionFixture, public testing::WithParamInterface
 
   std::mt19937 random{static_cast<uint32_t>(GetParam())};
   SimulatedProcess& gateway = get_gateway(0);
-  RpcClient rpc{gateway, ClusterKey{{1, 2, 3}}};
-  ControllerClient controller{rpc, {"controller0:1", "controller1:1", "controller2:1"}};
+  RpcClient rpc{gateway, kSimulatedClusterKey};
+  ControllerClient controller{rpc, list_controller_addresses(cluster.get_settings())};
   VolumeAccess access{gateway, controller, {}};
   std::deque<TestCredential> credentials;
   bool has_fault = false;

@@ -30,9 +30,7 @@ TEST(DiskRemovalTest, UndecidedJournalIsDecidedOnceItsSilentDisksAreRemoved) {
   for (const nlohmann::json& disk : disks) {
     const nlohmann::json& lanes = disk.at("lane_indexes");
     if (lanes.empty() || lanes.front() != 0 || dead_disk_paths.size() == kDeadMachineCount) continue;
-    for (ClusterMember& member : cluster.get_members()) {
-      if (disk.at("machine") == member.process.name) cluster.crash(member);
-    }
+    cluster.crash(cluster.find_member(disk.at("machine").get<std::string>()));
     dead_disk_paths.push_back(fmt::format("/v1/disks/{}", disk.at("id").get<uint32_t>()));
   }
   simulator.run_for(5s);
@@ -47,6 +45,7 @@ TEST(DiskRemovalTest, UndecidedJournalIsDecidedOnceItsSilentDisksAreRemoved) {
   }
   ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("controller.journal_decided") == 1; }, 60s));
   EXPECT_NE(cluster.call_api("GET", "/v1/status")->dump().find("may have lost writes"), std::string::npos);
+  EXPECT_TRUE(cluster.check_no_violation());
 }
 
 }  // namespace

@@ -14,9 +14,8 @@ TEST_P(PauseDuringReleaseTest, BufferedWriteDoesNotReplaceNewerData) {
   const std::unique_ptr<Session> old_session = open_session(old_owner, 0).value();
   ASSERT_TRUE(old_owner.run(old_session->write(0, make_block('a'))));
   const uint64_t old_journal = locate_volume(0).journal();
-  for (size_t index = 0; index < cluster.get_settings().controller_count; ++index) {
-    const SimulatedProcess& controller = cluster.get_member(ClusterMember::Role::kController, index).process;
-    simulator.get_network().set_link_delay(controller, old_owner, 100ms);
+  for (const ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) {
+    simulator.get_network().set_link_delay(controller.process, old_owner, 100ms);
   }
   simulator.run_for(2s);
 
@@ -58,7 +57,7 @@ class DeadForwarderTest : public HandoffTest {
         [session, block_count]() -> Task<> { (void)co_await session->write(0, make_block('b', block_count)); });
   }
 
-  void expect_overwrite_to_last() {
+  void expect_overwrite_to_persist() {
     get_gateway(1).pause();
     ASSERT_TRUE(get_gateway(0).run(owner_session->write(0, make_block('c'))));
     simulator.run_for(2s);
@@ -71,17 +70,17 @@ class DeadForwarderTest : public HandoffTest {
 TEST_F(DeadForwarderTest, WriteThatIsSlowAtTheOwnerDoesNotReplaceNewerData) {
   start_forwarded_write(128, 0s);  // It goes into a chunk, which takes longer than the next write's batch.
   ASSERT_TRUE(wait_for_event("volume.blocks_written_directly"));
-  expect_overwrite_to_last();
+  expect_overwrite_to_persist();
 }
 
 TEST_F(DeadForwarderTest, WriteThatIsStillInTheNetworkDoesNotReplaceNewerData) {
   start_forwarded_write(1, 900ms);
   simulator.run_for(950ms);
-  expect_overwrite_to_last();
+  expect_overwrite_to_persist();
   EXPECT_EQ(simulator.get_event_count("forward.stale_token_refused"), 1);
 }
 
-TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutDoesNotStrandTheVolume) {
+TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutLeavesTheVolumeUsable) {
   ASSERT_TRUE(open_session(get_gateway(0), 0));
   simulator.run_for(2s);
 

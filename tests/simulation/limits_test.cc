@@ -114,7 +114,7 @@ TEST_F(LimitsTest, WaitBeyondTheRequestTimeoutIsNoError) {
   EXPECT_NEAR(measure_rate(100s), 2, 2 * kTolerance);
 }
 
-TEST_F(LimitsTest, IdleVolumeSavesUpOnlyAShortBurst) {
+TEST_F(LimitsTest, IdleVolumeAccumulatesOnlyAShortBurst) {
   set_limits({{"iops_limit", 200}});
   ASSERT_TRUE(write_blocks(0, 0, 'a'));
   simulator.run_for(60s);

@@ -19,10 +19,15 @@ class RepairRaceTest : public SessionFixture {
     return settings;
   }
 
-  std::string wait_for_full_redundancy() {
-    Result<> result = wait_for_health(cluster, "ok");
-    if (result) result = cluster.wait_until([this] { return verify_chunks(cluster); }, 60s, 10s);
-    return result ? "" : result.error().message;
+  void write_chunks() {
+    for (size_t index = 0; index < 8; ++index) {
+      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+    }
+  }
+
+  Result<> wait_for_full_redundancy() {
+    RETURN_IF_ERROR(wait_for_health(cluster, "ok"));
+    return cluster.wait_until([this] { return verify_chunks(cluster); }, 60s, 10s);
   }
 };
 
@@ -38,21 +43,22 @@ TEST_F(RepairRaceTest, DiskThatReturnsOnlyWhileAChunkIsUndecodableGetsItsFragmen
   start_nodes({1, 2, 3, 4});
   simulator.run_for(20s);
   start_nodes({0});
-  EXPECT_EQ(wait_for_full_redundancy(), "");
+  EXPECT_TRUE(is_success(wait_for_full_redundancy()));
 }
 
-class StaleWriterTest : public RepairRaceTest {
+class SpareMachineTest : public RepairRaceTest {
  protected:
-  StaleWriterTest() : RepairRaceTest(13) {}
+  SpareMachineTest() : RepairRaceTest(kFragmentCount + 1) {}
 };
+
+using StaleWriterTest = SpareMachineTest;
 
 // The gateway reaches all 13 nodes but no controller, so it does not learn that the first node is being rebuilt.
 TEST_F(StaleWriterTest, ChunksWrittenWithAnOldLayoutReachTheNewHome) {
   const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
   simulator.run_for(1s);
+  partition_from_controllers(get_gateway(0));
   for (ClusterMember& member : cluster.get_members()) {
-    if (member.role == ClusterMember::Role::kController)
-      simulator.get_network().partition(get_gateway(0), member.process);
     if (member.role != ClusterMember::Role::kGateway) {
       simulator.get_network().partition(cluster.get_node(0).process, member.process);
     }
@@ -66,15 +72,14 @@ TEST_F(StaleWriterTest, ChunksWrittenWithAnOldLayoutReachTheNewHome) {
   simulator.run_for(1s);
   crash_nodes({0});
   simulator.get_network().heal();
-  EXPECT_EQ(wait_for_full_redundancy(), "");
+  EXPECT_TRUE(is_success(wait_for_full_redundancy()));
 }
 
-using PartitionedRepairTest = StaleWriterTest;
+using PartitionedRepairTest = SpareMachineTest;
 
 // The controller hears every node. In each range that lacks the second node, that node is the only possible target.
 TEST_F(PartitionedRepairTest, TargetThatCannotReachEightSourcesIsRebuiltByAnotherNode) {
-  for (size_t index = 0; index < 8; ++index)
-    ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+  write_chunks();
   for (size_t index = 2; index < 8; ++index) {
     simulator.get_network().partition(cluster.get_node(1).process, cluster.get_node(index).process);
   }
@@ -85,36 +90,31 @@ TEST_F(PartitionedRepairTest, TargetThatCannotReachEightSourcesIsRebuiltByAnothe
     if (repair.at("degraded_ranges") == 0) return verify_chunks(cluster);
     return make_error(ErrorCode::kTimeout, "{}", repair.dump());
   };
-  const Result<> result = cluster.wait_until(check_repaired, 300s);
-  EXPECT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(is_success(cluster.wait_until(check_repaired, 300s)));
 }
 
-class SurplusFragmentTest : public StaleWriterTest {
+class SurplusFragmentTest : public SpareMachineTest {
  protected:
-  void write_chunks() {
-    for (size_t index = 0; index < 8; ++index)
-      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
-  }
-
   // The first node is silent until its fragments have moved, and is then cleaned.
   void move_fragments_of_first_node() {
-    const auto is_moved = [](const ClusterMember& member) { return member.role != ClusterMember::Role::kGateway; };
+    const auto is_not_gateway = [](const ClusterMember& member) {
+      return member.role != ClusterMember::Role::kGateway;
+    };
     const SimulatedProcess& node = cluster.get_node(0).process;
-    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_moved)) {
+    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_not_gateway)) {
       simulator.get_network().block_link(node, member.process);
     }
     ASSERT_TRUE(wait_for_event("repair.move_committed"));
     simulator.run_for(5s);
-    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_moved)) {
+    for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_not_gateway)) {
       simulator.get_network().unblock_link(node, member.process);
     }
     simulator.run_for(10s);
   }
 
-  std::string wait_for_cleanup() {
+  Result<> wait_for_cleanup() {
     simulator.run_for(5s);
-    const Result<> result = cluster.wait_until([this] { return check_no_leaked_space(cluster); }, 60s);
-    return result ? "" : result.error().message;
+    return cluster.wait_until([this] { return check_no_leaked_space(cluster); }, 60s);
   }
 };
 
@@ -124,12 +124,12 @@ TEST_F(SurplusFragmentTest, FragmentsThatARollbackRestoresAreDroppedAgain) {
   SimulatedDisk& disk = SimulatedCluster::get_disk(cluster.get_node(0), 0);
   SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
   move_fragments_of_first_node();
-  ASSERT_EQ(wait_for_cleanup(), "");
+  ASSERT_TRUE(is_success(wait_for_cleanup()));
   crash_nodes({0});
   disk.restore_snapshot(std::move(snapshot));
   start_nodes({0});
   ASSERT_TRUE(wait_for_event("controller.disk_rolled_back"));
-  EXPECT_EQ(wait_for_cleanup(), "");
+  EXPECT_TRUE(is_success(wait_for_cleanup()));
 }
 
 TEST_F(SurplusFragmentTest, WriteThatArrivesAfterTheCleanupLeavesNoFragment) {
@@ -138,7 +138,7 @@ TEST_F(SurplusFragmentTest, WriteThatArrivesAfterTheCleanupLeavesNoFragment) {
   write_chunks();
   move_fragments_of_first_node();
   simulator.run_for(60s);
-  EXPECT_EQ(wait_for_cleanup(), "");
+  EXPECT_TRUE(is_success(wait_for_cleanup()));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/methods.h"
+#include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
 
 namespace strew {
@@ -18,6 +19,8 @@ class SessionFixture : public testing::Test {
       co_return;
     }));
   }
+
+  void TearDown() override { EXPECT_TRUE(is_success(cluster.check_no_violation())); }
 
   SimulatedProcess& get_gateway(size_t index) {
     return cluster.get_member(ClusterMember::Role::kGateway, index).process;
@@ -54,6 +57,11 @@ class SessionFixture : public testing::Test {
   }
   void start_nodes(std::initializer_list<size_t> indexes) {
     for (const size_t index : indexes) cluster.start(cluster.get_node(index));
+  }
+  void partition_from_controllers(const SimulatedProcess& process) {
+    for (const ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) {
+      simulator.get_network().partition(process, controller.process);
+    }
   }
   [[nodiscard]] bool wait_for_event(std::string_view name) {
     return simulator.run_until([&] { return simulator.get_event_count(name) > 0; }, 120s);

@@ -91,9 +91,7 @@ TEST_F(SnapshotTest, SessionThatTheControllerDidNotSeeEndsWithARollback) {
   ASSERT_TRUE(create_snapshot("old"));
   ASSERT_TRUE(write_blocks(0, 0, 'b'));
   const auto session = open_session(get_gateway(1), 0).value();
-  for (size_t index = 0; index < cluster.get_settings().controller_count; ++index) {
-    simulator.get_network().partition(get_gateway(1), cluster.get_member(Role::kController, index).process);
-  }
+  partition_from_controllers(get_gateway(1));
   ASSERT_TRUE(call_until_success("POST", "/v1/snapshots/volume0/old/rollback"));
   EXPECT_EQ(read_block(0, 0), 'a');
   simulator.get_network().heal();

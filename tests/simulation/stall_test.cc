@@ -51,11 +51,6 @@ class StallTest : public testing::Test {
     }
   }
 
-  ClusterMember& find_leader() {
-    const std::string name = cluster.call_api("GET", "/v1/status").value().at("leader");
-    return cluster.get_member(ClusterMember::Role::kController, name.back() - '0');
-  }
-
   void expect_no_stall(const std::function<void()>& end_fault) {
     cluster.get_simulator().run_for(kFaultDuration);
     end_fault();
@@ -88,9 +83,9 @@ TEST_F(StallTest, NodeWithoutPowerDelaysNoRequest) { expect_no_stall_from_crash(
 
 TEST_F(StallTest, PausedNodeDelaysNoRequest) { expect_no_stall_from_pause(cluster.get_node(0)); }
 
-TEST_F(StallTest, KilledLeaderDelaysNoRequest) { expect_no_stall_from_crash(find_leader(), false); }
+TEST_F(StallTest, KilledLeaderDelaysNoRequest) { expect_no_stall_from_crash(cluster.find_leader(), false); }
 
-TEST_F(StallTest, PausedLeaderDelaysNoRequest) { expect_no_stall_from_pause(find_leader()); }
+TEST_F(StallTest, PausedLeaderDelaysNoRequest) { expect_no_stall_from_pause(cluster.find_leader()); }
 
 TEST_F(StallTest, HungDiskDelaysNoRequest) {
   SimulatedDisk& disk = SimulatedCluster::get_disk(cluster.get_node(0), 0);

@@ -70,7 +70,7 @@ TEST_F(TakeoverTest, KeptBatchWithEightSlicesSurvivesTwoDiskLossesBeforeItsAdopt
   crash_gateway(1);
   crash_gateway(2);
   erase_nodes({4, 5});
-  for (ClusterMember& member : cluster.get_members()) cluster.start(member);
+  cluster.start_all();
   simulator.run_for(90s);
   EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
   EXPECT_TRUE(write_blocks(1, 0, 'c'));
@@ -118,10 +118,7 @@ TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
   ASSERT_TRUE(wait_for_event("controller.takeover_started"));
   simulator.run_for(1s);
   // The recoverer has listed the volume. Its decision waits until the nodes have swept the volume's chunks.
-  for (size_t index = 0; index < cluster.get_settings().controller_count; ++index) {
-    simulator.get_network().partition(get_gateway(0),
-                                      cluster.get_member(ClusterMember::Role::kController, index).process);
-  }
+  partition_from_controllers(get_gateway(0));
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/volume0"));
   simulator.run_for(10s);
   simulator.get_network().heal();

@@ -5,15 +5,13 @@ namespace {
 
 using Role = ClusterMember::Role;
 
-constexpr ClusterKey kClusterKey{{1, 2, 3}};
+}  // namespace
 
 std::vector<std::string> list_controller_addresses(const ClusterSettings& settings) {
   std::vector<std::string> addresses(settings.controller_count);
   for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = fmt::format("controller{}:1", index);
   return addresses;
 }
-
-}  // namespace
 
 NodeSettings make_small_node_settings() {
   NodeSettings settings;
@@ -54,7 +52,6 @@ ControllerSettings make_small_controller_settings() {
   settings.placement.rebalance_delay = 1s;
   settings.placement.ranges_per_page = 16;
   settings.placement.min_log_range_count = 16;
-
   return settings;
 }
 
@@ -63,7 +60,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterSettings settings)
       simulator_(seed, settings_.simulator),
       monitor_(simulator_, [this](std::string message) { report_violation(std::move(message)); }),
       admin_(simulator_.add_process("admin")),
-      admin_rpc_(admin_, kClusterKey),
+      admin_rpc_(admin_, kSimulatedClusterKey),
       admin_controller_(admin_rpc_, list_controller_addresses(settings_)) {
   add_members(Role::kController, "controller", settings_.controller_count);
   add_members(Role::kNode, "node", settings_.machine_count);
@@ -89,7 +86,7 @@ void SimulatedCluster::add_members(Role role, std::string_view name_prefix, size
 
 Result<> SimulatedCluster::bring_up(GatewayClient client) {
   add_gateway_client(std::move(client));
-  for (ClusterMember& member : members_) start(member);
+  start_all();
   RETURN_IF_ERROR(wait_until(
       [this]() -> Result<> {
         ASSIGN_OR_RETURN(const nlohmann::json status, call_api("GET", "/v1/status"));
@@ -117,6 +114,10 @@ void SimulatedCluster::start(ClusterMember& member) {
     case Role::kController:
       return member.process.spawn(run_controller(member));
   }
+}
+
+void SimulatedCluster::start_all() {
+  for (ClusterMember& member : members_) start(member);
 }
 
 void SimulatedCluster::crash(ClusterMember& member, bool is_power_loss) {
@@ -181,6 +182,16 @@ void SimulatedCluster::report_violation(std::string message) {
     violation_ = make_error(ErrorCode::kDataLoss, "at {:.6f} s: {}", to_seconds(simulator_.get_time()), message);
 }
 
+ClusterMember& SimulatedCluster::find_member(std::string_view name) {
+  const auto found = std::ranges::find_if(members_, [&](const auto& member) { return member.process.name == name; });
+  STREW_CHECK(found != members_.end());
+  return *found;
+}
+
+ClusterMember& SimulatedCluster::find_leader() {
+  return find_member(call_api("GET", "/v1/status").value().at("leader").get<std::string>());
+}
+
 ClusterMember& SimulatedCluster::get_member(Role role, size_t index) {
   return *(std::ranges::find(members_, role, &ClusterMember::role) + static_cast<ptrdiff_t>(index));
 }
@@ -193,7 +204,7 @@ template <typename RoleSettings>
 RoleSettings SimulatedCluster::complete_settings(RoleSettings settings, const ClusterMember& member) const {
   settings.name = member.process.name;
   settings.listen_address = settings.advertised_address = settings.name + ":1";
-  settings.cluster_key = kClusterKey;
+  settings.cluster_key = kSimulatedClusterKey;
   settings.controller_addresses = list_controller_addresses(settings_);
   return settings;
 }

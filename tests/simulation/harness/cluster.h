@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@
 #include "tests/simulation/harness/durability_monitor.h"
 
 namespace strew {
+
+inline constexpr ClusterKey kSimulatedClusterKey{{1, 2, 3}};
 
 NodeSettings make_small_node_settings();
 GatewaySettings make_small_gateway_settings();
@@ -37,6 +40,8 @@ struct ClusterSettings {
   GatewaySettings gateway = make_small_gateway_settings();
   ControllerSettings controller = make_small_controller_settings();
 };
+
+std::vector<std::string> list_controller_addresses(const ClusterSettings& settings);
 
 struct ClusterMember {
   enum class Role : uint8_t { kNode, kGateway, kController };
@@ -67,6 +72,8 @@ class SimulatedCluster {
   // Starts all members and creates the volumes.
   Result<> bring_up(GatewayClient client);
   void start(ClusterMember& member);
+  // Starts the members that are not running.
+  void start_all();
   void crash(ClusterMember& member, bool is_power_loss = false);
   // Stops the node and gives it an empty disk at the index.
   void replace_disk(ClusterMember& node, size_t disk_index);
@@ -78,7 +85,7 @@ class SimulatedCluster {
   void allow_controller_exit(bool is_allowed) { is_controller_exit_allowed_ = is_allowed; }
 
   Result<nlohmann::json> call_api(std::string method, std::string path, const nlohmann::json& body = {});
-  // Runs the simulation until the check succeeds. Gives its last error after the timeout, or the first violation.
+  // Runs the simulation until the check succeeds. Returns its last error after the timeout, or the first violation.
   Result<> wait_until(const std::function<Result<>()>& check, Duration timeout, Duration interval = 1s);
   void report_violation(std::string message);
   Result<> check_no_violation() const { return violation_; }
@@ -88,6 +95,11 @@ class SimulatedCluster {
   SimulatedMetadataStore& get_metadata() { return metadata_; }
   DurabilityMonitor& get_durability_monitor() { return monitor_; }
   std::deque<ClusterMember>& get_members() { return members_; }
+  auto list_members(ClusterMember::Role role) {
+    return members_ | std::views::filter([role](const ClusterMember& member) { return member.role == role; });
+  }
+  ClusterMember& find_member(std::string_view name);
+  ClusterMember& find_leader();
   ClusterMember& get_member(ClusterMember::Role role, size_t index);
   ClusterMember& get_node(size_t index) { return get_member(ClusterMember::Role::kNode, index); }
   static std::string get_disk_path(size_t disk_index) { return fmt::format("/disk{}", disk_index); }

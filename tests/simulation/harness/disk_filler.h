@@ -1,6 +1,6 @@
 // Fills one disk to its last sector through the node's protocol, and then frees it in small pieces.
 //
-// Clients cannot do that, because they must leave the reserves free. The filling is fragments of a deleted volume,
+// Clients cannot do that, because they must leave the reserves free. The filler data is fragments of a deleted volume,
 // which sweep removes, and the slices of a lane that no journal has.
 #pragma once
 

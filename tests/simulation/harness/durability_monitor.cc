@@ -1,12 +1,11 @@
 #include "tests/simulation/harness/durability_monitor.h"
 
-#include <bitset>
 #include <cstring>
-#include <ranges>
 
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
 #include "rpc/frame.h"
+#include "tests/simulation/harness/machine_matching.h"
 
 namespace strew {
 namespace {
@@ -30,18 +29,6 @@ uint32_t get_last_nonzero_word(Bytes data) {
 // A slice starts with its checksum, and then names its journal and sequence. The disk's framing splits at most one.
 bool contains_slice(Bytes data, Bytes slice) {
   return contains_bytes(data, slice.first(6)) || contains_bytes(data, slice.subspan(8, 16));
-}
-
-// Returns the most distinct machines that result from choosing one machine for each disk. Few disks have a choice.
-size_t count_distinct_machines(const std::map<const SimulatedDisk*, std::set<size_t>>& machines_by_disk) {
-  using MachineSet = std::bitset<256>;
-  std::vector<MachineSet> masks(1);
-  for (const auto& [disk, machines] : machines_by_disk) {
-    for (const MachineSet& mask : std::exchange(masks, {})) {
-      for (const size_t machine : machines) masks.push_back(MachineSet(mask).set(machine));
-    }
-  }
-  return std::ranges::max(masks | std::views::transform([](const MachineSet& mask) { return mask.count(); }));
 }
 
 }  // namespace
@@ -87,7 +74,8 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
   } else if (method_number == kWriteFragment.number) {
     wire::WriteFragmentRequest request;
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
-    sent_fragments_[from_wire(request.chunk().id())].emplace_back(machine_index, get_last_nonzero_word(payload.span()));
+    sent_fragments_[from_wire(request.chunk().id())].push_back(
+        {request.fragment_index(), {machine_index, get_last_nonzero_word(payload.span())}});
   }
 }
 
@@ -113,19 +101,22 @@ void DurabilityMonitor::observe_disk_move(size_t machine_index, const SimulatedD
 void DurabilityMonitor::add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk) {
   stripe.machines_by_disk[&disk].insert(machine_index);
   if (stripe.machines_by_disk.size() < kPromisedMachineCount) return;
-  if (count_distinct_machines(stripe.machines_by_disk) < kPromisedMachineCount) return;
+  if (count_matched_machines(stripe.machines_by_disk) < kPromisedMachineCount) return;
   stripe.is_durable = true;
   stripe.machines_by_disk.clear();
   process_durable_batch(stripe);
   stripe.slices.clear();
 }
 
-size_t DurabilityMonitor::count_durable_machines(const ChunkId& chunk) {
-  std::set<size_t> machines;
-  for (const FragmentSignature& fragment : sent_fragments_[chunk]) {
-    if (durable_fragments_.contains(fragment)) machines.insert(fragment.first);
+void DurabilityMonitor::check_durable_chunk(VolumeId volume, const ChunkId& chunk) {
+  std::map<uint32_t, std::set<size_t>> machines_by_index;
+  for (const auto& [index, signature] : sent_fragments_[chunk]) {
+    if (durable_fragments_.contains(signature)) machines_by_index[index].insert(signature.first);
   }
-  return machines.size();
+  const size_t machine_count = count_matched_machines(machines_by_index);
+  if (machine_count >= kPromisedMachineCount) return;
+  report_violation_(fmt::format("P1 violated: volume={} refers to chunk serial={}, durable on {} machines", volume,
+                                chunk.get_serial(), machine_count));
 }
 
 void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
@@ -150,11 +141,7 @@ void DurabilityMonitor::process_durable_record(const Record& record, Duration se
   if (record.type != RecordType::kMapping && record.type != RecordType::kRelocation) return;
   const std::vector<Extent> extents = decode_extents(record.payload.span()).value();
   for (const Extent& extent : extents) {
-    if (extent.kind == Extent::Kind::kStored && count_durable_machines(extent.chunk.id) < kPromisedMachineCount) {
-      report_violation_(fmt::format("P1 violated: volume={} refers to chunk serial={}, durable on {} machines",
-                                    record.volume, extent.chunk.id.get_serial(),
-                                    count_durable_machines(extent.chunk.id)));
-    }
+    if (extent.kind == Extent::Kind::kStored) check_durable_chunk(record.volume, extent.chunk.id);
     if (record.type == RecordType::kMapping) mark_durable(record.volume, extent.blocks, send_time);
   }
 }

@@ -3,7 +3,7 @@
 // It reads the slices and fragments that are sent to nodes, and counts one as durable on a machine only when its bytes
 // appear in a completed device write of that machine. An acknowledged write must have each of its blocks in a journal
 // batch that was first sent after the write started and is durable on 10 machines within one lane. Every chunk that
-// such a batch refers to must have been durable on 10 machines.
+// such a batch refers to must have had 10 different fragments durable on 10 machines.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -66,10 +66,14 @@ class DurabilityMonitor {
   };
   using FragmentSignature = std::pair<size_t, uint32_t>;       // A machine index and the last checksum of a fragment.
   using PartialRequests = std::map<uint32_t, PartialRequest>;  // By call ID.
+  struct SentFragment {
+    uint32_t index;
+    FragmentSignature signature;
+  };
 
   void observe_frames(size_t machine_index, const Buffer& data, PartialRequests& requests);
   void observe_request(size_t machine_index, uint16_t method_number, Bytes body, const Buffer& payload);
-  size_t count_durable_machines(const ChunkId& chunk);
+  void check_durable_chunk(VolumeId volume, const ChunkId& chunk);
   void add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk);
   void process_durable_batch(const Stripe& stripe);
   void process_durable_record(const Record& record, Duration send_time);
@@ -79,7 +83,7 @@ class DurabilityMonitor {
   std::function<void(std::string)> report_violation_;
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
-  std::map<ChunkId, std::vector<FragmentSignature>> sent_fragments_;
+  std::map<ChunkId, std::vector<SentFragment>> sent_fragments_;
   // Repair may write a fragment before the gateway's request for it arrives, so all writes are remembered.
   absl::flat_hash_set<FragmentSignature> durable_fragments_;
   std::map<size_t, std::vector<PendingSlice>> pending_slices_;  // By machine index.

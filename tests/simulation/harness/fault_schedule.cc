@@ -28,14 +28,14 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.network_split", &FaultSchedule::split_network},
       {"fault.delay", &FaultSchedule::delay_packets},
       {"fault.connection_reset", &FaultSchedule::reset_connections},
-      {"fault.metadata_errors", &FaultSchedule::disturb_metadata},
+      {"fault.metadata_errors", &FaultSchedule::inject_metadata_errors},
       {"fault.metadata_rollback", &FaultSchedule::roll_back_metadata},
       {"fault.slow_disk", &FaultSchedule::slow_disk},
       {"fault.hung_disk", &FaultSchedule::hang_disk},
       {"fault.full_disk", &FaultSchedule::fill_disk},
       {"fault.transient_eio", &FaultSchedule::fail_disk_temporarily},
       {"fault.dead_disk", &FaultSchedule::fail_disk_permanently},
-      {"fault.bit_rot", &FaultSchedule::rot_bits},
+      {"fault.bit_rot", &FaultSchedule::flip_bits},
       {"fault.erased_disk", &FaultSchedule::erase_disk},
       {"fault.disk_rollback", &FaultSchedule::roll_back_disk},
       {"fault.moved_disk", &FaultSchedule::move_disks},
@@ -72,12 +72,12 @@ void FaultSchedule::run_phase(size_t fault_count) {
 }
 
 // A disk that was removed by force during a move is refused on its new machine, which then lists no disk at that path.
-// Only the first disks of the expendable nodes move. Any other disk must recover unaided.
+// Only the first disks of data_loss_nodes_ move. Any other disk must recover unaided.
 void FaultSchedule::replace_removed_disks() {
   simulator_.run_for(kFailureReportDelay);
   const Result<nlohmann::json> disks = operator_.call_until_answered("GET", "/v1/disks");
   if (!disks) return cluster_.report_violation(disks.error().message);
-  for (ClusterMember* node : expendable_nodes_) {
+  for (ClusterMember* node : data_loss_nodes_) {
     const auto is_registered = [&](const nlohmann::json& disk) {
       return disk.at("machine") == node->process.name && disk.at("path") == SimulatedCluster::get_disk_path(0) &&
              disk.at("state") != "failed";
@@ -91,21 +91,21 @@ void FaultSchedule::replace_removed_disks() {
 
 // Bit rot in a disk's metadata fails the whole disk when it is next opened. An operator would replace it.
 void FaultSchedule::replace_unreadable_disks() {
-  if (rotten_disks_.empty()) return;
-  for (ClusterMember* node : expendable_nodes_) {
+  if (corrupt_disks_.empty()) return;
+  for (ClusterMember* node : data_loss_nodes_) {
     cluster_.crash(*node);
     cluster_.start(*node);
   }
   simulator_.run_for(kFailureReportDelay);
   const Result<nlohmann::json> disks = cluster_.call_api("GET", "/v1/disks");
-  for (const auto& [node_index, disk_index] : std::exchange(rotten_disks_, {})) {
-    ClusterMember& node = *expendable_nodes_.at(node_index);
+  for (const auto& [node_index, disk_index] : std::exchange(corrupt_disks_, {})) {
+    ClusterMember& node = *data_loss_nodes_.at(node_index);
     const auto is_working = [&](const nlohmann::json& disk) {
       return disk.at("machine") == node.process.name &&
              disk.at("path") == SimulatedCluster::get_disk_path(disk_index) && disk.at("state") == "up";
     };
     if (disks && std::ranges::any_of(*disks, is_working)) continue;
-    cluster_.get_admin().count_event("schedule.rotten_disk_replaced");
+    cluster_.get_admin().count_event("schedule.corrupt_disk_replaced");
     cluster_.replace_disk(node, disk_index);
     cluster_.start(node);
   }
@@ -115,9 +115,9 @@ void FaultSchedule::take_snapshots() {
   const size_t machine_count = cluster_.get_settings().machine_count;
   const size_t first_index = random_.generate_below(machine_count);
   const size_t second_index = (first_index + random_.generate_between(1, machine_count - 1)) % machine_count;
-  expendable_nodes_ = {&cluster_.get_node(first_index), &cluster_.get_node(second_index)};
+  data_loss_nodes_ = {&cluster_.get_node(first_index), &cluster_.get_node(second_index)};
   disk_snapshots_.clear();
-  for (const ClusterMember* node : expendable_nodes_) {
+  for (const ClusterMember* node : data_loss_nodes_) {
     for (size_t index = 0; index < cluster_.get_settings().disks_per_machine; ++index) {
       const SimulatedDisk& disk = SimulatedCluster::get_disk(*node, index);
       disk_snapshots_[&disk] = disk.take_snapshot();
@@ -303,7 +303,7 @@ bool FaultSchedule::reset_connections(ClusterMember& member) {
   return true;
 }
 
-bool FaultSchedule::disturb_metadata(ClusterMember& member) {
+bool FaultSchedule::inject_metadata_errors(ClusterMember& member) {
   SimulatedMetadataStore& metadata = cluster_.get_metadata();
   if (member.role == Role::kController) {
     metadata.set_reachable(member.process, false);
@@ -324,14 +324,12 @@ bool FaultSchedule::disturb_metadata(ClusterMember& member) {
 bool FaultSchedule::roll_back_metadata(ClusterMember& /*member*/) {
   if (active_count_ > 0) return false;
   const auto restart_controllers = [this](const SimulatedMetadataStore::Snapshot& state) {
-    for (ClusterMember& member : cluster_.get_members()) {
-      if (member.role == Role::kController) cluster_.crash(member);
-    }
+    for (ClusterMember& controller : cluster_.list_members(Role::kController)) cluster_.crash(controller);
     // Commits that are in flight belong to the replaced state.
     simulator_.run_for(SimulatedMetadataStore::kMaxCommitDelay);
     SimulatedMetadataStore::Snapshot replaced_state = cluster_.get_metadata().take_snapshot();
     cluster_.get_metadata().restore_snapshot(state);
-    for (ClusterMember& member : cluster_.get_members()) cluster_.start(member);
+    cluster_.start_all();
     return replaced_state;
   };
   cluster_.allow_controller_exit(true);
@@ -360,9 +358,9 @@ bool FaultSchedule::slow_disk(ClusterMember& member) {
 
 bool FaultSchedule::hang_disk(ClusterMember& member) { return set_disk_faults(member, {.is_hung = true}, false); }
 
-// A rollback could bring back the filling, so the expendable nodes are left out.
+// A rollback could restore the filler data, so data_loss_nodes_ are left out.
 bool FaultSchedule::fill_disk(ClusterMember& member) {
-  if (member.role != Role::kNode || std::ranges::count(expendable_nodes_, &member) != 0) return false;
+  if (member.role != Role::kNode || std::ranges::count(data_loss_nodes_, &member) != 0) return false;
   const Duration duration = generate_duration() / 2;
   if (!filler_.start_filling(member, duration)) return false;
   schedule_end(2 * duration, [] {});
@@ -377,7 +375,7 @@ bool FaultSchedule::fail_disk_temporarily(ClusterMember& member) {
 }
 
 bool FaultSchedule::fail_disk_permanently(ClusterMember& /*member*/) {
-  ClusterMember& node = choose_expendable_node();
+  ClusterMember& node = choose_data_loss_node();
   if (!reserve_member(node)) return false;
   const size_t disk_index = choose_disk_index();
   SimulatedDisk& disk = SimulatedCluster::get_disk(node, disk_index);
@@ -394,26 +392,26 @@ bool FaultSchedule::fail_disk_permanently(ClusterMember& /*member*/) {
   return true;
 }
 
-bool FaultSchedule::rot_bits(ClusterMember& /*member*/) {
-  const ClusterMember& node = choose_expendable_node();
+bool FaultSchedule::flip_bits(ClusterMember& /*member*/) {
+  const ClusterMember& node = choose_data_loss_node();
   cluster_.get_admin().get_logger().info("bits_flipped node={}", node.process.name);
   const size_t disk_index = choose_disk_index();
   // The disk may yet move to the other machine.
-  rotten_disks_.insert({{0, disk_index}, {1, disk_index}});
+  corrupt_disks_.insert({{0, disk_index}, {1, disk_index}});
   SimulatedDisk& disk = SimulatedCluster::get_disk(node, disk_index);
   for (uint64_t count = random_.generate_between(1, 50); count > 0; --count) disk.flip_random_bit();
   return true;
 }
 
 bool FaultSchedule::erase_disk(ClusterMember& /*member*/) {
-  ClusterMember& node = choose_expendable_node();
+  ClusterMember& node = choose_data_loss_node();
   if (!stop_temporarily(node, true, generate_duration())) return false;
   cluster_.replace_disk(node, choose_disk_index());
   return true;
 }
 
 bool FaultSchedule::roll_back_disk(ClusterMember& /*member*/) {
-  ClusterMember& node = choose_expendable_node();
+  ClusterMember& node = choose_data_loss_node();
   SimulatedDisk& disk = SimulatedCluster::get_disk(node, choose_disk_index());
   if (!disk_snapshots_.contains(&disk) || !stop_temporarily(node, true, generate_duration())) return false;
   disk.restore_snapshot(disk_snapshots_.at(&disk));
@@ -421,7 +419,7 @@ bool FaultSchedule::roll_back_disk(ClusterMember& /*member*/) {
 }
 
 bool FaultSchedule::move_disks(ClusterMember& /*member*/) {
-  const auto [first, second] = expendable_nodes_;
+  const auto [first, second] = data_loss_nodes_;
   if (reserved_members_.contains(first) || reserved_members_.contains(second)) return false;
   stop_temporarily(*first, true, generate_duration());
   stop_temporarily(*second, true, generate_duration());

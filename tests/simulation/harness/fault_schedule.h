@@ -51,14 +51,14 @@ class FaultSchedule {
   bool split_network(ClusterMember& member);
   bool delay_packets(ClusterMember& member);
   bool reset_connections(ClusterMember& member);
-  bool disturb_metadata(ClusterMember& member);
+  bool inject_metadata_errors(ClusterMember& member);
   bool roll_back_metadata(ClusterMember& member);
   bool slow_disk(ClusterMember& member);
   bool hang_disk(ClusterMember& member);
   bool fill_disk(ClusterMember& member);
   bool fail_disk_temporarily(ClusterMember& member);
   bool fail_disk_permanently(ClusterMember& member);
-  bool rot_bits(ClusterMember& member);
+  bool flip_bits(ClusterMember& member);
   bool erase_disk(ClusterMember& member);
   bool roll_back_disk(ClusterMember& member);
   bool move_disks(ClusterMember& member);
@@ -69,7 +69,7 @@ class FaultSchedule {
   void replace_unreadable_disks();
   ClusterMember& wait_for_target();
   ClusterMember& choose_member();
-  ClusterMember& choose_expendable_node() { return *random_.choose_element(expendable_nodes_); }
+  ClusterMember& choose_data_loss_node() { return *random_.choose_element(data_loss_nodes_); }
   size_t choose_disk_index() { return random_.generate_below(cluster_.get_settings().disks_per_machine); }
   Duration generate_duration();
   // Marks the member as having a process or disk fault. Returns false if it has one already.
@@ -90,10 +90,10 @@ class FaultSchedule {
   std::vector<FaultKind> kinds_;
   size_t active_count_ = 0;
   std::set<const ClusterMember*> reserved_members_;
-  std::array<ClusterMember*, 2> expendable_nodes_{};
+  std::array<ClusterMember*, 2> data_loss_nodes_{};  // Those whose disks may lose data in this phase.
   std::map<const SimulatedDisk*, SimulatedDisk::Snapshot> disk_snapshots_;
   SimulatedMetadataStore::Snapshot metadata_snapshot_;
-  std::set<std::pair<size_t, size_t>> rotten_disks_;  // An index into expendable_nodes_, and a disk index.
+  std::set<std::pair<size_t, size_t>> corrupt_disks_;  // An index into data_loss_nodes_, and a disk index.
   bool has_moved_disks_ = false;
 };
 

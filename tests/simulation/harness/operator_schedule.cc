@@ -116,7 +116,6 @@ Result<> OperatorSchedule::finish_drain(const std::string& disk_path) {
         return make_error(ErrorCode::kTimeout, "the drain does not end: {} {}", disk.dump(), repair.dump());
       },
       kTimeout));
-  const size_t node_index = std::stoul(disk.at("machine").get<std::string>().substr(std::string_view("node").size()));
   const size_t disk_index = std::stoul(disk.at("path").get<std::string>().substr(std::string_view("/disk").size()));
   if (disk.at("state") != "drained") {
     RETURN_IF_ERROR(call_until_answered("PATCH", disk_path, {{"is_draining", false}}));
@@ -125,7 +124,7 @@ Result<> OperatorSchedule::finish_drain(const std::string& disk_path) {
   RETURN_IF_ERROR(call_until_answered("DELETE", disk_path));
   cluster_.get_admin().count_event("operator.drained_disk_removed");
   cluster_.get_simulator().run_for(random_.generate_duration({0s, 2s}));
-  ClusterMember& node = cluster_.get_node(node_index);
+  ClusterMember& node = cluster_.find_member(disk.at("machine").get<std::string>());
   cluster_.replace_disk(node, disk_index);
   cluster_.start(node);
   return {};

@@ -25,7 +25,7 @@ Task<> wait_until(std::function<bool()> predicate) {
   while (!predicate()) co_await sleep_for(kPollInterval);
 }
 
-// Gives nothing if a block holds bytes that no write sent to it.
+// Returns nothing if a block holds bytes that no write sent to it.
 std::optional<std::vector<uint32_t>> decode_content(Bytes data) {
   std::vector<uint32_t> content(kVolumeBlocks);
   if (data.size() != kVolumeBytes) return std::nullopt;
@@ -97,7 +97,7 @@ Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionP
 
 Task<> SnapshotWorkload::use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume) {
   volume->has_client = true;
-  const ScopeExit leave([&] { volume->has_client = false; });
+  const ScopeExit release_volume([&] { volume->has_client = false; });
   const auto session = co_await sessions.open_session(volume->name);
   if (!session) co_return;
   for (uint64_t count = random_.generate_between(1, kMaxRequestsPerSession); count > 0 && has_work(*volume); --count) {
