@@ -8,6 +8,7 @@ import json
 import os
 import select
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -55,7 +56,8 @@ def reserve_ports(port_count: int) -> Iterator[int]:
                 for port in range(base_port, base_port + port_count, PORTS_PER_LOCK):
                     lock_file = locks.enter_context((lock_directory / str(port)).open("w"))
                     fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
+                    socket.create_server(("127.0.0.1", port)).close()  # A cluster outlives a test that is killed.
+            except OSError:
                 continue
             yield base_port
             return

@@ -4,8 +4,8 @@ set -euo pipefail
 
 build_packages=(
   ccache clang-19 cmake lld-19 ninja-build pkg-config protobuf-compiler
-  libabsl-dev libbenchmark-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libgmock-dev
-  libgtest-dev libisal-dev libjemalloc-dev libmimalloc-dev libnbd-dev libprotobuf-dev librapidcheck-dev libspdlog-dev
+  libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libgmock-dev
+  libgtest-dev libisal-dev libmimalloc-dev libnbd-dev libprotobuf-dev librapidcheck-dev libspdlog-dev
   libssl-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev prometheus-cpp-dev
   dpkg-dev etcd-server file python3
 )

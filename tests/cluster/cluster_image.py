@@ -16,12 +16,11 @@ import tomllib
 from pathlib import Path
 
 from bench.fault_injection import kill_and_restart
-from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, ClusterShape, LocalCluster, run_local_cluster
+from bench.local_cluster import BINARY_DIRECTORY, BLOCK_BYTES, KIB, MIB, ClusterShape, LocalCluster, run_local_cluster
 from support import connect_nbd, run_tool
 from volume_content import hash_snapshot, hash_volume, open_volume
 
 SHAPE = ClusterShape(machine_count=13, disks_per_machine=1, disk_size_bytes=64 * MIB, gateway_count=2)
-BLOCK_BYTES = 4 * KIB
 ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
 
@@ -87,7 +86,7 @@ def save_image(cluster, image_path):
     (cluster.directory / "expected.json").write_text(json.dumps(describe_content(cluster), indent=2) + "\n")
     for role in ("gateway", "controller", "node"):
         cluster.kill_processes(cluster.get_pids(role))
-    endpoint = tomllib.loads(cluster.config_path.read_text())["cluster"]["etcd_endpoints"][0]
+    endpoint = cluster.cluster_settings["etcd_endpoints"][0]
     run_etcdctl("--endpoints", endpoint, "snapshot", "save", cluster.directory / "etcd.db")
     disk_paths = sorted(path.relative_to(cluster.directory) for path in cluster.directory.glob("node*/disk*"))
     run_tool("tar", "--create", "--sparse", "--xz", "--file", image_path, "--directory", cluster.directory,

@@ -1,20 +1,29 @@
-"""Reads what a local cluster's processes log and count."""
+"""Reads the logs, counters and disk states of a local cluster."""
 
 import re
 
-from bench.local_cluster import wait_until
+from bench.local_cluster import MIB, wait_until
 from bench.process_metrics import read_event_counts
 
 
 def find_log_events(cluster, role, event):
     """Returns the log lines for `event` of all processes whose name starts with `role`."""
-    return [line for path in sorted(cluster.directory.glob(f"logs/{role}*.log"))
-            for line in path.read_text().splitlines() if event in line]
+    paths = sorted(cluster.directory.glob(f"logs/{role}*.log"))
+    assert paths, f"no process has the role {role}"
+    return [line for path in paths for line in path.read_text().splitlines() if event in line]
 
 
 def get_event_count(cluster, name, event):
     """Returns a running process's counter for `event`."""
     return read_event_counts(cluster, [name])[event]
+
+
+def get_used_bytes(cluster):
+    return sum(disk["used_bytes"] for disk in cluster.get_disks().values())
+
+
+def find_disk(cluster, machine):
+    return next(disk for disk in cluster.get_disks().values() if disk["machine"] == machine)
 
 
 def get_repair_written_bytes(cluster):
@@ -28,3 +37,8 @@ def wait_for_problem(cluster, pattern):
 
 def wait_for_disk_state(cluster, disk_id, expected_state):
     wait_until(lambda: cluster.get_disks()[disk_id]["state"] == expected_state, f"disk {disk_id} is {expected_state}")
+
+
+def wait_for_free_disks(cluster):
+    """What may remain is the journal and the index."""
+    wait_until(lambda: max(disk["used_bytes"] for disk in cluster.get_disks().values()) < MIB, "no chunk is left")

@@ -22,8 +22,7 @@ def break_disk(cluster, machine, path, action):
     with inject_disk_fault(cluster, str(path), action):
         yield
     if action == "fail":
-        with kill_and_restart(cluster, [machine]):
-            pass
+        cluster.restart_processes([machine])
 
 
 def create_fault(cluster, generator, action, role, free_names, surviving_names):

@@ -1,4 +1,4 @@
-"""Helpers that several test modules share."""
+"""Clients, loads and assertions that several test modules share."""
 
 import contextlib
 import errno
@@ -48,16 +48,23 @@ def create_filled_load(cluster, volume_count, volume_bytes):
     return load
 
 
-def get_used_bytes(cluster):
-    return sum(disk["used_bytes"] for disk in cluster.get_disks().values())
-
-
 def assert_fully_redundant(cluster):
     """Checks that all processes run, that health returns to `ok` unaided, and that the disks confirm it."""
     processes = cluster.query_list("local", "list", cluster.directory)
     assert [process["name"] for process in processes if not process["pid"]] == []
     cluster.wait_for_health("ok")
     cluster.run_command("verify")
+
+
+def assert_refused(cluster, expected_text, *arguments):
+    result = cluster.try_command(*arguments)
+    assert result.returncode == 1 and expected_text in result.stderr, result.stderr
+
+
+def verify_without_four_machines(cluster, load, kept_machines):
+    """Every stripe then needs its fragments on `kept_machines`."""
+    cluster.kill_processes([name for name in cluster.get_pids("node") if name not in kept_machines][:4])
+    load.verify_volumes()
 
 
 def write_until_full(uris, data):

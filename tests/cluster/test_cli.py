@@ -1,34 +1,50 @@
 """The commands, options and JSON fields that scripts rely on."""
 
 import json
+import re
 import subprocess
 import time
+import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
 
-from bench.local_cluster import GIB, KIB, MIB, wait_until
-from support import connect_nbd, create_filled_load, run_tool
-
-COMMANDS = ["", "node", "gateway", "controller", "status", "verify", "repair status", "volume clone",
-            *(f"snapshot {name}" for name in ("create", "list", "delete", "rollback")),
-            *(f"disk {name}" for name in ("list", "add", "drain", "remove", "reweight", "rebalance")),
-            *(f"machine {name}" for name in ("list", "check-stop", "maintain", "resume", "fail")),
-            *(f"local {name}" for name in ("up", "down", "list", "start", "throttle", "fault")),
-            *(f"volume {name}" for name in ("create", "list", "show", "resize", "delete", "uri"))]
+from bench.local_cluster import GIB, KIB, MIB, REPOSITORY_ROOT
+from inspection import wait_for_disk_state
+from support import assert_refused, connect_nbd, create_filled_load, run_tool
 
 
-def assert_refused(cluster, *arguments, cause):
-    result = cluster.try_command(*arguments)
-    assert result.returncode > 0
-    assert cause in result.stderr
+def list_commands(strew_binary, *words):
+    """Yields `words`, and each of its subcommands at any depth."""
+    yield words
+    for word in run_tool(strew_binary, "complete", *words).split():
+        if not word.startswith("-"):
+            yield from list_commands(strew_binary, *words, word)
 
 
-def test_every_command_has_help(strew_binary):
-    for command in COMMANDS:
-        assert f"Usage: strew {command}".strip() in run_tool(strew_binary, *command.split(), "--help")
+def test_every_command_has_help_and_is_documented(strew_binary):
+    manual = (REPOSITORY_ROOT / "docs/cli.md").read_text()
+    commands = list(list_commands(strew_binary))
+    assert ("volume", "create") in commands
+    for words in commands:
+        help_text = run_tool(strew_binary, *words, "--help")
+        assert " ".join(["Usage: strew", *words]) in help_text
+        assert " ".join(words) in manual
+        assert [option for option in re.findall(r"--[a-z-]+", help_text) if option not in manual] == []
+
+
+def test_every_setting_is_documented_with_its_default(strew_binary, tmp_path):
+    run_tool(strew_binary, "init", tmp_path, "--controllers", "127.0.0.1")
+    settings = tomllib.loads(re.sub(r"# (\w+ = )", r"\1", (tmp_path / "strew.toml").read_text()))
+    rows = [line.split("|") for line in (REPOSITORY_ROOT / "docs/configuration.md").read_text().splitlines()]
+    defaults = {name: row[2].strip(" `") for row in rows if len(row) > 2 for name in re.findall("`(.*?)`", row[1])}
+    for section, values in settings.items():
+        for key, value in values.items():
+            assert f"{section}.{key}" in defaults
+            if value != "" and not isinstance(value, list):
+                assert defaults[f"{section}.{key}"] == json.dumps(value)
 
 
 def test_command_without_config_says_how_to_give_one(strew_binary):
@@ -55,15 +71,15 @@ def test_lists_describe_the_requested_cluster(start_cluster):
 def test_volume_sizes_accept_common_spellings_and_bad_input_is_refused(cluster):
     for index, size in enumerate(["10G", "10GiB", "10g", str(10 * GIB)]):
         cluster.run_command("volume", "create", f"volume{index}", "--size", size)
-    assert_refused(cluster, "volume", "create", "volume0", "--size", "1G", cause="volume0")
-    assert_refused(cluster, "volume", "create", "other", "--size", "ten", cause="ten")
-    assert_refused(cluster, "volume", "create", "other", "--size", "0", cause="size")
-    assert_refused(cluster, "volume", "create", "a/b c", "--size", "1G", cause="name")
+    assert_refused(cluster, "volume0", "volume", "create", "volume0", "--size", "1G")
+    assert_refused(cluster, "ten", "volume", "create", "other", "--size", "ten")
+    assert_refused(cluster, "size", "volume", "create", "other", "--size", "0")
+    assert_refused(cluster, "name", "volume", "create", "a/b c", "--size", "1G")
     for command in ("show", "uri", "delete"):
-        assert_refused(cluster, "volume", command, "missing", cause="missing")
-    assert_refused(cluster, "volume", "uri", "volume0", "--gateway", "missing", cause="missing")
-    assert_refused(cluster, "local", "fault", cluster.directory, 999, "fail", cause="999")
-    assert_refused(cluster, "local", "start", cluster.directory, "missing", cause="missing")
+        assert_refused(cluster, "missing", "volume", command, "missing")
+    assert_refused(cluster, "missing", "volume", "uri", "volume0", "--gateway", "missing")
+    assert_refused(cluster, "999", "local", "fault", cluster.directory, 999, "fail")
+    assert_refused(cluster, "missing", "local", "start", cluster.directory, "missing")
     assert [volume["size_bytes"] for volume in cluster.query_list("volume", "list")] == [10 * GIB] * 4
 
 
@@ -78,21 +94,21 @@ def test_volume_grows_and_never_shrinks(cluster):
     uri = cluster.create_volume("volume", MIB)
     connect_nbd(uri).pwrite(b"a" * 4 * KIB, 0)
     cluster.run_command("volume", "resize", "volume", "--size", "2M")
-    assert_refused(cluster, "volume", "resize", "volume", "--size", "1M", cause="shrink")
-    assert json.loads(cluster.run_command("volume", "show", "volume", "--json"))["size_bytes"] == 2 * MIB
+    assert_refused(cluster, "shrink", "volume", "resize", "volume", "--size", "1M")
+    assert cluster.query_object("volume", "show", "volume")["size_bytes"] == 2 * MIB
     assert connect_nbd(uri).pread(2 * MIB, 0) == (b"a" * 4 * KIB).ljust(2 * MIB, b"\0")
 
 
-def test_volume_limits_hold_back_clients_and_survive_a_restart(cluster):
+def test_volume_limits_delay_clients_and_survive_a_restart(cluster):
     def get_limits():
-        volume = json.loads(cluster.run_command("volume", "show", "volume", "--json"))
+        volume = cluster.query_object("volume", "show", "volume")
         return volume["iops_limit"], volume["bandwidth_limit_bytes"]
 
     cluster.run_command("volume", "create", "volume", "--size", "8M", "--iops", 50, "--bandwidth", "1G")
     assert get_limits() == (50, GIB)
-    assert_refused(cluster, "volume", "limit", "volume", cause="--iops")
-    assert_refused(cluster, "volume", "limit", "volume", "--bandwidth", 100, cause="1048576")
-    assert_refused(cluster, "volume", "limit", "volume", "--iops", "many", cause="many")
+    assert_refused(cluster, "--iops", "volume", "limit", "volume")
+    assert_refused(cluster, "1048576", "volume", "limit", "volume", "--bandwidth", 100)
+    assert_refused(cluster, "many", "volume", "limit", "volume", "--iops", "many")
     cluster.run_command("volume", "limit", "volume", "--bandwidth", 0)
     cluster.stop()
     cluster.start()
@@ -118,7 +134,7 @@ def test_repair_watch_returns_when_redundancy_is_full(start_cluster):
     cluster.set_throttle(4 * MIB, 0)
     disk_id = min(cluster.get_disks())
     cluster.inject_fault(disk_id, "fail")
-    wait_until(lambda: cluster.get_disks()[disk_id]["state"] == "failed", "the disk is marked failed")
+    wait_for_disk_state(cluster, disk_id, "failed")
     assert "degraded" in cluster.run_command("repair", "status", "--watch")
     assert cluster.get_health() == "ok"
 

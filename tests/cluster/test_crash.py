@@ -30,9 +30,7 @@ def test_client_that_reconnects_through_crashes_reads_nothing_stale(start_cluste
     with load.start("--reconnect", *MIXED_LOAD, allow_errors=True) as run:
         run.wait_for_increase("write_count")
         for role in ("gateway", "node", "controller", "etcd", None):
-            names = list(cluster.get_pids(role))
-            cluster.kill_processes(names)
-            cluster.start_processes(names)
+            cluster.restart_processes(cluster.get_pids(role))
             run.wait_for_increase("write_count")
         run.stop()
     assert_fully_redundant(cluster)

@@ -1,7 +1,6 @@
-"""Disks fail, hang, rot, move, and come back old or empty."""
+"""Disks fail, hang, corrupt data, move, and return rolled back or erased."""
 
 import os
-import re
 import shutil
 import struct
 from pathlib import Path
@@ -11,29 +10,16 @@ import pytest
 from bench.fault_injection import inject_disk_fault, kill_and_restart, pause_processes
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import KIB, MIB, wait_until
-from inspection import find_log_events, get_repair_written_bytes, wait_for_disk_state, wait_for_problem
-from support import assert_fully_redundant, connect_nbd, create_filled_load
+from bench.process_metrics import read_peak_memory_bytes
+from inspection import find_disk, find_log_events, get_repair_written_bytes, wait_for_disk_state, wait_for_problem
+from support import assert_fully_redundant, connect_nbd, create_filled_load, verify_without_four_machines
 
 GENERATION_OFFSET = 120  # In the superblock: docs/formats/disk.md.
-
-
-def find_disk(cluster, machine):
-    return next(disk for disk in cluster.get_disks().values() if disk["machine"] == machine)
 
 
 def read_generation(path):
     with open(path, "rb") as file:
         return struct.unpack_from("<Q", file.read(512), GENERATION_OFFSET)[0]
-
-
-def get_peak_memory_bytes(pid):
-    return int(re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()).group(1)) * KIB
-
-
-def verify_without_four_machines(cluster, load, kept_machines):
-    """Every stripe then needs its fragments on `kept_machines`."""
-    cluster.kill_processes([name for name in cluster.get_pids("node") if name not in kept_machines][:4])
-    load.verify_volumes()
 
 
 @pytest.mark.parametrize("fault", ["eio", "truncation"])
@@ -105,8 +91,8 @@ def test_disk_that_is_slow_and_then_hangs_blocks_no_client_and_no_neighbor(start
         wait_until(lambda: read_generation(neighbor["path"]) > neighbor_generation, "the neighbor completes a write")
         wait_for_disk_state(cluster, neighbor["id"], "up")
         pids = cluster.get_pids()
-        assert get_peak_memory_bytes(pids["node4"]) < 128 * MIB
-        assert get_peak_memory_bytes(pids["gateway0"]) < 768 * MIB
+        assert read_peak_memory_bytes(pids["node4"]) < 128 * MIB
+        assert read_peak_memory_bytes(pids["gateway0"]) < 768 * MIB
     assert_fully_redundant(cluster)
     assert find_log_events(cluster, "controller", "disk_failed") == []
 
@@ -139,7 +125,7 @@ def test_two_disks_that_return_old_or_empty_are_not_trusted_and_catch_up(cluster
     verify_without_four_machines(cluster, load, machines)
 
 
-def test_disks_that_trade_machines_keep_their_ids_and_stripes_regain_twelve_machines(start_cluster):
+def test_disks_that_swap_machines_keep_their_ids_and_stripes_regain_twelve_machines(start_cluster):
     cluster = start_cluster(disks_per_machine=2, disk_size_bytes=128 * MIB)
     load = create_filled_load(cluster, 2, 48 * MIB)
     first, second = find_disk(cluster, "node3"), find_disk(cluster, "node10")
@@ -168,11 +154,11 @@ def flip_stored_bit(cluster, block):
     pytest.fail("no disk stores the block")
 
 
-@pytest.mark.parametrize("finder", ["read", "scrub"])
-def test_bit_rot_is_never_returned_and_is_repaired(start_cluster, finder):
+@pytest.mark.parametrize("detector", ["read", "scrub"])
+def test_bit_rot_is_never_returned_and_is_repaired(start_cluster, detector):
     cluster = start_cluster(disk_size_bytes=64 * MIB,
-                            settings=("controller.scrub_period=15s",) if finder == "scrub" else ())
-    handle = connect_nbd(cluster.create_volume("rotten", 8 * MIB))
+                            settings=("controller.scrub_period=15s",) if detector == "scrub" else ())
+    handle = connect_nbd(cluster.create_volume("volume", 8 * MIB))
     data = os.urandom(8 * MIB)
     handle.pwrite(data, 0)
     assert_fully_redundant(cluster)
@@ -180,11 +166,11 @@ def test_bit_rot_is_never_returned_and_is_repaired(start_cluster, finder):
 
     for offset in (0, 5 * MIB):
         flip_stored_bit(cluster, data[offset:offset + 4 * KIB])
-    if finder == "read":
+    if detector == "read":
         assert cluster.try_command("verify").returncode == 1
 
     def are_both_rebuilt():
-        if finder == "read":  # One read may miss a fragment, by reconstructing it while its disk is slow.
+        if detector == "read":  # One read may miss a fragment, by reconstructing it while its disk is slow.
             assert handle.pread(len(data), 0) == data
         return get_repair_written_bytes(cluster) >= repaired_bytes + 2 * 512 * KIB
 

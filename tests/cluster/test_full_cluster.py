@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.fault_injection import kill_and_restart
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import MIB, wait_until
+from inspection import wait_for_free_disks
 from support import assert_fully_redundant, connect_nbd, create_filled_load, write_until_full
 
 
@@ -64,6 +65,5 @@ def test_sweep_frees_chunks_whose_writes_and_deletes_a_crash_interrupted(cluster
 
     for handle in map(connect_nbd, load.uris):
         handle.trim(64 * MIB, 0)
-    # Each disk held 16 MiB of the volumes. What may remain is the journal and the index.
-    wait_until(lambda: max(disk["used_bytes"] for disk in cluster.get_disks().values()) < MIB, "no chunk is left")
+    wait_for_free_disks(cluster)
     assert_fully_redundant(cluster)

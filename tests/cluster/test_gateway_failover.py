@@ -1,4 +1,4 @@
-"""A gateway dies or stalls at a chosen moment. The survivor serves current data, and no old write lands late."""
+"""A gateway dies or stalls at a chosen moment. The survivor serves current data, and no old write takes effect late."""
 
 import errno
 import time
@@ -8,10 +8,9 @@ import pytest
 
 from bench.fault_injection import kill_and_restart, pause_processes
 from bench.load_generator import MIXED_LOAD
-from bench.local_cluster import KIB, MIB, wait_until
+from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from support import assert_fully_redundant, connect_nbd, create_filled_load, wait_for_command
 
-BLOCK_BYTES = 4 * KIB
 GATEWAYS = ["gateway0", "gateway1"]
 # A gateway that was stopped for longer ends its forwarding sessions.
 SESSION_PAUSE_SECONDS = 4
@@ -117,8 +116,7 @@ def test_takeover_without_a_write_quorum_serves_reads_and_refuses_writes(cluster
         assert refusal.value.errnum == errno.ENOSPC
         assert cluster.get_health() == "read_only"
         # The recoverer dies too, and its next start takes over both journals.
-        with kill_and_restart(cluster, ["gateway1"]):
-            pass
+        cluster.restart_processes(["gateway1"])
         load.verify_volumes()
         assert connect_nbd(probe_uris[1]).pread(BLOCK_BYTES, BLOCK_BYTES) == b"a" * BLOCK_BYTES
     load.run("--passes", 0.5, *MIXED_LOAD)

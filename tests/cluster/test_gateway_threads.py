@@ -19,7 +19,7 @@ def get_owners(cluster):
     return sorted(volume["gateway"] or "" for volume in cluster.query_list("volume", "list"))
 
 
-def test_volumes_take_turns_among_the_threads(cluster):
+def test_volumes_are_assigned_to_threads_round_robin(cluster):
     load = create_filled_load(cluster, 6, 8 * MIB)
     load.uris = [f"{uri},{uri}" for uri in load.uris]
     load.run("--passes", 2, *MIXED_LOAD)

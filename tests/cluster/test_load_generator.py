@@ -6,10 +6,9 @@ import zlib
 import pytest
 
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import KIB, MIB, CommandError, wait_until
+from bench.local_cluster import BLOCK_BYTES, MIB, CommandError, wait_until
 from support import run_in_background
 
-BLOCK_BYTES = 4 * KIB
 IMAGE_BYTES = 4 * MIB
 DAMAGED_OFFSET = 5 * BLOCK_BYTES
 

@@ -7,7 +7,7 @@ import pytest
 
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import KIB, MIB
-from support import assert_fully_redundant, connect_nbd, create_filled_load
+from support import assert_fully_redundant, connect_nbd, create_filled_load, verify_without_four_machines
 
 
 def choose_machines(cluster, count):
@@ -28,8 +28,7 @@ def test_two_killed_machines_cause_no_client_error(cluster):
     assert_fully_redundant(cluster)
 
     # The returned machines must now supply their fragments of the writes that they missed.
-    cluster.kill_processes([name for name in cluster.get_pids("node") if name not in machines][:4])
-    load.verify_volumes()
+    verify_without_four_machines(cluster, load, machines)
 
 
 @pytest.mark.parametrize("killed_count", [3, 4])

@@ -1,37 +1,19 @@
 """Disks and machines are added, drained, reweighted and removed under load."""
 
-import json
 import os
-import statistics
 
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import MIB, wait_until
+from bench.rebalance import compute_fill_error, sum_field
 from bench.rebuild_measurement import read_settled_disks
-from support import assert_fully_redundant, create_filled_load, write_until_full
+from inspection import find_disk, wait_for_disk_state
+from support import assert_fully_redundant, assert_refused, create_filled_load, write_until_full
 
 FAST_REBALANCE = ("controller.rebalance_delay=1s",)
 
 
-def query_object(cluster, *arguments):
-    return json.loads(cluster.run_command(*arguments, "--json"))
-
-
-def assert_refused(cluster, expected_text, *arguments):
-    result = cluster.try_command(*arguments)
-    assert result.returncode == 1 and expected_text in result.stderr, result.stderr
-
-
 def wait_for_rebalance(cluster):
-    wait_until(lambda: query_object(cluster, "repair", "status")["rebalance_state"] == "idle", "rebalancing ends", 300)
-
-
-def sum_field(disks, field):
-    return sum(disk[field] for disk in disks.values())
-
-
-def compute_fill_error(disks):
-    fills = [disk["used_bytes"] / disk["weight"] for disk in disks.values()]
-    return max(abs(fill / statistics.mean(fills) - 1) for fill in fills)
+    wait_until(lambda: cluster.query_object("repair", "status")["rebalance_state"] == "idle", "rebalancing ends", 300)
 
 
 def test_added_disk_and_machine_get_their_share_by_copying(start_cluster):
@@ -56,15 +38,14 @@ def test_added_disk_and_machine_get_their_share_by_copying(start_cluster):
     assert_fully_redundant(cluster)
 
     # The node learns of its added disk again, without a rebuild.
-    cluster.kill_processes(["node3", "controller0", "controller1", "controller2"])
-    cluster.start_processes(["node3", "controller0", "controller1", "controller2"])
+    cluster.restart_processes(["node3", "controller0", "controller1", "controller2"])
     assert_fully_redundant(cluster)
     assert {disk["state"] for disk in cluster.get_disks().values()} == {"up"}
     assert sum_field(cluster.get_disks(), "repair_written_bytes") == sum_field(after, "repair_written_bytes")
     load.verify_volumes()
 
 
-def test_reweighted_disk_sheds_data_and_gets_it_back(start_cluster):
+def test_reweighted_disk_holds_data_in_proportion_to_its_weight(start_cluster):
     cluster = start_cluster(machine_count=14, disks_per_machine=2, settings=FAST_REBALANCE)
     load = create_filled_load(cluster, 2, 256 * MIB)
     disk = read_settled_disks(cluster)[1]
@@ -82,7 +63,7 @@ def test_failed_disk_is_repaired_before_a_drain_ends(start_cluster):
     cluster = start_cluster(machine_count=16, disks_per_machine=2, gateway_count=2)
     load = create_filled_load(cluster, 4, 256 * MIB)
     disks = cluster.get_disks()
-    drained = next(disk for disk in disks.values() if 0 in disk["lane_indexes"])
+    drained = cluster.list_lane_disks()[0]
     failed = next(disk for disk in disks.values() if disk["machine"] != drained["machine"])
     assert_refused(cluster, "strew disk drain", "disk", "remove", drained["id"], "--force")
     # Only the drained disk is a source of its copies, so at this bandwidth the drain outlasts the next commands.
@@ -92,11 +73,11 @@ def test_failed_disk_is_repaired_before_a_drain_ends(start_cluster):
         cluster.run_command("disk", "drain", drained["id"])
         assert_refused(cluster, "wait until it is drained", "disk", "remove", drained["id"], "--force")
         cluster.inject_fault(failed["id"], "fail")
-        wait_until(lambda: cluster.get_disks()[failed["id"]]["state"] == "failed", "the disk is marked failed")
-        wait_until(lambda: query_object(cluster, "repair", "status")["degraded_ranges"] == 0, "the repair ends", 300)
+        wait_for_disk_state(cluster, failed["id"], "failed")
+        wait_until(lambda: cluster.query_object("repair", "status")["degraded_ranges"] == 0, "the repair ends", 300)
         assert cluster.get_disks()[drained["id"]]["state"] == "draining"
         cluster.set_throttle(0, 0)
-        assert query_object(cluster, "disk", "drain", drained["id"], "--wait")["lane_indexes"] == []
+        assert cluster.query_object("disk", "drain", drained["id"], "--wait")["lane_indexes"] == []
         cluster.run_command("disk", "remove", drained["id"])
         wait_until(lambda: cluster.try_command("disk", "remove", failed["id"]).returncode == 0, "no lane has the disk")
         run.wait_for_increase("write_count", 10)
@@ -104,8 +85,7 @@ def test_failed_disk_is_repaired_before_a_drain_ends(start_cluster):
 
     # A removed disk does not return, although it works.
     cluster.inject_fault(failed["path"], "resume")
-    cluster.kill_processes([drained["machine"], failed["machine"]])
-    cluster.start_processes([drained["machine"], failed["machine"]])
+    cluster.restart_processes([drained["machine"], failed["machine"]])
     assert_fully_redundant(cluster)
     assert cluster.get_disks().keys() == disks.keys() - {drained["id"], failed["id"]}
     assert_refused(cluster, "final", "disk", "drain", drained["id"], "--cancel")
@@ -115,9 +95,8 @@ def test_failed_disk_is_repaired_before_a_drain_ends(start_cluster):
 def test_added_disk_finishes_rebuild_that_is_short_of_space(start_cluster):
     cluster = start_cluster(machine_count=13, disk_size_bytes=64 * MIB,
                             settings=(*FAST_REBALANCE, "gateway.write_timeout=5s"))
-    large_disk = query_object(cluster, "local", "add-disk", cluster.directory, "node0", "--size", 128 * MIB)
-    cluster.run_command("disk", "drain", next(disk["id"] for disk in cluster.get_disks().values()
-                                              if disk["machine"] == "node0"), "--wait")
+    large_disk = cluster.query_object("local", "add-disk", cluster.directory, "node0", "--size", 128 * MIB)
+    cluster.run_command("disk", "drain", find_disk(cluster, "node0")["id"], "--wait")
     wait_for_rebalance(cluster)
     load = create_filled_load(cluster, 1, 384 * MIB)
     write_until_full([cluster.create_volume("rest", 512 * MIB)], os.urandom(MIB))
@@ -129,7 +108,7 @@ def test_added_disk_finishes_rebuild_that_is_short_of_space(start_cluster):
     expected_problems = ("the cluster is full", "cannot write", "is drained", "it holds no data")
 
     def is_rebuilt():
-        problems = query_object(cluster, "status")["problems"]
+        problems = cluster.get_status()["problems"]
         return any("it holds no data" in problem for problem in problems) and all(
             any(text in problem for text in expected_problems) for problem in problems)
 
@@ -146,7 +125,7 @@ def test_unusable_device_and_impossible_drain_are_refused(cluster, data_director
     content = foreign_path.read_bytes()
     assert_refused(cluster, "cannot use", "disk", "add", "node0", foreign_path)
     assert foreign_path.read_bytes() == content
-    wait_until(lambda: query_object(cluster, "status")["problems"] == [], "the device is withdrawn")
+    wait_until(lambda: cluster.get_status()["problems"] == [], "the device is withdrawn")
     assert_refused(cluster, "absolute", "disk", "add", "node0", "relative")
     assert_refused(cluster, "no machine", "disk", "add", "<b>/?", "/dev/null")
     disk = cluster.get_disks()[1]
@@ -160,10 +139,10 @@ def test_disk_is_replaced_at_its_path_without_a_restart(start_cluster):
     load = create_filled_load(cluster, 1, 64 * MIB)
     disk = cluster.get_disks()[1]
     os.unlink(disk["path"])
-    wait_until(lambda: cluster.get_disks()[1]["state"] == "failed", "the disk is marked failed")
+    wait_for_disk_state(cluster, 1, "failed")
     with open(disk["path"], "wb") as new_file:
         new_file.truncate(256 * MIB)
-    assert query_object(cluster, "disk", "add", disk["machine"], disk["path"])["id"] == 13
+    assert cluster.query_object("disk", "add", disk["machine"], disk["path"])["id"] == 13
     assert_fully_redundant(cluster)
     load.verify_volumes()
 
@@ -177,14 +156,11 @@ def test_maintenance_outlasts_the_grace_period_until_the_operator_fails_the_mach
     assert "node0 is in maintenance" in cluster.try_command("machine", "check-stop", "node1").stdout
     assert_refused(cluster, "cannot be stopped safely", "machine", "maintain", "node1")
 
-    def get_state(machine):
-        return next(disk["state"] for disk in cluster.get_disks().values() if disk["machine"] == machine)
-
     cluster.kill_processes(["node0"])
-    wait_until(lambda: get_state("node0") == "suspect", "node0 is silent")
+    wait_until(lambda: find_disk(cluster, "node0")["state"] == "suspect", "node0 is silent")
     cluster.kill_processes(["node1"])
-    wait_until(lambda: get_state("node1") == "failed", "the grace period of node1 ends")
-    assert get_state("node0") == "suspect"
+    wait_until(lambda: find_disk(cluster, "node1")["state"] == "failed", "the grace period of node1 ends")
+    assert find_disk(cluster, "node0")["state"] == "suspect"
     cluster.run_command("machine", "fail", "node0")
     cluster.wait_for_health("ok")
     cluster.run_command("verify")
@@ -207,7 +183,7 @@ def test_operator_overrides_mass_silence(start_cluster):
     cluster.kill_processes(names)
     wait_until(lambda: "strew machine fail" in cluster.run_command("status"), "status reports the mass silence")
     cluster.run_command("machine", "fail", names[0])
-    wait_until(lambda: query_object(cluster, "status")["disk_counts"]["failed"] == 5, "the rule no longer applies")
+    wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 5, "the rule no longer applies")
 
 
 def test_loss_of_a_rack_stops_neither_reads_nor_writes(start_cluster):

@@ -2,29 +2,28 @@
 
 import contextlib
 import html
-import json
 import os
 import re
-import tomllib
 import urllib.error
 import urllib.request
 
 import nbd
 import pytest
 
-from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, reserve_ports, wait_until
-from support import connect_nbd, create_filled_load, run_in_background, run_tool
+from bench.local_cluster import KIB, MIB, REPOSITORY_ROOT, reserve_ports, wait_until
+from inspection import wait_for_disk_state
+from support import assert_refused, connect_nbd, create_filled_load, run_in_background, run_tool
 
 MARKUP = """<img src=x onerror="document.body.remove()">\\'&amp;"""
 
 
 def get_api_url(cluster):
-    return "http://" + tomllib.loads(cluster.config_path.read_text())["cluster"]["api_addresses"][0]
+    return "http://" + cluster.cluster_settings["api_addresses"][0]
 
 
 def fetch_metrics(cluster, path="/metrics"):
     """Maps each series, with its labels, to its value."""
-    headers = {"Authorization": "Bearer " + cluster.run_command("api-token").strip()}
+    headers = {"Authorization": "Bearer " + cluster.api_token}
     with urllib.request.urlopen(urllib.request.Request(get_api_url(cluster) + path, headers=headers)) as response:
         lines = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if not line.startswith("#")]
     return {series: float(value) for series, value in lines}
@@ -75,7 +74,7 @@ def test_metrics_count_requests_and_tell_why_writes_are_refused(start_cluster, d
     wait_until(lambda: expected.items() <= fetch_metrics(cluster).items(), "the metrics show the refusal")
 
     metric_names = {series.split("{")[0] for series in fetch_metrics(cluster)}
-    rules = (BINARY_DIRECTORY.parent.parent / "packaging" / "prometheus-alerts.yml").read_text()
+    rules = (REPOSITORY_ROOT / "packaging" / "prometheus-alerts.yml").read_text()
     assert set(re.findall(r"strew_\w+", rules)) - metric_names == set()
     with run_node_with_markup(cluster, data_directory):
         label = MARKUP.replace("\\", "\\\\").replace('"', '\\"')
@@ -90,7 +89,7 @@ def test_volume_shows_its_clients_and_is_not_deleted_under_them(start_cluster):
     load = create_filled_load(cluster, 1, 16 * MIB)
 
     def show_volume():
-        return json.loads(cluster.run_command("volume", "show", "volume0", "--json"))
+        return cluster.query_object("volume", "show", "volume0")
 
     with load.start("--rate", 100) as run:
         series = 'strew_volume_requests_per_second{volume="volume0",operation="write"}'
@@ -99,8 +98,7 @@ def test_volume_shows_its_clients_and_is_not_deleted_under_them(start_cluster):
         wait_until(lambda: show_volume()["client_gateways"] == ["gateway0", "gateway1"], "both gateways report")
         run.stop()
     wait_until(lambda: show_volume()["connection_count"] == 1, "only the forwarded connection remains")
-    result = cluster.try_command("volume", "delete", "volume0")
-    assert result.returncode == 1 and "connections on gateway gateway1" in result.stderr
+    assert_refused(cluster, "connections on gateway gateway1", "volume", "delete", "volume0")
     handle.pread(KIB, 0)
     cluster.run_command("volume", "delete", "volume0", "--force")
 
@@ -112,15 +110,15 @@ def test_volume_shows_its_clients_and_is_not_deleted_under_them(start_cluster):
 def test_page_draws_2400_disks(start_cluster, data_directory):
     cluster = start_cluster(machine_count=40, disks_per_machine=60, disk_size_bytes=16 * MIB)
     cluster.inject_fault(1, "fail")
-    wait_until(lambda: cluster.get_disks()[1]["state"] == "failed", "the disk is marked failed")
-    page = render_page(cluster, data_directory, cluster.run_command("api-token").strip())
+    wait_for_disk_state(cluster, 1, "failed")
+    page = render_page(cluster, data_directory, cluster.api_token)
     assert len(re.findall(r'<div class="disk \w+"', page)) == 2400
     assert '<div class="disk failed" title="Disk 1:' in page
 
 
 def test_page_shows_markup_as_text_and_nothing_without_the_token(cluster, data_directory):
     with run_node_with_markup(cluster, data_directory):
-        page = render_page(cluster, data_directory, cluster.run_command("api-token").strip())
+        page = render_page(cluster, data_directory, cluster.api_token)
     assert re.search('id="health"[^>]*>(ok|degraded)<', page)
     assert f'<span class="name">{html.escape(MARKUP, quote=False)}</span>' in page
     assert f">machine {html.escape(MARKUP, quote=False)} cannot use" in page

@@ -7,7 +7,8 @@ import nbd
 import pytest
 
 from bench.local_cluster import GIB, KIB, MIB, wait_until
-from support import assert_fully_redundant, connect_nbd, get_used_bytes, wait_for_command
+from inspection import get_used_bytes
+from support import assert_fully_redundant, connect_nbd, wait_for_command
 
 SECTOR_BYTES = 512
 MAX_REQUEST_BYTES = 32 * MIB

@@ -48,7 +48,7 @@ def connect_with(uri, directory, method, export_name=None):
     return handle
 
 
-def assert_refused(uri, directory, expected_message, export_name=None):
+def assert_connection_refused(uri, directory, expected_message, export_name=None):
     for method in METHODS:
         with pytest.raises(nbd.Error, match=expected_message):
             connect_with(uri, directory, method, export_name)
@@ -137,8 +137,7 @@ def test_verified_load_survives_a_gateway_restart_with_all_traffic_encrypted(clu
     load = create_filled_load(cluster, 4, 8 * MIB)
     with load.start(*MIXED_LOAD, "--rate", 200, "--reconnect", allow_errors=True) as run:
         run.wait_for_increase("write_count")
-        cluster.kill_processes(["gateway0", "node0"])
-        cluster.start_processes(["gateway0", "node0"])
+        cluster.restart_processes(["gateway0", "node0"])
         run.wait_for_increase("write_count")
         run.stop()
     load.verify_volumes()
@@ -162,9 +161,9 @@ def test_wrong_missing_and_other_credentials_are_refused_by_every_gateway(cluste
 
     for gateway in ("gateway0", "gateway1"):
         uri = cluster.get_uri("private", gateway)
-        assert_refused(uri, wrong_directory, "gnutls|recv|send")
+        assert_connection_refused(uri, wrong_directory, "gnutls|recv|send")
         for export_name in (None, "private", "absent", ""):
-            assert_refused(uri, other_directory, "policy", export_name)
+            assert_connection_refused(uri, other_directory, "policy", export_name)
         with pytest.raises(nbd.Error, match="certificate"):
             connect_with(uri, distrusting_directory, "x509")
         url = urlsplit(uri)
@@ -180,7 +179,7 @@ def test_wrong_missing_and_other_credentials_are_refused_by_every_gateway(cluste
 
     cluster.run_command("volume", "delete", "other", "--force")
     cluster.run_command("volume", "create", "other", "--size", MIB)
-    assert_refused(uri, other_directory, "policy", "other")
+    assert_connection_refused(uri, other_directory, "policy", "other")
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=lambda version: version.name)
@@ -219,22 +218,20 @@ def test_rotation_keeps_both_credentials_valid_until_revocation_closes_connectio
     old_handles, new_handles = ([connect_with(uri, directory, method) for uri in uris for method in METHODS]
                                 for directory in (old_directory, new_directory))
     usernames = [read_key_file(directory)[0] for directory in (old_directory, new_directory)]
-    assert json.loads(cluster.run_command("volume", "credentials", "volume", "--json"))["usernames"] == usernames
+    assert cluster.query_object("volume", "credentials", "volume")["usernames"] == usernames
     for wrong_username in ("", "volume1", usernames[0] + "0"):
         assert cluster.try_command("volume", "revoke", "volume", wrong_username).returncode != 0
     assert not any(map(is_disconnected, old_handles + new_handles))
 
     cluster.run_command("volume", "revoke", "volume", usernames[0])
     for uri in uris:
-        assert_refused(uri, old_directory, "policy")
+        assert_connection_refused(uri, old_directory, "policy")
     wait_until(lambda: all(map(is_disconnected, old_handles)), "the revoked connections are closed")
     assert not any(map(is_disconnected, new_handles))
 
-    controllers = list(cluster.get_pids("controller"))
-    cluster.kill_processes(controllers)
-    cluster.start_processes(controllers)
+    cluster.restart_processes(cluster.get_pids("controller"))
     cluster.wait_for_health("ok")
-    assert_refused(uris[0], old_directory, "policy")
+    assert_connection_refused(uris[0], old_directory, "policy")
     cluster.run_command("volume", "revoke", "volume")
     wait_until(lambda: all(map(is_disconnected, new_handles)), "all connections are closed")
 
@@ -266,7 +263,7 @@ def test_keys_appear_in_no_log_argument_output_or_listing(cluster, data_director
     username, volume_key = read_key_file(directory)
     for method in METHODS:
         connect_with(uri, directory, method).pwrite(b"k" * KIB, 0)
-    assert_refused(uri, directory, "policy", "absent")
+    assert_connection_refused(uri, directory, "policy", "absent")
     malformed_directory = data_directory / "malformed"
     malformed_directory.mkdir()
     (malformed_directory / "keys.psk").write_text(volume_key)
@@ -283,7 +280,7 @@ def test_keys_appear_in_no_log_argument_output_or_listing(cluster, data_director
     texts += [json.dumps(cluster.api.get(f"/v1/{path}")) for path in ("volumes", "gateways", "credentials/volume")]
     for pid in cluster.get_pids().values():
         texts += [Path(f"/proc/{pid}/{name}").read_text(errors="replace") for name in ("cmdline", "environ")]
-    token = cluster.run_command("api-token").strip()
+    token = cluster.api_token
     cluster.stop()
     texts += [path.read_text() for path in [cluster.config_path, *cluster.directory.rglob("*.log")]]
 

@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 
-from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, run_local_cluster
+from bench.local_cluster import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, ClusterShape, run_local_cluster
 from support import assert_fully_redundant, create_filled_load, run_tool
 
 
@@ -16,7 +16,7 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
     binary = root / "usr/bin/strew"
     dependencies = run_tool("dpkg-deb", "--field", package_path, "Depends")
     assert all(name in dependencies for name in ("adduser", "liburing", "libisal", "libprotobuf", "libmimalloc"))
-    assert str(BINARY_DIRECTORY.parent.parent) not in run_tool("ldd", binary)
+    assert str(REPOSITORY_ROOT) not in run_tool("ldd", binary)
 
     for role in ("node", "gateway", "controller"):
         unit = (root / f"lib/systemd/system/strew-{role}.service").read_text()

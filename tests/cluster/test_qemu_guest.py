@@ -140,8 +140,7 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
     with contextlib.closing(TcpProxy(uris[0])) as proxy:
         guest = start_guest(proxy.uri)
         guest.read_console_until("filling")
-        with kill_and_restart(cluster, ["gateway0"]):
-            pass
+        cluster.restart_processes(["gateway0"])
         guest.wait_for_writes()
 
         with pause_processes(cluster, ["gateway0"]):
@@ -159,8 +158,7 @@ def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, star
     uri = cluster.create_volume("guest", 128 * MIB)
     guest = start_guest(uri)
     guest.read_console_until("filling")
-    with kill_and_restart(cluster, ["gateway0"]):
-        pass
+    cluster.restart_processes(["gateway0"])
     guest.wait_for_writes()
     guest.reboot_and_check_files()
     assert_file_system_is_clean(cluster, uri)
@@ -175,8 +173,7 @@ def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(s
     for name in cluster.get_pids():
         if name.startswith("node"):
             cluster.run_command("machine", "check-stop", name, "--wait")
-        cluster.end_processes([name], signal.SIGTERM)
-        cluster.start_processes([name])
+        cluster.restart_processes([name], signal.SIGTERM)
         guest.wait_for_writes(256 * KIB)
     guest.reboot_and_check_files()
     assert_file_system_is_clean(cluster, uri)

@@ -1,9 +1,10 @@
 """A failed disk is rebuilt by all other disks, without a client error."""
 
 from bench.load_generator import MIXED_LOAD
-from bench.local_cluster import MIB, wait_until
+from bench.local_cluster import MIB
 from bench.rebuild_measurement import compute_shares, read_settled_disks, time_rebuild
-from support import assert_fully_redundant, create_filled_load
+from inspection import wait_for_disk_state
+from support import assert_fully_redundant, create_filled_load, verify_without_four_machines
 
 
 def test_24_machines_share_rebuild_under_load(start_cluster):
@@ -26,8 +27,7 @@ def test_24_machines_share_rebuild_under_load(start_cluster):
     assert_fully_redundant(cluster)
 
     # With four more machines gone, a stripe that the rebuild missed would have only seven fragments.
-    cluster.kill_processes([name for name in cluster.get_pids("node") if name != victim["machine"]][:4])
-    load.verify_volumes()
+    verify_without_four_machines(cluster, load, [victim["machine"]])
 
 
 def test_disk_that_fails_on_idle_cluster_is_detected_and_rebuilt(start_cluster):
@@ -43,7 +43,7 @@ def test_verify_fails_while_no_disk_can_take_lost_fragments(cluster):
     assert_fully_redundant(cluster)
     disk_id = min(cluster.get_disks())
     cluster.inject_fault(disk_id, "fail")
-    wait_until(lambda: cluster.get_disks()[disk_id]["state"] == "failed", "the disk is marked failed")
+    wait_for_disk_state(cluster, disk_id, "failed")
     assert cluster.get_health() == "degraded"
-    assert cluster.try_command("verify").returncode != 0
+    assert cluster.try_command("verify").returncode == 1
     load.verify_volumes()

@@ -4,10 +4,8 @@ import os
 
 from bench.fault_injection import pause_processes
 from bench.load_generator import MIXED_LOAD
-from bench.local_cluster import KIB, MIB
+from bench.local_cluster import BLOCK_BYTES, MIB
 from support import assert_fully_redundant, connect_nbd, create_filled_load
-
-BLOCK_BYTES = 4 * KIB
 
 
 def test_grown_volume_has_new_size_through_every_gateway_including_a_paused_one(start_cluster):

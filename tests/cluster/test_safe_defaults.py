@@ -78,7 +78,7 @@ def test_processes_listen_only_on_loopback_and_key_is_private(cluster):
 
     key_path = cluster.directory / "cluster.key"
     assert key_path.stat().st_mode & 0o077 == 0
-    for log_path in cluster.directory.rglob("*.log"):
+    for log_path in map(cluster.get_log_path, cluster.get_pids()):
         assert key_path.read_text().strip() not in log_path.read_text()
 
 
@@ -92,7 +92,7 @@ def test_every_rpc_port_refuses_wrong_key(cluster):
 
 
 def test_http_api_refuses_missing_and_wrong_token(cluster):
-    token = cluster.run_command("api-token").strip()
+    token = cluster.api_token
     body = '{"name": "volume", "size_bytes": 1048576}'
     for address in get_listen_addresses(cluster, "--api-listen"):
         assert request_api(address, "GET", "/v1/status", token) == 200
@@ -135,7 +135,7 @@ def test_foreign_data_is_formatted_only_with_force(cluster, data_directory):
 def test_malformed_messages_cost_only_their_connection(cluster):
     load = create_filled_load(cluster, 1, 16 * MIB)
     key = bytes.fromhex((cluster.directory / "cluster.key").read_text())
-    token = cluster.run_command("api-token").strip()
+    token = cluster.api_token
     garbage = random.Random(1).randbytes(KIB)
     oversized_frame = struct.pack("<BBHIII", 1, 0, 1, 1, 0xFFFFFFFF, 0xFFFFFFFF)
     nbd_url = urlsplit(load.uris[0])

@@ -1,17 +1,14 @@
 """Snapshots, rollback and clones, through the command line."""
 
-import json
 import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.local_cluster import KIB, MIB, wait_until
-from inspection import wait_for_disk_state
-from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes, write_until_full
+from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
+from inspection import get_used_bytes, wait_for_disk_state, wait_for_free_disks
+from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, write_until_full
 from volume_content import hash_snapshot, hash_volume, open_volume, read_volume
-
-BLOCK_BYTES = 4 * KIB
 
 
 def write_randomly(cluster, name, gateway=None):
@@ -20,11 +17,6 @@ def write_randomly(cluster, name, gateway=None):
         for size_bytes in [MIB] + [BLOCK_BYTES] * 50:
             handle.pwrite(os.urandom(size_bytes), random.randrange(0, handle.get_size() - size_bytes, BLOCK_BYTES))
     return hash_volume(cluster, name, gateway)
-
-
-def assert_refused(cluster, cause, *arguments):
-    result = cluster.try_command(*arguments)
-    assert result.returncode == 1 and cause in result.stderr, result.stderr
 
 
 def test_generations_of_clones_are_independent_across_gateways_and_restart(start_cluster):
@@ -49,7 +41,7 @@ def test_generations_of_clones_are_independent_across_gateways_and_restart(start
     assert_refused(cluster, "has clones (generation1)", "volume", "delete", "generation0", "--force")
     for index in reversed(range(5)):
         cluster.run_command("volume", "delete", f"generation{index}")
-    wait_until(lambda: max(disk["used_bytes"] for disk in cluster.get_disks().values()) < MIB, "no chunk is left")
+    wait_for_free_disks(cluster)
 
 
 def test_rollback_needs_a_volume_without_connections_and_keeps_later_snapshots(start_cluster):
@@ -125,7 +117,7 @@ def test_verify_covers_chunks_that_only_a_snapshot_refers_to(cluster):
     cluster.run_command("snapshot", "create", "volume0", "filled")
     connect_nbd(load.uris[0]).trim(32 * MIB, 0)
     wait_until(lambda: cluster.api.get("/v1/volumes/volume0")["snapshot_bytes"] >= 32 * MIB, "the snapshot holds all")
-    assert json.loads(cluster.run_command("verify", "--json"))["read_bytes"] >= 48 * MIB
+    assert cluster.query_object("verify")["read_bytes"] >= 48 * MIB
 
 
 def fill_to_usage(cluster, usage):

@@ -11,12 +11,13 @@ import pytest
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, wait_until
 from bench.process_metrics import read_event_counts, read_status_bytes
+from inspection import get_used_bytes
 from random_faults import inject_fault_cycle
-from support import assert_fully_redundant, connect_nbd, create_filled_load, get_used_bytes
+from support import assert_fully_redundant, connect_nbd, create_filled_load
 
 SOAK_SECONDS = int(os.environ.get("STREW_SOAK_SECONDS", 3600))
 SAMPLE_PATH = BINARY_DIRECTORY.parent / "soak-samples.jsonl"
-# A restart would hide a leak, so these processes suffer only the other faults.
+# A restart would hide a leak, so these processes get only the other faults.
 SURVIVING_NAMES = ("controller0", "controller1", "gateway0", *(f"node{index}" for index in range(10)))
 MAX_GROWTH_FRACTION = 0.1
 # Growth below one step of the resource is not a trend.
@@ -32,6 +33,7 @@ def sample_resources(cluster):
                    f"{name} allocated_bytes": read_event_counts(cluster, [name])["heap.allocated_bytes"],
                    f"{name} descriptor_count": len(os.listdir(f"/proc/{pids[name]}/fd")),
                    f"{name} thread_count": len(os.listdir(f"/proc/{pids[name]}/task"))}
+    assert all(sample.values()), f"a resource was not measured: {sample}"
     return sample
 
 

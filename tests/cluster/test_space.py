@@ -2,8 +2,10 @@
 
 import pytest
 
+from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, wait_until
-from support import assert_fully_redundant, create_filled_load, get_used_bytes
+from inspection import get_used_bytes
+from support import assert_fully_redundant, create_filled_load
 
 
 @pytest.mark.parametrize("workload", [
@@ -24,10 +26,12 @@ def test_tenfold_overwrite_fits_cluster_of_three_times_the_volume(start_cluster,
 
 def test_deleted_volume_frees_its_space_and_leaves_others_intact(cluster):
     volume_bytes = 128 * MIB
-    create_filled_load(cluster, 2, volume_bytes)
+    load = create_filled_load(cluster, 1, volume_bytes)
+    LoadGenerator([cluster.create_volume("volume1", volume_bytes)], cluster.directory.parent / "deleted").fill_volumes()
     wait_until(lambda: get_used_bytes(cluster) > 2.9 * volume_bytes, "both volumes count as used space")
     used_bytes = get_used_bytes(cluster)
     cluster.run_command("volume", "delete", "volume1")
     wait_until(lambda: get_used_bytes(cluster) < used_bytes - 1.4 * volume_bytes, "the deleted volume's space is free")
     assert_fully_redundant(cluster)
     assert [volume["name"] for volume in cluster.query_list("volume", "list")] == ["volume0"]
+    load.verify_volumes()
