@@ -13,6 +13,8 @@ SEED ?= 1
 DURATION ?= 750
 FUZZ_SECONDS ?= 600
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
+BENCHMARK_TARGETS := $(addprefix bench-,aging busy-neighbor cloud-load control-plane encryption fleet-load \
+	many-volumes peer-table rebalance snapshots stalls)
 
 # The reduced suite takes about an hour on 2 cores. docs/testing.md lists what it leaves out.
 SUITE ?= $(shell test $(JOBS) -ge 8 && echo full || echo reduced)
@@ -34,10 +36,9 @@ endif
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
-.PHONY: test-reed-solomon test-acceptance test-independent test-faults test-soak bench-stalls test-model model fuzz test-seeds planted-bugs
-.PHONY: bench-aging bench-cloud-load bench-many-volumes
-.PHONY: bench-snapshots bench-encryption bench-rebalance bench-control-plane bench-catalog
-.PHONY: help build package demo test lint format test-unit test-sanitize test-cluster test-long bench clean test-dependencies
+.PHONY: help build package demo lint format clean bench bench-catalog bench-index $(BENCHMARK_TARGETS)
+.PHONY: test test-dependencies test-unit test-seeds test-sanitize test-cluster test-long test-model model fuzz
+.PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs
 
 build: ## Build the optimized build/bin/strew
 	scripts/install_dependencies.sh build
@@ -49,6 +50,7 @@ package: build ## Build the Debian package in build/
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' Makefile
+	@echo 'Further benchmarks, which take BENCH_OPTIONS (see docs/benchmarks.md):' $(BENCHMARK_TARGETS)
 
 demo: build ## Start a local cluster, fail a disk under load, show the rebuild, verify and stop
 	$(PYTHON) -m bench.demo
@@ -96,11 +98,11 @@ test-cluster: test-dependencies ## Run the tests on clusters of real processes
 test-long: test-dependencies ## Run the cluster tests that take too long for CI
 	$(PYTEST) --ignore tests/model -m long $(PYTEST_OPTIONS)
 
-test-model: ## Check the spin model of the journal protocol in its small configurations
+test-model: ## Check the spin models in their small configurations
 	scripts/install_dependencies.sh test
 	$(PYTHON) -m pytest --numprocesses $(JOBS) -m 'not long' tests/model
 
-model: ## Check the spin model in all configurations, and print the state counts
+model: ## Check the spin models in all configurations, and print the state counts
 	scripts/install_dependencies.sh test
 	$(PYTHON) -m pytest --numprocesses $(JOBS) --timeout 7200 -rP tests/model
 
@@ -112,7 +114,7 @@ fuzz: ## Run the fuzzers on the corpora in build-fuzz/corpus: make fuzz FUZZ_SEC
 		'bin/NAME -max_total_time=$(FUZZ_SECONDS) -max_len=8192 -timeout=60 corpus/NAME 2>NAME.log \
 		&& echo "NAME: $$(grep DONE NAME.log)" || { tail -n 60 NAME.log; exit 1; }'
 
-test-faults: test-dependencies ## Inject random faults into 4 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
+test-faults: test-dependencies ## Inject random faults into 6 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
 	$(PYTEST) -m long tests/cluster/test_random_faults.py $(PYTEST_OPTIONS)
 
 test-soak: test-dependencies ## Check that memory, descriptors and space stay flat under faults: STREW_SOAK_SECONDS=3600
@@ -128,29 +130,12 @@ test-independent: test-dependencies ## Check the promises from outside, under ra
 test-acceptance: build ## Check every promise from outside, with snapshots, GC and rebalancing: SEED=1 DURATION=750
 	$(PYTHON) -m tests.acceptance.driver --seed $(SEED) --duration $(DURATION)
 
-bench-stalls: build ## Measure client stalls under single faults, and gateway failover: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.stalls $(BENCH_OPTIONS)
+$(BENCHMARK_TARGETS): bench-%: build
+	$(PYTHON) -m bench.$(subst -,_,$*) $(BENCH_OPTIONS)
 
-bench-rebalance: build ## Measure moved bytes and client latency while disks are added, drained and fail: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.rebalance $(BENCH_OPTIONS)
-
-bench-control-plane: build ## Measure a controller and a gateway with the full-size map: BENCH_OPTIONS="--machines 1000"
-	$(PYTHON) -m bench.control_plane $(BENCH_OPTIONS)
-
-bench-snapshots: build ## Measure snapshots and clones under load, and a boot storm of 200 clones: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.snapshots $(BENCH_OPTIONS)
-
-bench-encryption: build ## Measure the cost of TLS: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.encryption $(BENCH_OPTIONS)
-
-bench-aging: build ## Measure GC's write amplification and aged reads: BENCH_OPTIONS="--load uniform"
-	$(PYTHON) -m bench.aging $(BENCH_OPTIONS)
-
-bench-cloud-load: build ## Serve the cloud load from 24 x 12 disks, also while a machine dies: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.cloud_load $(BENCH_OPTIONS)
-
-bench-many-volumes: build ## Measure 40,000 attached volumes and a catalog of 200,000: BENCH_OPTIONS=...
-	$(PYTHON) -m bench.many_volumes $(BENCH_OPTIONS)
+bench-index: build ## Measure a volume's index with 10 million extents
+	cmake --build build --parallel $(JOBS) --target strew_index_bench
+	build/bin/strew_index_bench
 
 bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
