@@ -112,7 +112,7 @@ def test_added_disk_finishes_rebuild_that_is_short_of_space(start_cluster):
         return any("it holds no data" in problem for problem in problems) and all(
             any(text in problem for text in expected_problems) for problem in problems)
 
-    wait_until(is_rebuilt, "the failed disk is rebuilt, and status has no problem but the lack of room for writes")
+    wait_until(is_rebuilt, "the failed disk is rebuilt, and status has no problem but the lack of space for writes")
     cluster.run_command("verify")
     cluster.run_command("volume", "delete", "rest", "--force")
     assert_fully_redundant(cluster)

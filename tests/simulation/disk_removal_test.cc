@@ -1,4 +1,4 @@
-// Removing dead disks ends a journal recovery that would otherwise wait for them for ever.
+// Removing dead disks ends a journal recovery that would otherwise wait for them indefinitely.
 #include <gtest/gtest.h>
 
 #include "tests/simulation/harness/cluster.h"

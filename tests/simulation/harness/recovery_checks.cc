@@ -38,7 +38,7 @@ Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume
   }
 }
 
-// A loop that retries for ever need not show in the health.
+// A loop that retries indefinitely need not show in the health.
 Result<> check_no_retries(SimulatedCluster& cluster) {
   constexpr Duration kObservationPeriod = 2s;
   const auto initial_counts = cluster.get_simulator().get_event_counts();
