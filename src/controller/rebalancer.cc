@@ -11,6 +11,10 @@ constexpr size_t kStepsPerYield = 256;
 // Enough to keep every node's task slots full between two polls.
 constexpr size_t kMaxQueuedRangeCount = 4096;
 
+// Below this, a machine that is emptier than the others is the only target for much of the next rebuild, which would
+// break P7. So a disk that returns in the middle of its rebuild is filled again.
+constexpr size_t kMinMachinesForUnevenFill = 16;
+
 bool accepts_data(const DiskEntry& disk) {
   return disk.state != wire::DISK_FAILED && !disk.is_draining && disk.get_weight_bytes() != 0;
 }
@@ -32,7 +36,9 @@ Rebalancer::Rebalancer(const PlacementContext& context, RepairQueue& queue, Repa
 
 void Rebalancer::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   if (!context_.placement.has_map()) return;
-  if (previous == nullptr || previous->get_weight_bytes() != current.get_weight_bytes() ||
+  const bool needs_refill = previous != nullptr && previous->state == wire::DISK_FAILED && accepts_data(current) &&
+                            context_.disk_table.get_machines().size() < kMinMachinesForUnevenFill;
+  if (previous == nullptr || needs_refill || previous->get_weight_bytes() != current.get_weight_bytes() ||
       previous->rack != current.rack || (previous->is_draining && !current.is_draining)) {
     mark_disk(current.id);
   } else if (accepts_data(*previous) != accepts_data(current) || previous->machine != current.machine) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "protocol/space_reserve.h"
 #include "runtime/task_scope.h"
@@ -12,24 +13,37 @@ namespace {
 // More than the ranges of a machine with 12 disks, so that one plan balances them all.
 constexpr size_t kMaxBatchSize = 65'536;
 constexpr size_t kStepsPerYield = 512;
-constexpr size_t kMeasureAttemptCount = 3;
+// Ranges are never merged, so a small plan must not cut them far below their usual size.
+constexpr uint64_t kMaxPiecesPerDisk = 16'384;
+// A range that is not measured is planned as an empty one, which can overload its target.
+constexpr size_t kMeasureAttemptCount = 5;
 // These bound the size of a reply, and the requests in flight.
 constexpr size_t kIntervalsPerRequest = 64;
 constexpr size_t kMaxConcurrentRequests = 2048;
 
-// Prefers the disks most likely to hold every chunk of the range, and to answer quickly.
+uint64_t get_or_zero(const std::map<DiskId, uint64_t>& values, DiskId disk) {
+  const auto found = values.find(disk);
+  return found == values.end() ? 0 : found->second;
+}
+
+// Prefers the disks most likely to hold every chunk of the range, and to answer quickly. A disk that has failed to
+// answer is still a candidate, because a stall of the controller makes all requests in flight time out.
 std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem* item, const DiskIndex& disks,
-                                           const std::set<DiskId>& unresponsive_disks) {
+                                           const std::map<DiskId, uint64_t>& failure_counts) {
   const FragmentSet moving = assess_range(range, disks).moving;
-  std::optional<DiskId> fallback;
+  std::optional<DiskId> best;
+  std::pair<uint64_t, bool> best_cost;
   for (size_t step = 0; step < kFragmentCount; ++step) {
     const size_t index = (hash_pair(range.first, 0) % kFragmentCount + step) % kFragmentCount;
     const DiskEntry& disk = disks.get_disk(range.layout[index]);
-    if (!is_reachable(disk) || moving[index] || unresponsive_disks.contains(disk.id)) continue;
-    if (disk.state != wire::DISK_SUSPECT && (item == nullptr || !item->lost[index])) return disk.id;
-    fallback = disk.id;
+    if (!is_reachable(disk) || moving[index]) continue;
+    const std::pair cost(get_or_zero(failure_counts, disk.id),
+                         disk.state == wire::DISK_SUSPECT || (item != nullptr && item->lost[index]));
+    if (best && cost >= best_cost) continue;
+    best = disk.id;
+    best_cost = cost;
   }
-  return fallback;
+  return best;
 }
 
 uint64_t get_free_bytes(const DiskEntry& disk, wire::TrafficClass traffic_class) {
@@ -64,7 +78,7 @@ Task<> RepairPlanning::plan_batch() {
   if (requests.empty()) co_return;
 
   update_ring();
-  RepairPlanner planner(ring_, get_target_states(requests), total_bytes);
+  RepairPlanner planner(ring_, get_target_states(requests), total_bytes, get_min_piece_bytes(requests));
   co_await add_chunk_lists(requests, planner.get_max_piece_bytes());
   for (size_t index = 0; index < requests.size(); ++index) {
     planner.add_request(requests[index]);
@@ -73,6 +87,10 @@ Task<> RepairPlanning::plan_batch() {
   }
   for (size_t count = 1; planner.assign_next_piece(); ++count) {
     if (count % kStepsPerYield == 0) co_await yield_to_io();
+  }
+  while (planner.reduce_max_load()) {
+    context_.runtime.count_event("repair.max_load_reduced");
+    co_await yield_to_io();
   }
   for (size_t index = 0; index < requests.size(); ++index) {
     queue_.apply_plan(requests[index].range, requests[index].fragments, planner.get_pieces(index));
@@ -124,7 +142,7 @@ Task<> RepairPlanning::add_chunk_lists(std::vector<MoveRequest>& requests, uint6
 Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(const std::vector<Range>& ranges,
                                                                                bool includes_chunks) {
   std::vector<std::optional<IntervalUsage>> usages(ranges.size());
-  std::set<DiskId> unresponsive_disks;
+  std::map<DiskId, uint64_t> failure_counts;
   const auto measure_group = [&](DiskId disk, std::vector<size_t> indexes) -> Task<> {
     std::vector<Interval> intervals;
     intervals.reserve(indexes.size());
@@ -133,7 +151,7 @@ Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(c
         co_await measure_intervals(context_, disk, intervals, includes_chunks, context_.settings.measure_timeout);
     if (!result) {
       context_.runtime.count_event("repair.measure_failed");
-      unresponsive_disks.insert(disk);
+      ++failure_counts[disk];
       co_return;
     }
     for (size_t offset = 0; offset < indexes.size(); ++offset) usages[indexes[offset]] = std::move((*result)[offset]);
@@ -144,8 +162,8 @@ Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(c
     for (size_t index = 0; index < ranges.size(); ++index) {
       if (usages[index]) continue;
       if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
-      const std::optional<DiskId> disk = choose_measured_disk(ranges[index], queue_.find_item(ranges[index].first),
-                                                              context_.disks, unresponsive_disks);
+      const std::optional<DiskId> disk =
+          choose_measured_disk(ranges[index], queue_.find_item(ranges[index].first), context_.disks, failure_counts);
       if (!disk) continue;
       std::vector<std::vector<size_t>>& disk_groups = groups[*disk];
       if (disk_groups.empty() || disk_groups.back().size() == kIntervalsPerRequest) disk_groups.emplace_back();
@@ -176,6 +194,22 @@ std::optional<MoveRequest> RepairPlanning::make_request(RingPosition first) cons
   return request;
 }
 
+uint64_t RepairPlanning::get_min_piece_bytes(const std::vector<MoveRequest>& requests) const {
+  std::set<DiskId> vacated_disks;
+  for (const MoveRequest& request : requests) {
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (request.fragments[index]) vacated_disks.insert(request.range.layout[index]);
+    }
+  }
+  uint64_t max_used_bytes = 0;
+  for (const DiskId id : vacated_disks) {
+    // A failed disk keeps its last usage.
+    const DiskEntry* disk = context_.disk_table.find_disk(id);
+    if (disk != nullptr) max_used_bytes = std::max(max_used_bytes, disk->used_bytes);
+  }
+  return max_used_bytes / kMaxPiecesPerDisk;
+}
+
 std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<MoveRequest>& requests) const {
   std::vector<uint64_t> assigned_bytes(context_.disks.get_id_limit());
   absl::btree_set<RingPosition> replanned;
@@ -195,6 +229,7 @@ std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<Mov
     const DiskEntry& disk = *context_.disk_table.find_disk(ring_disk.id);
     states.push_back({.is_eligible = disk.state == wire::DISK_UP && !disk.is_silent,
                       .assigned_bytes = assigned_bytes[std::to_underlying(disk.id)],
+                      .rebuilt_bytes = get_or_zero(queue_.get_rebuilt_bytes(), disk.id),
                       .repair_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST),
                       .rebalance_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REBALANCE)});
   }

@@ -25,6 +25,7 @@ class RepairPlanning {
   Task<> measure_items(const std::vector<RingPosition>& positions);
   Task<> add_chunk_lists(std::vector<MoveRequest>& requests, uint64_t max_piece_bytes);
   std::optional<MoveRequest> make_request(RingPosition first) const;
+  uint64_t get_min_piece_bytes(const std::vector<MoveRequest>& requests) const;
   std::vector<TargetState> get_target_states(const std::vector<MoveRequest>& requests) const;
 
   const PlacementContext& context_;

@@ -121,6 +121,8 @@ class RepairQueue {
   const RepairItem* find_item(RingPosition first) const;
   const std::map<RingPosition, RepairItem>& get_items() const { return items_; }
   const RepairTotals& get_totals() const { return totals_; }
+  // The bytes of the committed repairs by target, since no range was last degraded.
+  const std::map<DiskId, uint64_t>& get_rebuilt_bytes() const { return rebuilt_bytes_; }
   // Set when there may be something to plan, or to start or flush. The consumer resets it.
   Event& get_planning_event() { return planning_event_; }
   Event& get_dispatch_event() { return dispatch_event_; }
@@ -159,6 +161,7 @@ class RepairQueue {
   absl::btree_set<QueueKey> queued_;
   std::map<std::pair<MachineId, uint8_t>, Window> windows_;
   std::map<MachineId, uint64_t> source_bytes_;  // The reads asked of each machine since the queue was last empty.
+  std::map<DiskId, uint64_t> rebuilt_bytes_;
   RepairTotals totals_;
   Event planning_event_;
   Event dispatch_event_;

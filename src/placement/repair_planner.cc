@@ -1,6 +1,7 @@
 #include "placement/repair_planner.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "placement/shares.h"
@@ -15,8 +16,13 @@ constexpr double kMaxDiskLoad = 2 / kMaxShareSkew;
 // A target can exceed its share by one piece.
 constexpr double kMaxPiecePerDiskShare = 0.6;
 constexpr double kMaxPiecePerMachineShare = 1.0 / 16;
-// Ranges are never merged, so a small plan must not cut them far below their usual size.
-constexpr double kMinPiecePerCapacity = 1.0 / 16384;
+// Above kTargetShareRatio times its fair share, a disk's pieces are reassigned to machines that stay within
+// kMaxMachineLoad times their shares. Above kMaxShareRatio, they are reassigned to any machine.
+constexpr double kTargetShareRatio = 1.5;
+constexpr double kMaxShareRatio = 1.75;
+constexpr double kMaxMachineLoad = 1.1;
+// Bounds the time of all reassignments of a plan.
+constexpr uint64_t kMaxExaminedDiskCount = 4'000'000;
 constexpr uint32_t kProbeCount = 16;
 constexpr size_t kComparedMachineCount = 8;
 
@@ -70,7 +76,8 @@ struct RepairPlanner::Demand {
   const Ring* rack_ring;  // Null if the rack limit does not apply.
 };
 
-RepairPlanner::RepairPlanner(const Ring& ring, const std::vector<TargetState>& targets, uint64_t total_bytes)
+RepairPlanner::RepairPlanner(const Ring& ring, const std::vector<TargetState>& targets, uint64_t total_bytes,
+                             uint64_t min_piece_bytes)
     : ring_(ring), disks_(targets.size()), machines_(ring.get_machine_count()) {
   for (uint32_t index = 0; index < targets.size(); ++index) {
     const TargetState& target = targets[index];
@@ -85,6 +92,7 @@ RepairPlanner::RepairPlanner(const Ring& ring, const std::vector<TargetState>& t
         std::max(max_free_bytes_, target.repair_free_bytes - std::min(target.repair_free_bytes, target.assigned_bytes));
   }
   compute_shares(std::max<uint64_t>(1, total_bytes));
+  max_piece_bytes_ = std::max({uint64_t{1}, max_piece_bytes_, min_piece_bytes});
 }
 
 void RepairPlanner::compute_shares(uint64_t total_bytes) {
@@ -93,13 +101,15 @@ void RepairPlanner::compute_shares(uint64_t total_bytes) {
   };
   std::vector<double> weights(machines_.size());
   double total_weight = 0;
-  double disk_count = 0;
+  double rebuilt_bytes = 0;
   for (size_t index = 0; index < machines_.size(); ++index) {
-    for (const uint32_t disk_index : machines_[index].disk_indexes) weights[index] += get_weight(disk_index);
+    for (const uint32_t disk_index : machines_[index].disk_indexes) {
+      weights[index] += get_weight(disk_index);
+      rebuilt_bytes += static_cast<double>(disks_[disk_index].state.rebuilt_bytes);
+    }
     total_weight += weights[index];
-    disk_count += static_cast<double>(machines_[index].disk_indexes.size());
   }
-  if (disk_count == 0) return;
+  if (total_weight == 0) return;
 
   const auto total = static_cast<double>(total_bytes);
   std::vector<double> equal_weights;
@@ -117,17 +127,20 @@ void RepairPlanner::compute_shares(uint64_t total_bytes) {
     machines_by_load_.emplace(machine.assigned_bytes / machine.share_bytes, index);
     for (const uint32_t disk_index : machine.disk_indexes) {
       disks_[disk_index].share_bytes = shares[index] * get_weight(disk_index) / weights[index];
+      disks_[disk_index].fair_share_bytes = (total + rebuilt_bytes) * get_weight(disk_index) / total_weight;
       min_disk_share = std::min(min_disk_share, disks_[disk_index].share_bytes);
     }
   }
-  const double piece_bytes = std::min({kMaxPiecePerDiskShare * min_disk_share,
-                                       kMaxPiecePerMachineShare * total / static_cast<double>(machines_by_load_.size()),
-                                       static_cast<double>(max_free_bytes_) / 2});
   max_piece_bytes_ =
-      static_cast<uint64_t>(std::max({1.0, piece_bytes, kMinPiecePerCapacity * total_weight / disk_count}));
+      static_cast<uint64_t>(std::min({kMaxPiecePerDiskShare * min_disk_share,
+                                      kMaxPiecePerMachineShare * total / static_cast<double>(machines_by_load_.size()),
+                                      static_cast<double>(max_free_bytes_) / 2}));
 }
 
 void RepairPlanner::add_request(MoveRequest request) {
+  for (const MeasuredFragment& chunk : request.chunks) {
+    max_fragment_bytes_ = std::max(max_fragment_bytes_, chunk.stored_bytes);
+  }
   std::vector<PlannedPiece> pieces = cut_range(request, std::exchange(request.chunks, {}), max_piece_bytes_);
   for (uint32_t index = 0; index < pieces.size(); ++index) {
     unassigned_.push_back({pieces[index].stored_bytes, static_cast<uint32_t>(plans_.size()), index});
@@ -142,25 +155,46 @@ void RepairPlanner::add_request(MoveRequest request) {
 bool RepairPlanner::assign_next_piece() {
   if (unassigned_.empty()) return false;
   std::ranges::pop_heap(unassigned_);
-  Plan& plan = plans_[unassigned_.back().plan_index];
-  PlannedPiece& piece = plan.pieces[unassigned_.back().piece_index];
+  const PieceReference piece = unassigned_.back();
   unassigned_.pop_back();
 
-  std::array<MachineId, kFragmentCount> machines = plan.request.machines;
+  const MoveRequest& request = plans_[piece.plan_index].request;
+  std::array<MachineId, kFragmentCount> machines = request.machines;
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (!plan.request.fragments[index] || machines_by_load_.empty()) continue;
-    Demand demand{plan.request, piece, index, machines, ring_.has_rack_limit() ? &ring_ : nullptr};
-    demand.other_machines[index] = MachineId{};
+    if (!request.fragments[index] || machines_by_load_.empty()) continue;
+    Demand demand = make_demand(piece, index, machines);
     std::optional<uint32_t> target = probe_target(demand);
     if (!target) target = find_least_loaded_target(demand);
     // Redundancy matters more than the rack limit.
     if (!target && std::exchange(demand.rack_ring, nullptr) != nullptr) target = find_least_loaded_target(demand);
     if (!target) continue;
-    piece.targets[index] = ring_.get_disks()[*target].id;
     machines[index] = ring_.get_disks()[*target].machine;
-    add_load(*target, demand);
+    set_target(piece, demand, *target);
   }
   return true;
+}
+
+// Searches breadth first for a path: the busiest disk passes a piece to another disk, which may pass one on, and so
+// forth, so that every disk whose load grows stays below the load that the busiest has now.
+bool RepairPlanner::reduce_max_load() {
+  const auto get_movable_ratio = [&](const Disk& disk) {
+    return disk.movable_pieces.empty() ? 0 : get_share_ratio(disk);
+  };
+  const auto busiest = std::ranges::max_element(disks_, {}, get_movable_ratio);
+  if (busiest == disks_.end() || get_movable_ratio(*busiest) <= kTargetShareRatio) return false;
+  examined_disk_count_ += disks_.size();
+  std::vector<PathStep> steps;
+  for (const PieceReference& piece : busiest->movable_pieces) {
+    steps.push_back({piece, static_cast<uint32_t>(busiest - disks_.begin()), std::nullopt, piece.stored_bytes});
+  }
+  std::vector<bool> is_visited(disks_.size());
+  for (size_t index = 0; index < steps.size() && examined_disk_count_ < kMaxExaminedDiskCount; ++index) {
+    if (const std::optional<uint32_t> last_disk_index = extend_path(steps, index, is_visited)) {
+      apply_path(steps, index, *last_disk_index);
+      return true;
+    }
+  }
+  return false;
 }
 
 std::vector<PlannedPiece> RepairPlanner::get_pieces(size_t request_index) const {
@@ -173,26 +207,35 @@ std::vector<PlannedPiece> RepairPlanner::get_pieces(size_t request_index) const 
            .is_short_of_space = plan.pieces.front().is_short_of_space}};
 }
 
-bool RepairPlanner::has_room(uint32_t disk_index, const Demand& demand) const {
+RepairPlanner::Demand RepairPlanner::make_demand(const PieceReference& piece, size_t fragment_index,
+                                                 std::array<MachineId, kFragmentCount> machines) {
+  Plan& plan = plans_[piece.plan_index];
+  machines[fragment_index] = MachineId{};
+  return {plan.request, plan.pieces[piece.piece_index], fragment_index, machines,
+          ring_.has_rack_limit() ? &ring_ : nullptr};
+}
+
+RepairPlanner::Demand RepairPlanner::make_movable_demand(const PieceReference& piece) {
+  const MoveRequest& request = plans_[piece.plan_index].request;
+  return make_demand(piece, std::countr_zero(request.fragments.to_ulong()), request.machines);
+}
+
+bool RepairPlanner::has_room(uint32_t disk_index, const Demand& demand, uint64_t released_bytes) const {
   const Disk& disk = disks_[disk_index];
   const uint64_t free_bytes =
       demand.request.is_rebalance ? disk.state.rebalance_free_bytes : disk.state.repair_free_bytes;
   const uint64_t bytes = demand.piece.stored_bytes;
-  return bytes == 0 || static_cast<uint64_t>(disk.assigned_bytes) + bytes <= free_bytes;
+  return bytes == 0 || static_cast<uint64_t>(disk.assigned_bytes) - released_bytes + bytes <= free_bytes;
 }
 
 std::optional<uint32_t> RepairPlanner::probe_target(const Demand& demand) const {
   const auto stored_bytes = static_cast<double>(demand.piece.stored_bytes);
-  // A share is never less than one piece.
-  const auto is_within_share = [](const Load& load, double bytes) {
-    return bytes == 0 || load.assigned_bytes == 0 || load.assigned_bytes + bytes <= load.share_bytes;
-  };
   const uint64_t key = hash_pair(demand.piece.first, demand.request.range.version);
   for (uint32_t attempt = 0; attempt < kProbeCount; ++attempt) {
     const uint32_t index = ring_.probe_disk(key, demand.fragment_index, attempt);
     const RingDisk& disk = ring_.get_disks()[index];
-    if (disks_[index].state.is_eligible && is_within_share(disks_[index], stored_bytes) &&
-        is_within_share(machines_[ring_.get_machine_index(index)], get_link_bytes(demand)) &&
+    if (disks_[index].state.is_eligible && disks_[index].is_within_share(stored_bytes) &&
+        machines_[ring_.get_machine_index(index)].is_within_share(get_link_bytes(demand)) &&
         demand.allows_machine(disk.machine) && demand.allows_disk(disk.id) && has_room(index, demand)) {
       return index;
     }
@@ -243,13 +286,69 @@ double RepairPlanner::get_link_bytes(const Demand& demand) const {
          (demand.request.read_amplification * requested_bytes_ / requested_read_bytes_);
 }
 
-void RepairPlanner::add_load(uint32_t disk_index, const Demand& demand) {
+void RepairPlanner::set_target(const PieceReference& piece, const Demand& demand, uint32_t disk_index) {
+  demand.piece.targets[demand.fragment_index] = ring_.get_disks()[disk_index].id;
+  if (piece.stored_bytes != 0 && demand.request.fragments.count() == 1) {
+    disks_[disk_index].movable_pieces.push_back(piece);
+  }
+  add_load(disk_index, demand, 1);
+}
+
+void RepairPlanner::add_load(uint32_t disk_index, const Demand& demand, double sign) {
   const uint32_t machine_index = ring_.get_machine_index(disk_index);
   Machine& machine = machines_[machine_index];
   machines_by_load_.erase({machine.assigned_bytes / machine.share_bytes, machine_index});
-  machine.assigned_bytes += get_link_bytes(demand);
+  machine.assigned_bytes += sign * get_link_bytes(demand);
   machines_by_load_.emplace(machine.assigned_bytes / machine.share_bytes, machine_index);
-  disks_[disk_index].assigned_bytes += static_cast<double>(demand.piece.stored_bytes);
+  disks_[disk_index].assigned_bytes += sign * static_cast<double>(demand.piece.stored_bytes);
+}
+
+double RepairPlanner::get_share_ratio(const Disk& disk, double added_bytes) const {
+  return (static_cast<double>(disk.state.rebuilt_bytes) + disk.assigned_bytes + added_bytes) /
+         std::max<double>(disk.fair_share_bytes, max_fragment_bytes_);
+}
+
+// A path visits a disk once, except that it may end on the busiest disk with a smaller piece than the one that left.
+std::optional<uint32_t> RepairPlanner::extend_path(std::vector<PathStep>& steps, size_t step_index,
+                                                   std::vector<bool>& is_visited) {
+  const PathStep step = steps[step_index];
+  const Demand demand = make_movable_demand(step.piece);
+  const uint32_t busiest_index = steps.front().disk_index;
+  const double max_ratio = get_share_ratio(disks_[busiest_index]);
+  const auto accepts_piece = [&](uint32_t index, uint64_t released_bytes) {
+    const double added_bytes = static_cast<double>(step.piece.stored_bytes) - static_cast<double>(released_bytes);
+    const bool is_below_max = get_share_ratio(disks_[index], added_bytes) < max_ratio;
+    return (is_below_max || (added_bytes <= 0 && index != busiest_index)) && has_room(index, demand, released_bytes);
+  };
+  for (const auto& [relative_load, machine_index] : machines_by_load_) {
+    const Machine& machine = machines_[machine_index];
+    examined_disk_count_ += machine.disk_indexes.size();
+    if (!demand.allows_machine(ring_.get_disks()[machine.disk_indexes.front()].machine)) continue;
+    const bool may_end_path = max_ratio > kMaxShareRatio || machine_index == ring_.get_machine_index(busiest_index) ||
+                              machine.is_within_share(get_link_bytes(demand), kMaxMachineLoad);
+    for (const uint32_t index : machine.disk_indexes) {
+      if (is_visited[index] || !demand.allows_disk(ring_.get_disks()[index].id)) continue;
+      if (may_end_path && accepts_piece(index, index == busiest_index ? step.first_piece_bytes : 0)) return index;
+      if (index == busiest_index) continue;
+      for (const PieceReference& piece : disks_[index].movable_pieces) {
+        if (!accepts_piece(index, piece.stored_bytes)) continue;
+        is_visited[index] = true;
+        steps.push_back({piece, index, step_index, step.first_piece_bytes});
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void RepairPlanner::apply_path(const std::vector<PathStep>& steps, size_t last_step_index, uint32_t last_disk_index) {
+  uint32_t target_index = last_disk_index;
+  for (std::optional<size_t> index = last_step_index; index; index = steps[*index].previous_step_index) {
+    const PathStep& step = steps[*index];
+    const Demand demand = make_movable_demand(step.piece);
+    std::erase(disks_[step.disk_index].movable_pieces, step.piece);
+    add_load(step.disk_index, demand, -1);
+    set_target(step.piece, demand, std::exchange(target_index, step.disk_index));
+  }
 }
 
 }  // namespace strew

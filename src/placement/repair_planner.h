@@ -3,6 +3,10 @@
 // Machines get equal shares of the bytes read, because their links are the bottleneck, as far as that keeps each disk
 // near its share by weight. A range that is too large for those shares is cut into pieces, and the pieces are assigned
 // in descending size: to the first probed disk within both shares, or else to the least loaded one.
+//
+// That greedy pass can give a disk away that is the only alternative for a later piece, which is common when few
+// machines are outside each range. So while a disk exceeds 1.5 times its fair share, pieces are then reassigned along
+// augmenting paths. With pieces of equal size, that minimizes the highest load.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -19,6 +23,7 @@ namespace strew {
 struct TargetState {
   bool is_eligible = false;
   uint64_t assigned_bytes = 0;  // Of earlier plans, and not finished.
+  uint64_t rebuilt_bytes = 0;   // Of earlier plans for the same rebuild, and finished.
   // The room before assigned_bytes is subtracted.
   uint64_t repair_free_bytes = 0;
   uint64_t rebalance_free_bytes = 0;
@@ -51,8 +56,9 @@ struct PlannedPiece {
 class RepairPlanner {
  public:
   // targets is parallel to the disks of ring, whose weights are capacities in bytes. total_bytes is the sum that the
-  // requests will move. ring outlives the planner.
-  RepairPlanner(const Ring& ring, const std::vector<TargetState>& targets, uint64_t total_bytes);
+  // requests will move. get_max_piece_bytes() is at least min_piece_bytes. ring outlives the planner.
+  RepairPlanner(const Ring& ring, const std::vector<TargetState>& targets, uint64_t total_bytes,
+                uint64_t min_piece_bytes);
 
   uint64_t get_max_piece_bytes() const { return max_piece_bytes_; }
 
@@ -60,24 +66,21 @@ class RepairPlanner {
   void add_request(MoveRequest request);
   // Returns false when no piece was left.
   bool assign_next_piece();
+  // Called after the last piece is assigned. Returns false when the highest load is low enough or cannot be reduced.
+  bool reduce_max_load();
   // Returns the pieces of a request, by its order of addition. They cover its range in ascending position. A range is
   // not cut unless a piece has a target.
   std::vector<PlannedPiece> get_pieces(size_t request_index) const;
 
  private:
   struct Load {
+    // A share is never less than one piece.
+    bool is_within_share(double added_bytes, double share_factor = 1) const {
+      return added_bytes == 0 || assigned_bytes == 0 || assigned_bytes + added_bytes <= share_factor * share_bytes;
+    }
+
     double share_bytes = 0;
     double assigned_bytes = 0;
-  };
-  struct Disk : Load {
-    TargetState state;
-  };
-  struct Machine : Load {
-    std::vector<uint32_t> disk_indexes;  // The eligible ones.
-  };
-  struct Plan {
-    MoveRequest request;
-    std::vector<PlannedPiece> pieces;
   };
   struct PieceReference {
     uint64_t stored_bytes;
@@ -86,15 +89,46 @@ class RepairPlanner {
 
     auto operator<=>(const PieceReference&) const = default;
   };
+  struct Disk : Load {
+    TargetState state;
+    double fair_share_bytes = 0;                 // By weight alone, and of the whole rebuild.
+    std::vector<PieceReference> movable_pieces;  // They hold data, and only one of their fragment indexes moves.
+  };
+  struct Machine : Load {
+    std::vector<uint32_t> disk_indexes;  // The eligible ones.
+  };
+  struct Plan {
+    MoveRequest request;
+    std::vector<PlannedPiece> pieces;
+  };
+  // A piece that leaves a disk, which then receives the piece of the previous step of its path.
+  struct PathStep {
+    PieceReference piece;
+    uint32_t disk_index;
+    std::optional<size_t> previous_step_index;
+    uint64_t first_piece_bytes;  // Of the path's first step.
+  };
   struct Demand;
 
   void compute_shares(uint64_t total_bytes);
-  bool has_room(uint32_t disk_index, const Demand& demand) const;
+  // machines are those of the piece's layout, with the targets that it has so far.
+  Demand make_demand(const PieceReference& piece, size_t fragment_index,
+                     std::array<MachineId, kFragmentCount> machines);
+  Demand make_movable_demand(const PieceReference& piece);
+  bool has_room(uint32_t disk_index, const Demand& demand, uint64_t released_bytes = 0) const;
   std::optional<uint32_t> probe_target(const Demand& demand) const;
   std::optional<uint32_t> find_least_loaded_target(Demand& demand) const;
-  void add_load(uint32_t disk_index, const Demand& demand);
+  void set_target(const PieceReference& piece, const Demand& demand, uint32_t disk_index);
+  // sign is 1 or -1.
+  void add_load(uint32_t disk_index, const Demand& demand, double sign);
   // The piece's load on a machine, scaled so that all requests together have the same load as on the disks.
   double get_link_bytes(const Demand& demand) const;
+
+  // The disk's bytes in this rebuild plus added_bytes, over its fair share, which is at least one fragment.
+  double get_share_ratio(const Disk& disk, double added_bytes = 0) const;
+  // Appends the steps that can follow steps[step_index]. Returns a disk that ends the path, if there is one.
+  std::optional<uint32_t> extend_path(std::vector<PathStep>& steps, size_t step_index, std::vector<bool>& is_visited);
+  void apply_path(const std::vector<PathStep>& steps, size_t last_step_index, uint32_t last_disk_index);
 
   const Ring& ring_;
   std::vector<Disk> disks_;
@@ -102,6 +136,8 @@ class RepairPlanner {
   absl::btree_set<std::pair<double, uint32_t>> machines_by_load_;  // Those with a share.
   uint64_t max_piece_bytes_ = UINT64_MAX;
   uint64_t max_free_bytes_ = 0;
+  uint32_t max_fragment_bytes_ = 0;
+  uint64_t examined_disk_count_ = 0;  // By reduce_max_load().
   double requested_bytes_ = 0;
   double requested_read_bytes_ = 0;
   std::vector<Plan> plans_;

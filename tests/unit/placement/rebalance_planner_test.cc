@@ -156,7 +156,7 @@ TEST(RackLimitTest, RepairKeepsTheLimitUnlessNoSuchTargetExists) {
     std::vector<TargetState> targets(disks.size(), {.is_eligible = true, .repair_free_bytes = kGiB});
     targets[0].is_eligible = false;
     targets[12].is_eligible = is_rack_eligible;
-    RepairPlanner planner(ring, targets, 1);
+    RepairPlanner planner(ring, targets, 1, 0);
     planner.add_request(request);
     ASSERT_TRUE(planner.assign_next_piece());
     const DiskId target = planner.get_pieces(0).front().targets[0];

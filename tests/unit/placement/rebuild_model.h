@@ -49,9 +49,9 @@ inline std::vector<std::vector<PlannedPiece>> plan_moves(const Ring& ring, const
                                                          const std::vector<MoveRequest>& requests) {
   uint64_t total_bytes = 0;
   for (const MoveRequest& request : requests) total_bytes += request.stored_bytes * request.fragments.count();
-  RepairPlanner planner(ring, targets, total_bytes);
+  RepairPlanner planner(ring, targets, total_bytes, 0);
   for (const MoveRequest& request : requests) planner.add_request(request);
-  while (planner.assign_next_piece()) {
+  while (planner.assign_next_piece() || planner.reduce_max_load()) {
   }
   std::vector<std::vector<PlannedPiece>> plans;
   plans.reserve(requests.size());

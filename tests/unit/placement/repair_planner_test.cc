@@ -2,32 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/unit/placement/plan_assertions.h"
 #include "tests/unit/placement/rebuild_model.h"
 
 namespace strew {
 namespace {
 
 constexpr DiskId kFailedDisk{1};
-
-void expect_valid_plan(const Ring& ring, const MoveRequest& request, const std::vector<PlannedPiece>& pieces) {
-  uint64_t next_position = request.range.first;
-  for (const PlannedPiece& piece : pieces) {
-    ASSERT_EQ(piece.first, next_position);
-    next_position = uint64_t{piece.last} + 1;
-    Layout layout = request.range.layout;
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      ASSERT_EQ(piece.targets[index] != DiskId{}, request.fragments[index]);
-      if (request.fragments[index]) layout[index] = piece.targets[index];
-    }
-    EXPECT_TRUE(has_distinct_machines(ring, layout));
-    EXPECT_EQ(std::ranges::count(layout, kFailedDisk), 0);
-    const auto is_inside = [&](const MeasuredFragment& chunk) {
-      return chunk.position >= piece.first && chunk.position <= piece.last;
-    };
-    EXPECT_EQ(piece.stored_bytes, std::ranges::count_if(request.chunks, is_inside) * kFullFragmentBytes);
-  }
-  EXPECT_EQ(next_position, uint64_t{request.range.last} + 1);
-}
 
 RebuildBalance plan_rebuild(const Ring& ring, uint32_t range_count, uint64_t fragment_count, uint64_t seed) {
   const std::vector<MoveRequest> requests = make_failure(ring, kFailedDisk, range_count, fragment_count, seed);

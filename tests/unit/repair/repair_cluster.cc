@@ -56,6 +56,7 @@ void RepairCluster::add_node(uint32_t machine) {
     co_return Message<wire::ReconcileResponse>{co_await reconcile(node, std::move(request.body))};
   });
   node.server.add_handler(kMeasureRanges, [this](auto request) -> Task<Result<Message<wire::MeasureRangesResponse>>> {
+    if (is_measurement_stalled_) co_await sleep_for(2 * settings_.measure_timeout);
     CO_ASSIGN_OR_RETURN(auto response, measure(request.body));
     co_return Message<wire::MeasureRangesResponse>{std::move(response)};
   });

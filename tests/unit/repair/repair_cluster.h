@@ -42,6 +42,8 @@ class RepairCluster {
   uint32_t add_disk(uint32_t machine);
   void fail_disk(uint32_t id);
   void set_machine_silent(uint32_t machine, bool is_silent);
+  // A measurement that arrives meanwhile is answered after its timeout.
+  void set_measurement_stalled(bool is_stalled) { is_measurement_stalled_ = is_stalled; }
 
   // Stores the chunk on the reachable disks of its range except for skipped, and reports what is missing.
   void write_chunk(RingPosition position, FragmentSet skipped = {});
@@ -85,6 +87,7 @@ class RepairCluster {
   std::vector<TaskStart> task_starts_;
   PlacementMap map_;
   bool is_silence_trusted_ = true;
+  bool is_measurement_stalled_ = false;
   Leader* leader_ = nullptr;
   std::vector<std::unique_ptr<Node>> nodes_;
 };
