@@ -11,7 +11,6 @@ from tests.independent.history import (
     ABANDONED, CORRUPT_ID, DISCONNECTED, READ_KINDS, SECTOR_SIZE, ZERO_ID, expand_runs, load_history)
 from tests.independent.linearizability import check_linearizability
 
-FRAGMENT_SIZE = 128 * (4096 + 4)  # The repair counters include a CRC32C per block.
 MAX_PRINTED_VIOLATIONS = 10
 ERRORS = ("ENOSPC", "EIO", DISCONNECTED, ABANDONED)
 
@@ -88,23 +87,6 @@ def check_coverage(volume, operations):
     if is_unread.any():
         return [f"coverage: {is_unread.sum()} sectors of volume {volume} were not read after the last write"]
     return []
-
-
-def compute_fair_share_ratios(disks_before, disks_after):
-    """Returns rebuilt bytes / fair share by disk ID, from `strew disk list --json` before and after a rebuild."""
-    written_before = {disk["id"]: disk["repair_written_bytes"] for disk in disks_before}
-    survivors = [disk for disk in disks_after if disk["state"] != "failed"]
-    written = {disk["id"]: disk["repair_written_bytes"] - written_before[disk["id"]] for disk in survivors}
-    bytes_per_weight = sum(written.values()) / sum(disk["weight"] for disk in survivors)
-    return {disk["id"]: written[disk["id"]] / max(bytes_per_weight * disk["weight"], FRAGMENT_SIZE)
-            for disk in survivors}
-
-
-def check_fair_share(ratios):
-    if not any(ratios.values()):
-        return ["P6: health is ok after a disk failure, but no disk reports rebuilt bytes"]
-    return [f"P7: disk {disk_id} wrote {ratio:.2f} times its fair share" for disk_id, ratio in ratios.items()
-            if ratio > 2]
 
 
 def check_volume(volume, operations):

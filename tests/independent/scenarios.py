@@ -7,14 +7,12 @@ import subprocess
 import time
 from pathlib import Path
 
-from tests.independent import checker
 from tests.independent.client import BlockingClient
 from tests.independent.cluster import DISK_GRACE_SECONDS, MACHINE_GRACE_SECONDS, CheckFailure, wait_until
+from tests.independent.fair_share import MAX_SHARE_RATIO, Rebuild, list_lost_fragments
 from tests.independent.history import DISCONNECTED, MIB, SECTOR_SIZE
 
 ALL_ERRORS = ("ENOSPC", "EIO", DISCONNECTED)
-# With fewer, a stripe has too few eligible targets; see docs/guarantees.md.
-MIN_MACHINES_FOR_FAIR_SHARE = 16
 
 
 def interrupt_processes(harness, names, actions=("kill", "pause")):
@@ -75,17 +73,19 @@ def fail_disk(harness):
     start = time.monotonic()
     cluster.set_disk_fault(disk["path"], "fail")
     wait_until(lambda: cluster.list_disks("failed"), lambda: f"disk {disk['id']} is not marked failed")
+    lost_fragments = list_lost_fragments(disks_before, disk)
     harness.wait_for_full_redundancy()
     rebuild_seconds = time.monotonic() - start
     harness.verify_disks()
     disks_after = cluster.list_disks()
     (Path(harness.history_directory) / f"{harness.generate_name('rebuild')}.json").write_text(
-        json.dumps({"before": disks_before, "after": disks_after}))
-    ratios = checker.compute_fair_share_ratios(disks_before, disks_after)
-    harness.log(f"rebuilt in {rebuild_seconds:.1f} s; busiest disk / fair share = {max(ratios.values()):.2f}")
-    if len(cluster.get_names("node")) >= MIN_MACHINES_FOR_FAIR_SHARE:
-        for violation in checker.check_fair_share(ratios):
-            harness.report_violation(violation)
+        json.dumps({"before": disks_before, "after": disks_after, "lost_fragments": lost_fragments}))
+    rebuild = Rebuild(disks_before, disks_after, lost_fragments)
+    harness.log(f"rebuilt in {rebuild_seconds:.1f} s; busiest disk / fair share = {rebuild.get_max_ratio():.2f}; "
+                f"eligible_disk_count={len(rebuild.eligible_disks)} "
+                f"is_bound_impossible={rebuild.is_impossible(MAX_SHARE_RATIO)}")
+    for violation in rebuild.check_fair_share():
+        harness.report_violation(violation)
     harness.start_load()
     replace_disk(harness, disk)
     harness.recover()

@@ -6,6 +6,7 @@ import random
 import pytest
 
 from tests.independent import checker, history
+from tests.independent.fair_share import FRAGMENT_SIZE, LostFragment, Rebuild
 from tests.independent.history import ABANDONED, CORRUPT_ID, DISCONNECTED, Operation, Window
 from tests.independent.linearizability import check_linearizability
 
@@ -134,15 +135,30 @@ def test_snapshot_that_skips_an_earlier_write_is_rejected():
     assert not checker.check_snapshot_order(writes + [make_read([[8, 2], [8, 1]], 2, 9, kind="snapshot")])
 
 
-def test_disk_above_twice_its_fair_share_is_rejected():
-    def check_rebuild(written_bytes):
-        before = [{"id": index, "weight": 1, "state": "up", "repair_written_bytes": MIB} for index in range(4)]
-        after = [{**disk, "repair_written_bytes": MIB + count} for disk, count in zip(before, written_bytes)]
-        return checker.check_fair_share(checker.compute_fair_share_ratios(before, after))
+def check_rebuild(written_counts, eligible_machines):
+    """Each machine has one disk. `eligible_machines` has one entry for each lost fragment."""
+    before = [{"id": index, "machine": index, "weight": 1, "state": "up", "repair_written_bytes": MIB}
+              for index in range(len(written_counts))]
+    after = [{**disk, "repair_written_bytes": MIB + count * FRAGMENT_SIZE}
+             for disk, count in zip(before, written_counts)]
+    return Rebuild(before, after, [LostFragment(FRAGMENT_SIZE, each) for each in eligible_machines]).check_fair_share()
 
-    assert not check_rebuild([6 * MIB, 2 * MIB, 2 * MIB, 2 * MIB])
-    assert check_rebuild([7 * MIB, 2 * MIB, 2 * MIB, 2 * MIB])
-    assert check_rebuild([0, 0, 0, 0])
+
+def test_disk_above_twice_its_fair_share_is_rejected():
+    assert not check_rebuild([6, 2, 2, 2], 12 * [[0, 1, 2, 3]])
+    assert check_rebuild([7, 2, 2, 2], 13 * [[0, 1, 2, 3]])
+    assert check_rebuild([0, 0, 0, 0], [])
+
+
+def test_disk_may_exceed_twice_its_fair_share_only_if_no_assignment_avoids_it():
+    assert not check_rebuild([7, 2, 2, 2], 7 * [[0]] + 6 * [[1, 2, 3]])
+    assert check_rebuild([7, 2, 2, 2], 6 * [[0]] + 7 * [[0, 1, 2, 3]])
+    assert check_rebuild([10, 1, 1, 1], 7 * [[0]] + 6 * [[0, 1, 2, 3]])
+
+
+def test_only_eligible_disks_count_for_the_fair_share():
+    assert not check_rebuild([6, 6, 0, 0, 0, 0], 12 * [[0, 1]])
+    assert check_rebuild([6, 6, 0, 0, 0, 0], 12 * [[0, 1, 2, 3, 4, 5]])
 
 
 @pytest.mark.parametrize("operations, expected_status", [
