@@ -19,7 +19,7 @@ struct PlacementSummary {
   uint32_t max_unavailable_count = 0;
   bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
   uint64_t degraded_range_count = 0;
-  bool is_short_of_space = false;     // A repair waits because no eligible disk has room.
+  bool is_short_of_space = false;     // A repair waits because no eligible disk has enough free space.
   bool is_short_of_machines = false;  // A repair waits because every machine with an up disk is in the layout.
 };
 

@@ -64,7 +64,8 @@ uint32_t InitialMapBuilder::choose_disk(size_t fragment_index, std::span<const u
   const float bound_per_share = kLoadBound * static_cast<float>(next_index_ + 1);
   const auto get_excess = [&](const DiskLoad& load) {
     if (last_range_indexes_[load.machine_index] == next_index_ ||
-        (ring_.has_rack_limit() && !ring_.has_rack_room(ring_.get_disks()[&load - loads_.data()].machine, machines_))) {
+        (ring_.has_rack_limit() &&
+         !ring_.is_within_rack_limit(ring_.get_disks()[&load - loads_.data()].machine, machines_))) {
       return std::numeric_limits<float>::infinity();
     }
     return static_cast<float>(load.range_count) - load.share * bound_per_share;

@@ -96,24 +96,24 @@ void RebalancePlanner::add_load(uint32_t disk_index, const MeasuredRange& range,
   disks_[disk_index].position_count += sign * count_positions(range);
 }
 
-size_t RebalancePlanner::count_rack_fragments(const Layout& layout, RackId rack, size_t excluded_index) const {
-  if (rack == RackId{} || !ring_.has_rack_limit()) return 0;
-  size_t count = 0;
+bool RebalancePlanner::is_within_rack_limit(const Layout& layout, size_t fragment_index, MachineId machine) const {
+  if (!ring_.has_rack_limit()) return true;
+  std::array<MachineId, kFragmentCount> other_machines{};
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (index != excluded_index && get_ring_disk(layout[index]).rack == rack) ++count;
+    if (index != fragment_index) other_machines[index] = get_ring_disk(layout[index]).machine;
   }
-  return count;
+  return ring_.is_within_rack_limit(machine, other_machines);
 }
 
-// What many settled disks have too much can be less than half a range on each. So the last passes let such a disk end
-// further from its share, if the unsettled one gains more.
+// The surplus of the settled disks can be less than half a range on each. So the last passes let a settled disk end
+// further from its share, if the error of the unsettled disk falls by more.
 bool RebalancePlanner::is_improvement(uint32_t source, uint32_t target, double size) const {
   const double surplus = get_surplus(source);
   const double deficit = -get_surplus(target);
-  const auto tolerates = [&](uint32_t disk_index, double error) {
+  const auto allows_move = [&](uint32_t disk_index, double error) {
     return error > size / 2 || (is_relaxed_ && !disks_[disk_index].is_unsettled);
   };
-  return surplus + deficit > size && tolerates(source, surplus) && tolerates(target, deficit);
+  return surplus + deficit > size && allows_move(source, surplus) && allows_move(target, deficit);
 }
 
 bool RebalancePlanner::move_one_fragment(size_t range_index) {
@@ -127,9 +127,9 @@ bool RebalancePlanner::move_one_fragment(size_t range_index) {
   std::vector<std::pair<double, size_t>> sources;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     const uint32_t source = disk_indexes_.at(planned[index]);
-    const bool should_move = phase_ == Phase::kRacks ? count_rack_fragments(planned, ring_.get_disks()[source].rack,
-                                                                            index) >= kMaxFragmentsPerRack
-                                                     : get_surplus(source) > (is_relaxed_ ? 0 : get_size(range) / 2);
+    const bool should_move = phase_ == Phase::kRacks
+                                 ? !is_within_rack_limit(planned, index, ring_.get_disks()[source].machine)
+                                 : get_surplus(source) > (is_relaxed_ ? 0 : get_size(range) / 2);
     if (should_move && planned[index] == range.layout[index]) sources.emplace_back(get_relative_surplus(source), index);
   }
   std::ranges::sort(sources, std::greater());
@@ -157,7 +157,7 @@ std::optional<uint32_t> RebalancePlanner::find_target(const MeasuredRange& range
     if (!is_forced && (relative_surplus >= 0 || ++candidate_count > kMaxCandidateCount)) break;
     if (!is_forced && !is_improvement(source, disk_index, get_size(range))) continue;
     const RingDisk& disk = ring_.get_disks()[disk_index];
-    bool is_allowed = count_rack_fragments(planned, disk.rack, fragment_index) < kMaxFragmentsPerRack;
+    bool is_allowed = is_within_rack_limit(planned, fragment_index, disk.machine);
     for (size_t index = 0; is_allowed && index < kFragmentCount; ++index) {
       is_allowed = index == fragment_index || (get_ring_disk(planned[index]).machine != disk.machine &&
                                                get_ring_disk(range.layout[index]).machine != disk.machine);

@@ -64,7 +64,8 @@ class RebalancePlanner {
   bool move_one_fragment(size_t range_index);
   std::optional<uint32_t> find_target(const MeasuredRange& range, const Layout& planned, size_t fragment_index) const;
   const RingDisk& get_ring_disk(DiskId id) const { return ring_.get_disks()[disk_indexes_.at(id)]; }
-  size_t count_rack_fragments(const Layout& layout, RackId rack, size_t excluded_index) const;
+  // Whether the rack limit allows machine to hold fragment_index, beside the other indexes of layout.
+  bool is_within_rack_limit(const Layout& layout, size_t fragment_index, MachineId machine) const;
 
   const Ring& ring_;
   uint64_t seed_;

@@ -59,7 +59,7 @@ std::vector<PlannedPiece> cut_range(const MoveRequest& request, std::vector<Meas
 struct RepairPlanner::Demand {
   bool allows_machine(MachineId machine) const {
     return std::ranges::count(other_machines, machine) == 0 &&
-           (rack_ring == nullptr || rack_ring->has_rack_room(machine, other_machines));
+           (rack_ring == nullptr || rack_ring->is_within_rack_limit(machine, other_machines));
   }
   bool allows_disk(DiskId disk) const {
     const auto holds_other_index = [&](const FormerHome& home) {
@@ -220,7 +220,7 @@ RepairPlanner::Demand RepairPlanner::make_movable_demand(const PieceReference& p
   return make_demand(piece, std::countr_zero(request.fragments.to_ulong()), request.machines);
 }
 
-bool RepairPlanner::has_room(uint32_t disk_index, const Demand& demand, uint64_t released_bytes) const {
+bool RepairPlanner::has_free_space(uint32_t disk_index, const Demand& demand, uint64_t released_bytes) const {
   const Disk& disk = disks_[disk_index];
   const uint64_t free_bytes =
       demand.request.is_rebalance ? disk.state.rebalance_free_bytes : disk.state.repair_free_bytes;
@@ -236,7 +236,7 @@ std::optional<uint32_t> RepairPlanner::probe_target(const Demand& demand) const 
     const RingDisk& disk = ring_.get_disks()[index];
     if (disks_[index].state.is_eligible && disks_[index].is_within_share(stored_bytes) &&
         machines_[ring_.get_machine_index(index)].is_within_share(get_link_bytes(demand)) &&
-        demand.allows_machine(disk.machine) && demand.allows_disk(disk.id) && has_room(index, demand)) {
+        demand.allows_machine(disk.machine) && demand.allows_disk(disk.id) && has_free_space(index, demand)) {
       return index;
     }
   }
@@ -266,7 +266,7 @@ std::optional<uint32_t> RepairPlanner::find_least_loaded_target(Demand& demand) 
       const double excess = (disk.assigned_bytes + bytes) / std::max(disk.share_bytes, bytes) - kMaxDiskLoad;
       const double cost = get_cost(disk, bytes) + kMachineCostFactor * get_cost(machine, get_link_bytes(demand)) +
                           kExcessCostFactor * std::max(excess, 0.0);
-      if (!has_room(index, demand)) {
+      if (!has_free_space(index, demand)) {
         has_full_candidate = true;
       } else if (cost < best_cost) {
         best = index;
@@ -318,7 +318,8 @@ std::optional<uint32_t> RepairPlanner::extend_path(std::vector<PathStep>& steps,
   const auto accepts_piece = [&](uint32_t index, uint64_t released_bytes) {
     const double added_bytes = static_cast<double>(step.piece.stored_bytes) - static_cast<double>(released_bytes);
     const bool is_below_max = get_share_ratio(disks_[index], added_bytes) < max_ratio;
-    return (is_below_max || (added_bytes <= 0 && index != busiest_index)) && has_room(index, demand, released_bytes);
+    return (is_below_max || (added_bytes <= 0 && index != busiest_index)) &&
+           has_free_space(index, demand, released_bytes);
   };
   for (const auto& [relative_load, machine_index] : machines_by_load_) {
     const Machine& machine = machines_[machine_index];

@@ -4,7 +4,7 @@
 // near its share by weight. A range that is too large for those shares is cut into pieces, and the pieces are assigned
 // in descending size: to the first probed disk within both shares, or else to the least loaded one.
 //
-// That greedy pass can give a disk away that is the only alternative for a later piece, which is common when few
+// That greedy pass can fill a disk that is the only alternative for a later piece, which is common when few
 // machines are outside each range. So while a disk exceeds 1.5 times its fair share, pieces are then reassigned along
 // augmenting paths. With pieces of equal size, that minimizes the highest load.
 #pragma once
@@ -24,7 +24,7 @@ struct TargetState {
   bool is_eligible = false;
   uint64_t assigned_bytes = 0;  // Of earlier plans, and not finished.
   uint64_t rebuilt_bytes = 0;   // Of earlier plans for the same rebuild, and finished.
-  // The room before assigned_bytes is subtracted.
+  // The free space before assigned_bytes is subtracted.
   uint64_t repair_free_bytes = 0;
   uint64_t rebalance_free_bytes = 0;
 };
@@ -49,7 +49,7 @@ struct PlannedPiece {
   RingPosition last = 0;
   uint64_t stored_bytes = 0;
   Layout targets{};                // DiskId{} where the index stays or has no target.
-  bool is_short_of_space = false;  // An index has no target only because no eligible disk has room.
+  bool is_short_of_space = false;  // An index has no target only because no eligible disk has enough free space.
 };
 
 // The work comes in small steps, so that the caller can interleave other work.
@@ -115,7 +115,7 @@ class RepairPlanner {
   Demand make_demand(const PieceReference& piece, size_t fragment_index,
                      std::array<MachineId, kFragmentCount> machines);
   Demand make_movable_demand(const PieceReference& piece);
-  bool has_room(uint32_t disk_index, const Demand& demand, uint64_t released_bytes = 0) const;
+  bool has_free_space(uint32_t disk_index, const Demand& demand, uint64_t released_bytes = 0) const;
   std::optional<uint32_t> probe_target(const Demand& demand) const;
   std::optional<uint32_t> find_least_loaded_target(Demand& demand) const;
   void set_target(const PieceReference& piece, const Demand& demand, uint32_t disk_index);

@@ -49,7 +49,7 @@ Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
 }
 
-bool Ring::has_rack_room(MachineId machine, std::span<const MachineId> other_machines) const {
+bool Ring::is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines) const {
   const auto rack = has_rack_limit_ ? racks_.find(machine) : racks_.end();
   if (rack == racks_.end()) return true;
   const auto is_in_rack = [&](MachineId other) {

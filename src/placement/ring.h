@@ -46,7 +46,7 @@ class Ring {
   // Whether there are rack labels, and enough racks for 12 fragments with at most kMaxFragmentsPerRack in each.
   bool has_rack_limit() const { return has_rack_limit_; }
   // Whether the rack limit allows a fragment on machine beside those on other_machines.
-  bool has_rack_room(MachineId machine, std::span<const MachineId> other_machines) const;
+  bool is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines) const;
 
   // Returns an index into get_disks(), which must not be empty. Each attempt hashes to an independent position.
   uint32_t probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const;
