@@ -33,8 +33,8 @@ Three bugs of `scripts/plant_bugs.py` were built into the binary.
   are strict again.
 - P7 failed on small clusters, where a share is 1 to 1.5 fragments: 1.82 to 2.33 times the share in 8 rebuilds on 13 machines, 1.34 to
   1.99 in 8 on 14 (and once 2.10), and 1.00 to 2.00 in 8 on 16. On 13 machines it reached 5.8 when some machines had one disk, and 6.4
-  after two machines had returned half rebuilt, because only those were eligible. The docs had excepted only 12 machines. They now
-  promise P7 from 16, and the check asserts it from there.
+  after two machines had returned half rebuilt, because only those were eligible. The docs and the check were first narrowed to 16
+  machines. The planner has since been fixed, and the check asserts P7 at every size ([rebuild-balance.md](rebuild-balance.md)).
 - A disk stays failed after an I/O error until its node restarts. The docs said that it returns by itself.
 - A gateway that is paused for longer than the write timeout refuses a write with ENOSPC on a healthy cluster. The docs now say so.
   So did a takeover of 9.8 s with 2 machines down, with a message that blamed too few machines. Both needed the check's shortened

@@ -96,7 +96,7 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
       if (members.size() == kFragmentCount || (applies_rack_limit && candidate.fitness >= Fitness::kAvoided)) break;
       const MachineId machine = disks_.find_disk(candidate.disk)->machine;
       if (std::ranges::count(used_machines, machine) != 0) continue;
-      if (applies_rack_limit && !ring_.has_rack_room(machine, used_machines)) continue;
+      if (applies_rack_limit && !ring_.is_within_rack_limit(machine, used_machines)) continue;
       used_machines.push_back(machine);
       members.push_back(candidate);
     }
