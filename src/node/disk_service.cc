@@ -19,7 +19,7 @@ size_t count_requested_bytes(const wire::ReadFragmentRequest& request) {
 }  // namespace
 
 void DiskService::add_handlers(RpcServer& server) {
-  server.add_handler(kWriteFragment, std::bind_front(&DiskService::store_fragment, this));
+  server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this));
   server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this));
   server.add_handler(kDeleteChunks, std::bind_front(&DiskService::delete_chunks, this));
   server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this));
@@ -30,7 +30,7 @@ void DiskService::add_handlers(RpcServer& server) {
   server.add_handler(kRecoverLane, std::bind_front(&DiskService::recover_lane, this));
 }
 
-Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::store_fragment(
+Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
     Message<wire::WriteFragmentRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
   CO_ASSIGN_OR_RETURN(const auto admission,
@@ -39,21 +39,6 @@ Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::store_fragment(
   CO_ASSIGN_OR_RETURN(response.body, co_await disk->get_fragments().write(request.body, flatten(request.payload)));
   response.body.set_machine(std::to_underlying(disk->get_machine()));
   co_return response;
-}
-
-Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
-    Message<wire::WriteFragmentRequest> request) {
-  struct Outcome {
-    Result<Message<wire::WriteFragmentResponse>> response;
-    Event is_ready;
-  };
-  const auto outcome = std::make_shared<Outcome>();
-  local_writes_.spawn([this, outcome, owned_request = std::move(request)]() mutable -> Task<> {
-    outcome->response = co_await store_fragment(std::move(owned_request));
-    outcome->is_ready.set();
-  });
-  co_await outcome->is_ready.wait();
-  co_return std::move(outcome->response);
 }
 
 Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::ReadFragmentRequest> request) {

@@ -12,18 +12,17 @@ namespace strew {
 
 class DiskService : public LocalFragmentService {
  public:
-  DiskService(Runtime& runtime, DiskSet& disks) : disks_(disks), local_writes_(runtime) {}
+  explicit DiskService(DiskSet& disks) : disks_(disks) {}
 
   void add_handlers(RpcServer& server);
 
   bool has_disk(uint32_t disk_id) const override { return disks_.find_open_disk(DiskId{disk_id}).has_value(); }
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) override;
-  // If the caller is cancelled, the write continues.
+  // Cancelling it leaks the fragment's sectors until the next start, so callers run it to completion.
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
       Message<wire::WriteFragmentRequest> request) override;
 
  private:
-  Task<Result<Message<wire::WriteFragmentResponse>>> store_fragment(Message<wire::WriteFragmentRequest> request);
   Task<Result<Message<wire::Empty>>> delete_chunks(Message<wire::DeleteChunksRequest> request);
   Task<Result<Message<wire::FenceRangeResponse>>> fence_range(Message<wire::FenceRangeRequest> request);
   Task<Result<Message<wire::Empty>>> drop_fragments(Message<wire::DropFragmentsRequest> request);
@@ -34,7 +33,6 @@ class DiskService : public LocalFragmentService {
   Result<Disk*> find_lane_member(const wire::LaneTarget& target) const;
 
   DiskSet& disks_;
-  TaskScope local_writes_;
 };
 
 }  // namespace strew

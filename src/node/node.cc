@@ -21,7 +21,7 @@ struct Node::State {
   RpcClient rpc{runtime, settings.cluster_key, settings.rpc};
   ControllerClient controller{rpc, settings.controller_addresses};
   DiskSet disks{runtime, settings};
-  DiskService disk_service{runtime, disks};
+  DiskService disk_service{disks};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
   HeartbeatSender heartbeat_sender{runtime, settings, disks, controller};
   Sweeper sweeper{runtime, settings, disks, controller};
