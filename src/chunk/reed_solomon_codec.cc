@@ -83,8 +83,9 @@ class ReedSolomonCodec final : public ChunkCodec {
   static void write_tile_checksums(const ChunkId& id, const StripePointers& stripe, FragmentSet indexes,
                                    BlockRun tile) {
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (indexes[index])
+      if (indexes[index]) {
         write_block_checksums(id, index, tile.first_block, {stripe[index], tile.block_count * kStoredBlockBytes});
+      }
     }
   }
 };

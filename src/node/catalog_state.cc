@@ -46,10 +46,12 @@ bool is_within_area(const CatalogRecord& record, DiskExtent area) {
   const auto is_within = [&](const DiskExtent& extent) {
     return extent.first_sector >= area.first_sector && extent.get_end_sector() <= area.get_end_sector();
   };
-  if (const auto* fragment = std::get_if<FragmentRecord>(&record))
+  if (const auto* fragment = std::get_if<FragmentRecord>(&record)) {
     return std::ranges::all_of(fragment->extents, is_within);
-  if (const auto* segment = std::get_if<SegmentRecord>(&record))
+  }
+  if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
     return std::ranges::all_of(segment->extents, is_within);
+  }
   return true;
 }
 

@@ -138,8 +138,9 @@ Result<> Disk::check_open() const {
 
 Result<> Disk::check_registered() const {
   RETURN_IF_ERROR(check_open());
-  if (!is_registered_)
+  if (!is_registered_) {
     return make_error(ErrorCode::kUnavailable, "disk {} has not registered since it was opened", path_);
+  }
   return {};
 }
 

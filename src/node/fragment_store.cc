@@ -272,8 +272,9 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
   for (int index = 0; index < request.intervals_size() / 2; ++index) {
     const RingPosition first = request.intervals(2 * index);
     const RingPosition last = request.intervals(2 * index + 1);
-    if (request.vacated_version() != 0 && first <= last)
+    if (request.vacated_version() != 0 && first <= last) {
       vacated_.raise({first, last, {.version = request.vacated_version() + 1}});
+    }
     wire::MeasureRangesResponse::Usage usage;
     visit_interval(first, last, [&](const FragmentEntry& entry) {
       const Chunk chunk = entry.get_chunk();

@@ -146,8 +146,9 @@ Task<Result<>> LaneLog::open_segment(uint64_t min_sector_count) {
   if (standby_ && standby_->region.get_free_sector_count() < min_sector_count) free_standby();
   if (!standby_) {
     io_.get_runtime().count_event("lanes.waited_for_segment");
-    if (catalog_.get_allocator().get_free_sector_count() < min_sector_count)
+    if (catalog_.get_allocator().get_free_sector_count() < min_sector_count) {
       CO_RETURN_IF_ERROR(co_await catalog_.sync());
+    }
     allocate_standby(min_sector_count);
     if (!standby_) co_return {};
   }

@@ -102,8 +102,9 @@ Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer
     record_lane(*lane);
     co_return co_await catalog_.sync();
   }
-  if (!lane->slices.contains(key.sequence))
+  if (!lane->slices.contains(key.sequence)) {
     co_return make_error(ErrorCode::kNoSpace, "the disk has no free space for a slice");
+  }
   co_return {};
 }
 

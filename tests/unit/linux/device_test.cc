@@ -88,8 +88,9 @@ TEST_P(DeviceTest, SecondOpenIsRefused) { EXPECT_TRUE(has_error(run(runtime->ope
 TEST_P(DeviceTest, ReopensAfterDestructionWithCancelledWrites) {
   {
     TaskScope scope(*runtime);
-    for (size_t index = 0; index < 200; ++index)
+    for (size_t index = 0; index < 200; ++index) {
       scope.spawn(device->write(index * kBlockBytes, {create_random_blocks(1)}));
+    }
   }
   device.reset();
   EXPECT_TRUE(run(runtime->open_device(path)));

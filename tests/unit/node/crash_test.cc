@@ -87,8 +87,9 @@ class CrashWorkload : public NodeHarness {
         (void)co_await send(kDeleteChunks, make_delete(victim.mapped()));
       } else {
         const Chunk chunk = make_chunk(++next_chunk_, 1 + random_() % 10);
-        if (co_await send(kWriteFragment, make_write(chunk), {make_fragment(chunk)}))
+        if (co_await send(kWriteFragment, make_write(chunk), {make_fragment(chunk)})) {
           chunks_[chunk.id.sequence] = chunk;
+        }
       }
     }
   }

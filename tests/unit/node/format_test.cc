@@ -35,8 +35,9 @@ TEST(CommitFormatTest, EveryTornWriteIsAnUndamagedEnd) {
     for (uint32_t kept_mask = 1; kept_mask < 0xffff; kept_mask += 7) {
       const Buffer torn = Buffer::copy_from(previous);
       for (size_t unit = 0; unit < 16; ++unit) {
-        if ((kept_mask >> unit & 1) != 0)
+        if ((kept_mask >> unit & 1) != 0) {
           std::copy_n(sectors.data() + unit * kUnitBytes, kUnitBytes, torn.data() + unit * kUnitBytes);
+        }
       }
       const CommitScan scan = scan_commits(kStart, torn);
       ASSERT_TRUE(!scan.is_damaged && scan.commits.empty()) << kept_mask;
@@ -75,8 +76,9 @@ TEST(CatalogRecordTest, MutatedRecordsAreRefusedOrReplayWithinTheDataArea) {
     std::vector<uint8_t> mutated = valid;
     for (int count = 0; count < 3; ++count) mutated[random() % mutated.size()] = random() % 16;
     CatalogState state;
-    if (const Result<> replayed = state.replay(mutated, area); !replayed)
+    if (const Result<> replayed = state.replay(mutated, area); !replayed) {
       ASSERT_EQ(replayed.error().code, ErrorCode::kCorrupt);
+    }
     state.fragments.visit_from({}, [&](const FragmentEntry& entry) {
       EXPECT_LE(state.fragments.make_record(entry).extents.back().get_end_sector(), area.get_end_sector());
       return true;

@@ -170,8 +170,9 @@ TEST_F(FragmentTest, FullDiskKeepsItsReservesAndRecoversAfterDeletes) {
   }
   EXPECT_TRUE(append_slice(1, 0, kMiB));
   restart_node();
-  for (uint32_t index = 1; index <= sequence; index += 2)
+  for (uint32_t index = 1; index <= sequence; index += 2) {
     ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(index))));
+  }
   simulator.run_for(1s);
 
   // No free extent is as large as this fragment.
