@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <cstddef>
 #include "erasure/checksum.h"
 #include "node/byte_codec.h"
 
@@ -10,7 +11,10 @@ namespace {
 
 // The superblock and its checksum lie in the first 512 bytes, which a crash cannot tear.
 constexpr size_t kChecksumOffset = 508;
-static_assert(sizeof(Superblock) <= kChecksumOffset);
+// The offsets of docs/formats/disk.md.
+static_assert(offsetof(Superblock, format_version) == 8 && offsetof(Superblock, uuid) == 80 &&
+              offsetof(Superblock, disk_id) == 112 && offsetof(Superblock, checkpoint_slot) == 136 &&
+              offsetof(Superblock, checkpoint) == 144 && sizeof(Superblock) == 192);
 
 }  // namespace
 

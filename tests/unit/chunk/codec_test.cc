@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "chunk/chunk_codec.h"
 #include "chunk/fetched_blocks.h"
+#include "erasure/checksum.h"
 #include "tests/unit/chunk/fake_cluster.h"
 
 namespace strew {
@@ -139,6 +142,15 @@ TEST_P(CodecTest, DetectsFlippedTruncatedAndMisplacedBlocks) {
   EXPECT_FALSE(is_valid(kId, 3, 1, Buffer::allocate_zeroed(kStoredBlockBytes).span()));
   block.data()[100] ^= 1;
   EXPECT_FALSE(is_valid(kId, 3, 1, block.span()));
+}
+
+TEST_P(CodecTest, BlockChecksumMatchesTheDocumentedFormat) {
+  encode(16);
+  const Buffer stored = read_run(9, {1, 1});
+  std::vector<uint8_t> input;
+  for (const uint8_t field : {1, 5, 2, 3, 4, 9, 1}) input.insert(input.end(), {field, 0, 0, 0});
+  input.insert(input.end(), stored.begin(), stored.begin() + kBlockBytes);
+  EXPECT_EQ(boost::endian::load_little_u32(stored.data() + kBlockBytes), compute_checksum(input));
 }
 
 INSTANTIATE_TEST_SUITE_P(Codes, CodecTest, testing::Values(Code::kReedSolomon, Code::kClay));

@@ -73,9 +73,12 @@ TEST_F(SocketTest, CancelledSendKeepsItsBufferUntilTheKernelIsDone) {
   TaskScope(*runtime).spawn(client->send({Buffer::allocate_zeroed(32 * kMiB)}));
   client.reset();
   const Buffer buffer = Buffer::allocate(kMiB);
+  size_t received_bytes = 0;
   while (const Result<size_t> size = run(server->receive(buffer))) {
     EXPECT_EQ(std::ranges::count(buffer.slice(0, *size), 0), *size);
+    received_bytes += *size;
   }
+  EXPECT_GT(received_bytes, 0);
 }
 
 TEST_F(SocketTest, SendToAClosedPeerFailsWithoutASignal) {

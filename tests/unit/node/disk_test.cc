@@ -112,6 +112,17 @@ TEST_F(DiskTest, ForeignDataIsFormattedOnlyWithForce) {
   EXPECT_EQ(get_report(1).id(), 2);
 }
 
+TEST_F(DiskTest, DiskOfANewerFormatIsRefusedUnchangedEvenWithForce) {
+  node_process.crash();
+  const Buffer newer = encode_superblock({.format_version = kDiskFormatVersion + 1});
+  // An upgrade that was interrupted between the two copies.
+  disk.write_bytes(kSuperblockSectors[1] * kSectorBytes, newer);
+  const Buffer image = disk.read_bytes(0, kDiskBytes);
+  settings.force_format = true;
+  expect_failure_after_restart("has format version 2");
+  EXPECT_TRUE(std::ranges::equal(disk.read_bytes(0, kDiskBytes), image));
+}
+
 TEST_F(DiskTest, DiskOfAnotherClusterIsRefused) {
   node_process.crash();
   const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();

@@ -27,6 +27,11 @@ TEST_F(FragmentTest, MalformedRequestsAreRefused) {
   request.set_fragment_index(256);
   EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);
   request = make_write(chunk);
+  request.mutable_chunk()->set_code(std::to_underlying(kLastCode) + 1);
+  EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);
+  request = make_write(chunk, 1, static_cast<wire::TrafficClass>(wire::TrafficClass_ARRAYSIZE));
+  EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);
+  request = make_write(chunk);
   request.set_disk(9);
   EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kIo);
 

@@ -126,6 +126,21 @@ TEST_F(RpcTest, UnresponsiveOrForeignPeerIsDisconnectedBeforeAuthentication) {
   EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), 2);
 }
 
+TEST_F(RpcTest, PeerOfANewerVersionIsRefusedByBothEnds) {
+  const Buffer greeting = Buffer::allocate_zeroed(32);
+  std::ranges::copy(to_bytes("STREWRPC\x02"), greeting.data());
+  const std::unique_ptr<Listener> listener = server_process.listen("server:2").value();
+  std::unique_ptr<Socket> client_socket = client_process.run(client_process.connect("server:2")).value();
+  std::unique_ptr<Socket> server_socket = server_process.run(listener->accept()).value();
+  ASSERT_TRUE(server_process.run(server_socket->send({greeting})));
+  ASSERT_TRUE(client_process.run(client_socket->send({greeting})));
+  for (const Result<>& result : {client_process.run(authenticate_as_client(client_process, client_socket, kKey)),
+                                 server_process.run(authenticate_as_server(server_process, server_socket, kKey))}) {
+    ASSERT_TRUE(has_error(result, ErrorCode::kInvalidArgument));
+    EXPECT_THAT(result.error().message, HasSubstr("RPC version 2"));
+  }
+}
+
 TEST_F(RpcTest, IdleHandshakesDoNotLockOutAClient) {
   start_server({.max_handshakes = 2});
   const auto first = client_process.run(client_process.connect(kAddress));
@@ -236,6 +251,16 @@ TEST_F(RpcTest, IdleConnectionIsClosedAndReopenedOnDemand) {
   server_process.cut_power();
   start_server();
   EXPECT_TRUE(call(kEcho));  // An open connection would have been reset.
+}
+
+TEST(FrameTest, HeaderMatchesTheDocumentedFormat) {
+  const Buffer header = make_header({.type = FrameType::kResponse,
+                                     .priority = Priority::kGc,
+                                     .code = 0x0304,
+                                     .call_id = 0x05060708,
+                                     .body_bytes = 0x090a,
+                                     .payload_bytes = 0x0b0c0d});
+  EXPECT_THAT(header.span(), testing::ElementsAre(2, 5, 4, 3, 8, 7, 6, 5, 10, 9, 0, 0, 13, 12, 11, 0));
 }
 
 TEST(FrameTest, AcceptedHeadersEncodeToTheSameBytes) {
