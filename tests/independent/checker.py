@@ -29,6 +29,20 @@ def check_contents(operations):
             if operation.kind == "read" and any(write_id == CORRUPT_ID for _, write_id in operation.runs)]
 
 
+def list_overlapping_windows(operation, windows):
+    return [window for window in windows if window.start <= operation.end and operation.start <= window.end]
+
+
+def check_write_stalls(operations, windows, max_seconds):
+    """A write takes at most `max_seconds`, except during a fault that permits errors.
+
+    There, only the gateway's write timeout bounds it, because a takeover or a paused gateway adds its own time.
+    """
+    return [f"progress: over {max_seconds} s for the {describe_operation(operation)}" for operation in operations
+            if operation.kind in ("write", "trim", "zero") and operation.end - operation.start > max_seconds
+            and not any(window.permitted_errors for window in list_overlapping_windows(operation, windows))]
+
+
 def check_errors(operations, windows, permitted_errors=()):
     """A read fails only with EIO and a write only with ENOSPC, and only during a fault that permits it."""
     violations = []
@@ -36,7 +50,7 @@ def check_errors(operations, windows, permitted_errors=()):
         if not operation.error:
             continue
         promise, documented_error = ("P4", "EIO") if operation.kind == "read" else ("P5", "ENOSPC")
-        overlapping = [window for window in windows if window.start <= operation.end and operation.start <= window.end]
+        overlapping = list_overlapping_windows(operation, windows)
         permitted = set(permitted_errors).union(*(window.permitted_errors for window in overlapping))
         if operation.error not in permitted & {documented_error, DISCONNECTED, ABANDONED}:
             violations.append(f"{promise}: error {operation.error} in the {describe_operation(operation)}, during "

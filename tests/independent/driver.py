@@ -34,6 +34,7 @@ def parse_arguments(argument_list):
     parser.add_argument("--code", choices=("clay", "reed-solomon"), help="default: clay for odd seeds")
     parser.add_argument("--machines", type=int, help="default: 12, 16 or 13, by the seed modulo 3")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE", help="a cluster setting")
+    parser.add_argument("--max-write-seconds", type=float, default=10, help="outside the faults that permit errors")
     parser.add_argument("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/strew")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--output-directory", type=Path, help="default: a new directory in build/independent")
@@ -42,7 +43,7 @@ def parse_arguments(argument_list):
 
 
 def generate_scenarios(arguments):
-    """Yields the named scenarios, or seeded permutations of all scenarios until the duration has passed."""
+    """Returns the named scenarios, or seeded permutations of all scenarios until the duration has passed."""
     if arguments.scenarios:
         return [SCENARIOS_BY_NAME[name] for name in arguments.scenarios]
     generator = random.Random(arguments.seed)
@@ -93,6 +94,7 @@ def main(argument_list=None):
             shutil.copytree(cluster.directory / "logs", output_directory / "logs")
     operations, windows = load_history(history_directory)
     violations = harness.violations + checker.check_history(operations, windows)
+    violations += checker.check_write_stalls(operations, windows, arguments.max_write_seconds)
     checker.print_report(operations, violations)
     return 1 if violations else 0
 

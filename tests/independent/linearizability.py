@@ -14,6 +14,7 @@ from tests.independent.history import ABANDONED, READ_KINDS, SECTORS_PER_BLOCK, 
 
 UNOBSERVED_ID = -2
 MAX_STATE_COUNT = 500_000
+MAX_LISTED_COUNT = 12
 
 # `values` has one write ID per sector, or None for a sector outside the request.
 Access = collections.namedtuple("Access", "operation is_read values")
@@ -137,13 +138,14 @@ def describe_access(access):
             f"error={operation.error} first_sector={operation.first_sector} {operation.uri}")
 
 
-def describe_evidence(accesses, culprit):
-    """Returns `culprit`, the accesses before it, and the writes whose data it returned."""
-    earlier = [access for access in accesses if access.operation.start <= culprit.operation.end]
-    write_ids = set(culprit.values) - {None, ZERO_ID}
-    sources = [access for access in earlier[:-12] if not access.is_read and not write_ids.isdisjoint(access.values)]
-    return "".join(f"\n  {'>' if access is culprit else ' '} {describe_access(access)}"
-                   for access in sources + earlier[-12:] + ([] if culprit in earlier[-12:] else [culprit]))
+def describe_evidence(accesses, unexplained):
+    """Returns `unexplained`, the accesses before it, and the writes whose data it returned."""
+    earlier = [access for access in accesses if access.operation.start <= unexplained.operation.end]
+    write_ids = set(unexplained.values) - {None, ZERO_ID}
+    older, latest = earlier[:-MAX_LISTED_COUNT], earlier[-MAX_LISTED_COUNT:]
+    sources = [access for access in older if not access.is_read and not write_ids.isdisjoint(access.values)]
+    return "".join(f"\n  {'>' if access is unexplained else ' '} {describe_access(access)}"
+                   for access in sources + latest + ([] if unexplained in latest else [unexplained]))
 
 
 def check_linearizability(operations):
@@ -151,7 +153,7 @@ def check_linearizability(operations):
     violations = []
     for block_index, accesses in sorted(group_by_block(operations).items()):
         if violation := BlockSearch(accesses).find_violation():
-            culprit, reason = violation
-            violations.append(f"P2/P3: block {block_index} of volume {culprit.operation.volume} is {reason}"
-                              + describe_evidence(accesses, culprit))
+            unexplained, reason = violation
+            violations.append(f"P2/P3: block {block_index} of volume {unexplained.operation.volume} is {reason}"
+                              + describe_evidence(accesses, unexplained))
     return violations

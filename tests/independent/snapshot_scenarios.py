@@ -1,4 +1,4 @@
-"""Scenarios for snapshots, rollbacks and clones. Snapshots and one clone outlive them, and so meet all other faults.
+"""Scenarios for snapshots, rollbacks and clones. Snapshots and one clone outlive them, and so undergo all faults.
 
 A snapshot is recorded as a read of the whole volume during its command, and a rollback or a clone as a write.
 """

@@ -7,10 +7,8 @@ import pytest
 
 from tests.independent import checker, history
 from tests.independent.fair_share import FRAGMENT_SIZE, LostFragment, Rebuild
-from tests.independent.history import ABANDONED, CORRUPT_ID, DISCONNECTED, Operation, Window
+from tests.independent.history import ABANDONED, CORRUPT_ID, DISCONNECTED, MIB, Operation, Window
 from tests.independent.linearizability import check_linearizability
-
-MIB = 1 << 20
 
 
 def make_write(write_id, start, end, first_sector=0, sector_count=8, error=None, kind="write"):
@@ -121,6 +119,12 @@ def test_errors_need_a_fault_and_the_documented_errno():
     for operation in (make_write(1, 1, 2, error="ENOSPC"), make_write(1, 11, 12, error="EIO"),
                       make_write(1, 11, 12, error=DISCONNECTED), make_read(0, 21, 22, "EIO")):
         assert checker.check_errors([operation], windows), operation
+
+
+def test_stalled_write_needs_a_fault_that_permits_errors():
+    windows = [Window("two machines down", 0, 100, []), Window("gateway faults", 50, 60, [DISCONNECTED])]
+    assert checker.check_write_stalls([make_write(1, 1, 12)], windows, 10)
+    assert not checker.check_write_stalls([make_write(1, 1, 10), make_write(2, 55, 70)], windows, 10)
 
 
 def test_acknowledgement_below_write_quorum_is_rejected():
