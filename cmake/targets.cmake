@@ -2,15 +2,9 @@
 function(strew_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
-  if(sources)
-    add_library(strew_${name} STATIC ${sources})
-    set(visibility PUBLIC)
-  else()
-    add_library(strew_${name} INTERFACE)
-    set(visibility INTERFACE)
-  endif()
-  target_include_directories(strew_${name} ${visibility} ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(strew_${name} ${visibility} ${ARGN})
+  add_library(strew_${name} STATIC ${sources})
+  target_include_directories(strew_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(strew_${name} PUBLIC ${ARGN})
 endfunction()
 
 # Defines the test program <name>_test from the .cc files of the current directory. Other arguments are dependencies.

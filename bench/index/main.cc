@@ -3,8 +3,8 @@
 
 #include <random>
 
+#include "bench/index/memory_chunk_store.h"
 #include "runtime/linux/linux_runtime.h"
-#include "tests/unit/volume/memory_chunk_store.h"
 #include "volume/volume_index.h"
 
 namespace strew {
@@ -18,7 +18,7 @@ double get_heap_mib() {
   return static_cast<double>(info.uordblks + info.hblkhd) / kMiB;
 }
 
-// Spreads the extents evenly over the volume, and deals them to the chunks in turn.
+// Spreads the extents evenly over the volume, and assigns them to the chunks round-robin.
 std::vector<Extent> make_extents(uint64_t volume_bytes, uint64_t extent_count, uint32_t extent_blocks, uint32_t epoch) {
   const uint64_t stride = volume_bytes / kBlockBytes / extent_count;
   const uint64_t chunk_count = divide_rounding_up(extent_count * extent_blocks, kMaxChunkBlocks);
@@ -34,7 +34,7 @@ std::vector<Extent> make_extents(uint64_t volume_bytes, uint64_t extent_count, u
   return extents;
 }
 
-Task<Result<>> look_up(const VolumeIndex& index, uint64_t block) {
+Task<Result<>> load_extent(const VolumeIndex& index, uint64_t block) {
   while (!index.visit_extents({block, block + 1},
                               [](const Extent& extent) { return extent.kind != Extent::Kind::kUnknown; })) {
     CO_RETURN_IF_ERROR(co_await index.load_pages(block, 1));
@@ -67,7 +67,7 @@ Task<Result<>> measure_index(Runtime& runtime, Shape shape) {
   VolumeIndex index;
   index.replace_base(std::make_shared<IndexBase>(store, cache, merged.description));
   index.assign(decode_extents(run.span()).value());
-  CO_RETURN_IF_ERROR(co_await look_up(index, 1));
+  CO_RETURN_IF_ERROR(co_await load_extent(index, 1));
   fmt::print("  attach and first lookup: {:.1f} ms, {} reads and a run of {:.1f} MiB\n",
              1000 * to_seconds(runtime.now() - start_time), store.get_read_count(),
              static_cast<double>(run.size()) / kMiB);
@@ -76,7 +76,7 @@ Task<Result<>> measure_index(Runtime& runtime, Shape shape) {
   std::mt19937_64 random(1);
   start_time = runtime.now();
   for (uint64_t count = 0; count < kLookupCount; ++count) {
-    CO_RETURN_IF_ERROR(co_await look_up(index, random() % (shape.volume_bytes / kBlockBytes)));
+    CO_RETURN_IF_ERROR(co_await load_extent(index, random() % (shape.volume_bytes / kBlockBytes)));
   }
   fmt::print("  uniform lookups: {:.2f} us and {:.3f} reads each, memory: {:.1f} MiB of a {} MiB budget\n",
              1e6 * to_seconds(runtime.now() - start_time) / kLookupCount,
@@ -94,7 +94,7 @@ int main() {
   for (const strew::Shape& shape :
        {strew::Shape{"1 TiB, sequential", kTiB, 262'144, 1024, 1, kGiB},
         {"16 TiB, 10 million extents, the largest overlay", 16 * kTiB, 10'000'000, 1, 262'144, kGiB},
-        {"the same, with a tenth of the memory", 16 * kTiB, 10'000'000, 1, 262'144, 32 * kMiB}}) {
+        {"the same, with a small budget", 16 * kTiB, 10'000'000, 1, 262'144, 32 * kMiB}}) {
     runtime->run_until_complete(strew::measure_index(*runtime, shape)).value();
   }
 }

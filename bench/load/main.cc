@@ -9,7 +9,6 @@
 namespace strew::load {
 namespace {
 
-constexpr uint32_t kKiB = 1024;
 constexpr uint32_t kMaxRequestBytes = 32 * kKiB * kKiB;
 
 void apply_preset(const std::string& name, RunSettings& settings) {

@@ -18,7 +18,8 @@ using Duration = Clock::duration;
 // Numbers the writes of one volume from 1. Version 0 is the zeros of a new volume.
 using Version = uint32_t;
 
-inline constexpr uint32_t kBlockBytes = 4096;
+inline constexpr uint32_t kKiB = 1024;
+inline constexpr uint32_t kBlockBytes = 4 * kKiB;
 
 inline Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

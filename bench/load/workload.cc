@@ -15,7 +15,6 @@ constexpr uint64_t kScatterPrime = (uint64_t{1} << 61) - 1;
 }  // namespace
 
 WorkloadSettings make_cloud_workload() {
-  constexpr uint32_t kKiB = 1024;
   WorkloadSettings workload;
   // The mean is 32 KiB, and 70% of the requests are under 16 KiB.
   workload.sizes_bytes = {4 * kKiB,  8 * kKiB,   12 * kKiB,  16 * kKiB, 32 * kKiB,

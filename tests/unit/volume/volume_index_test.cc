@@ -5,8 +5,8 @@
 #include <random>
 #include <set>
 
+#include "bench/index/memory_chunk_store.h"
 #include "runtime/simulator/simulator.h"
-#include "tests/unit/volume/memory_chunk_store.h"
 
 namespace strew {
 namespace {
