@@ -1,7 +1,8 @@
 """Checks P7 for one rebuild, from the disks' counters and from the catalogs in their files.
 
-A fragment may be rebuilt only on a machine that holds no other fragment of its chunk. Where that makes twice the fair
-share impossible, the check proves so, and also that no disk above it could have written one fragment less.
+A fragment may be rebuilt only on a machine that holds no other fragment of its chunk. From 16 machines
+on, every disk counts as eligible and the bound has no exception. With fewer, a disk may exceed twice its fair share
+only if the check proves that no choice of targets keeps all disks one fragment below its ratio, or within twice.
 """
 
 import collections
@@ -14,7 +15,7 @@ from tests.cluster.disk_catalog import list_fragments
 FRAGMENT_COUNT = 12
 FRAGMENT_SIZE = 128 * (4096 + 4)  # The repair counters include a CRC32C per block.
 MAX_SHARE_RATIO = 2
-MAX_ENUMERATED_MACHINE_COUNT = 20  # With more, the bound always counts as possible.
+MIN_UNCONDITIONAL_MACHINE_COUNT = 16
 
 LostFragment = collections.namedtuple("LostFragment", ["size", "eligible_machines"])
 
@@ -50,8 +51,10 @@ class Rebuild:
         survivors = [disk for disk in disks_after if disk["state"] != "failed"]
         written = {disk["id"]: disk["repair_written_bytes"] - written_before[disk["id"]] for disk in survivors}
         self.lost_fragments = lost_fragments
+        self.is_unconditional = len({disk["machine"] for disk in disks_before}) >= MIN_UNCONDITIONAL_MACHINE_COUNT
         self.machines = sorted({*itertools.chain.from_iterable(lost.eligible_machines for lost in lost_fragments),
-                                *(disk["machine"] for disk in survivors if written[disk["id"]])})
+                                *(disk["machine"] for disk in survivors
+                                  if self.is_unconditional or written[disk["id"]])})
         self.eligible_disks = [disk for disk in survivors if disk["machine"] in self.machines]
         total_weight = sum(disk["weight"] for disk in self.eligible_disks)
         self.fair_shares = {disk["id"]: max(sum(written.values()) * disk["weight"] / total_weight, FRAGMENT_SIZE)
@@ -75,7 +78,7 @@ class Rebuild:
                 excess[index] -= get_capacity(ratio * self.fair_shares[disk["id"]])
             return sum_over_subsets(excess).max() > 0
 
-        if len(self.machines) > MAX_ENUMERATED_MACHINE_COUNT:
+        if self.is_unconditional:
             return False
         return exceeds_capacity(lambda lost: lost.size, lambda capacity: capacity) or any(
             exceeds_capacity(lambda lost: lost.size >= size, lambda capacity: capacity // size)
@@ -84,6 +87,8 @@ class Rebuild:
     def check_fair_share(self):
         if not any(self.written_bytes.values()):
             return ["P6: health is ok after a disk failure, but no disk reports rebuilt bytes"]
+        if not self.lost_fragments and not self.is_unconditional:
+            return ["coverage: the catalogs list no lost fragment, so the eligible disks are unknown"]
         violations = []
         for disk_id, share in self.fair_shares.items():
             ratio = self.written_bytes[disk_id] / share

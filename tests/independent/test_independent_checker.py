@@ -160,6 +160,20 @@ def test_disk_may_exceed_twice_its_fair_share_only_if_no_assignment_avoids_it():
     assert check_rebuild([10, 1, 1, 1], 7 * [[0]] + 6 * [[0, 1, 2, 3]])
 
 
+def test_fair_share_is_at_least_one_fragment_with_its_checksums():
+    assert not check_rebuild([2, 0, 0, 0], 2 * [[0, 1, 2, 3]])
+    assert check_rebuild([2 + 1 / 128, 0, 0, 0], 3 * [[0, 1, 2, 3]])
+
+
+def test_bound_has_no_exception_from_16_machines():
+    assert not check_rebuild([3, *14 * [0]], 3 * [[0]])
+    assert check_rebuild([3, *15 * [0]], 3 * [[0]])
+
+
+def test_rebuild_without_listed_fragments_is_rejected():
+    assert check_rebuild([12, 0, 0, 0], [])
+
+
 def test_only_eligible_disks_count_for_the_fair_share():
     assert not check_rebuild([6, 6, 0, 0, 0, 0], 12 * [[0, 1]])
     assert check_rebuild([6, 6, 0, 0, 0, 0], 12 * [[0, 1, 2, 3, 4, 5]])
