@@ -21,6 +21,7 @@ CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
 IDLE_TIMEOUT_SECONDS = 40
 SPAN_BYTES = 128 * KIB
+OVERLOAD_EVENTS = ("gateway.pause_detected", "journal.lease_awaited", "scheduler.request_refused")
 
 
 def parse_options() -> argparse.Namespace:
@@ -28,6 +29,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--volumes", type=int, default=40_000, help="that are connected and have data")
     parser.add_argument("--catalog-volumes", type=int, default=200_000, help="that exist at the end")
     parser.add_argument("--iops", type=int, default=3000, help="over all connected volumes")
+    parser.add_argument("--bursts", action="store_true", help="measure only simultaneous requests to all volumes")
     return parser.parse_args()
 
 
@@ -114,12 +116,30 @@ def wait_for_idle_flushes(cluster: LocalCluster) -> None:
         pass
 
 
-def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace) -> None:
+def create_loads(cluster: LocalCluster, options: argparse.Namespace) -> list[LoadGenerator]:
+    """Creates the volumes, and returns one load generator for each gateway."""
     names = create_volumes_through_api(cluster, range(options.volumes))
     uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
-    loads = [create_load(cluster, options, [uri.replace(names[0], name) for name in names[index::options.gateways]],
-                         f"load{index}")
-             for index, uri in enumerate(uris)]
+    return [create_load(cluster, options, [uri.replace(names[0], name) for name in names[index::options.gateways]],
+                        f"load{index}")
+            for index, uri in enumerate(uris)]
+
+
+def measure_bursts(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    """All volumes send requests at the same moment. Any error or lost connection ends the benchmark."""
+    loads = create_loads(cluster, options)
+    run_loads("Attach", loads, "--preset", "fill", "--sizes", "4K", "--passes", 1 / 32, "--depth", 1)
+    for preset, size, depth in ("fill", "32K", 4), ("verify", "128K", 1), ("verify", "4K", 32):
+        counters = read_counters(cluster)
+        run_loads(f"{preset} with {size} at depth {depth}", loads, "--preset", preset, "--sizes", size,
+                  "--depth", depth)
+        increase = read_increase(cluster, counters)
+        print(f"The gateways use {read_memory_bytes(cluster, 'gateway') >> 20} MiB;",
+              ", ".join(f"{name} {increase[name]}" for name in OVERLOAD_EVENTS), flush=True)
+
+
+def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    loads = create_loads(cluster, options)
     # A gateway keeps the heap that its journal and its flushes have used, however few volumes it has.
     busy_uris = [cluster.create_volume(f"busy{index}", BUSY_VOLUME_BYTES, f"gateway{index}")
                  for index in range(options.gateways)]
@@ -146,6 +166,9 @@ def measure_attached_volumes(cluster: LocalCluster, options: argparse.Namespace)
 
 def main() -> None:
     options = parse_options()
+    if options.bursts:
+        with run_client_cluster(options, is_sparse=True) as cluster:
+            return measure_bursts(cluster, options)
     options.set += [f"gateway.idle_timeout={IDLE_TIMEOUT_SECONDS}s", "gateway.merge_age=5s"]
     with run_client_cluster(options, is_sparse=True) as cluster:
         if options.volumes > 0:

@@ -10,6 +10,7 @@ class LimitedSession final : public Session {
 
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
+  bool is_throttled() const override { return routed_.is_throttled(); }
 
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
     return apply_limits(session_->read(offset, size_bytes), size_bytes);

@@ -10,11 +10,16 @@ namespace {
 constexpr size_t kMaxDescriptorCount = 8192;
 // A connection whose requests are this far apart waits with a small buffer, since most connections are idle.
 constexpr Duration kSlowClientInterval = 5ms;
+constexpr Duration kIdleInterval = 1s;
 constexpr Duration kFailureLogInterval = 1s;
 
 uint64_t get_transfer_bytes(const Request& request) {
   const Command command = request.get_command();
   return command == Command::kRead || command == Command::kWrite ? request.size_bytes.value() : 0;
+}
+
+bool is_write_command(Command command) {
+  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
 }
 
 ChunkHeader make_final_chunk(const Request& request, ChunkType type, size_t size_bytes) {
@@ -42,10 +47,11 @@ std::vector<BlockDescriptor> make_descriptors(const Request& request, const std:
 
 }  // namespace
 
-Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, const NbdSettings& settings,
-                       std::optional<NbdNegotiation> negotiation)
+Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
+                       const NbdSettings& settings, std::optional<NbdNegotiation> negotiation)
     : runtime_(runtime),
       sessions_(sessions),
+      admission_(admission),
       settings_(settings),
       negotiation_(std::move(negotiation)),
       reader_(socket, negotiation_ ? Buffer::copy_from(to_bytes(negotiation_->unread_input)) : Buffer()),
@@ -121,12 +127,8 @@ void Connection::drop_requests() {
 // closing a TCP socket that has unread input resets it, which may discard replies.
 Task<Result<>> Connection::receive_requests() {
   Session& session = *export_.session;
-  for (TimePoint wait_time{};;) {
-    if (reader_.get_buffered().empty()) {
-      const TimePoint previous_wait_time = std::exchange(wait_time, runtime_.now());
-      if (wait_time - previous_wait_time > kSlowClientInterval) reader_.release_buffer();
-    }
-    if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await reader_.fill(sizeof(Request)));
+  while (true) {
+    if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await receive_header());
     const auto request = consume_structure<Request>(reader_);
     if (request.magic != kRequestMagic) {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid request magic {:#x}", request.magic.value());
@@ -144,6 +146,12 @@ Task<Result<>> Connection::receive_requests() {
       if (!is_closing_.is_set()) send_error(request, *error);
       continue;
     }
+    // A rate limit bounds the load already, and the requests that it delays must not hold permits.
+    std::unique_ptr<AdmissionQueue::Grant> grant;
+    if (!session.is_throttled()) {
+      AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
+      grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, transfer_bytes));
+    }
     Buffer payload;
     if (has_payload) {
       large_writes_.set_incoming_bytes(request.size_bytes);
@@ -151,8 +159,32 @@ Task<Result<>> Connection::receive_requests() {
       large_writes_.set_incoming_bytes(0);
     }
     if (is_closing_.is_set() || session.get_end_event().is_set()) continue;
-    requests_.spawn(execute_request(request, std::move(payload)));
+    requests_.spawn(execute_request(request, std::move(payload), std::move(grant)));
   }
+}
+
+Task<Result<>> Connection::receive_header() {
+  while (true) {
+    if (reader_.get_buffered().empty()) {
+      const TimePoint previous_wait_time = std::exchange(wait_time_, runtime_.now());
+      if (wait_time_ - previous_wait_time > kSlowClientInterval) reader_.release_buffer();
+    }
+    if (reader_.has_large_buffer() && !std::exchange(is_buffer_watched_, true))
+      loops_.spawn(release_buffer_when_idle());
+    is_awaiting_header_ = true;
+    Result<> filled = co_await reader_.fill(sizeof(Request));
+    is_awaiting_header_ = false;
+    if (!has_error(filled, ErrorCode::kTimeout)) co_return filled;
+  }
+}
+
+// The last receive of a burst waits with the burst's buffer. receive_header repeats it with a small one.
+Task<> Connection::release_buffer_when_idle() {
+  while (reader_.has_large_buffer()) {
+    co_await sleep_for(kIdleInterval);
+    if (is_awaiting_header_ && runtime_.now() - wait_time_ >= kIdleInterval) reader_.get_socket().interrupt_receive();
+  }
+  is_buffer_watched_ = false;
 }
 
 // A request above the byte limit runs alone.
@@ -183,7 +215,7 @@ Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
   co_return {};
 }
 
-Task<> Connection::execute_request(Request request, Buffer payload) {
+Task<> Connection::execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant) {
   const Command command = request.get_command();
   // Every acknowledged write is durable, so there is nothing to flush. Cache is only a hint.
   if (command == Command::kFlush || command == Command::kCache || request.size_bytes == 0) {
@@ -195,6 +227,7 @@ Task<> Connection::execute_request(Request request, Buffer payload) {
   Session& session = *export_.session;
   if (command == Command::kRead) {
     Result<BufferChain> data = co_await session.read(request.offset, request.size_bytes);
+    if (data && grant != nullptr) grant->record_success();
     co_return data ? send_data(request, std::move(*data)) : handle_failure(request, data.error());
   }
   if (command == Command::kBlockStatus) {
@@ -205,6 +238,7 @@ Task<> Connection::execute_request(Request request, Buffer payload) {
   const Result<> result =
       co_await (command == Command::kWrite ? session.write(request.offset, std::move(payload))
                                            : session.write_zeros(request.offset, request.size_bytes));
+  if (result && grant != nullptr) grant->record_success();
   co_return result ? send_success(request) : handle_failure(request, result.error());
 }
 

@@ -13,8 +13,8 @@ namespace strew::nbd {
 
 class Connection {
  public:
-  Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, const NbdSettings& settings,
-             std::optional<NbdNegotiation> negotiation = {});
+  Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
+             const NbdSettings& settings, std::optional<NbdNegotiation> negotiation = {});
 
   // Returns when the socket can be closed. Setting is_stopping asks for an orderly close.
   Task<> run(Event& is_stopping);
@@ -27,10 +27,12 @@ class Connection {
   void drop_requests();
 
   Task<Result<>> receive_requests();
+  Task<Result<>> receive_header();
+  Task<> release_buffer_when_idle();
   bool has_room(uint64_t size_bytes) const;
   Task<> wait_for_room(uint64_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
-  Task<> execute_request(Request request, Buffer payload);
+  Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
 
   void send_success(const Request& request);
   void send_data(const Request& request, BufferChain data);
@@ -40,6 +42,7 @@ class Connection {
 
   Runtime& runtime_;
   SessionProvider& sessions_;
+  RequestAdmission& admission_;
   const NbdSettings& settings_;
   std::optional<NbdNegotiation> negotiation_;  // If another server began it.
   StreamReader reader_;
@@ -48,6 +51,9 @@ class Connection {
   LargeWriteBatcher large_writes_;
 
   uint64_t request_bytes_ = 0;  // The payloads of the requests in progress, in both directions.
+  TimePoint wait_time_;         // When the connection last had no buffered input.
+  bool is_awaiting_header_ = false;
+  bool is_buffer_watched_ = false;  // release_buffer_when_idle is running.
   bool has_disconnect_request_ = false;
   bool has_send_failed_ = false;
   TimePoint next_log_time_ = TimePoint::min();

@@ -16,6 +16,7 @@ NbdServer::NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings se
       sessions_(sessions),
       settings_(std::move(settings)),
       access_(access),
+      admission_(runtime, settings_.admission),
       connections_(runtime),
       listeners_(runtime) {}
 
@@ -52,10 +53,10 @@ Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
 
 Task<> NbdServer::run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation) {
   if (settings_.tls_context) {
-    nbd::TlsConnection connection(runtime_, sessions_, *access_, settings_);
+    nbd::TlsConnection connection(runtime_, sessions_, *access_, admission_, settings_);
     co_return co_await connection.run(std::move(socket), std::move(negotiation), is_stopping_);
   }
-  nbd::Connection connection(runtime_, *socket, sessions_, settings_, std::move(negotiation));
+  nbd::Connection connection(runtime_, *socket, sessions_, admission_, settings_, std::move(negotiation));
   co_await connection.run(is_stopping_);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/request_admission.h"
 #include "gateway/session.h"
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
@@ -36,6 +37,8 @@ struct NbdSettings {
   // A connection stops reading requests at either limit.
   size_t max_request_count = 512;
   uint64_t max_request_bytes = 64 * kMiB;  // Payloads in both directions, unsent replies included.
+  // A connection also stops reading while all connections together are at these limits.
+  nbd::AdmissionSettings admission;
   size_t max_connection_count = 16384;
   // Answers NBD_OPT_LIST. If it is empty the option is refused, since whoever knows an export's name can open it.
   std::function<Task<Result<std::vector<std::string>>>()> list_exports;
@@ -66,6 +69,7 @@ class NbdServer {
   SessionProvider& sessions_;
   const NbdSettings settings_;
   VolumeAccess* access_;
+  nbd::RequestAdmission admission_;
   Event is_stopping_;
   TaskScope connections_;
   TaskScope listeners_;

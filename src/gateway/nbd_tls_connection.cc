@@ -9,8 +9,9 @@ constexpr Duration kShutdownTimeout = 1s;
 
 }  // namespace
 
-TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access, NbdSettings settings)
-    : runtime_(runtime), sessions_(sessions), access_(access), settings_(std::move(settings)) {
+TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access,
+                             RequestAdmission& admission, NbdSettings settings)
+    : runtime_(runtime), sessions_(sessions), access_(access), admission_(admission), settings_(std::move(settings)) {
   settings_.list_exports = nullptr;
   if (!settings_.move_connection) return;
   settings_.move_connection = [this, move_transport = settings_.move_connection](
@@ -67,7 +68,7 @@ Task<Result<NbdNegotiation>> TlsConnection::start_tls(std::unique_ptr<Socket> tr
 Task<> TlsConnection::serve_client(NbdNegotiation negotiation, Event& is_stopping) {
   Event ended;
   VolumeAccess::Client client(access_, sessions_, socket_->get_peer_name(), ended);
-  Connection connection(runtime_, *socket_, client, settings_, std::move(negotiation));
+  Connection connection(runtime_, *socket_, client, admission_, settings_, std::move(negotiation));
   TaskScope scope(runtime_);
   scope.spawn([&]() -> Task<> {
     co_await connection.run(is_stopping);

@@ -9,6 +9,8 @@ constexpr Duration kTokenTimeout = 1s;
 // The time for an owner's refusal to arrive before the forwarder's deadline.
 constexpr Duration kReplyAllowance = 2s;
 constexpr Duration kReservationTimeout = 1s;
+// A session counts as throttled for this long after a delayed request.
+constexpr Duration kThrottledPeriod = 1s;
 constexpr uint64_t kReservationSlotBytes = 64 * kKiB;
 
 }  // namespace
@@ -102,6 +104,7 @@ Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
     route_->reservation_failure_time = runtime_.now();
   } else if (*delay > Duration::zero()) {
     runtime_.count_event("limits.request_delayed");
+    throttled_until_ = runtime_.now() + *delay + kThrottledPeriod;
     co_await sleep_for(*delay);
   }
 }

@@ -22,6 +22,7 @@ class RoutedSession final : public Session {
   bool has_limits() const {
     return route_->local != nullptr ? route_->local->get_limiter().has_limits() : route_->has_limits;
   }
+  bool is_throttled() const override { return has_limits() && runtime_.now() < throttled_until_; }
   // Waits until the volume's limits admit a request of size_bytes.
   Task<> wait_for_admission(uint64_t size_bytes);
 
@@ -48,6 +49,7 @@ class RoutedSession final : public Session {
   std::shared_ptr<Route> route_;
   uint64_t size_bytes_;
   uint32_t rollback_count_;
+  TimePoint throttled_until_;
   SessionEnd end_;
 };
 

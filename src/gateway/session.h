@@ -30,6 +30,8 @@ class Session {
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) = 0;
   // Once it is set, the connection must close and drop its requests, buffered ones too.
   virtual Event& get_end_event() = 0;
+  // True while the volume's rate limits are delaying requests.
+  virtual bool is_throttled() const { return false; }
 };
 
 class SessionProvider {

@@ -24,6 +24,9 @@ class Socket {
   virtual ~Socket() = default;
   // Fills a non-empty prefix of destination and returns its size. Returns kClosed at the end of the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
+  // Makes an outstanding receive that has no bytes yet give kTimeout, after which the socket stays usable. It is a
+  // hint.
+  virtual void interrupt_receive() {}
   // Sends all of data.
   virtual Task<Result<>> send(BufferChain data) = 0;
   // For moving the connection to another thread. It is -1 unless this is a plain socket of the operating system.

@@ -30,6 +30,8 @@ Task<Result<>> StreamReader::fill(size_t size) {
   co_return {};
 }
 
+bool StreamReader::has_large_buffer() const { return std::max(buffer_.size(), receive_bytes_) > kMinReadBufferBytes; }
+
 Task<Result<>> StreamReader::fill_at_most(size_t max_bytes) {
   if (buffer_.size() != max_bytes) buffer_ = Buffer::allocate(max_bytes);
   begin_ = end_ = 0;

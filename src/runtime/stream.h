@@ -21,6 +21,7 @@ class StreamReader {
   // Valid until the next fill or read.
   Bytes get_buffered() const { return buffer_.span().subspan(begin_, end_ - begin_); }
   void consume(size_t size) { begin_ += size; }
+  bool has_large_buffer() const;
   // Returns to the smallest buffer. Requires that nothing is buffered.
   void release_buffer() {
     buffer_ = {};

@@ -129,12 +129,16 @@ io_uring_sqe* IoRing::allocate_entry() {
   return entry;
 }
 
-// The address may be reused before the kernel sees the cancellation, but only by an entry that is queued behind it.
 void IoRing::cancel(std::unique_ptr<IoOperation> operation) {
   operation->waiter = nullptr;
   ++cancelled_count_;
+  submit_cancellation(operation.release());
+}
+
+// The address may be reused before the kernel sees the cancellation, but only by an entry that is queued behind it.
+void IoRing::submit_cancellation(IoOperation* operation) {
   io_uring_sqe* entry = allocate_entry();
-  io_uring_prep_cancel(entry, operation.release(), 0);
+  io_uring_prep_cancel(entry, operation, 0);
   io_uring_sqe_set_data(entry, nullptr);
   io_uring_sqe_set_flags(entry, IOSQE_CQE_SKIP_SUCCESS);
 }

@@ -49,6 +49,9 @@ class IoRing {
     // The caller prepares the returned entry and then awaits this request, which returns a count or a negated errno.
     io_uring_sqe* allocate_entry() { return entry_ = ring_.allocate_entry(); }
 
+    // Makes the awaited operation give -ECANCELED, unless it has completed.
+    void interrupt() { ring_.submit_cancellation(operation_.get()); }
+
     static bool await_ready() { return false; }
     template <typename Promise>
     void await_suspend(std::coroutine_handle<Promise> caller) {
@@ -94,6 +97,7 @@ class IoRing {
 
   io_uring_sqe* allocate_entry();
   void cancel(std::unique_ptr<IoOperation> operation);
+  void submit_cancellation(IoOperation* operation);
   void reap_completions();
 
   io_uring ring_{};

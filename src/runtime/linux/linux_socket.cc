@@ -72,11 +72,18 @@ class LinuxSocket final : public Socket {
     } else {
       ring_.offload_large_copy(*entry, destination.size());
     }
+    receive_request_ = &request;
+    const ScopeExit end_receive([&] { receive_request_ = nullptr; });
     const int result = co_await request;
+    if (result == -ECANCELED) co_return make_error(ErrorCode::kTimeout, "the receive was interrupted");
     if (result == 0) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
     if (result < 0) co_return make_system_error(ErrorCode::kUnavailable, "receive from", "the peer", -result);
     was_drained_ = static_cast<size_t>(result) < destination.size();
     co_return result;
+  }
+
+  void interrupt_receive() override {
+    if (receive_request_ != nullptr) receive_request_->interrupt();
   }
 
   Task<Result<>> send(BufferChain data) override {
@@ -101,6 +108,7 @@ class LinuxSocket final : public Socket {
  private:
   IoRing& ring_;
   std::shared_ptr<FileDescriptor> socket_;
+  IoRing::Request* receive_request_ = nullptr;
   bool was_drained_ = false;  // The last receive emptied the socket, so an attempt before polling would be wasted.
 };
 

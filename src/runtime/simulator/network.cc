@@ -78,7 +78,9 @@ class SimulatedNetwork::StreamSocket : public Socket {
 
   Task<Result<size_t>> receive(Buffer destination) override {
     STREW_CHECK(!destination.empty());
+    is_interrupted_ = false;
     while (local_->delivered_offset == local_->consumed_offset) {
+      if (is_interrupted_) co_return make_error(ErrorCode::kTimeout, "the receive was interrupted");
       if (local_->is_end_delivered) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
       if (local_->is_reset) co_return make_error(ErrorCode::kUnavailable, "the connection was reset");
       co_await local_->changed.wait();
@@ -90,6 +92,11 @@ class SimulatedNetwork::StreamSocket : public Socket {
       remote_->changed.notify_all();
     }
     co_return size;
+  }
+
+  void interrupt_receive() override {
+    is_interrupted_ = true;
+    local_->changed.notify_all();
   }
 
   Task<Result<>> send(BufferChain data) override {
@@ -133,6 +140,7 @@ class SimulatedNetwork::StreamSocket : public Socket {
   EndpointPointer local_;
   EndpointPointer remote_;
   std::list<EndpointPointer>::iterator registration_;
+  bool is_interrupted_ = false;
 };
 
 class SimulatedNetwork::StreamListener : public Listener {

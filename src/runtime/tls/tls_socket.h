@@ -39,6 +39,7 @@ class TlsSocket final : public Socket {
   Task<Result<>> handshake_as_server(KeyLookup find_key);
 
   Task<Result<size_t>> receive(Buffer destination) override;
+  void interrupt_receive() override { transport_->interrupt_receive(); }
   Task<Result<>> send(BufferChain data) override;
   // Sends close_notify, unless the connection has failed or a send was cancelled.
   Task<Result<>> shut_down();

@@ -68,6 +68,18 @@ TEST_F(SocketTest, DestructionAfterACancelledReceiveClosesTheConnection) {
   EXPECT_TRUE(has_error(run(server->receive(Buffer::allocate(1))), ErrorCode::kClosed));
 }
 
+TEST_F(SocketTest, InterruptedReceiveLosesNoBytes) {
+  connect_pair();
+  TaskScope scope(*runtime);
+  scope.spawn([&]() -> Task<> {
+    co_await sleep_for(1ms);
+    server->interrupt_receive();
+  });
+  EXPECT_TRUE(has_error(run(server->receive(Buffer::allocate(1))), ErrorCode::kTimeout));
+  server->interrupt_receive();  // No receive is outstanding.
+  expect_transfer({create_random_buffer(10)});
+}
+
 TEST_F(SocketTest, CancelledSendKeepsItsBufferUntilTheKernelIsDone) {
   connect_pair();
   TaskScope(*runtime).spawn(client->send({Buffer::allocate_zeroed(32 * kMiB)}));

@@ -15,6 +15,9 @@ struct MemoryVolume : SessionProvider {
   std::optional<Error> error;  // Fails every request.
   Event is_running;            // Requests wait for it.
   Event end_event;
+  bool is_throttled = false;
+  Duration service_time{};  // If it is not zero, requests run one at a time and take this long.
+  Semaphore service_slot{1};
   size_t started_count = 0;
   size_t session_count = 0;
 };
@@ -26,6 +29,7 @@ class MemorySession : public Session {
 
   uint64_t get_size_bytes() const override { return volume_.bytes.size(); }
   Event& get_end_event() override { return volume_.end_event; }
+  bool is_throttled() const override { return volume_.is_throttled; }
 
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
     CO_ASSIGN_OR_RETURN(const MutableBytes bytes, co_await access_bytes(offset, size_bytes));
@@ -62,6 +66,10 @@ class MemorySession : public Session {
     STREW_CHECK(size_bytes > 0 && offset <= get_size_bytes() && size_bytes <= get_size_bytes() - offset);
     ++volume_.started_count;
     co_await volume_.is_running.wait();
+    if (volume_.service_time > 0s) {
+      const Semaphore::Permit slot = co_await volume_.service_slot.acquire();
+      co_await sleep_for(volume_.service_time);
+    }
     if (volume_.error) co_return std::unexpected(*volume_.error);
     co_return MutableBytes(volume_.bytes).subspan(offset, size_bytes);
   }

@@ -69,7 +69,7 @@ class NbdTest : public testing::Test {
   bool wait_for_close() { return !client.run(reader->fill(1)); }
 
   void connect(uint32_t client_flags = 3) {
-    socket = client.run(client.connect("gateway:1")).value();
+    socket = client.run(client.connect(address)).value();
     reader.emplace(*socket);
     EXPECT_EQ(receive(18), "NBDMAGICIHAVEOPT" + encode_integer(3, 2));
     send(encode_integer(client_flags, 4));
@@ -126,6 +126,7 @@ class NbdTest : public testing::Test {
   SimulatedProcess& client = simulator.add_process("client");
   MemoryVolume volume{kVolumeBytes};
   std::optional<NbdServer> server;
+  std::string address = "gateway:1";
   std::unique_ptr<Socket> socket;
   std::optional<StreamReader> reader;
   std::vector<std::string> option_replies;
@@ -334,6 +335,113 @@ TEST_F(NbdTest, ClientThatReadsNoRepliesHoldsBoundedMemory) {
   simulator.run_for(1s);
   EXPECT_LE(volume.started_count, 4);
   for (int count = 0; count < 20; ++count) ASSERT_EQ(receive_reply().payload.size(), kMiB + 8);
+}
+
+// Each budget admits 4 small requests, and the volume completes none until it is resumed.
+class NbdOverloadTest : public NbdTest {
+ protected:
+  static constexpr size_t kBudgetRequestCount = 4;
+  static constexpr uint64_t kChargedBytes = 64 * kKiB;
+
+  NbdOverloadTest() {
+    start_server(
+        {.admission = {.budget_bytes = kBudgetRequestCount * kChargedBytes, .min_charged_bytes = kChargedBytes}});
+    volume.is_running.reset();
+  }
+
+  // Sends request_count copies of request on each of connection_count new connections, and returns how many start.
+  size_t offer_requests(const std::string& request, size_t connection_count, size_t request_count = 1) {
+    const size_t initial_count = volume.started_count;
+    for (size_t connection = 0; connection < connection_count; ++connection) {
+      open_export();
+      for (size_t count = 0; count < request_count; ++count) send(request);
+      sockets.push_back(std::move(socket));
+    }
+    simulator.run_for(10ms);
+    return volume.started_count - initial_count;
+  }
+
+  std::vector<std::unique_ptr<Socket>> sockets;
+};
+
+TEST_F(NbdOverloadTest, SimultaneousRequestsOfManyConnectionsWaitAndAllRun) {
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 20), kBudgetRequestCount);
+  EXPECT_EQ(offer_requests(encode_write(0, std::string(2 * kChargedBytes, 'a')), 20), kBudgetRequestCount / 2);
+  volume.is_running.set();
+  simulator.run_for(100ms);
+  EXPECT_EQ(volume.started_count, 40);
+}
+
+TEST_F(NbdOverloadTest, BlockedWritesAndTrimsDelayNoReadOfAnotherConnection) {
+  EXPECT_EQ(offer_requests(encode_write(0, "a"), 8, 8), 2 * kBudgetRequestCount);
+  EXPECT_EQ(offer_requests(encode_request(kTrim, 0, 4096), 8, 8), 0);
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1, 3), 3);
+}
+
+TEST_F(NbdOverloadTest, BlockedDeepQueueDelaysNoRequestAtDepthOne) {
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1, 100), 1 + kBudgetRequestCount);
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1), 1);
+}
+
+TEST_F(NbdOverloadTest, PermitsOfBlockedRequestsExpire) {
+  offer_requests(encode_write(0, "a"), 3 * kBudgetRequestCount);
+  simulator.run_for(2s);
+  EXPECT_EQ(volume.started_count, 2 * kBudgetRequestCount);
+}
+
+TEST_F(NbdOverloadTest, PermitsOfSlowRequestsThatSucceedDoNotExpire) {
+  volume.is_running.set();
+  volume.service_time = 700ms;
+  offer_requests(encode_write(0, "a"), 40);
+  simulator.run_for(10 * volume.service_time);
+  EXPECT_EQ(volume.started_count, 10 + kBudgetRequestCount);
+}
+
+TEST_F(NbdOverloadTest, RequestsOfAThrottledVolumeHoldNoPermits) {
+  volume.is_throttled = true;
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 8, 8), 64);
+  volume.is_throttled = false;
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 8), kBudgetRequestCount);
+}
+
+TEST_F(NbdOverloadTest, ClosedConnectionsReturnTheirPermits) {
+  EXPECT_EQ(offer_requests(encode_write(0, "a"), kBudgetRequestCount), kBudgetRequestCount);
+  sockets.clear();
+  EXPECT_EQ(offer_requests(encode_write(0, "a"), kBudgetRequestCount), kBudgetRequestCount);
+}
+
+class ReceiveSizeRecorder final : public Socket {
+ public:
+  ReceiveSizeRecorder(std::unique_ptr<Socket> socket, size_t& size_bytes)
+      : socket_(std::move(socket)), size_bytes_(size_bytes) {}
+
+  Task<Result<size_t>> receive(Buffer destination) override {
+    size_bytes_ = destination.size();
+    return socket_->receive(std::move(destination));
+  }
+  void interrupt_receive() override { socket_->interrupt_receive(); }
+  Task<Result<>> send(BufferChain data) override { return socket_->send(std::move(data)); }
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  size_t& size_bytes_;
+};
+
+TEST_F(NbdTest, ConnectionThatIsIdleAfterABurstWaitsWithASmallBuffer) {
+  size_t receive_bytes = 0;
+  const std::unique_ptr<Listener> listener = gateway.listen("gateway:2").value();
+  gateway.spawn([&]() -> Task<> {
+    server->serve_connection(
+        std::make_unique<ReceiveSizeRecorder>((co_await listener->accept()).value(), receive_bytes));
+  });
+  address = "gateway:2";
+  open_export();
+  for (int round = 0; round < 2; ++round) {
+    for (int count = 0; count < 10; ++count) ASSERT_EQ(execute(encode_write(0, std::string(32 * kKiB, 'a'))).error, 0);
+    EXPECT_GT(receive_bytes, 4 * kKiB);
+    simulator.run_for(3s);
+    EXPECT_EQ(receive_bytes, 4 * kKiB);
+  }
 }
 
 TEST_F(NbdTest, MutatedStreamsCostOnlyTheirConnection) {

@@ -42,6 +42,7 @@ class RecordingSocket final : public Socket {
     wire_.bytes += to_string_view(copy.span());
     return inner_->send({copy});
   }
+  void interrupt_receive() override { inner_->interrupt_receive(); }
   bool is_local() const override { return wire_.is_local; }
 
  private:
@@ -135,6 +136,16 @@ TEST_F(TlsTest, SmallReceiveAfterBulkDataWaitsWithASmallInputBuffer) {
   ASSERT_GT(server_wire.receive_bytes, 32 * kKiB);
   ASSERT_EQ(transfer(*client, *server, message, 4 * kKiB), kMessage);
   EXPECT_LE(server_wire.receive_bytes, 8 * kKiB);
+}
+
+TEST_F(TlsTest, InterruptedReceiveKeepsTheSession) {
+  start_tls();
+  process.spawn([&]() -> Task<> {
+    co_await sleep_for(1s);
+    server->interrupt_receive();
+  });
+  EXPECT_TRUE(has_error(process.run(server->receive(Buffer::allocate(kMiB))), ErrorCode::kTimeout));
+  EXPECT_EQ(transfer(*client, *server, message), kMessage);
 }
 
 TEST_F(TlsTest, KeyIsUpdatedAfterItsRecordLimit) {

@@ -1,0 +1,65 @@
+// Bounds the requests that one NBD server has in progress, so that an overload waits in the clients' sockets and the
+// event loop stays responsive to leases and heartbeats (journal/back-pressure.md).
+//
+// Invariants:
+// - A connection waits for one permit at a time, in FIFO order, so connections take turns.
+// - Reads and writes have separate budgets, so writes that cannot complete delay no other connection's reads.
+// - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1.
+// - A permit is old once an expiry interval has ended after its grant. At the end of an interval in which no request
+//   with an old permit has succeeded, old permits expire: their requests are blocked, not queued behind other work.
+#pragma once
+
+#include <memory>
+
+#include "runtime/task_scope.h"
+
+namespace strew::nbd {
+
+struct AdmissionSettings {
+  // Of each of the four budgets.
+  uint64_t budget_bytes = 32 * kMiB;
+  // A smaller request is charged this much, which limits a budget to 1,024 requests.
+  uint64_t min_charged_bytes = 32 * kKiB;
+  Duration expiry_interval = 1s;
+};
+
+// For the requests of one direction.
+class AdmissionQueue {
+ public:
+  // A request holds it until it ends.
+  struct Grant : ListHook {
+    void record_success() const { queue->has_old_success_ |= is_old; }
+
+    AdmissionQueue* queue = nullptr;
+    Semaphore::Permit permit;
+    bool is_old = false;
+  };
+
+  AdmissionQueue(Executor& executor, AdmissionSettings settings);
+
+  // is_first tells that the connection has no request in progress.
+  Semaphore::Awaiter acquire_permit(bool is_first, uint64_t size_bytes);
+  // Starts the permit's expiry period.
+  std::unique_ptr<Grant> make_grant(Semaphore::Permit permit);
+
+ private:
+  Task<> expire_grants();
+
+  AdmissionSettings settings_;
+  Semaphore first_request_budget_{settings_.budget_bytes};
+  Semaphore further_request_budget_{settings_.budget_bytes};
+  IntrusiveList<Grant> recent_grants_;
+  IntrusiveList<Grant> old_grants_;
+  bool has_old_success_ = false;  // In the current interval.
+  TaskScope tasks_;
+};
+
+struct RequestAdmission {
+  RequestAdmission(Executor& executor, AdmissionSettings settings)
+      : reads(executor, settings), writes(executor, settings) {}
+
+  AdmissionQueue reads;
+  AdmissionQueue writes;
+};
+
+}  // namespace strew::nbd
