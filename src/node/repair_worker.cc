@@ -11,7 +11,8 @@ struct Job {
   RepairTask task;
   TimePoint expiry_time;
   std::optional<Result<wire::ReconcileResponse>> result;
-  Event finished;
+  bool is_replaced = false;
+  Event finished;  // Set with result or is_replaced.
 };
 
 // A new leader may reuse a task ID, so the range and its version are part of a job's identity.
@@ -28,11 +29,11 @@ struct JobKey {
 struct RepairWorker::State {
   Result<std::shared_ptr<Job>> find_or_start_job(const JobKey& key, const wire::ReconcileRequest& request) {
     if (const auto entry = jobs.find(key); entry != jobs.end()) return entry->second;
+    ASSIGN_OR_RETURN(Range range, from_wire(request.range()));
     cancel_replaced_jobs(key);
     if (jobs.size() >= context.get_settings().max_task_count) {
       return make_error(ErrorCode::kBusy, "the node has {} repair tasks", jobs.size());
     }
-    ASSIGN_OR_RETURN(Range range, from_wire(request.range()));
     auto job = std::make_shared<Job>(RepairTask(context, request, std::move(range), next_sequence++),
                                      context.get_runtime().now() + context.get_settings().poll_timeout);
     jobs.emplace(key, job);
@@ -49,7 +50,7 @@ struct RepairWorker::State {
       entry = jobs.erase(entry);
       if (job->result) continue;
       context.get_runtime().count_event("repair.task_replaced");
-      job->expiry_time = TimePoint::min();
+      job->is_replaced = true;
       job->finished.set();
     }
   }
@@ -62,10 +63,10 @@ struct RepairWorker::State {
       job->result = co_await job->task.run();
       job->finished.set();
     });
-    while (runtime.now() < job->expiry_time && !job->result) co_await job->finished.wait(job->expiry_time);
+    while (runtime.now() < job->expiry_time && !job->finished.is_set()) co_await job->finished.wait(job->expiry_time);
     if (job->result) {
       co_await sleep_for(context.get_settings().reply_interval);
-    } else {
+    } else if (!job->is_replaced) {
       runtime.count_event("repair.task_expired");
     }
     remove_job(key, job);

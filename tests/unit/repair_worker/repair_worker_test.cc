@@ -428,6 +428,21 @@ TEST_F(RepairWorkerTest, TaskOfANewLeaderReplacesTheRunningOne) {
   simulator.run_for(60s);
   EXPECT_EQ(written_classes.size(), 40);
   EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(simulator.get_event_count("repair.task_replaced"), 1);
+  EXPECT_EQ(simulator.get_event_count("repair.task_expired"), 0);
+}
+
+TEST_F(RepairWorkerTest, InvalidRequestDoesNotReplaceTheRunningTask) {
+  add_chunk(8);
+  for (FakeDisk& disk : disks) disk.read_latency = 5s;
+  replace_failed_member(0, 13);
+  wire::ReconcileRequest request = make_request();
+  EXPECT_TRUE(process.run(worker.reconcile({.body = request}))->body.is_running());
+  request.set_task_id(request.task_id() + 1);
+  request.mutable_range()->clear_layout();
+  EXPECT_TRUE(has_error(process.run(worker.reconcile({.body = request})), ErrorCode::kInvalidArgument));
+  simulator.run_for(10s);
+  EXPECT_TRUE(is_fully_stored());
 }
 
 }  // namespace
