@@ -8,7 +8,7 @@ namespace {
 // Far above what a sender offers within its own limits. A payload takes memory only from its first grant.
 constexpr size_t kMaxExpectedBytes = 2 * kGiB;
 
-// Above the sequence of any request's payload.
+// Above the sequence of any request's payload. A write completes work whose reads are done, so it goes first.
 constexpr uint64_t kFirstResponseSequence = uint64_t{1} << 63;
 
 // Holds the permit until counter reaches target.
@@ -30,8 +30,9 @@ void PayloadPacer::append_header(FrameType type, uint32_t call_id, size_t size) 
 }
 
 Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payload) {
-  const TrafficScheduler::Transfer scheduled =
+  TrafficScheduler::Transfer scheduled =
       link_.egress.start_transfer(header.priority, egress_flows_[std::to_underlying(header.priority)]);
+  if (header.type == FrameType::kResponse) scheduled.sequence += kFirstResponseSequence;
   if (!outgoing_.try_emplace(header.call_id, scheduled, std::move(payload), header.payload_bytes).second) {
     return make_error(ErrorCode::kInvalidArgument, "call ID {} is already in use", header.call_id);
   }

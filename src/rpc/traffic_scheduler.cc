@@ -29,7 +29,10 @@ void TrafficScheduler::Permit::mark_overdue() {
   if (std::exchange(piece_.is_overdue, true)) return;
   ++piece_.flow->overdue_count;
   scheduler_->in_flight_bytes_ -= piece_.size;
-  if (std::exchange(piece_.is_probe, false)) scheduler_->is_probing_ = false;
+  if (std::exchange(piece_.is_probe, false)) {
+    scheduler_->is_probing_ = false;
+    scheduler_->estimator_.record_overdue_probe();
+  }
   scheduler_->dispatch();
 }
 

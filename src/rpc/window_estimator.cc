@@ -14,6 +14,8 @@ constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
 constexpr int kMinLatenciesPerProbe = 200;
+// Probes are not repeated from this timeout on, because more urgent pieces wait for them too.
+constexpr Duration kMaxRepeatedProbeTimeout = 500ms;
 
 }  // namespace
 
@@ -40,6 +42,14 @@ bool WindowEstimator::is_probe_due(TimePoint now) const {
 void WindowEstimator::start_probe(TimePoint now) {
   last_probe_time_ = now;
   start_sample(now);
+}
+
+void WindowEstimator::record_overdue_probe() {
+  if (get_piece_timeout() >= kMaxRepeatedProbeTimeout) return;
+  window_bytes_ = get_min_estimate_bytes();
+  floor_bytes_ = 0;
+  mean_latency_ = get_piece_timeout() / 2;
+  last_probe_time_ = TimePoint::min();
 }
 
 void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe) {

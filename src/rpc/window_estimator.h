@@ -53,6 +53,9 @@ class WindowEstimator {
   void record_full_window() { sample_.was_window_full = true; }
   void record_client_bytes(size_t size) { sample_.client_bytes += size; }
   void start_probe(TimePoint now);
+  // The resource may be far slower than the window and the piece timeout assume. Restarts the window from its minimum,
+  // doubles the timeout, and makes another probe due. Does nothing once the timeout is long.
+  void record_overdue_probe();
   void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe);
 
  private:

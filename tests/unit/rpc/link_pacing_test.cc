@@ -79,6 +79,38 @@ class ThrottledCluster {
     return {static_cast<double>(received_bytes) / to_seconds(duration), 1000 * to_seconds(latencies[989])};
   }
 
+  // Returns the seconds that it takes to send one fragment.
+  double measure_write_seconds(size_t writer, size_t target, Priority priority) {
+    Machine& machine = machines_[writer];
+    const TimePoint start_time = machine.process.now();
+    machine.process.run(call(machine, target, priority, false, {fragment_}));
+    return to_seconds(machine.process.now() - start_time);
+  }
+
+  // Sends a small request to every machine at each interval, and returns the seconds that the slowest took.
+  double measure_max_heartbeat_seconds(Duration duration) {
+    constexpr Duration kInterval = 250ms;
+    Duration max_latency{};
+    Machine& gateway = machines_.back();
+    TaskScope requests(gateway.process);
+    for (Duration elapsed{}; elapsed < duration; elapsed += kInterval) {
+      for (size_t server = 0; server < machine_count_; ++server) {
+        requests.spawn([&, server]() -> Task<> {
+          const TimePoint start_time = gateway.process.now();
+          co_await call(gateway, server, Priority::kClient, false);
+          max_latency = std::max(max_latency, gateway.process.now() - start_time);
+        });
+      }
+      simulator_.run_for(kInterval);
+    }
+    gateway.process.run(requests.join());
+    return to_seconds(max_latency);
+  }
+
+  void set_bandwidth(uint64_t bytes_per_second) {
+    for (size_t index = 0; index < machine_count_; ++index) machines_[index].bandwidth = bytes_per_second;
+  }
+
  private:
   void connect(Machine& client, Machine& server) {
     const std::string address = server.process.name + ":1";
@@ -105,12 +137,12 @@ class ThrottledCluster {
     machine.scope.spawn(stream.run(std::move(throttled), std::move(handler), SIZE_MAX));
   }
 
-  static Task<> call(Machine& client, size_t server, Priority priority, bool is_fragment) {
+  static Task<> call(Machine& client, size_t server, Priority priority, bool is_fragment, BufferChain payload = {}) {
     const FrameHeader header{
         .type = FrameType::kRequest, .priority = priority, .code = is_fragment, .call_id = client.next_call_id++};
     Event answered;
     client.calls[header.call_id] = &answered;
-    EXPECT_TRUE(client.client_streams[server].append_message(header, wire::Empty(), {}));
+    EXPECT_TRUE(client.client_streams[server].append_message(header, wire::Empty(), std::move(payload)));
     co_await answered.wait();
   }
 
@@ -152,6 +184,27 @@ TEST(LinkPacingTest, ManySendersToOneReceiverDoNotQueueInItsLink) {
   const auto result = cluster.measure(300ms);
   EXPECT_GT(result.bytes_per_second, 0.9 * kLinkRate);
   EXPECT_LT(result.client_p99_ms, 6);
+}
+
+TEST(LinkPacingTest, WriteDoesNotWaitForTheReadsThatItsSenderHasQueued) {
+  ThrottledCluster cluster(8, kLinkRate);
+  for (size_t reader = 1; reader < 8; ++reader) cluster.start_reading(reader, 1, Priority::kRepair2Lost);
+  cluster.measure(100ms);
+  EXPECT_LT(cluster.measure_write_seconds(0, 1, Priority::kRepair2Lost), 10.0 * kFragmentBytes / kLinkRate);
+}
+
+TEST(LinkPacingTest, StartOfRepairOnLinksThatHaveBecomeSlowDelaysNoHeartbeatByASecond) {
+  constexpr size_t kMachineCount = 21;
+  ThrottledCluster cluster(kMachineCount, 10 * kLinkRate);
+  for (size_t count = 0; count < 10 * kMachineCount; ++count) {
+    cluster.measure_write_seconds(count % kMachineCount, (count + 1) % kMachineCount, Priority::kFlush);
+  }
+  cluster.set_bandwidth(512 * kKiB);
+  EXPECT_LT(cluster.measure_max_heartbeat_seconds(3s), 0.1);
+  for (size_t reader = 0; reader < kMachineCount; ++reader) {
+    cluster.start_reading(reader, kMachineCount, Priority::kRepair1Lost);
+  }
+  EXPECT_LT(cluster.measure_max_heartbeat_seconds(5s), 1);
 }
 
 }  // namespace
