@@ -248,6 +248,11 @@ void DiskRegistry::set_suspicion(DiskId id, Suspicion suspicion) {
   publish_disk(disk);
 }
 
+void DiskRegistry::set_silence_long(DiskId id, bool is_long) {
+  Disk& disk = disks_.at(id);
+  if (std::exchange(disk.is_silence_long, is_long) != is_long) publish_disk(disk);
+}
+
 void DiskRegistry::set_machine_silent(MachineId id, bool is_silent) {
   Machine& machine = machines_.at(id);
   if (machine.record.is_silent() == is_silent) return;
@@ -342,13 +347,15 @@ void DiskRegistry::publish_disk(const Disk& disk) {
   if (disk.is_failed()) state = wire::DISK_FAILED;
   const std::string& rack = machines_.at(disk.get_machine()).record.rack();
   const RackId rack_id = rack_ids_.try_emplace(rack, RackId{static_cast<uint32_t>(rack_ids_.size())}).first->second;
+  const bool is_silent = state == wire::DISK_SUSPECT && disk.suspicion == Suspicion::kSilent;
   table_.set_disk({.id = disk.get_id(),
                    .machine = disk.get_machine(),
                    .state = state,
                    .capacity_bytes = disk.record.capacity_bytes(),
                    .used_bytes = disk.progress.used_bytes(),
                    .incarnation = disk.record.incarnation(),
-                   .is_silent = state == wire::DISK_SUSPECT && disk.suspicion == Suspicion::kSilent,
+                   .is_silent = is_silent,
+                   .is_briefly_silent = is_silent && !disk.is_silence_long,
                    .is_draining = disk.record.is_draining(),
                    .is_removed = disk.record.is_removed(),
                    .weight_bytes = disk.record.weight_bytes(),

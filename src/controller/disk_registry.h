@@ -27,6 +27,7 @@ class DiskRegistry {
     stored::Disk record;
     stored::ProgressPage::Entry progress;
     Suspicion suspicion = Suspicion::kNone;
+    bool is_silence_long = false;
 
     DiskId get_id() const { return DiskId{record.id()}; }
     MachineId get_machine() const { return MachineId{record.machine()}; }
@@ -58,6 +59,7 @@ class DiskRegistry {
 
   void fail_disk(DiskId id, const std::string& cause);
   void set_suspicion(DiskId id, Suspicion suspicion);
+  void set_silence_long(DiskId id, bool is_long);
   void set_machine_silent(MachineId id, bool is_silent);
 
   // An operator's changes. Precondition: the disk or machine exists.

@@ -26,7 +26,8 @@ struct DiskEntry {
   uint32_t incarnation = 0;  // Advances when the disk is found rolled back, and so may lack fragments.
   // Suspect because nothing is heard from it, and not merely because it is slow.
   bool is_silent = false;
-  bool is_draining = false;  // Its state shows this only while it is neither failed nor silent.
+  bool is_briefly_silent = false;  // Silent for only a few seconds so far, which is no reason to move a fragment.
+  bool is_draining = false;        // Its state shows this only while it is neither failed nor silent.
   bool is_removed = false;
   uint64_t weight_bytes = 0;  // 0 stands for its capacity.
   RackId rack{};

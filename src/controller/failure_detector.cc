@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReconnectPeriod = 3s;
 // A slow disk is silent when its generation, which advances every few seconds, has stood still this long.
 constexpr Duration kStallTimeout = 10s;
+// A shorter silence moves nothing, even in a range that is too degraded for the grace period.
+constexpr Duration kBriefSilenceLimit = 5s;
 // The first map waits this long for a device that is being opened or formatted.
 constexpr Duration kOpenTimeout = 30s;
 constexpr Duration kProbeTimeout = 700ms;
@@ -142,7 +144,7 @@ void FailureDetector::evaluate_machine(MachineId id) {
 }
 
 void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_machine_silent) {
-  const DiskEvidence& evidence = disks_[disk.get_id()];
+  DiskEvidence& evidence = disks_[disk.get_id()];
   const std::optional<Duration> answered_at = machines_[disk.get_machine()].answered_at;
   // A disk's own silence is the time for which its machine went on answering without progress of the disk.
   const Duration stall_duration = answered_at.value_or(Duration::zero()) - evidence.progressed_at;
@@ -151,6 +153,8 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
   Suspicion suspicion = evidence.is_slow ? Suspicion::kSlow : Suspicion::kNone;
   if (is_machine_silent || is_absent || stall_duration > kStallTimeout) suspicion = Suspicion::kSilent;
   registry_.set_suspicion(disk.get_id(), suspicion);
+  if (suspicion != Suspicion::kSilent) evidence.responsive_at = observed_time_;
+  registry_.set_silence_long(disk.get_id(), observed_time_ - evidence.responsive_at > kBriefSilenceLimit);
   if (registry_.get_machines().at(disk.get_machine()).record.is_in_maintenance()) {
     machines_[disk.get_machine()].in_maintenance_at = observed_time_;
   }

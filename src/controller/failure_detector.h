@@ -67,6 +67,7 @@ class FailureDetector {
   struct DiskEvidence {
     std::optional<Duration> present_at;
     Duration progressed_at{};  // It was not slow, or its generation advanced.
+    Duration responsive_at{};  // It was not silent.
     uint64_t generation = 0;
     bool is_slow = false;
   };

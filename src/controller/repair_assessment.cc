@@ -20,6 +20,7 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
       continue;
     }
     (disk.is_silent ? result.silent : result.reachable).set(index);
+    if (disk.is_briefly_silent) result.briefly_silent.set(index);
     if (disk.state == wire::DISK_DRAINING) result.draining.set(index);
     if (std::ranges::count(machines, disk.machine) != 0) result.colocated.set(index);
     machines[index] = disk.machine;

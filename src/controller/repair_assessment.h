@@ -8,7 +8,7 @@
 
 namespace strew {
 
-// From this many lost fragments, a silent disk gets no grace period.
+// From this many lost fragments, a silent disk gets no grace period. Briefly silent ones do not count.
 inline constexpr size_t kUrgentLostCount = 3;
 
 // A copy of the disk table, without used_bytes, that is quick enough for a pass over all ranges.
@@ -35,6 +35,7 @@ struct RangeAssessment {
   // By the disk in the layout.
   FragmentSet failed;
   FragmentSet silent;
+  FragmentSet briefly_silent;  // A subset of silent.
   FragmentSet reachable;
   FragmentSet draining;
   FragmentSet colocated;  // A lower index is on the same machine.

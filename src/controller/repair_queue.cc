@@ -90,6 +90,7 @@ void RepairQueue::index_item(const RepairItem& item, bool is_added) {
   if (item.phase == RepairPhase::kDelayed) set_membership(delayed_, {item.retry_time, first}, is_added);
   if (item.phase == RepairPhase::kQueued) {
     set_membership(queued_, {-item.priority, item.executor, -bytes, first}, is_added);
+    windows_[{item.executor, item.priority}].queued_bytes += increment * bytes;
   }
   if (item.phase == RepairPhase::kRunning) {
     Window& window = windows_[{item.executor, item.priority}];
@@ -130,8 +131,9 @@ bool RepairQueue::derive_state(RepairItem& item) {
   item.is_degraded = (item.lost | assessment.colocated | (item.incoming & ~assessment.copying)).any() || needs_check;
 
   item.to_move = assessment.get_required_moves() | item.full;
-  if (item.lost.count() >= kUrgentLostCount && !item.is_known_empty && context_.disk_table.is_silence_trusted()) {
-    item.to_move |= assessment.silent;
+  if ((item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount && !item.is_known_empty &&
+      context_.disk_table.is_silence_trusted()) {
+    item.to_move |= assessment.silent & ~assessment.briefly_silent;
   }
   if (!is_repairable) item.to_move.reset();
   item.unplaceable &= item.to_move;
@@ -141,7 +143,8 @@ bool RepairQueue::derive_state(RepairItem& item) {
   item.to_move &= ~item.planned_copies | get_planned_fragments(item.targets);
   item.planned_copies &= item.to_move;
 
-  const size_t lost_count = std::max<size_t>(item.lost.count(), item.is_degraded ? 1 : 0);
+  if (!item.is_degraded) item.rebuilt.reset();
+  const size_t lost_count = std::max<size_t>((item.lost | item.rebuilt).count(), item.is_degraded ? 1 : 0);
   const bool is_scrub_only = item.is_scrub_due && item.damage_records.empty() && !needs_item(assessment);
   // A copy's reads keep their class while they wait, possibly behind a whole drain. So repair gets a new task.
   if (item.task_id != 0 && item.priority == kRebalancePriority && lost_count > 0) {
@@ -194,15 +197,41 @@ void RepairQueue::derive_phase(RepairItem& item, const RangeAssessment& assessme
     item.phase = RepairPhase::kBlocked;
   } else {
     item.phase = item.retry_time > context_.runtime.now() ? RepairPhase::kDelayed : RepairPhase::kQueued;
-    // The node that receives the fragments runs the task. After a failure, the next such node does.
-    FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
-    // The controller cannot see a partition between that node and the sources, so the other members take turns.
-    if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
-    const size_t index =
-        find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
-    item.executor_disk = planned[index] ? item.targets[index] : item.range.layout[index];
-    item.executor = context_.disks.get_disk(item.executor_disk).machine;
+    choose_executor(item, assessment);
   }
+}
+
+// A node that receives a fragment runs the task: at first the least loaded one, and after a failure the next one.
+void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& assessment) const {
+  const FragmentSet planned = get_planned_fragments(item.targets);
+  const FragmentSet targets = planned | (assessment.moving & assessment.reachable);
+  const FragmentSet damaged = item.damage.fragments & assessment.reachable;
+  FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
+  // The controller cannot see a partition between that node and the sources, so the other members take turns.
+  if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
+  const auto get_disk = [&](size_t index) -> const DiskEntry& {
+    return context_.disks.get_disk(planned[index] ? item.targets[index] : item.range.layout[index]);
+  };
+  const auto get_backlog_bytes = [&](size_t index) {
+    return count_backlog_bytes(get_disk(index).machine, item.priority);
+  };
+  size_t chosen = find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
+  if (item.failure_count == 0 && targets.count() > 1) {
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (targets[index] && get_backlog_bytes(index) < get_backlog_bytes(chosen)) chosen = index;
+    }
+  }
+  item.executor_disk = get_disk(chosen).id;
+  item.executor = get_disk(chosen).machine;
+}
+
+int64_t RepairQueue::count_backlog_bytes(MachineId machine, uint8_t priority) const {
+  int64_t backlog_bytes = 0;
+  for (auto next = windows_.lower_bound({machine, priority}); next != windows_.end() && next->first.first == machine;
+       ++next) {
+    backlog_bytes += next->second.stored_bytes + next->second.queued_bytes;
+  }
+  return backlog_bytes;
 }
 
 void RepairQueue::reassess_range(const Range& range) {
@@ -358,7 +387,9 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
     record_move(item.range, index, std::exchange(item.targets[index], DiskId{}), !item.is_degraded);
     context_.runtime.count_event("repair.move_recorded");
   }
-  if (planned.any()) context_.placement.update_range(item.range);
+  // A former leader may have chosen another target as the executor. Only a new version stops that task's writes.
+  const bool may_have_other_executor = item.failure_count == 0 && item.incoming.count() > 1;
+  if (planned.any() || may_have_other_executor) context_.placement.update_range(item.range);
   item.settled &= ~planned;
   item.full &= ~planned;
   item.active_damage = std::exchange(item.damage, {});
@@ -460,6 +491,7 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
     return false;
   }
   item.settled.reset();
+  item.rebuilt |= assessment.rebuilding & complete;
   commit_moves(item, complete);
   return ((assessment.moving | damage.fragments) & assessment.reachable & ~complete).none();
 }

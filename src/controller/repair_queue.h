@@ -5,6 +5,7 @@
 // - After the first map, every change to a range goes through this class, so an item's range equals the map's.
 // - A planned target is in memory only, and is forgotten when its reason ends. It is recorded when its task starts.
 // - A task starts only when no task of a higher priority waits for a node.
+// - A range keeps its priority until it is fully redundant, so its last fragment does not wait for less urgent ranges.
 // - A damage record stays until a task that started after its report has completed the fragments that it names.
 #pragma once
 
@@ -51,6 +52,8 @@ struct RepairItem {
   // The last task met a chunk with fewer than 8 fragments while a disk was unreachable, so nothing is committed.
   bool is_held = false;
   FragmentSet settled;  // Held, and complete for every chunk that can have been acknowledged.
+  // Lost and since rebuilt. They count for the priority while the range is degraded.
+  FragmentSet rebuilt;
 
   uint64_t task_id = 0;
   uint32_t failure_count = 0;
@@ -133,6 +136,7 @@ class RepairQueue {
   struct Window {
     int64_t task_count = 0;
     int64_t stored_bytes = 0;
+    int64_t queued_bytes = 0;  // Of the items that wait for a slot.
   };
 
   // Applies change to the item of range, which it creates or erases as needed, and keeps all indexes current.
@@ -144,6 +148,9 @@ class RepairQueue {
   bool derive_state(RepairItem& item);
   void prune_targets(RepairItem& item);
   void derive_phase(RepairItem& item, const RangeAssessment& assessment);
+  void choose_executor(RepairItem& item, const RangeAssessment& assessment) const;
+  // The bytes of the machine's queued and running tasks of at least this priority.
+  int64_t count_backlog_bytes(MachineId machine, uint8_t priority) const;
 
   bool has_task_slot(MachineId machine, uint8_t priority) const;
   RepairDispatch begin_task(RepairItem& item);

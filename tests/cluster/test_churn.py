@@ -18,9 +18,7 @@ pytestmark = pytest.mark.long
 
 FRAGMENT_COUNT = 12
 MAX_WRITTEN_PER_LOST_BYTE = 1.02
-LINK_BYTES_PER_SECOND = MIB
-# Heartbeats queue on throttled links. Two falsely silent machines would make a range urgent, which moves fragments.
-THROTTLED = ("controller.suspect_timeout=8s",)
+LINK_BYTES_PER_SECOND = MIB // 2
 GRACE_SECONDS = 10
 SHORT_GRACE = (f"controller.disk_grace_period={GRACE_SECONDS}s", f"controller.machine_grace_period={GRACE_SECONDS}s")
 # Longer than controller.rebalance_delay, so that the copies of a rebalance would be counted.
@@ -140,7 +138,7 @@ def test_partition_of_one_third_beyond_grace_period_moves_nothing(start_cluster)
 
 
 def test_second_failure_during_rebuild_writes_nothing_twice(start_cluster):
-    filled = FilledCluster(start_cluster, settings=THROTTLED)
+    filled = FilledCluster(start_cluster)
     filled.throttle_links()
     first_lost_bytes = filled.fail_disks("node0")
     filled.wait_for_written_bytes(first_lost_bytes // 4)
@@ -150,7 +148,7 @@ def test_second_failure_during_rebuild_writes_nothing_twice(start_cluster):
 
 
 def test_disk_that_returns_during_rebuild_causes_no_extra_writes(start_cluster):
-    filled = FilledCluster(start_cluster, settings=THROTTLED + SHORT_GRACE)
+    filled = FilledCluster(start_cluster, settings=SHORT_GRACE)
     disk = filled.find_disks("node0")[0]
     lost_bytes = count_held_bytes([disk])
     filled.throttle_links()
@@ -162,7 +160,7 @@ def test_disk_that_returns_during_rebuild_causes_no_extra_writes(start_cluster):
 
 
 def test_leader_killed_during_rebuild_writes_nothing_twice(start_cluster):
-    filled = FilledCluster(start_cluster, settings=THROTTLED)
+    filled = FilledCluster(start_cluster)
     leader = filled.cluster.get_status()["leader"]
     filled.throttle_links()
     lost_bytes = filled.fail_disks("node0")
@@ -173,7 +171,7 @@ def test_leader_killed_during_rebuild_writes_nothing_twice(start_cluster):
 
 
 def test_lost_machine_is_rebuilt_once(start_cluster):
-    filled = FilledCluster(start_cluster, settings=THROTTLED + SHORT_GRACE)
+    filled = FilledCluster(start_cluster, settings=SHORT_GRACE)
     filled.throttle_links()
     filled.cluster.kill_processes(["node0"])
     filled.broken_disks = filled.find_disks("node0")
@@ -183,7 +181,7 @@ def test_lost_machine_is_rebuilt_once(start_cluster):
 
 
 def test_stripes_that_lose_more_during_rebuild_are_repaired_first(start_cluster):
-    filled = FilledCluster(start_cluster, machine_count=24, disks_per_machine=1, data_bytes=2 * GIB, settings=THROTTLED)
+    filled = FilledCluster(start_cluster, machine_count=24, disks_per_machine=1, data_bytes=2 * GIB)
     filled.throttle_links()
     lost_bytes = filled.fail_disks("node0")
     filled.wait_for_written_bytes(lost_bytes // 10)

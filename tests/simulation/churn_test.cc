@@ -103,6 +103,17 @@ class ChurnTest : public testing::Test {
     return held_bytes;
   }
 
+  void partition_first_nodes(size_t node_count) {
+    std::set<std::string> minority;
+    for (size_t index = 0; index < node_count; ++index) minority.insert(cluster.get_node(index).process.name);
+    for (const ClusterMember& inside : cluster.get_members()) {
+      for (const ClusterMember& outside : cluster.get_members()) {
+        if (!minority.contains(inside.process.name) || minority.contains(outside.process.name)) continue;
+        simulator.get_network().partition(inside.process, outside.process);
+      }
+    }
+  }
+
   uint64_t get_written_bytes() const { return simulator.get_event_count("repair.written_bytes"); }
 
   void run_until_written(uint64_t bytes) {
@@ -160,14 +171,7 @@ TEST_F(ChurnTest, MachineRebootedWithinGracePeriodGetsOnlyMissedWrites) {
 }
 
 TEST_F(ChurnTest, PartitionOfOneThirdBeyondGracePeriodMovesNothing) {
-  std::set<std::string> minority;
-  for (size_t index = 0; index < kMachineCount / 3; ++index) minority.insert(cluster.get_node(index).process.name);
-  for (const ClusterMember& inside : cluster.get_members()) {
-    for (const ClusterMember& outside : cluster.get_members()) {
-      if (!minority.contains(inside.process.name) || minority.contains(outside.process.name)) continue;
-      simulator.get_network().partition(inside.process, outside.process);
-    }
-  }
+  partition_first_nodes(kMachineCount / 3);
   simulator.run_for(400s);
   simulator.get_network().heal();
   expect_only_missed_writes_repaired({});
@@ -179,6 +183,25 @@ TEST_F(ChurnTest, SecondFailureDuringRebuildWritesNothingTwice) {
   const uint64_t second_lost_bytes = fail_disk(1);
   ASSERT_LT(get_written_bytes(), first_lost_bytes * 2 / 3);
   expect_rebuilt_once(first_lost_bytes + second_lost_bytes);
+}
+
+TEST_F(ChurnTest, TwoMachinesThatAreBrieflySilentDuringRebuildMoveNothing) {
+  partition_first_nodes(2);
+  simulator.run_for(1500ms);
+  const uint64_t lost_bytes = count_held_bytes(filled_holders, find_disk_id(2, 0));
+  set_faults(2, {.is_missing = true});
+  broken_disks = {find_disk_id(2, 0)};
+  simulator.run_for(2500ms);
+  ASSERT_EQ(simulator.get_event_count("controller.disk_failed"), 1);
+  ASSERT_GE(simulator.get_event_count("controller.disk_suspect"), 4);
+  simulator.get_network().heal();
+  expect_rebuilt_once(lost_bytes);
+  EXPECT_EQ(simulator.get_event_count("repair.grace_skipped"), 0);
+}
+
+TEST_F(ChurnTest, ThreeSilentMachinesGetUnderTenSecondsOfTheirGracePeriod) {
+  partition_first_nodes(3);
+  EXPECT_TRUE(simulator.run_until([this] { return get_written_bytes() > 0; }, 10s));
 }
 
 TEST_F(ChurnTest, DiskThatReturnsDuringRebuildCausesNoExtraWrites) {

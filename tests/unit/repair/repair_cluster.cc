@@ -30,8 +30,9 @@ struct RepairCluster::Leader {
 };
 
 struct RepairCluster::Node {
-  explicit Node(Runtime& runtime) : server(runtime, {}) {}
+  Node(Runtime& runtime, uint32_t machine_id) : machine(machine_id), server(runtime, {}) {}
 
+  uint32_t machine;
   Semaphore link{1};
   RpcServer server;
 };
@@ -51,7 +52,8 @@ RepairCluster::RepairCluster(uint32_t machine_count, uint32_t disks_per_machine,
 RepairCluster::~RepairCluster() { leader_process_.crash(); }
 
 void RepairCluster::add_node(uint32_t machine) {
-  Node& node = *nodes_.emplace_back(std::make_unique<Node>(simulator_.add_process(fmt::format("node{}", machine))));
+  Node& node =
+      *nodes_.emplace_back(std::make_unique<Node>(simulator_.add_process(fmt::format("node{}", machine)), machine));
   node.server.add_handler(kReconcile, [this, &node](auto request) -> Task<Result<Message<wire::ReconcileResponse>>> {
     co_return Message<wire::ReconcileResponse>{co_await reconcile(node, std::move(request.body))};
   });
@@ -222,14 +224,15 @@ std::map<RingPosition, FragmentSet> RepairCluster::list_fragments(const Range& r
 }
 
 Task<wire::ReconcileResponse> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request) {
-  task_starts_.push_back({simulator_.get_time(), request.traffic_class()});
   const Range range = *from_wire(request.range());
   wire::ReconcileResponse response;
   FragmentSet complete;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     complete[index] = is_reachable(disks_.at(range.layout[index]).entry);
   }
-  for (const auto& [position, available] : list_fragments(range, response)) {
+  const std::map<RingPosition, FragmentSet> chunks = list_fragments(range, response);
+  task_starts_.push_back({simulator_.get_time(), request.traffic_class(), node.machine, range, chunks.size()});
+  for (const auto& [position, available] : chunks) {
     if (available.count() < kDataFragmentCount) {
       response.add_unrecoverable_chunks()->set_position(position);
       continue;

@@ -28,6 +28,9 @@ class RepairCluster {
   struct TaskStart {
     Duration time;
     wire::TrafficClass traffic_class;
+    uint32_t machine;
+    Range range;
+    size_t chunk_count;
   };
 
   // Disk IDs run from 1, machine by machine. Returns once the first map exists.

@@ -101,6 +101,59 @@ TEST(RepairTest, RangesThatLostMoreStartFirst) {
   }
 }
 
+TEST(RepairTest, LastFragmentOfARangeKeepsThePriorityOfTheFirst) {
+  RepairCluster cluster(16, 1, kSmallMap);
+  cluster.write_chunks(1000);
+  cluster.get_disk(3).is_full = true;  // A task with this target completes only its other fragment.
+  for (const uint32_t id : {1, 2}) cluster.fail_disk(id);
+  expect_full_recovery(cluster);
+  std::map<RingPosition, wire::TrafficClass> first_classes;
+  size_t urgent_repeat_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    const auto [entry, is_first] = first_classes.emplace(start.range.first, start.traffic_class);
+    EXPECT_EQ(start.traffic_class, entry->second);
+    if (!is_first && entry->second == wire::TRAFFIC_REPAIR_2_LOST) ++urgent_repeat_count;
+  }
+  EXPECT_GT(urgent_repeat_count, 0);
+}
+
+TEST(RepairTest, RangesThatLostSeveralFragmentsAreSharedEquallyByTheMachines) {
+  RepairCluster cluster(24, 1, kSmallMap);
+  cluster.write_chunks(2000);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  expect_full_recovery(cluster);
+  std::map<uint32_t, size_t> chunk_counts;
+  size_t total_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    if (start.traffic_class == wire::TRAFFIC_REPAIR_1_LOST) continue;
+    chunk_counts[start.machine] += start.chunk_count;
+    total_count += start.chunk_count;
+  }
+  for (const auto& [machine, count] : chunk_counts) EXPECT_LE(count, 1.2 * total_count / 21) << "machine=" << machine;
+}
+
+TEST(RepairTest, NewLeaderThatChoosesAnotherExecutorFencesTheFormerOne) {
+  RepairCluster cluster(24, 1, kSmallMap);
+  cluster.write_chunks(3000);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  Simulator& simulator = cluster.get_simulator();
+  // The new leader then sees other backlogs than the former one did.
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("repair.move_committed") > 0; }, 60s));
+  const uint64_t written_count = cluster.count_written_fragments();
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.count_written_fragments() > written_count + 1500; }, 60s));
+  cluster.restart_leader();
+  expect_full_recovery(cluster);
+  std::map<RingPosition, RepairCluster::TaskStart> previous_starts;
+  size_t change_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    const auto previous = std::exchange(previous_starts.emplace(start.range.first, start).first->second, start);
+    if (previous.machine == start.machine) continue;
+    ++change_count;
+    EXPECT_GT(start.range.version, previous.range.version);
+  }
+  EXPECT_GT(change_count, 0);
+}
+
 TEST(RepairTest, SecondFailureAndLeaderCrashWriteNoFragmentTwice) {
   RepairCluster cluster(24, 2, kSmallMap);
   cluster.write_chunks(8000);
