@@ -9,7 +9,7 @@ namespace {
 
 // The time that nodes may need to find the leader again, during which their silence means nothing.
 constexpr Duration kReconnectPeriod = 3s;
-// A slow disk is silent when its generation, which advances every few seconds, has stood still this long.
+// A slow disk is silent when its generation, which advances every few seconds, has not advanced for this long.
 constexpr Duration kStallTimeout = 10s;
 // A shorter silence moves nothing, even in a range that is too degraded for the grace period.
 constexpr Duration kBriefSilenceLimit = 5s;

@@ -1,7 +1,7 @@
 // Turns heartbeats, probes and their absence into suspicion and failure.
 //
 // Invariants:
-// - Silence is measured in observed time, which stands still while this controller is paused or has no lease, and
+// - Silence is measured in observed time, which does not advance while this controller is paused or has no lease, and
 //   starts at zero in each term. So the controller's own outage is never evidence against a disk.
 // - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
 // - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
@@ -36,7 +36,7 @@ class FailureDetector {
   void record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration);
   void record_refusal(const std::string& address, const std::string& cause);
 
-  // The nodes whose last heartbeat was refused a moment ago, by address.
+  // The nodes whose last heartbeat was refused within suspect_timeout, by address.
   const std::map<std::string, Refusal>& get_refusals() const { return refusals_; }
   Duration get_observed_time() const { return observed_time_; }
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.

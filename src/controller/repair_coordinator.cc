@@ -52,7 +52,7 @@ Task<Result<>> RepairCoordinator::run() {
     queue_.get_dispatch_event().reset();
     std::vector<RepairDispatch> tasks = queue_.start_tasks();
     for (const RepairDispatch& task : tasks) scanner_.note_layout(queue_.find_item(task.first)->range);
-    update_episode();
+    update_repair_period();
     context_.placement.flush();
     CO_RETURN_IF_ERROR(co_await context_.store.sync());
     for (RepairDispatch& task : tasks) scope.spawn(run_task(std::move(task)));
@@ -73,7 +73,7 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
       co_return;
     }
     const uint64_t written_bytes = std::max(counted_bytes, reply->body.written_bytes());
-    episode_.written_bytes += written_bytes - std::exchange(counted_bytes, written_bytes);
+    period_.written_bytes += written_bytes - std::exchange(counted_bytes, written_bytes);
     if (!reply->body.is_running()) {
       queue_.finish_task(task, std::move(reply->body));
       co_return;
@@ -138,20 +138,20 @@ void RepairCoordinator::report_damage(const google::protobuf::RepeatedPtrField<w
   damage_log_.flush();
 }
 
-void RepairCoordinator::update_episode() {
+void RepairCoordinator::update_repair_period() {
   const RepairTotals& totals = queue_.get_totals();
   const int64_t busy_count = count_phase(totals, RepairPhase::kPlanning) + count_phase(totals, RepairPhase::kQueued) +
                              count_phase(totals, RepairPhase::kRunning) + count_phase(totals, RepairPhase::kDelayed);
   const int64_t waiting_count = totals.scrub_count + totals.held_count;
   const TimePoint now = context_.runtime.now();
-  if (!episode_.is_active && busy_count > count_phase(totals, RepairPhase::kPlanning) + waiting_count) {
-    episode_ = {.is_active = true, .start_time = now};
-  } else if (episode_.is_active && busy_count <= waiting_count) {
-    episode_.is_active = false;
-    episode_.end_time = now;
-    context_.runtime.get_logger().log(episode_.written_bytes == 0 ? spdlog::level::debug : spdlog::level::info,
-                                      "repair_finished written_bytes={} seconds={:.3f}", episode_.written_bytes,
-                                      to_seconds(now - episode_.start_time));
+  if (!period_.is_active && busy_count > count_phase(totals, RepairPhase::kPlanning) + waiting_count) {
+    period_ = {.is_active = true, .start_time = now};
+  } else if (period_.is_active && busy_count <= waiting_count) {
+    period_.is_active = false;
+    period_.end_time = now;
+    context_.runtime.get_logger().log(period_.written_bytes == 0 ? spdlog::level::debug : spdlog::level::info,
+                                      "repair_finished written_bytes={} seconds={:.3f}", period_.written_bytes,
+                                      to_seconds(now - period_.start_time));
   }
 }
 
@@ -174,22 +174,22 @@ PlacementSummary RepairCoordinator::get_summary() const {
 nlohmann::json RepairCoordinator::describe_progress() const {
   const RepairTotals& totals = queue_.get_totals();
   const double elapsed_seconds =
-      to_seconds((episode_.is_active ? context_.runtime.now() : episode_.end_time) - episode_.start_time);
-  const auto written_bytes = static_cast<double>(episode_.written_bytes);
+      to_seconds((period_.is_active ? context_.runtime.now() : period_.end_time) - period_.start_time);
+  const auto written_bytes = static_cast<double>(period_.written_bytes);
   const auto remaining_bytes = static_cast<double>(totals.remaining_bytes);
   const double rate = elapsed_seconds > 0 ? written_bytes / elapsed_seconds : 0;
-  const double done_bytes = episode_.is_active ? written_bytes : 0;
+  const double done_bytes = period_.is_active ? written_bytes : 0;
 
   nlohmann::json by_lost_count = nlohmann::json::object();
   for (size_t count = 1; count <= kFragmentCount; ++count) {
     if (totals.by_lost_count[count] != 0) by_lost_count[std::to_string(count)] = totals.by_lost_count[count];
   }
   nlohmann::json eta_seconds;
-  if (episode_.is_active && rate > 0) eta_seconds = remaining_bytes / rate;
+  if (period_.is_active && rate > 0) eta_seconds = remaining_bytes / rate;
   const bool is_waiting = totals.degraded_count != 0 || totals.remaining_bytes != 0 || !scanner_.is_current();
-  return {{"state", episode_.is_active ? "repairing" : (is_waiting ? "waiting" : "idle")},
+  return {{"state", period_.is_active ? "repairing" : (is_waiting ? "waiting" : "idle")},
           {"progress", remaining_bytes == 0 ? 1.0 : done_bytes / (done_bytes + remaining_bytes)},
-          {"written_bytes", episode_.written_bytes},
+          {"written_bytes", period_.written_bytes},
           {"remaining_bytes", totals.remaining_bytes},
           {"bytes_per_second", rate},
           {"elapsed_seconds", elapsed_seconds},

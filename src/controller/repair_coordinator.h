@@ -27,7 +27,7 @@ class RepairCoordinator {
 
  private:
   // A period in which tasks are planned, queued or running.
-  struct Episode {
+  struct RepairPeriod {
     bool is_active = false;
     TimePoint start_time;
     TimePoint end_time;
@@ -37,7 +37,7 @@ class RepairCoordinator {
   Task<> run_planning();
   Task<> run_scrub();
   Task<> run_task(RepairDispatch task);
-  void update_episode();
+  void update_repair_period();
 
   const PlacementContext& context_;
   DamageLog damage_log_;
@@ -48,7 +48,7 @@ class RepairCoordinator {
   Rebalancer rebalancer_;
   stored::ScrubCursor scrub_cursor_;
   TimePoint replan_time_;
-  Episode episode_;
+  RepairPeriod period_;
 };
 
 }  // namespace strew

@@ -157,7 +157,7 @@ bool RepairQueue::derive_state(RepairItem& item) {
          item.planned_copies.any();
 }
 
-// Forgets the targets whose reason has ended, or that can no longer take the fragment.
+// Discards the targets whose reason has ended, or that can no longer take the fragment.
 void RepairQueue::prune_targets(RepairItem& item) {
   for (bool has_pruned = item.targets != Layout{}; std::exchange(has_pruned, false);) {
     std::array<MachineId, kFragmentCount> machines{};
@@ -207,7 +207,7 @@ void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& asses
   const FragmentSet targets = planned | (assessment.moving & assessment.reachable);
   const FragmentSet damaged = item.damage.fragments & assessment.reachable;
   FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
-  // The controller cannot see a partition between that node and the sources, so the other members take turns.
+  // The controller cannot see a partition between that node and the sources, so the other members run it in rotation.
   if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
   const auto get_disk = [&](size_t index) -> const DiskEntry& {
     return context_.disks.get_disk(planned[index] ? item.targets[index] : item.range.layout[index]);

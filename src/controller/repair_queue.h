@@ -3,7 +3,7 @@
 //
 // Invariants:
 // - After the first map, every change to a range goes through this class, so an item's range equals the map's.
-// - A planned target is in memory only, and is forgotten when its reason ends. It is recorded when its task starts.
+// - A planned target is in memory only, and is discarded when its reason ends. It is recorded when its task starts.
 // - A task starts only when no task of a higher priority waits for a node.
 // - A range keeps its priority until it is fully redundant, so its last fragment does not wait for less urgent ranges.
 // - A damage record stays until a task that started after its report has completed the fragments that it names.
@@ -46,7 +46,7 @@ struct RepairItem {
   bool is_known_empty = false;
   Layout targets{};
   FragmentSet planned_copies;  // The target is the rebalancer's. It is dropped as soon as the range needs repair.
-  FragmentSet full;            // The disk in the layout has no room.
+  FragmentSet full;            // The disk in the layout has no free space.
   FragmentSet unplaceable;     // The last plan found no target.
   bool is_short_of_space = false;
   // The last task met a chunk with fewer than 8 fragments while a disk was unreachable, so nothing is committed.

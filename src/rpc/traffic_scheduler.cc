@@ -149,7 +149,7 @@ void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete
 
 void TrafficScheduler::account_served_bytes(Priority priority, size_t size) {
   if (priority == Priority::kClient) estimator_.record_client_bytes(size);
-  // The limit forgets a shortfall from a time when the priority had no work. One client request can be many times
+  // The limit discards a shortfall from a time when the priority had no work. One client request can be many times
   // larger than a disk's window, and must count in full.
   const double max_credit_bytes =
       2 * kFloorDelayWindows * static_cast<double>(get_window_bytes()) + static_cast<double>(size);
