@@ -38,3 +38,5 @@
 | A new leader gave each running repair a new task ID, and the node ran the old task beside the new one for 15 s. A small rebuild wrote 1.57 bytes per byte lost. | `test_leader_killed_during_rebuild_*` on real processes; the simulated case had shown 1.00 | A new task cancels the older one of its range. |
 | A leader on a rolled-back etcd gave an erased disk the ID of its predecessor, before any heartbeat revealed the rollback. The disk took writes under that ID, and kept them as surplus fragments when the restored etcd gave it a new one. | Simulation, space check: seed 3069391 at commit 377ae47, 1 of 96,000 | A new term registers no disk until enough machines have checked the control version. |
 | A leader on a rolled-back etcd registered a node whose disk was rolled back too, and whose detection had not been committed. The node then advanced its generation, so the restored etcd saw no rollback. A chunk stayed at 11 fragments with health `ok` until a scrub. | Simulation, verifier: seed 4072773 at commit 45a3256, 1 of 113,286 | A new term registers no node until enough machines have checked the control version. |
+| With one disk failed, two machines that were silent for 30 ms started moves: 1.15 to 1.17 bytes written per byte lost. Repair itself caused the silence, by granting a piece to every peer at once on slow links. | The priority test of `test_churn.py` | Silence overrides the grace period only after 5 s, and an overdue link probe is repeated ([churn](churn.md)). |
+| The last fragment of an urgent stripe waited for most of the less urgent ones. | The same test | A range keeps its priority, the least loaded target runs its task, and writes precede reads ([churn](churn.md)). |

@@ -15,23 +15,62 @@ memory. Three failed:
 | Priority, first run | When the last chunk that lacked 3 was whole, only 7 of 245 that lacked 2 still waited. | **Not diagnosed.** The test kept no time series then, so one late chunk, a wrong order and a stalled test process cannot be told apart. It now prints the series. |
 | Priority, second run | The order was right (230 of 250), but 1.17 bytes were written per byte lost. | Four machines were falsely silent for 0.03 to 1.3 s. Two of them and the failed disk made 3 lost fragments, so 180 moves skipped the grace period and 131 fragments were copied. |
 
-The false silence came 2 s after the first repair reads. The likely cause is the throttle: one 64 KiB segment from each of
-23 peers occupies such a link for 2.9 s. The throttled tests now use 1 MiB/s and a `suspect_timeout` of 8 s, with the same
-bounds. The rule itself is unchanged: with one disk failed, two machines that are silent for 30 ms start moves that their
-return does not cancel.
+The tests were then eased to 1 MiB/s and a `suspect_timeout` of 8 s, and the priority test still failed 3 of 4 runs: when
+the last chunk that lacked 2 was whole, 79, 32, 18 and 33% of those that lacked 1 still waited, against a bound of 50%. With
+the changes below, the tests have their first conditions again.
 
-## Open: the last fragment of an urgent stripe can be late
+## Why an urgent stripe finished late
 
-Four priority runs with those settings. Each figure is the share of the next less urgent chunks that was still incomplete.
+The guess was that its last fragment waited in a FIFO link behind less urgent reads. That was wrong: in the link model, an
+urgent write on links saturated by less urgent reads took 1.0 s, against 0.5 s for its bytes alone. A temporary log of each
+repair write, with its node, class and duration, showed three other causes in one run at 1 MiB/s.
 
-| Run | None lacks 3 | All that lacked 3 are whole | None lacks 2 | All that lacked 2 are whole | Time between the last two |
-|---|---|---|---|---|---|
-| 1 | 97% | 97% | 81% | 79% | 0.8 s |
-| 2 | 95% | 80% | 82% | 32% | 11.4 s |
-| 3 | 98% | 97% | 83% | 18% | 15.5 s |
-| 4 | 94% | 94% | 70% | 33% | 8.5 s |
+| Cause | Evidence | Change |
+|---|---|---|
+| The priority dropped | A task of the first failure finished in the 0.5 s between the next failure and its plan. The commit left the range with one lost fragment fewer, and the rest came 51 to 79 s later. One such chunk decides the test. | Rebuilt fragments count for the priority until the range is fully redundant. |
+| Urgent work was uneven | The target that runs a task, and so receives its 8 reads, was chosen by hash. Nodes had 8 to 21 urgent chunks, and finished them between 38 and 73 s after the failure. The early ones went on to less urgent work. | The target with the fewest queued and running bytes of that priority or higher runs the task. |
+| A write queued behind reads | A fragment for another machine took up to 20.6 s, behind the responses of the same class that its sender had been asked for. | The sender serves requests before responses, as the receiver already did. |
 
-By what a chunk lacks at the moment, the order holds in every run. The test has the simulator's stricter bound, 50% when
-the last chunk is whole, and runs 2 to 4 fail it. In runs 2 and 3, one chunk that had got its first fragment makes most of
-the delay. The untested guess is that its second fragment, which goes to another machine, waits in that machine's FIFO
-link behind up to 24 MiB of less urgent reads. The bound has not been changed.
+The changes were measured together on real processes; the unit tests show each by itself.
+
+The first change is a trade-off: a range that now lacks 2 competes equally with those that lack 3. Only ranges with a task
+that completed some of their fragments do so. Putting them first in their new class was not built, because the running tasks
+of that class hold the slots, and share a node's reads equally.
+
+A choice by load is not repeatable, so a new leader can pick another node while the old one still runs the task. A range with
+several incomplete moves therefore gets a new version when it is resumed, and the fence refuses the old task's writes.
+
+## Why machines were falsely silent
+
+A link piece that is overdue gives back its share of the window, so that a stalled peer does not stall the others. The timeout
+starts at 25 ms, and one piece takes 125 ms on two links of 0.5 MiB/s. So at the start of a repair every piece was overdue,
+and every peer got a grant at once, possibly of a size that was learned on a faster link. Heartbeats waited behind all of them.
+
+Work on an idle link begins with a probe. An overdue probe now resets the window, doubles the timeout and is repeated, so that
+one piece is granted at a time until the timeout fits. The slowest heartbeat in the link model, with 21 machines:
+
+| Link | Before | After | Link use before, after |
+|---|---|---|---|
+| 0.5 MiB/s | 1.54 s | 0.55 s | 84%, 84% |
+| 0.5 MiB/s, after writes on a fast link | 1.66 s | 0.47 s | 86%, 83% |
+| 1 MiB/s | 0.53 s | 0.26 s | 82%, 85% |
+
+Not built: a longer timeout for probes, which would stall a fast link whenever a probe meets a paused peer, and a limit on
+overdue bytes, which the peers of a lost rack would exhaust. A link that becomes slow between two probes is not covered.
+
+## Brief silence
+
+Whatever its cause, a silence of 30 ms must not move data. A disk now counts toward the 3 lost fragments that override the grace
+period after it has been marked silent for 5 s, which is 7 s after its machine's last answer. Health and priorities still count
+it at once. The price is that a range with 3 unavailable fragments waits 5 s longer for the moves of its silent disks. Failed disks
+do not wait.
+
+Reverting a recorded move when its source returns was not built. Writers already use the target, so the way back is a second
+move, with its own fence and copies.
+
+## Review of task replacement
+
+`cancel_replaced_jobs` had two faults, both fixed: a replaced task also counted as expired, and a request with an invalid range
+cancelled the running task before it was refused. Two limits remain, and neither writes a fragment twice. While a deposed leader
+still polls, the two leaders' tasks of a range restart each other. A superseded task whose successor runs on another node
+keeps reading until its first refused write, or for 15 s.
