@@ -1,9 +1,9 @@
 """P1, P4, P5 and the documented availability: which requests must fail, which may fail, and what status must say."""
 
-from tests.acceptance.record import WRITE_COMMANDS
+from tests.acceptance.record import FAULT_ROLES, WRITE_COMMANDS
 
 WRITE_QUORUM = 10
-# A takeover may close connections this long after the fault that caused it.
+# A takeover ends, and has closed connections, this long after the fault that caused it.
 TAKEOVER_SECONDS = 10
 # The gateway's timeouts are 20 s and 25 s.
 REPLY_TIMEOUT_SECONDS = 35
@@ -83,6 +83,8 @@ def check_recovery(record, report):
 
 
 def check_health(record, report):
+    report.figures.update(f"samples without a fault, health {sample.health}" for sample in record.samples
+                          if not record.find_faults(sample.start - TAKEOVER_SECONDS, sample.end, *FAULT_ROLES))
     for start, end, stopped_count, running_count in record.list_stopped_intervals():
         forbidden = ("ok", "degraded") if running_count < WRITE_QUORUM else ("ok",)
         for sample in record.samples:
@@ -97,9 +99,12 @@ def check_reply_times(record, report):
         if seconds > REPLY_TIMEOUT_SECONDS and not any(
                 fault.target == request.gateway for fault in record.find_faults(request.start, request.end, "gateway")):
             report.add_violation("reply after the gateway's timeout", request)
-        # The latency targets assume idle processors, so they are reported and not judged.
-        if seconds > 0.1 and not record.histories[request.history].origin:
-            faults = record.find_faults(request.start, request.end, "node", "gateway", "controller", "etcd")
-            if len(faults) <= 1:
-                name = f"longest request (s) with {f'{faults[0].role} {faults[0].kind}' if faults else 'no fault'}"
-                report.figures[name] = max(report.figures[name], round(seconds, 2))
+        if seconds < 0.1 or record.histories[request.history].origin:
+            continue
+        # The 100 ms target assumes idle processors and an idle client, so it is reported and not judged.
+        faults = record.find_faults(request.start, request.end, *FAULT_ROLES)
+        if len(faults) <= 1 and all(fault.target != request.gateway for fault in faults):
+            name = f"longest request (s) with {f'{faults[0].role} {faults[0].kind}' if faults else 'no fault'}"
+            report.figures[name] = max(report.figures[name], round(seconds, 2))
+            if seconds > TAKEOVER_SECONDS:
+                report.add_violation("stall of over 10 s with at most one fault", f"{request} with {faults}")

@@ -11,8 +11,9 @@ BASIC_FIGURES = (
     "faults of gateway", "faults of controller", "faults of etcd", "writes acknowledged with exactly 10 machines",
     "reads with 4 machines stopped", "writes refused with ENOSPC")
 FULL_FIGURES = (
-    *BASIC_FIGURES, "acknowledged snapshot delete", "drained disks", "single disk rebuilds", "double disk failures",
-    "isolated pauses", "rebuilds that read less than Reed-Solomon", "writes without any controller")
+    *BASIC_FIGURES, "acknowledged snapshot delete", "drained disks", "two or more single disk rebuilds",
+    "double disk failures", "isolated pauses", "rebuilds that read less than Reed-Solomon",
+    "writes without any controller")
 
 
 def count_requests(record, report):
@@ -56,6 +57,7 @@ def count_background_work(record, report):
             copied_bytes.update({disk["id"]: disk["repair_written_bytes"] - counters.get(disk["id"], 0)
                                  for disk in sample.disks if disk["id"] not in initial_ids})
     report.figures["MiB copied to added disks"] = copied_bytes.total() >> 20
+    report.figures["two or more single disk rebuilds"] = int(report.figures["single disk rebuilds"] >= 2)
     report.figures["drained disks"] = len(
         {disk["id"] for sample in record.samples for disk in sample.disks if disk["state"] == "drained"})
 

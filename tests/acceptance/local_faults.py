@@ -53,7 +53,9 @@ class FaultInjector:
             transitions[0] = measure_seconds(self.cluster.kill_processes, names)
             for name in names if kind == "erase" else ():
                 for path in (self.cluster.directory / name).glob("disk*"):
-                    path.unlink()
+                    size_bytes = path.stat().st_size
+                    os.truncate(path, 0)
+                    os.truncate(path, size_bytes)
             yield
             transitions[1] = measure_seconds(self.cluster.start_processes, names)
 
@@ -117,7 +119,8 @@ class FaultInjector:
             if disk["state"] in ("failed", "drained"):
                 wait_until(lambda: self.cluster.try_command("disk", "remove", disk["id"]).returncode == 0
                            or disk["id"] not in self.cluster.get_disks(), f"disk {disk['id']} is removed")
-                self.cluster.inject_fault(disk["path"], "resume")
-                if sum(other["machine"] == disk["machine"] and other["state"] == "up"
-                       for other in self.cluster.get_disks().values()) < self.cluster.shape.disks_per_machine:
+                siblings = [other for other in self.cluster.get_disks().values() if other["machine"] == disk["machine"]]
+                if all(other["path"] != disk["path"] for other in siblings):  # An erased disk returns at its path.
+                    os.truncate(disk["path"], 0)
+                if sum(other["state"] == "up" for other in siblings) < self.cluster.shape.disks_per_machine:
                     self.change_membership("local", "add-disk", self.cluster.directory, disk["machine"])

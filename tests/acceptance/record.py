@@ -8,6 +8,7 @@ from types import SimpleNamespace
 # The time of a fault is known only this exactly.
 FAULT_MARGIN_SECONDS = 1
 WRITE_COMMANDS = ("write", "trim", "zero")
+FAULT_ROLES = ("node", "gateway", "controller", "etcd")
 STOPPING_KINDS = ("kill", "power_loss", "pause", "erase", "isolation")
 DESTRUCTIVE_KINDS = ("erase", "disk_fail", "disk_corrupt")
 

@@ -28,7 +28,8 @@ async def record_sample(session):
             return None
     disks, repair, volumes, status = replies
     session.append_event("sample", start=start, end=session.get_time(), health=status["health"],
-                         problems=status["problems"][:3], rebalance_state=repair["rebalance_state"],
+                         problems=status["problems"][:3], repair_state=repair["state"],
+                         rebalance_state=repair["rebalance_state"],
                          disks=[{field: disk[field] for field in DISK_FIELDS} for disk in disks],
                          stored_bytes={volume["name"]: volume["stored_bytes"] for volume in volumes})
     return status["health"]
@@ -100,7 +101,7 @@ def main():
     parser.add_argument("--config", required=True)
     parser.add_argument("--gateway", action="append", required=True, metavar="NAME=HOST:PORT", help="at least two")
     parser.add_argument("--duration", type=float, default=math.inf, help="seconds of load")
-    parser.add_argument("--scale", type=int, default=48, help="MiB; the live data is about 20 times as much")
+    parser.add_argument("--scale", type=int, default=48, help="MiB; the live data is about 33 times as much")
     parser.add_argument("--rescan", action="store_true", help="only read all volumes again, and extend the record")
     arguments = parser.parse_args()
     gateways = dict(gateway.split("=") for gateway in arguments.gateway)

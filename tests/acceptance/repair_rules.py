@@ -3,19 +3,18 @@
 import collections
 from dataclasses import dataclass
 
-from tests.acceptance.record import DESTRUCTIVE_KINDS
+from tests.acceptance.record import DESTRUCTIVE_KINDS, FAULT_ROLES
 
 REBUILD_TIMEOUT_SECONDS = 15 * 60
 # A disk's counters reach the controller with its next report.
 COUNTER_DELAY_SECONDS = 2
 MACHINE_GRACE_SECONDS = 300
 DISK_GRACE_SECONDS = 60
-ALL_ROLES = ("node", "gateway", "controller", "etcd", "operator")
 
 
 @dataclass
 class Episode:
-    """Disk faults in an otherwise healthy cluster, from the sample before them to one after health is `ok` again."""
+    """Disk faults in an otherwise healthy cluster, from the sample before them to one after their repair."""
     faults: list
     before: object
     restored: object
@@ -32,21 +31,24 @@ class Episode:
                    if any(fault.affects_disk(disk) for fault in self.faults))
 
 
-def find_restored_sample(record, fault):
+def find_restored_sample(record, fault, is_restored):
     detected = fault.end if fault.kind != "disk_fail" else next(
         (sample.start for sample in record.samples
          if any(disk["id"] == fault.disk_id and disk["state"] == "failed" for disk in sample.disks)), float("inf"))
-    return next((sample for sample in record.samples if sample.start >= detected and sample.health == "ok"), None)
+    return next((sample for sample in record.samples if sample.start >= detected and is_restored(sample)), None)
 
 
 def find_episodes(record, kind):
+    """Under load, health is often `degraded` for recent writes alone, so an episode ends with the repair instead."""
     for fault in record.faults:
-        if (fault.role, fault.kind) != ("node", kind) or not (restored := find_restored_sample(record, fault)):
+        restored = (fault.role, fault.kind) == ("node", kind) and find_restored_sample(
+            record, fault, lambda sample: sample.repair_state == "idle")
+        if not restored:
             continue
         before = next((sample for sample in reversed(record.samples) if sample.end < fault.start), None)
         after = next((sample for sample in record.samples if sample.start > restored.end + COUNTER_DELAY_SECONDS), None)
         if before and after and before.rebalance_state == "idle":
-            faults = record.find_faults(before.start, after.end, *ALL_ROLES)
+            faults = record.find_faults(before.start, after.end, "operator", *FAULT_ROLES)
             if faults[0] is fault and all((other.role, other.kind) == ("node", kind) for other in faults):
                 yield Episode(faults, before, restored, after)
 
@@ -54,7 +56,7 @@ def find_episodes(record, kind):
 def check_rebuild_times(record, report):
     for fault in record.faults:
         if fault.kind == "disk_fail":
-            restored = find_restored_sample(record, fault)
+            restored = find_restored_sample(record, fault, lambda sample: sample.health == "ok")
             if not restored or restored.end - fault.start > REBUILD_TIMEOUT_SECONDS:
                 report.add_violation("P6 redundancy did not return in 15 minutes", fault)
 

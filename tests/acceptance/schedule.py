@@ -92,6 +92,7 @@ def run_full_schedule(injector, random_seconds):
     measure_disk_faults(injector, "fail", 1, 0)
     add_machines(injector, 3)
     hold_faults(injector, 8, injector.kill_processes(choose("gateway", 1)))
+    hold_faults(injector, 12, injector.pause_processes(choose("gateway", 1)))
     measure_disk_faults(injector, "pause", 1, 20)
     measure_disk_faults(injector, "fail", 1, 0)
     measure_disk_faults(injector, "fail", 2, 0.7)

@@ -25,7 +25,8 @@ def make_sample(start, health="ok", failed_id=None, written=(), read=()):
     disks = [dict(id=index, machine=f"n{index}", state="failed" if index == failed_id else "up", weight=1,
                   used_bytes=110, repair_written_bytes=dict(written).get(index, 0),
                   repair_read_bytes=dict(read).get(index, 0)) for index in range(1, 13)]
-    return "sample", dict(start=start, end=start, health=health, rebalance_state="idle", disks=disks, stored_bytes={})
+    return "sample", dict(start=start, end=start, health=health, repair_state="idle", rebalance_state="idle",
+                          disks=disks, stored_bytes={})
 
 
 def stop_machines(count):
@@ -91,6 +92,7 @@ def test_snapshot_rules(expected, command_start, first_clone, second_clone):
     ("within the tolerated", 2, make_request("read", 10, 11, result="closed")),
     ("without a valid reply", 5, make_request("read", 10, 11, result="malformed")),
     ("after the gateway's timeout", 3, make_request("write", 10, 50, result="ENOSPC")),
+    ("stall", 1, make_request("read", 10, 21)),
     ("", 2, make_sample(50, "degraded")), ("status hides", 1, make_sample(50)),
     ("status hides", 3, make_sample(50, "degraded")),
 ])

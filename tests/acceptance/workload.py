@@ -61,7 +61,7 @@ def define_histories(scale_mib):
         History("sectors", "sectors", 64, unit_bytes=512),
         History("mixed", "mixed", scale_mib * BLOCKS_PER_MIB),
         History("aging", "aging", 6 * scale_mib * BLOCKS_PER_MIB),
-        History("cold", "cold", 6 * scale_mib * BLOCKS_PER_MIB))}
+        History("cold", "cold", 20 * scale_mib * BLOCKS_PER_MIB))}
 
 
 def create_clients(session, histories, is_stopped):
