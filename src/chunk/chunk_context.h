@@ -16,7 +16,7 @@ struct ChunkContext {
         settings(client_settings),
         monitor(runtime, view, settings),
         reporter(runtime, controller, settings),
-        deleter(runtime, rpc, view, settings) {}
+        deleter(runtime, rpc, view, monitor, settings) {}
 
   Runtime& runtime;
   RpcClient& rpc;

@@ -51,7 +51,10 @@ Task<bool> ChunkDeleter::send_batch(DiskId disk, const std::vector<ChunkId>& chu
     if (attempt > 0) co_await sleep_for(kRetryDelay);
     const wire::DiskInfo* info = view_.find_disk(disk);
     if (info == nullptr || info->state() == wire::DISK_FAILED) break;
-    if (co_await rpc_.call(kDeleteChunks, info->address(), request, {.channel = Channel::kBulk})) co_return true;
+    const auto reply = co_await rpc_.call(kDeleteChunks, info->address(), request, {.channel = Channel::kBulk});
+    if (!reply) continue;
+    monitor_.record_used_bytes(disk, reply->body.used_bytes());
+    co_return true;
   }
   co_return false;
 }

@@ -6,16 +6,16 @@
 
 #include <deque>
 
-#include "chunk/chunk_client_settings.h"
-#include "chunk/cluster_view.h"
+#include "chunk/disk_monitor.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
 
 class ChunkDeleter {
  public:
-  ChunkDeleter(Runtime& runtime, RpcClient& rpc, const ClusterView& view, const ChunkClientSettings& settings)
-      : runtime_(runtime), rpc_(rpc), view_(view), settings_(settings), tasks_(runtime) {}
+  ChunkDeleter(Runtime& runtime, RpcClient& rpc, const ClusterView& view, DiskMonitor& monitor,
+               const ChunkClientSettings& settings)
+      : runtime_(runtime), rpc_(rpc), view_(view), monitor_(monitor), settings_(settings), tasks_(runtime) {}
 
   // Sends the delete to the layout and the former homes of the chunk's range.
   void delete_chunk(const ChunkId& id);
@@ -36,6 +36,7 @@ class ChunkDeleter {
   Runtime& runtime_;
   RpcClient& rpc_;
   const ClusterView& view_;
+  DiskMonitor& monitor_;
   const ChunkClientSettings& settings_;
   absl::flat_hash_map<DiskId, std::vector<ChunkId>> queues_;  // A disk has an entry while its drain_queue runs.
   absl::flat_hash_set<VolumeSerial> recent_serials_;

@@ -115,7 +115,10 @@ uint64_t Catalog::append(const CatalogRecord& record) {
     ++batch_count_;
     batch_added_.notify_all();
   }
-  for (const DiskExtent& extent : state_.apply(record)) batches_.back().freed_extents.push_back(extent);
+  for (const DiskExtent& extent : state_.apply(record)) {
+    batches_.back().freed_extents.push_back(extent);
+    releasing_sector_count_ += extent.sector_count;
+  }
   return batch_count_;
 }
 
@@ -138,6 +141,7 @@ Task<Result<>> Catalog::write_log() {
     CO_RETURN_IF_ERROR(co_await append_commit(io_, log_, {&payload, 1}, wire::TRAFFIC_CLIENT));
     log_record_bytes_ += payload.size();
     allocator_.release(batch.freed_extents);
+    releasing_sector_count_ -= count_sectors(batch.freed_extents);
     ++durable_batch_count_;
     progress_made_.notify_all();
   }

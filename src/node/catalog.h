@@ -41,6 +41,8 @@ class Catalog {
   ExtentAllocator& get_allocator() { return allocator_; }
   uint64_t get_capacity_bytes() const { return areas_.data.sector_count * kSectorBytes; }
   uint64_t get_free_bytes() const { return allocator_.get_free_sector_count() * kSectorBytes; }
+  // The bytes that become free once the records so far are durable.
+  uint64_t get_releasing_bytes() const { return releasing_sector_count_ * kSectorBytes; }
   // Whether a checkpoint would still fit in its slot with one more such record.
   bool has_capacity_for_fragment() const;
   bool has_capacity_for_fence() const;
@@ -69,6 +71,7 @@ class Catalog {
   size_t log_slot_ = 0;
   uint64_t log_record_bytes_ = 0;
   std::deque<Batch> batches_;  // Not yet being written.
+  uint64_t releasing_sector_count_ = 0;
   uint64_t batch_count_ = 0;
   uint64_t durable_batch_count_ = 0;
   Condition batch_added_;

@@ -50,10 +50,13 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
   co_return response;
 }
 
-Task<Result<Message<wire::Empty>>> DiskService::delete_chunks(Message<wire::DeleteChunksRequest> request) {
+Task<Result<Message<wire::DeleteChunksResponse>>> DiskService::delete_chunks(
+    Message<wire::DeleteChunksRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
   for (const wire::ChunkId& id : request.body.chunks()) disk->get_fragments().delete_chunk(from_wire(id));
-  co_return Message<wire::Empty>{};
+  Message<wire::DeleteChunksResponse> response;
+  response.body.set_used_bytes(disk->get_fragments().get_used_bytes());
+  co_return response;
 }
 
 Task<Result<Message<wire::FenceRangeResponse>>> DiskService::fence_range(Message<wire::FenceRangeRequest> request) {

@@ -34,7 +34,9 @@ class FragmentStore {
   // not wait for the device.
   Task<> sweep(std::function<bool(const ChunkId&)> is_garbage);
 
-  uint64_t get_used_bytes() const { return catalog_.get_capacity_bytes() - catalog_.get_free_bytes(); }
+  uint64_t get_used_bytes() const {
+    return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();
+  }
   uint64_t get_repair_read_bytes() const { return repair_read_bytes_; }
   uint64_t get_repair_written_bytes() const { return repair_written_bytes_; }
 

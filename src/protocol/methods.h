@@ -11,7 +11,7 @@ namespace strew {
 // Node.
 inline constexpr Method<wire::WriteFragmentRequest, wire::WriteFragmentResponse> kWriteFragment{100};
 inline constexpr Method<wire::ReadFragmentRequest, wire::Empty> kReadFragment{101};
-inline constexpr Method<wire::DeleteChunksRequest, wire::Empty> kDeleteChunks{102};
+inline constexpr Method<wire::DeleteChunksRequest, wire::DeleteChunksResponse> kDeleteChunks{102};
 inline constexpr Method<wire::FenceRangeRequest, wire::FenceRangeResponse> kFenceRange{103};
 inline constexpr Method<wire::DropFragmentsRequest, wire::Empty> kDropFragments{104};
 inline constexpr Method<wire::MeasureRangesRequest, wire::MeasureRangesResponse> kMeasureRanges{105};

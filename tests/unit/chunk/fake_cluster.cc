@@ -85,12 +85,14 @@ Task<Result<Message<wire::Empty>>> FakeNode::read_fragment(Message<wire::ReadFra
   co_return response;
 }
 
-Task<Result<Message<wire::Empty>>> FakeNode::delete_chunks(Message<wire::DeleteChunksRequest> request) {
+Task<Result<Message<wire::DeleteChunksResponse>>> FakeNode::delete_chunks(Message<wire::DeleteChunksRequest> request) {
   ++delete_request_count;
   for (const wire::ChunkId& id : request.body.chunks()) {
     std::erase_if(fragments, [&](const auto& entry) { return entry.first.first == from_wire(id); });
   }
-  co_return Message<wire::Empty>();
+  Message<wire::DeleteChunksResponse> response;
+  response.body.set_used_bytes(used_bytes);
+  co_return response;
 }
 
 FakeCluster::FakeCluster(size_t node_count, uint32_t range_count, ChunkClientSettings settings)
