@@ -5,6 +5,7 @@
 namespace strew {
 namespace {
 
+constexpr uint64_t kMinChunksPerPass = 1;
 // A round ends at a volume whose score is below this share of the first one's.
 constexpr double kMinRelativeScore = 0.8;
 // A volume without victims is examined again when min_score has fallen to this share.
@@ -65,8 +66,8 @@ Selection GarbageCollector::select_chunks(Volume& volume, double min_score) {
       may_change = true;
     }
   });
-  Selection selection =
-      select_best_candidates(std::move(candidates), context_.settings.chunk_blocks, index.get_extent_count());
+  Selection selection = select_victims(std::move(candidates), kMinChunksPerPass, context_.settings.chunk_blocks,
+                                       index.get_extent_count());
   history.examination.reset();
   if (selection.victims.empty() && !may_change) {
     history.examination = {volume.get_chunk_change_count(), index.get_live_blocks(), min_score};

@@ -1,5 +1,7 @@
 #include "volume/relocation.h"
 
+#include "volume/extent_group.h"
+
 namespace strew {
 namespace {
 
@@ -7,40 +9,21 @@ constexpr size_t kMaxConcurrentReads = 16;
 // Dead blocks up to this many between live ones are read too, which saves a request.
 constexpr uint32_t kMaxReadGapBlocks = 16;
 
-// Requires disjoint extents of one chunk, in chunk order.
-Task<> read_adjacent_extents(Volume& volume, std::span<LiveExtent> extents) {
-  const Extent& first = extents.front().extent;
-  const Extent& last = extents.back().extent;
-  const uint32_t block_count = last.chunk_offset + last.blocks.get_count() - first.chunk_offset;
+Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
+  const Extent covering = get_covering_extent(group);
   const Result<BufferChain> pieces = co_await volume.get_context().services.chunks.read_chunk(
-      first.chunk, first.chunk_offset, block_count, wire::TRAFFIC_GC);
+      covering.chunk, covering.chunk_offset, covering.blocks.get_count(), wire::TRAFFIC_GC);
   if (!pieces) co_return;
-  auto piece = pieces->begin();
-  uint64_t piece_offset = first.chunk_offset * kBlockBytes;
-  for (LiveExtent& live : extents) {
-    uint64_t offset = live.extent.chunk_offset * kBlockBytes;
-    const uint64_t end_offset = offset + live.extent.blocks.get_count() * kBlockBytes;
-    for (; offset < end_offset; offset += live.data.back().size()) {
-      while (piece_offset + piece->size() <= offset) piece_offset += (piece++)->size();
-      live.data.push_back(
-          piece->slice(offset - piece_offset, std::min(end_offset, piece_offset + piece->size()) - offset));
-    }
-  }
+  distribute_covering_data(group, *pieces, [](LiveExtent& live, BufferChain data) { live.data = std::move(data); });
 }
 
 }  // namespace
 
 Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live) {
   TaskScope reads(volume.get_runtime());
-  for (size_t first = 0, end = 1; first < live.size(); ++end) {
-    const Extent& last = live[end - 1].extent;
-    if (end < live.size() && live[end].extent.chunk == last.chunk &&
-        live[end].extent.chunk_offset <= last.chunk_offset + last.blocks.get_count() + kMaxReadGapBlocks) {
-      continue;
-    }
+  for (const std::span<LiveExtent> group : group_adjacent_parts(live, kMaxReadGapBlocks)) {
     co_await reads.join(kMaxConcurrentReads - 1);
-    reads.spawn(read_adjacent_extents(volume, live.subspan(first, end - first)));
-    first = end;
+    reads.spawn(read_group(volume, group));
   }
   co_await reads.join();
 }

@@ -12,6 +12,7 @@ namespace {
 // volume. The second limit also bounds the share of the index scan in the work.
 constexpr double kMinSavingPerMergedBlock = 0.75;
 constexpr double kMinSavingPerVolumeBlock = 0.075;
+constexpr uint64_t kMinChunksPerMerge = 4;
 // Unused bandwidth accumulates for this long, which covers GC's polling interval.
 constexpr Duration kMaxBurst = 1s;
 
@@ -89,7 +90,7 @@ std::vector<ChunkUsage> ShortChunkMerger::find_victims(Volume& volume) {
   });
   std::ranges::sort(victims, {}, [](const ChunkUsage& usage) { return usage.chunk.id.get_serial(); });
   victims = select_merged_chunks(std::move(victims), code, settings.chunk_blocks,
-                                 get_max_pass_blocks(settings.chunk_blocks, index.get_extent_count()),
+                                 get_pass_blocks(kMinChunksPerMerge, settings.chunk_blocks, index.get_extent_count()),
                                  index.get_stored_blocks());
   round.next_serial = victims.empty() ? round.end_serial : victims.back().chunk.id.get_serial() + 1;
   if (victims.empty()) return {};

@@ -16,6 +16,7 @@ constexpr Duration kFailureDelay = 500ms;
 constexpr double kThresholdStep = 0.02;
 // Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
 // doubles the delay before that pass.
+constexpr uint64_t kMinChunksPerCompaction = 4;
 constexpr size_t kMinVictimCount = 4;
 constexpr uint32_t kMaxHalvingCount = 16;
 constexpr Duration kMaxCompactionDelay = 30s;
@@ -148,14 +149,15 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
       !context.services.chunks.check_writable(wire::TRAFFIC_GC)) {
     co_return {};
   }
-  std::vector<ChunkUsage> candidates;
+  std::vector<Candidate> candidates;
   for (const auto& [serial, entry] : volume.get_shared_chunks().get_retained().get_entries()) {
     if (!entry.is_index && !entry.is_cloned && get_utilization(entry.usage) <= threshold) {
-      candidates.push_back(entry.usage);
+      candidates.push_back({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
     }
   }
-  std::vector<ChunkUsage> victims =
-      select_victims(std::move(candidates), threshold, context.settings.chunk_blocks, watch.max_extent_count);
+  std::vector<ChunkUsage> victims = select_victims(std::move(candidates), kMinChunksPerCompaction,
+                                                   context.settings.chunk_blocks, watch.max_extent_count)
+                                        .victims;
   if (victims.empty()) {
     watch.examined_threshold = threshold;
     co_return {};

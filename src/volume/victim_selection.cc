@@ -6,7 +6,6 @@
 namespace strew {
 namespace {
 
-constexpr uint64_t kMinChunksPerPass = 4;
 constexpr uint64_t kScannedExtentsPerMovedBlock = 16;
 constexpr uint64_t kScannedExtentsPerSavedBlock = 256;
 // A pass takes at least this share of the candidates, which bounds the cost of sorting them.
@@ -64,27 +63,14 @@ double get_collection_threshold(double free_fraction) {
                     kMaxCollectionThreshold);
 }
 
-uint64_t get_max_pass_blocks(uint32_t chunk_blocks, uint64_t extent_count) {
-  return std::max(kMinChunksPerPass * chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
+uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count) {
+  return std::max(min_chunk_count * chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
 }
 
-std::vector<ChunkUsage> select_victims(std::vector<ChunkUsage> candidates, double threshold, uint32_t chunk_blocks,
-                                       uint64_t extent_count) {
-  std::ranges::stable_sort(candidates, {}, get_utilization);
-  const uint64_t max_blocks = get_max_pass_blocks(chunk_blocks, extent_count);
-  size_t count = 0;
-  for (uint64_t live_blocks = 0; count < candidates.size(); ++count) {
-    live_blocks += candidates[count].live_blocks;
-    if (get_utilization(candidates[count]) > threshold || live_blocks > max_blocks) break;
-  }
-  candidates.resize(count);
-  if (!is_worthwhile(candidates, chunk_blocks, extent_count)) return {};
-  return candidates;
-}
-
-Selection select_best_candidates(std::vector<Candidate> candidates, uint32_t chunk_blocks, uint64_t extent_count) {
+Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+                         uint64_t extent_count) {
   std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
-  const uint64_t min_blocks = std::max<uint64_t>(chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
+  const uint64_t min_blocks = get_pass_blocks(min_chunk_count, chunk_blocks, extent_count);
   Selection selection;
   uint64_t live_blocks = 0;
   for (const Candidate& candidate : candidates) {

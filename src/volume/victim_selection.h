@@ -32,12 +32,8 @@ double get_min_score(double free_fraction);
 // The utilization at which that ratio is 1 for an old chunk.
 double get_collection_threshold(double free_fraction);
 
-// The live blocks that one pass over an index of extent_count extents may move.
-uint64_t get_max_pass_blocks(uint32_t chunk_blocks, uint64_t extent_count);
-
-// Returns the emptiest chunks up to the threshold, or none if rewriting them would save too little.
-std::vector<ChunkUsage> select_victims(std::vector<ChunkUsage> candidates, double threshold, uint32_t chunk_blocks,
-                                       uint64_t extent_count);
+// The live blocks that one pass aims to move. It scans an index of extent_count extents, so they grow with that.
+uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count);
 
 struct Candidate {
   ChunkUsage usage;
@@ -50,9 +46,10 @@ struct Selection {
   bool has_more = false;  // Further candidates were left for a later pass.
 };
 
-// Returns the best candidates of a volume, or none if rewriting them would save too little. A pass scans the whole
-// index, so both the work that it does and the saving that it needs grow with extent_count.
-Selection select_best_candidates(std::vector<Candidate> candidates, uint32_t chunk_blocks, uint64_t extent_count);
+// Returns the best candidates of a volume, which hold get_pass_blocks live blocks if there are enough. Returns none if
+// rewriting them would save too little for the scan of the index.
+Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+                         uint64_t extent_count);
 
 // Estimates when each chunk of a volume was written, from samples that thin out with their age.
 class ChunkTimeline {

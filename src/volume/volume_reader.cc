@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/extent_group.h"
+
 namespace strew {
 namespace {
 
@@ -47,22 +49,14 @@ struct StoredPart {
   Result<BufferChain>* data;
 };
 
-uint32_t get_end_offset(const Extent& extent) { return extent.chunk_offset + extent.blocks.get_count(); }
-
-// Reads parts of one chunk, which are in offset order, with one request.
-Task<> read_neighbors(Volume& volume, std::span<const StoredPart> parts, TimePoint deadline) {
-  Extent whole = parts.front().extent;
-  whole.blocks.end = whole.blocks.first + get_end_offset(parts.back().extent) - whole.chunk_offset;
-  const Result<BufferChain> data = co_await read_extent(volume, whole);
-  volume.get_runtime().count_event("volume.extents_read_together", parts.size());
-  for (const auto& [extent, part_data] : parts) {
-    if (data) {
-      *part_data = slice_chain(*data, (extent.chunk_offset - whole.chunk_offset) * kBlockBytes,
-                               extent.blocks.get_count() * kBlockBytes);
-    } else {
-      *part_data = co_await read_source(volume, extent, deadline);
-    }
+Task<> read_group(Volume& volume, std::span<StoredPart> group, TimePoint deadline) {
+  const Result<BufferChain> pieces = co_await read_extent(volume, get_covering_extent(group));
+  volume.get_runtime().count_event("volume.extents_read_together", group.size());
+  if (pieces) {
+    distribute_covering_data(group, *pieces, [](StoredPart& part, BufferChain data) { *part.data = std::move(data); });
+    co_return;
   }
+  for (const StoredPart& part : group) *part.data = co_await read_source(volume, part.extent, deadline);
 }
 
 Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
@@ -84,15 +78,10 @@ Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, Tim
   std::ranges::sort(stored, {}, [](const StoredPart& part) {
     return std::pair(part.extent.chunk.id.get_serial(), part.extent.chunk_offset);
   });
-  for (size_t first = 0, end = 1; first < stored.size(); ++end) {
-    if (end < stored.size() && stored[end].extent.chunk == stored[first].extent.chunk &&
-        stored[end].extent.chunk_offset <= get_end_offset(stored[end - 1].extent) + kMaxGapBlocks) {
-      continue;
-    }
+  for (const std::span<StoredPart> group : group_adjacent_parts(std::span(stored), kMaxGapBlocks)) {
     co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn(end == first + 1 ? read_part(stored[first].extent, *stored[first].data)
-                                 : read_neighbors(volume, std::span(stored).subspan(first, end - first), deadline));
-    first = end;
+    reads.spawn(group.size() == 1 ? read_part(group.front().extent, *group.front().data)
+                                  : read_group(volume, group, deadline));
   }
   co_await reads.join();
   BufferChain data;

@@ -9,26 +9,26 @@ Chunk make_chunk(uint32_t sequence, uint16_t block_count) {
   return {.id = {.epoch = 1, .sequence = sequence}, .block_count = block_count};
 }
 
-Candidate make_candidate(uint32_t sequence, uint32_t live_blocks, double age_weight = 1) {
-  const ChunkUsage usage{make_chunk(sequence, 1024), live_blocks};
+Candidate make_candidate(uint32_t sequence, uint32_t live_blocks, double age_weight = 1, uint16_t block_count = 1024) {
+  const ChunkUsage usage{make_chunk(sequence, block_count), live_blocks};
   return {usage, get_score(usage, age_weight)};
 }
 
 TEST(VictimSelectionTest, TakesTheEmptiestChunksAndNeverRewritesALoneShortChunk) {
-  const std::vector<ChunkUsage> usages{
-      {make_chunk(1, 1024), 900}, {make_chunk(2, 1024), 100}, {make_chunk(3, 1024), 400}};
-  const std::vector<ChunkUsage> victims = select_victims(usages, 0.5, 1024, 0);
+  const std::vector candidates{make_candidate(1, 900), make_candidate(2, 500), make_candidate(3, 600)};
+  const std::vector<ChunkUsage> victims = select_victims(candidates, 1, 1024, 0).victims;
   ASSERT_EQ(victims.size(), 2);
   EXPECT_EQ(victims[0].chunk, make_chunk(2, 1024));
-  EXPECT_THAT(select_victims({{make_chunk(4, 1), 1}}, 0.95, 1024, 0), testing::IsEmpty());
-  EXPECT_EQ(select_victims({{make_chunk(4, 1), 1}, {make_chunk(5, 1), 1}}, 0.25, 1024, 0).size(), 2);
+  EXPECT_EQ(select_victims(candidates, 4, 1024, 0).victims.size(), 3);
+  EXPECT_THAT(select_victims({make_candidate(4, 1, 1, 1)}, 1, 1024, 0).victims, testing::IsEmpty());
+  EXPECT_EQ(select_victims({make_candidate(4, 1, 1, 1), make_candidate(5, 1, 1, 1)}, 1, 1024, 0).victims.size(), 2);
 }
 
 TEST(VictimSelectionTest, PrefersAnOldChunkToAYoungOneThatIsSlightlyEmptier) {
-  const Selection selection = select_best_candidates(
+  const Selection selection = select_victims(
       {make_candidate(1, 500, get_age_weight(10, 1000)), make_candidate(2, 600, get_age_weight(1000, 1000)),
        make_candidate(3, 700, get_age_weight(1000, 1000))},
-      1024, 0);
+      1, 1024, 0);
   ASSERT_EQ(selection.victims.size(), 2);
   EXPECT_EQ(selection.victims[0].chunk.id.sequence, 2);
   EXPECT_EQ(selection.victims[1].chunk.id.sequence, 3);
@@ -36,8 +36,8 @@ TEST(VictimSelectionTest, PrefersAnOldChunkToAYoungOneThatIsSlightlyEmptier) {
 }
 
 TEST(VictimSelectionTest, DoesNotScanALargeIndexForASmallSaving) {
-  EXPECT_THAT(select_best_candidates({make_candidate(1, 100)}, 1024, 10'000'000).victims, testing::IsEmpty());
-  EXPECT_EQ(select_best_candidates({make_candidate(1, 100)}, 1024, 10'000).victims.size(), 1);
+  EXPECT_THAT(select_victims({make_candidate(1, 100)}, 1, 1024, 10'000'000).victims, testing::IsEmpty());
+  EXPECT_EQ(select_victims({make_candidate(1, 100)}, 1, 1024, 10'000).victims.size(), 1);
 }
 
 TEST(VictimSelectionTest, ReclaimRatioHasNoStep) {
