@@ -16,6 +16,9 @@ constexpr size_t kComparedRangeCountWhenFull = 24;
 constexpr double kNearlyFullFreeFraction = 0.05;
 constexpr size_t kMaxSampleCount = 64;
 constexpr size_t kMaxScannedRangeCount = 1024;
+// Less free space on a disk counts for less than its share. GC aims for a share, but flushes and its own steps take
+// space in whole fragments before they free any, and on a small disk that share holds too few of them.
+constexpr double kAmpleFreeBytes = 16 * kFragmentSpaceBytes;
 constexpr Duration kPredictionLifetime = 100ms;
 
 }  // namespace
@@ -165,7 +168,8 @@ double PositionChooser::compute_free_fraction() {
     if (disk.state() != wire::DISK_UP || disk.capacity_bytes() <= reserved_bytes) continue;
     const auto used_bytes = static_cast<double>(context_.monitor.estimate_used_bytes(disk, now));
     const double open_bytes = static_cast<double>(disk.capacity_bytes() - reserved_bytes) * open_fraction;
-    fills.push_back(std::min(1.0, used_bytes / open_bytes));
+    const double free_bytes = std::max(0.0, open_bytes - used_bytes);
+    fills.push_back(1 - free_bytes / open_bytes * std::min(1.0, free_bytes / kAmpleFreeBytes));
   }
   if (fills.empty()) return 1;
   const auto fullest_count = static_cast<ptrdiff_t>(divide_rounding_up(fills.size(), 4));

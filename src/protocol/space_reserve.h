@@ -9,12 +9,15 @@
 
 namespace strew {
 
+// The space of a full fragment with its checksums and its share of the catalog.
+inline constexpr uint64_t kFragmentSpaceBytes = kMiB / 2 + 32 * kKiB;
+
 // Journals may use the last byte. The shares are small, because checksums, indexes, journals and the disk's metadata
 // already take 2 to 3%, and each further percent adds 5% to GC's work on a cluster that is 80% full. A small disk
 // reserves a number of full fragments instead.
 inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass traffic_class) {
   const auto get_reserve = [&](uint64_t per_mille, uint64_t fragment_count) {
-    return std::max(capacity_bytes / 1000 * per_mille, fragment_count * (kMiB / 2 + 32 * kKiB));
+    return std::max(capacity_bytes / 1000 * per_mille, fragment_count * kFragmentSpaceBytes);
   };
   switch (traffic_class) {
     case wire::TRAFFIC_REPAIR_3_LOST:
@@ -27,6 +30,12 @@ inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass t
     default:
       return get_reserve(30, 10);
   }
+}
+
+// The space above the clients' reserve that a repair of stripes with one lost fragment leaves to the writes in flight,
+// for as long as GC frees more (FragmentStore::wait_for_collection).
+inline uint64_t get_write_headroom_bytes(uint64_t capacity_bytes) {
+  return std::clamp(capacity_bytes / 200, 6 * kFragmentSpaceBytes, 64 * kMiB);
 }
 
 }  // namespace strew

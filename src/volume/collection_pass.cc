@@ -10,9 +10,6 @@
 namespace strew {
 namespace {
 
-// The blocks of a step are in memory together, and are sorted by address.
-constexpr uint64_t kChunksPerStep = 2;
-
 // Writes one chunk, and moves to it the blocks that are still where they were read from.
 Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved) {
   BufferChain data;

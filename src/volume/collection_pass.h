@@ -17,6 +17,9 @@ struct LockedVolume {
 
 class CollectionPass {
  public:
+  // The blocks of a step are in memory together, and are sorted by address.
+  static constexpr uint64_t kChunksPerStep = 2;
+
   struct Step {
     std::vector<ChunkId> emptied_chunks;
     double saved_blocks = 0;  // Negative if a victim is only begun.

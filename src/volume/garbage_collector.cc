@@ -1,6 +1,7 @@
 #include "volume/garbage_collector.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace strew {
 namespace {
@@ -14,7 +15,11 @@ constexpr double kReexaminationRatio = 0.8;
 constexpr double kIdleAgingBlocksPerSecond = 4096;
 constexpr double kIdleReclaimBlocksPerSecond = 16384;
 constexpr double kFullClusterSpeedup = 8;
-constexpr double kMinToleratedBacklogChunks = 16;
+// The lower bounds of the terms of get_space_budget_blocks.
+constexpr double kMinBudgetFreeFraction = 0.01;
+constexpr double kMinBudgetStoredChunks = 320;
+constexpr double kMinBudgetChunks = 4;
+constexpr size_t kMaxConcurrentSteps = 8;
 // These keep the ranking and the index scans to a few percent of a core.
 constexpr Duration kRoundDurationPerItem = 5us;
 constexpr Duration kPassDurationPerExtent = 50us;
@@ -23,6 +28,12 @@ constexpr Duration kIdleInterval = 50ms;
 constexpr Duration kRelaxedInterval = 500ms;
 constexpr Duration kMaxWait = 1s;
 constexpr Duration kRetryDelay = 3s;
+
+// Rises without a step from 0, where the free space matches the victims' score, to kFullClusterSpeedup with none free.
+double get_idle_factor(double reclaim_ratio) {
+  const double shortfall = std::max(reclaim_ratio - 1, 0.0);
+  return shortfall + (kFullClusterSpeedup - 1) * std::pow(shortfall, 4);
+}
 
 }  // namespace
 
@@ -98,6 +109,15 @@ Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
   co_return proposals;
 }
 
+// Half of this gateway's share of the free space. It bounds both the backlog, which is space that writes have taken
+// ahead of GC, and the chunks of the steps in flight, which take space before they free any.
+double GarbageCollector::get_space_budget_blocks() const {
+  const double chunk_blocks = context_.settings.chunk_blocks;
+  const double free_fraction = std::max(context_.services.chunks.get_free_fraction(), kMinBudgetFreeFraction);
+  const double stored_blocks = std::max(static_cast<double>(stored_blocks_), kMinBudgetStoredChunks * chunk_blocks);
+  return std::max(free_fraction * stored_blocks / 2, kMinBudgetChunks * chunk_blocks);
+}
+
 // Returns false at the deadline, and once the pass, if any, is finished.
 Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoint deadline,
                                             const CollectionPass* pass) {
@@ -106,13 +126,11 @@ Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoin
     const TimePoint now = context_.services.runtime.now();
     const double free_fraction = context_.services.chunks.get_free_fraction();
     const double ratio = get_reclaim_ratio(selection.score, free_fraction);
-    const double idle_factor = free_fraction == 0 ? kFullClusterSpeedup : std::max(ratio - 1, is_sparse ? 1.0 : 0.0);
-    context_.pacer.set_pace(
-        {.reclaim_ratio = ratio,
-         .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,
-         .tolerated_backlog_blocks = std::max(kMinToleratedBacklogChunks * context_.settings.chunk_blocks,
-                                              free_fraction * static_cast<double>(stored_blocks_) / 2)},
-        now);
+    const double idle_factor = std::max(get_idle_factor(ratio), is_sparse ? 1.0 : 0.0);
+    context_.pacer.set_pace({.reclaim_ratio = ratio,
+                             .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,
+                             .tolerated_backlog_blocks = get_space_budget_blocks()},
+                            now);
     if (context_.pacer.is_collection_due()) co_return true;
     if (now >= deadline) break;
     co_await sleep_for(kPollInterval);
@@ -124,7 +142,7 @@ void GarbageCollector::defer_chunk(const ChunkId& id) {
   histories_[id.volume].retry_times[id.get_serial()] = context_.services.runtime.now() + kRetryDelay;
 }
 
-Task<> GarbageCollector::run_step(CollectionPass::Step step, Semaphore::Permit /*permit*/) {
+Task<> GarbageCollector::run_step(CollectionPass::Step step) {
   context_.pacer.begin_collection(step.saved_blocks);
   for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
   co_await step.task;
@@ -153,8 +171,10 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
   const TimePoint deadline = context_.services.runtime.now() + kMaxWait +
                              kPassDurationPerExtent * volume->get_state().get_index().get_extent_count();
   while (co_await wait_until_due(selection, deadline, &*pass)) {
-    Semaphore::Permit permit = co_await step_slots_.acquire();
-    steps.spawn(run_step(pass->take_step(), std::move(permit)));
+    const double step_blocks = CollectionPass::kChunksPerStep * context_.settings.chunk_blocks;
+    co_await steps.join(std::min(static_cast<size_t>(get_space_budget_blocks() / step_blocks), kMaxConcurrentSteps) -
+                        1);
+    steps.spawn(run_step(pass->take_step()));
   }
 }
 
@@ -184,16 +204,17 @@ Duration GarbageCollector::get_round_duration() const { return kRoundDurationPer
 
 Task<> GarbageCollector::run() {
   Runtime& runtime = context_.services.runtime;
-  TaskScope tasks(runtime);
-  tasks.spawn(merge_short_chunks());
+  TaskScope steps(runtime);
+  TaskScope merges(runtime);
+  merges.spawn(merge_short_chunks());
   while (true) {
     const std::vector<Proposal> proposals = co_await rank_volumes();
     const TimePoint end_time = runtime.now() + get_round_duration();
     if (proposals.empty()) {
       context_.pacer.set_pace({}, runtime.now());
-      const bool has_room =
+      const bool has_ample_space =
           get_collection_threshold(context_.services.chunks.get_free_fraction()) == kMinCollectionThreshold;
-      co_await sleep_for(has_room ? kRelaxedInterval : kIdleInterval);
+      co_await sleep_for(has_ample_space ? kRelaxedInterval : kIdleInterval);
     }
     double first_score = 0;
     for (const auto& [weak_volume, selection] : proposals) {
@@ -203,7 +224,7 @@ Task<> GarbageCollector::run() {
       const std::shared_ptr<Volume> volume = weak_volume.lock();
       if (volume == nullptr || !can_collect(*volume)) continue;
       first_score = std::max(first_score, selection.score);
-      co_await run_pass(volume, selection, tasks);
+      co_await run_pass(volume, selection, steps);
     }
     co_await sleep_until(std::max(end_time, runtime.now() + (first_score > 0 ? Duration() : kPollInterval)));
   }

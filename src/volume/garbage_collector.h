@@ -41,11 +41,12 @@ class GarbageCollector {
   bool can_collect(Volume& volume) const;
   Selection select_chunks(Volume& volume, double min_score);
   Task<std::vector<Proposal>> rank_volumes();
+  double get_space_budget_blocks() const;
   Task<bool> wait_until_due(const Selection& selection, TimePoint deadline, const CollectionPass* pass);
   Task<Result<CollectionPass>> start_pass(std::shared_ptr<Volume> volume, std::vector<ChunkUsage> victims,
                                           bool can_leave_remainder);
   Task<> run_pass(std::shared_ptr<Volume> volume, const Selection& selection, TaskScope& steps);
-  Task<> run_step(CollectionPass::Step step, Semaphore::Permit permit);
+  Task<> run_step(CollectionPass::Step step);
   void defer_chunk(const ChunkId& id);
   Task<> merge_short_chunks();
   Duration get_round_duration() const;
@@ -58,7 +59,6 @@ class GarbageCollector {
   size_t examined_count_ = 0;  // Volumes and chunks of the last round.
   TimePoint start_time_ = context_.services.runtime.now();
   ShortChunkMerger merger_{context_};
-  Semaphore step_slots_{8};
 };
 
 }  // namespace strew
