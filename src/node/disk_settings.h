@@ -16,6 +16,9 @@ struct DiskSettings {
   // A rollback by less than this may go undetected.
   Duration generation_interval = 3s;
 
+  // On a nearly full disk, a repair write waits this long for GC before it takes space that client writes need.
+  Duration max_collection_wait = 3s;
+
   Duration tombstone_lifetime = 120s;
   size_t max_tombstone_count = 65'536;
   int max_listing_count = 4096;  // Chunks in one reply of FenceRange, and slices in one reply of RecoverLane.

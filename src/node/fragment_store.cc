@@ -10,6 +10,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kFragmentsPerStep = 8192;  // Between two yields.
+constexpr Duration kCollectionPollInterval = 10ms;
 
 bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
   return traffic_class == wire::TRAFFIC_REPAIR_3_LOST || traffic_class == wire::TRAFFIC_REPAIR_2_LOST ||
@@ -83,6 +84,7 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
   if (is_repair || !get_index().find(key)) {
+    if (request.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) co_await wait_for_collection();
     CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
     CO_RETURN_IF_ERROR(co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class()));
     if (auto refusal = find_refusal(request)) {
@@ -122,6 +124,24 @@ std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
   if (!tombstones_.get_ids().contains(id)) return std::nullopt;
   io_.get_runtime().count_event("fragments.write_of_deleted_chunk");
   return make_error(ErrorCode::kConflict, "chunk {}/{}/{} was deleted", id.volume, id.epoch, id.sequence);
+}
+
+// Repair is faster than GC, and its reserve is smaller than that of clients, so it would stop their writes until GC had
+// caught up. A wait without any delete shows that there is no garbage, and repair then uses its reserve at full speed.
+Task<> FragmentStore::wait_for_collection() {
+  const uint64_t capacity_bytes = catalog_.get_capacity_bytes();
+  const uint64_t min_free_bytes =
+      get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) + get_write_headroom_bytes(capacity_bytes);
+  const auto should_wait = [&] {
+    return catalog_.get_free_bytes() < min_free_bytes && deleted_count_ != deleted_count_at_timeout_;
+  };
+  if (!should_wait()) co_return;
+  Runtime& runtime = io_.get_runtime();
+  runtime.count_event("fragments.repair_waited_for_gc");
+  const uint64_t initial_deleted_count = deleted_count_;
+  const TimePoint deadline = runtime.now() + settings_.max_collection_wait;
+  while (should_wait() && runtime.now() < deadline) co_await sleep_for(kCollectionPollInterval);
+  if (runtime.now() >= deadline && deleted_count_ == initial_deleted_count) deleted_count_at_timeout_ = deleted_count_;
 }
 
 Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
@@ -185,6 +205,7 @@ void FragmentStore::delete_chunk(const ChunkId& id) {
     return entry.chunk_id == id;
   });
   for (const FragmentKey& key : keys) catalog_.append(key);
+  deleted_count_ += keys.size();
 }
 
 Result<> FragmentStore::raise_fence(const Range& range) {

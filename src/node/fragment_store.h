@@ -43,6 +43,7 @@ class FragmentStore {
  private:
   // Returns the reply to a write that a fence or a tombstone refuses.
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
+  Task<> wait_for_collection();
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<Buffer>> read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);
@@ -56,6 +57,8 @@ class FragmentStore {
   const DiskSettings& settings_;
   TombstoneSet tombstones_;
   FenceMap vacated_;  // In memory only: durable fences for the whole ring would not fit the catalog of a small disk.
+  uint64_t deleted_count_ = 0;
+  std::optional<uint64_t> deleted_count_at_timeout_;  // Of the last wait_for_collection that saw no delete.
   uint64_t repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
 };
