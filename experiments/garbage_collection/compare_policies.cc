@@ -17,7 +17,8 @@ namespace {
 
 constexpr uint32_t kChunkBlocks = 1024;
 constexpr uint32_t kVolumeCount = 16;
-constexpr uint32_t kVolumeBlocks = 256 * kChunkBlocks;
+// With a power of two, the load generator would put the hottest blocks next to each other.
+constexpr uint32_t kVolumeBlocks = 259 * kChunkBlocks;
 constexpr uint32_t kBlockCount = kVolumeCount * kVolumeBlocks;
 constexpr size_t kMemtableBlocks = 32 * kChunkBlocks;
 constexpr double kUsedFraction = 0.98;  // Of the usable capacity. The rest is free space and checksums.
