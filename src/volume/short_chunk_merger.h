@@ -1,7 +1,7 @@
 // Chooses short chunks for GC to rewrite as full ones, which a rebuild reads fewer bytes for (journal/codes.md).
 //
-// This is optional work, so it is kept cheap: it waits until a chunk has outlived the data that is overwritten soon,
-// it stays within a bandwidth, and it leaves a volume alone whose short chunks are a negligible part of it.
+// This is optional work, so its cost is bounded: it waits until a chunk has outlived the data that is overwritten soon,
+// it stays within a bandwidth, and it skips a volume whose short chunks are a negligible part of it.
 #pragma once
 
 #include <map>

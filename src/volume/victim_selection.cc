@@ -21,7 +21,7 @@ double get_balanced_score(double free_fraction) {
   return std::pow(free_fraction / kFreeFractionAtUnitScore, 1 / kFreeFractionExponent);
 }
 
-bool is_worthwhile(std::span<const ChunkUsage> victims, uint32_t chunk_blocks, uint64_t extent_count) {
+bool has_sufficient_saving(std::span<const ChunkUsage> victims, uint32_t chunk_blocks, uint64_t extent_count) {
   uint64_t live_blocks = 0;
   uint64_t old_footprint = 0;
   for (const ChunkUsage& usage : victims) {
@@ -76,13 +76,13 @@ Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_c
   for (const Candidate& candidate : candidates) {
     selection.has_more = live_blocks >= min_blocks &&
                          selection.victims.size() * kCandidatesPerVictim >= candidates.size() &&
-                         is_worthwhile(selection.victims, chunk_blocks, extent_count);
+                         has_sufficient_saving(selection.victims, chunk_blocks, extent_count);
     if (selection.has_more) break;
     selection.victims.push_back(candidate.usage);
     selection.score += candidate.score * candidate.usage.live_blocks;
     live_blocks += candidate.usage.live_blocks;
   }
-  if (!is_worthwhile(selection.victims, chunk_blocks, extent_count)) return {};
+  if (!has_sufficient_saving(selection.victims, chunk_blocks, extent_count)) return {};
   selection.score /= static_cast<double>(live_blocks);
   return selection;
 }

@@ -10,7 +10,7 @@ constexpr double kToleratedJournalFill = 0.75;
 // The time between blocks halfway from the first delay to the limit. It is 400 MB/s.
 constexpr Duration kMidpointBlockInterval = 10us;
 constexpr double kMaxPressure = 0.99;
-// A shorter delay is not worth a timer. The following writes make up for it.
+// A shorter delay starts no timer. It is added to the delay of the following writes.
 constexpr Duration kMinDelay = 500us;
 constexpr Duration kMaxDelay = 250ms;
 

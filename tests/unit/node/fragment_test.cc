@@ -193,6 +193,28 @@ TEST_F(FragmentTest, FullDiskKeepsItsReservesAndRecoversAfterDeletes) {
   for (uint32_t index = 2; index <= sequence; index += 2) EXPECT_TRUE(check_fragment(make_chunk(index, 7)));
 }
 
+TEST_F(FragmentTest, RepairWaitsForGcOnlyWhileTheFullDiskSeesDeletes) {
+  uint32_t sequence = 0;
+  while (write_fragment(make_chunk(++sequence, 7))) continue;
+  const auto time_write = [&](wire::TrafficClass traffic_class) {
+    const Duration start_time = simulator.get_time();
+    EXPECT_TRUE(write_fragment(make_chunk(++sequence, 7), 1, traffic_class));
+    return simulator.get_time() - start_time;
+  };
+  const Duration max_wait = settings.disk.max_collection_wait;
+  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_2_LOST), max_wait / 10);
+  EXPECT_GT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait * 9 / 10);
+  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait / 10);
+  ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(1))));
+  EXPECT_GT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait * 9 / 10);
+}
+
+TEST_F(FragmentTest, DeleteReportsTheSpaceThatItFrees) {
+  const uint64_t used_bytes = write_fragment(make_chunk(1)).value().body.used_bytes();
+  ASSERT_TRUE(write_fragment(make_chunk(2)));
+  EXPECT_EQ(call(kDeleteChunks, make_delete(make_chunk(2))).value().body.used_bytes(), used_bytes);
+}
+
 TEST_F(FragmentTest, SweepDeletesOnlyUnreferencedChunks) {
   Chunk of_deleted_volume = make_chunk(9);
   of_deleted_volume.id.volume = VolumeId{4};
