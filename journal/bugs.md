@@ -40,3 +40,4 @@
 | A leader on a rolled-back etcd registered a node whose disk was rolled back too, and whose detection had not been committed. The node then advanced its generation, so the restored etcd saw no rollback. A chunk stayed at 11 fragments with health `ok` until a scrub. | Simulation, verifier: seed 4072773 at commit 45a3256, 1 of 113,286 | A new term registers no node until enough machines have checked the control version. |
 | With one disk failed, two machines that were silent for 30 ms started moves: 1.15 to 1.17 bytes written per byte lost. Repair itself caused the silence, by granting a piece to every peer at once on slow links. | The priority test of `test_churn.py` | Silence overrides the grace period only after 5 s, and an overdue link probe is repeated ([churn](churn.md)). |
 | The last fragment of an urgent stripe waited for most of the less urgent ones. | The same test | A range keeps its priority, the least loaded target runs its task, and writes precede reads ([churn](churn.md)). |
+| A takeover took intact slices of a newer format version for corrupt ones, ended the journal before them, and so would have discarded acknowledged writes during a rolling upgrade. | Review; no newer version exists; now `BatchOfANewerFormatLeavesTheJournalUndecided` | A disk with such a slice counts as silent. |

@@ -100,10 +100,16 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
     return make_corruption("fails its checksum");
   }
   wire::BatchHeader message;
-  if (!parse_message(header, message) || message.records_size() % kValuesPerRecord != 0) {
+  const bool is_parsed = parse_message(header, message);
+  if (message.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "batch {} of journal {} has format version {}, and this program reads version {}: upgrade it",
+                      sequence, journal, message.format_version(), kFormatVersion);
+  }
+  if (!is_parsed || message.format_version() != kFormatVersion || message.records_size() % kValuesPerRecord != 0) {
     return make_corruption("has a malformed header");
   }
-  if (message.format_version() != kFormatVersion) return make_corruption("has an unknown format version");
+
   if (JournalId{message.journal()} != journal || message.sequence() != sequence || message.commit() > sequence ||
       message.truncation() > message.commit()) {
     return make_corruption("belongs to another batch");

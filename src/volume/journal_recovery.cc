@@ -52,7 +52,15 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
       page = co_await services_.rpc.call(kRecoverLane, disk->address(), request,
                                          {.timeout = kPageTimeout, .channel = Channel::kBulk});
     }
-    if (!page || !add_page(member, index, *page)) {
+    const Result<> added = page ? add_page(member, index, *page) : Result<>();
+    if (has_error(added, ErrorCode::kInvalidArgument)) {
+      // The disk is no evidence from here on, because a decision without these slices would discard their writes.
+      services_.runtime.count_event("recovery.newer_format");
+      services_.runtime.get_logger().error("journal_format_unsupported cause=\"{}\"", added.error().message);
+      member.is_final = false;
+      co_return;
+    }
+    if (!page || !added) {
       const TimePoint now = services_.runtime.now();
       if (!has_error(page, ErrorCode::kIo) || disk->state() != wire::DISK_FAILED) last_plausible_time = now;
       const bool is_destroyed = now - last_plausible_time > kDestroyedDelay || (disk != nullptr && disk->is_removed());
@@ -94,11 +102,12 @@ Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
     }
     BatchSlices& batch = evidence_.batches[sequence];
     if (batch.is_decodable()) continue;
-    if (const Result<> added = batch.add_slice(JournalId{record_.id()}, sequence, slice_index, slice); !added) {
-      services_.runtime.count_event("recovery.corrupt_slice");
-      services_.runtime.get_logger().warn("corrupt_slice cause=\"{}\"", added.error().message);
-      if (batch.get_indexes().none()) evidence_.batches.erase(sequence);
-    }
+    Result<> added = batch.add_slice(JournalId{record_.id()}, sequence, slice_index, slice);
+    if (added) continue;
+    if (batch.get_indexes().none()) evidence_.batches.erase(sequence);
+    if (added.error().code != ErrorCode::kCorrupt) return added;
+    services_.runtime.count_event("recovery.corrupt_slice");
+    services_.runtime.get_logger().warn("corrupt_slice cause=\"{}\"", added.error().message);
   }
   return {};
 }

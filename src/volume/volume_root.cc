@@ -18,8 +18,14 @@ Buffer encode_root(wire::VolumeRoot root) {
 Result<wire::VolumeRoot> decode_root(Bytes bytes) {
   wire::VolumeRoot root;
   if (bytes.empty()) return root;
-  if (!parse_message(bytes, root) || root.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "the volume root is malformed or has an unknown format version");
+  const bool is_parsed = parse_message(bytes, root);
+  if (root.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the volume root has format version {}, and this program reads version {}: upgrade it",
+                      root.format_version(), kFormatVersion);
+  }
+  if (!is_parsed || root.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "a volume root of {} bytes is malformed", bytes.size());
   }
   for (const wire::VolumeRoot::Run& run : root.runs()) {
     ASSIGN_OR_RETURN(const Chunk chunk, from_wire(run.chunk()));

@@ -1,7 +1,11 @@
 // Takeovers with exact numbers of slices. The cluster has 12 disks, so every lane contains all of them.
 #include <gmock/gmock.h>
 
+#include <boost/endian/conversion.hpp>
+
+#include "erasure/checksum.h"
 #include "tests/simulation/session_fixture.h"
+#include "volume/format.pb.h"
 #include "volume/lane_set.h"
 
 namespace strew {
@@ -24,6 +28,26 @@ class TakeoverTest : public SessionFixture {
       simulator.get_network().partition(get_gateway(0), member.process);
   }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
+
+  // Crashes the owner, and appends make_slice(index) on the first member_count members of a lane as its next batch.
+  void append_after_crash(size_t member_count, const std::function<Buffer(size_t index)>& make_slice) {
+    wire::UpdateLanesRequest record_request;
+    record_request.set_journal(locate_volume(0).journal());
+    crash_gateway(0);
+    SimulatedProcess& admin = cluster.get_admin();
+    const wire::JournalRecord record =
+        admin.run(cluster.get_admin_controller().call(kUpdateLanes, record_request)).value();
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (size_t index = 0; index < member_count; ++index) {
+      wire::AppendSliceRequest request;
+      *request.mutable_target() = make_lane_target(record.id(), record.lanes(0), index);
+      request.set_sequence(simulator.get_event_count("journal.batch_sealed") + 1);
+      const auto is_target = [&](const nlohmann::json& disk) { return disk.at("id") == request.target().disk(); };
+      const std::string address = std::ranges::find_if(disks, is_target)->at("address");
+      ASSERT_TRUE(
+          admin.run(cluster.get_admin_rpc().call(kAppendSlice, address, request, {.payload = {make_slice(index)}})));
+    }
+  }
 };
 
 TEST_F(TakeoverTest, ErasedDisksDoNotCountAsAbsent) {
@@ -142,22 +166,24 @@ TEST_F(TakeoverTest, LaneAddedByAnUpdateThatTimedOutIsRetired) {
 
 // The node computes its own checksum on arrival, so only the recoverer can detect this corruption.
 TEST_F(TakeoverTest, SliceThatWasCorruptedBeforeItReachedTheDiskIsSkipped) {
-  wire::UpdateLanesRequest record_request;
-  record_request.set_journal(locate_volume(0).journal());
-  crash_gateway(0);
-  SimulatedProcess& admin = cluster.get_admin();
-  const wire::JournalRecord record =
-      admin.run(cluster.get_admin_controller().call(kUpdateLanes, record_request)).value();
-  wire::AppendSliceRequest request;
-  *request.mutable_target() = make_lane_target(record.id(), record.lanes(0), 0);
-  request.set_sequence(simulator.get_event_count("journal.batch_sealed") + 1);
-  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-  const auto is_target = [&](const nlohmann::json& disk) { return disk.at("id") == request.target().disk(); };
-  const std::string address = std::ranges::find_if(disks, is_target)->at("address");
-  ASSERT_TRUE(admin.run(cluster.get_admin_rpc().call(kAppendSlice, address, request, {.payload = {make_block('x')}})));
-
+  append_after_crash(1, [](size_t /*index*/) { return make_block('x'); });
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
   EXPECT_EQ(simulator.get_event_count("recovery.corrupt_slice"), 1);
+}
+
+TEST_F(TakeoverTest, BatchOfANewerFormatLeavesTheJournalUndecided) {
+  append_after_crash(kFragmentCount, [](size_t index) {
+    wire::BatchHeader header;
+    header.set_format_version(2);
+    const std::string encoded = header.SerializeAsString();
+    const Buffer slice = Buffer::copy_from(to_bytes(std::string(8, 0) + encoded));
+    boost::endian::store_little_u32(slice.data(), compute_checksum({}, compute_checksum(to_bytes(encoded)) + index));
+    boost::endian::store_little_u32(slice.data() + 4, encoded.size());
+    return slice;
+  });
+  EXPECT_FALSE(read_block(1, 0));
+  EXPECT_EQ(simulator.get_event_count("recovery.newer_format"), kFragmentCount);
+  EXPECT_EQ(simulator.get_event_count("controller.journal_decided"), 0);
 }
 
 }  // namespace

@@ -47,6 +47,12 @@ TEST(ExtentTest, EncodingRoundTripsAndRejectsAnExtentBeyondItsChunk) {
   EXPECT_TRUE(has_error(decode_extents(encode_extents({&overflowing, 1}).span()), ErrorCode::kCorrupt));
 }
 
+TEST(VolumeRootTest, NewerFormatVersionIsNamed) {
+  wire::VolumeRoot root;
+  root.set_format_version(2);
+  EXPECT_THAT(decode_root(to_bytes(root.SerializeAsString())).error().message, testing::HasSubstr("format version 2"));
+}
+
 TEST(BlockSetTest, GapsAreTheComplementOfMergedIntervals) {
   BlockSet set;
   for (const BlockRange range : {BlockRange{10, 12}, {20, 30}, {12, 14}, {25, 35}}) set.add(range);
