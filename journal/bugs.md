@@ -41,3 +41,4 @@
 | With one disk failed, two machines that were silent for 30 ms started moves: 1.15 to 1.17 bytes written per byte lost. Repair itself caused the silence, by granting a piece to every peer at once on slow links. | The priority test of `test_churn.py` | Silence overrides the grace period only after 5 s, and an overdue link probe is repeated ([churn](churn.md)). |
 | The last fragment of an urgent stripe waited for most of the less urgent ones. | The same test | A range keeps its priority, the least loaded target runs its task, and writes precede reads ([churn](churn.md)). |
 | A takeover took intact slices of a newer format version for corrupt ones, ended the journal before them, and so would have discarded acknowledged writes during a rolling upgrade. | Review; no newer version exists; now `BatchOfANewerFormatLeavesTheJournalUndecided` | A disk with such a slice counts as silent. |
+| An owner answered a forwarded request with an unknown operation as a successful `GET_ALLOCATION`, so a newer gateway would have taken it for done. | Review; now `UnknownForwardedOperationIsRefused` | It is refused. |

@@ -11,7 +11,7 @@ namespace {
 constexpr int kChunksPerPage = 262144;
 constexpr Duration kCaptureStartTimeout = 1s;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
-constexpr uint64_t kMaxVolumeBytes = kBlockAddressLimit * kBlockBytes;
+constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
 
 using ForwardReply = Message<wire::ForwardResponse>;
 
@@ -25,9 +25,12 @@ Result<std::shared_ptr<OwnedVolume>> find_owned_volume(JournalOwner* owner, uint
 
 Result<> validate_request(const Message<wire::ForwardRequest>& request) {
   const wire::ForwardRequest& body = request.body;
+  if (!wire::ForwardRequest::Operation_IsValid(body.operation())) {
+    return make_error(ErrorCode::kInvalidArgument, "forwarded operation {} is unknown", int{body.operation()});
+  }
   const uint64_t payload_bytes = get_total_size(request.payload);
-  if (body.size_bytes() == 0 || body.offset() > kMaxVolumeBytes ||
-      body.size_bytes() > kMaxVolumeBytes - body.offset() ||
+  if (body.size_bytes() == 0 || body.offset() > kByteAddressLimit ||
+      body.size_bytes() > kByteAddressLimit - body.offset() ||
       (payload_bytes != 0 && payload_bytes != body.size_bytes()) ||
       (body.operation() == wire::ForwardRequest::READ && body.size_bytes() > kMaxReadBytes)) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -99,6 +99,21 @@ TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutLeavesTheVolumeUsable) {
   EXPECT_TRUE(get_gateway(1).run((*session)->write(0, make_block('a'))));
 }
 
+TEST_F(HandoffTest, UnknownForwardedOperationIsRefused) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  wire::LocateVolumeRequest lookup;
+  lookup.set_name(cluster.get_volumes()[0].name);
+  const wire::LocateVolumeResponse location =
+      cluster.get_admin().run(cluster.get_admin_controller().call(kLocateVolume, lookup)).value();
+  wire::ForwardRequest request;
+  request.set_volume(location.volume().id());
+  request.set_operation(wire::ForwardRequest::Operation{99});
+  request.set_size_bytes(kBlockBytes);
+  EXPECT_TRUE(
+      has_error(cluster.get_admin().run(cluster.get_admin_rpc().call(kForward, location.serving_address(), request)),
+                ErrorCode::kInvalidArgument));
+}
+
 class OversizedRootTest : public SessionFixture {
  protected:
   OversizedRootTest() : SessionFixture(make_settings()) {}
