@@ -51,6 +51,18 @@ Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request, const std
   return {};
 }
 
+// A node with a new name is identified by its disks, which store the control version that it reports.
+std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
+                                               const wire::NodeHeartbeatRequest& request) {
+  if (const DiskRegistry::Machine* machine = registry.find_machine(request.machine_name())) {
+    return MachineId{machine->record.id()};
+  }
+  for (const DiskRegistry::DiskReport& report : request.disks()) {
+    if (const DiskRegistry::Disk* disk = registry.find_disk(report.uuid())) return disk->get_machine();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, MetadataStore& metadata, RpcClient& rpc,
@@ -111,11 +123,12 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeat
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
   CO_RETURN_IF_ERROR(validate_heartbeat(request, state_.registry.get_cluster_id()));
   CO_RETURN_IF_ERROR(co_await check_control_version(request));
-  if (!has_enough_witnesses_.is_set()) CO_RETURN_IF_ERROR(co_await delay_registration(request));
+  CO_RETURN_IF_ERROR(co_await delay_registration(request));
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
     disk.set_failure(truncate_text(disk.failure(), kMaxFailureBytes));
   }
   drop_cloned_disks(request);
+  // Evaluated again, because the delay and the dropped disks can each end the need to register.
   const bool is_registration = state_.registry.is_registration(request);
   if (is_registration) CO_RETURN_IF_ERROR(co_await verify_registration(request));
 
@@ -167,12 +180,11 @@ void LeaderTerm::add_witness(uint32_t machine) {
 // A term on a rolled-back etcd would give a new disk an ID that is in use. It would also accept a rolled-back disk,
 // which then advances its generation, so that the restored etcd could no longer detect that rollback.
 Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& request) {
-  const auto is_new = [&](const DiskRegistry::DiskReport& report) {
-    return !report.uuid().empty() && state_.registry.find_disk(report.uuid()) == nullptr;
-  };
-  if (!state_.registry.is_registration(request) && std::ranges::none_of(request.disks(), is_new)) co_return {};
+  if (has_enough_witnesses_.is_set() || !state_.registry.is_registration(request)) co_return {};
   // The machine counts already, because every machine may be registering.
-  if (const auto* machine = state_.registry.find_machine(request.machine_name())) add_witness(machine->record.id());
+  if (const std::optional<MachineId> machine = find_recorded_machine(state_.registry, request)) {
+    add_witness(std::to_underlying(*machine));
+  }
   if (co_await wait_for_witnesses()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "registration waits until {} machines have reported to the new leader",
                        kMinWitnessCount);

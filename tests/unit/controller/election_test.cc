@@ -127,6 +127,19 @@ TEST_F(ElectionTest, NewLeaderRegistersNoRestartedNodeBeforeItHasHeardTheNodes) 
   for (const ScriptedNode& node : nodes) EXPECT_TRUE(node.reply);
 }
 
+TEST_F(ElectionTest, NewLeaderRegistersAClusterWhoseMachinesWereAllRenamed) {
+  start_cluster();
+  for (ScriptedNode& node : nodes) {
+    node.process->crash();
+    node.heartbeat.set_machine_name("renamed-" + node.process->name);
+  }
+  restart_controllers();
+  for (ScriptedNode& node : nodes) restart_node(node);
+  simulator.run_for(10s);
+  EXPECT_EQ(get_disk(nodes[0].get_disk().id()).at("machine"), "renamed-n0");
+  EXPECT_EQ(get_health(), "ok") << get_problems();
+}
+
 TEST_F(ElectionTest, UnknownFormatVersionStopsTheControllerAndNamesTheKey) {
   start_cluster();
   ASSERT_TRUE(client_process.run(metadata.commit({.changes = {{"strew/state/cluster", "\x7f"}}})));
