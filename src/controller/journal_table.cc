@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "controller/text.h"
-#include "volume/volume_root.h"
+#include "protocol/volume_constants.h"
 
 namespace strew {
 namespace {
@@ -17,8 +17,6 @@ constexpr int kInitialLaneCount = 3;
 constexpr int kMaxLaneCount = 16;
 constexpr int kMaxMoveCount = 64;
 constexpr size_t kMaxTextBytes = 1024;
-// Without this many members, a lane cannot renew a lease.
-constexpr size_t kFenceQuorum = kFragmentCount - kDataFragmentCount + 1;
 // A gateway is given a recovery, or a node's report of a renewal counts, for this long after it was heard.
 constexpr Duration kRecentPeriod = 1500ms;
 
@@ -31,9 +29,9 @@ Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t call
                       "the move of volume {} from journal {} to {} is not an attach, release or adoption by journal {}",
                       move.volume(), move.from_journal(), move.to_journal(), caller);
   }
-  if (move.root().size() > kMaxReleasedRootBytes) {
+  if (move.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}", move.volume(),
-                      move.root().size(), kMaxReleasedRootBytes);
+                      move.root().size(), kMaxCatalogRootBytes);
   }
   return {};
 }

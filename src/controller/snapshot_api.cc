@@ -6,7 +6,6 @@
 #include "controller/api.h"
 #include "controller/client_reports.h"
 #include "protocol/methods.h"
-#include "volume/volume_root.h"
 
 namespace strew::api {
 namespace {
@@ -58,7 +57,7 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   if (volume.get_record().journal() == 0) {
     // An empty string would hide the other snapshots' chunks from GC, sweep and verification after a rollback.
     const std::string& root = volume.get_record().root();
-    snapshot.set_root(root.empty() ? std::string(to_string_view(encode_root({}).span())) : root);
+    snapshot.set_root(root.empty() ? std::string(kEmptyRoot) : root);
     state.runtime.count_event("snapshot.taken_while_detached");
     co_return {};
   }

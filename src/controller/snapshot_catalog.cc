@@ -36,10 +36,10 @@ Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume
 
 Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot) {
   RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
-  if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxSnapshotRootBytes) {
+  if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kConflict,
                       "the index roots of the snapshots of volume {} would exceed {} bytes: delete a snapshot first",
-                      volume.get_record().name(), kMaxSnapshotRootBytes);
+                      volume.get_record().name(), kMaxCatalogRootBytes);
   }
   runtime_.get_logger().info("snapshot_created volume={} name={}", volume.get_id(), snapshot.name());
   catalog_.change_snapshots(volume.get_id(),
@@ -84,7 +84,7 @@ bool SnapshotCatalog::can_replace_roots(const VolumeCatalog::Volume& volume,
     if (!catalog_.get_clones(volume.get_id(), snapshot.name()).empty()) return false;
     root_bytes += replacement.root().size() - snapshot.root().size();
   }
-  return root_bytes <= kMaxSnapshotRootBytes;
+  return root_bytes <= kMaxCatalogRootBytes;
 }
 
 Result<wire::SyncSnapshotsResponse> SnapshotCatalog::sync_snapshots(const wire::SyncSnapshotsRequest& request) {

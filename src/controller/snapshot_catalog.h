@@ -8,15 +8,15 @@
 #pragma once
 
 #include "controller/volume_catalog.h"
+#include "protocol/volume_constants.h"
 
 namespace strew {
 
 inline constexpr int kMaxSnapshotCount = 100;
-// A volume is one value in etcd, with the roots of all of its snapshots. A rollback stores one of them a second time.
-inline constexpr size_t kMaxSnapshotRootBytes = 500 * kKiB;
-// The rest of the value: names, numbers and credentials.
+// A volume is one value in etcd, with its own root and those of all of its snapshots. This is the rest of the
+// value: names, numbers and credentials.
 inline constexpr size_t kMaxVolumeMetadataBytes = 16 * kKiB;
-static_assert(2 * kMaxSnapshotRootBytes + kMaxVolumeMetadataBytes <= ChangeGroup::kMaxBytes);
+static_assert(2 * kMaxCatalogRootBytes + kMaxVolumeMetadataBytes <= ChangeGroup::kMaxBytes);
 
 class SnapshotCatalog {
  public:

@@ -1,5 +1,6 @@
 #include "gateway/forwarding_service.h"
 
+#include "gateway/volume_moves.h"
 #include "protocol/conversions.h"
 #include "volume/index_scan.h"
 #include "volume/snapshot_capture.h"
@@ -71,6 +72,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   }
   if (body.operation() == wire::ForwardRequest::HAND_OFF) {
     owner->offer_handoff(owned);
+    CO_RETURN_IF_ERROR(check_released_root_size(volume, volume.get_state().get_root().ByteSizeLong()));
     co_return reply;
   }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {

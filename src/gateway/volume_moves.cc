@@ -72,11 +72,8 @@ Task<Result<Buffer>> prepare_released_root(Volume& volume) {
   wire::VolumeRoot root = volume.get_state().get_root();
   root.set_settled_serial(volume.get_settled_serial());
   Buffer encoded = encode_root(std::move(root));
-  const size_t max_bytes = volume.get_context().settings.max_released_root_bytes;
-  if (encoded.size() <= max_bytes) co_return encoded;
-  volume.get_runtime().count_event("volume.root_too_large");
-  co_return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}",
-                       volume.get_id(), encoded.size(), max_bytes);
+  CO_RETURN_IF_ERROR(check_released_root_size(volume, encoded.size()));
+  co_return encoded;
 }
 
 }  // namespace
@@ -84,6 +81,14 @@ Task<Result<Buffer>> prepare_released_root(Volume& volume) {
 Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
                                                wire::VolumeRecord record) {
   co_return co_await request_move(controller, journal, make_move(record.id(), 0, record.epoch(), journal));
+}
+
+Result<> check_released_root_size(const Volume& volume, size_t root_bytes) {
+  const size_t max_bytes = volume.get_context().settings.max_released_root_bytes;
+  if (root_bytes <= max_bytes) return {};
+  volume.get_runtime().count_event("volume.root_too_large");
+  return make_error(ErrorCode::kConflict, "its index root has {} bytes, and the limit for a handoff is {}", root_bytes,
+                    max_bytes);
 }
 
 Task<Result<>> release_volume(Volume& volume) {

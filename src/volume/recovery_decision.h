@@ -6,12 +6,10 @@
 #include <set>
 #include <vector>
 
+#include "protocol/volume_constants.h"
 #include "volume/batch_format.h"
 
 namespace strew {
-
-// A fenced lane can give neither a lease (8 members) nor a quorum (10 members).
-inline constexpr size_t kFenceQuorum = 5;
 
 struct MemberEvidence {
   bool is_fenced = false;

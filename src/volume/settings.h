@@ -1,8 +1,8 @@
 #pragma once
 
 #include "erasure/geometry.h"
+#include "protocol/volume_constants.h"
 #include "runtime/units.h"
-#include "volume/volume_root.h"
 
 namespace strew {
 
@@ -38,7 +38,7 @@ struct VolumeSettings {
   uint32_t index_page_extents = 512;
   uint64_t min_merged_extents = 8192;
   // A volume with a larger root is not handed off. Other gateways go on forwarding to its owner.
-  size_t max_released_root_bytes = kMaxReleasedRootBytes;
+  size_t max_released_root_bytes = kMaxCatalogRootBytes;
   // After this long without a request, a volume flushes its memtable and gives up the memory of its index.
   Duration idle_timeout = 5min;
   // The interval between sweep records of a volume that changes, after a missed delete and otherwise.

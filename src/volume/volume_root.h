@@ -5,13 +5,9 @@
 
 #include "protocol/chunk.h"
 #include "runtime/buffer.h"
-#include "runtime/units.h"
 #include "volume/format.pb.h"
 
 namespace strew {
-
-// The largest encoded root that the catalog accepts from a release.
-inline constexpr size_t kMaxReleasedRootBytes = 256 * kKiB;
 
 Buffer encode_root(wire::VolumeRoot root);
 // Validates every chunk and offset.

@@ -119,7 +119,7 @@ def test_weakened_rule_has_counterexample(configuration, macros, violation, tmp_
     ("erasure/geometry.h", "kDataFragmentCount", "DATA_COUNT"),
     ("erasure/geometry.h", "kWriteQuorum", "WRITE_QUORUM"),
     ("volume/lane_set.h", "kLeaseQuorum", "LEASE_QUORUM"),
-    ("volume/recovery_decision.h", "kFenceQuorum", "FENCE_QUORUM"),
+    ("protocol/volume_constants.h", "kFenceQuorum", "FENCE_QUORUM"),
 ])
 def test_full_size_quorum_equals_source_constant(header, constant, macro):
     assert f" {constant} = {FULL[macro]};" in (SOURCE_DIRECTORY / header).read_text()

@@ -125,6 +125,17 @@ class OversizedRootTest : public SessionFixture {
   }
 };
 
+TEST_F(OversizedRootTest, RefusedRollbackNamesTheLimit) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "old"}}));
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  simulator.run_for(2s);
+  const Result<nlohmann::json> reply = cluster.call_api("POST", "/v1/snapshots/volume0/old/rollback");
+  ASSERT_FALSE(reply);
+  EXPECT_TRUE(reply.error().message.contains("the limit for a handoff is 1")) << reply.error().message;
+  EXPECT_EQ(read_block(0, 0).value(), 'b');
+}
+
 TEST_F(OversizedRootTest, OwnerKeepsServingInsteadOfReleasing) {
   ASSERT_TRUE(write_blocks(0, 0, 'a'));
   const uint64_t journal = locate_volume(0).journal();

@@ -62,7 +62,7 @@ TEST_F(SnapshotCatalogTest, RootsThatWouldNotFitInOneValueAreRefused) {
 
 TEST_F(SnapshotCatalogTest, RollbackToTheLargestRootFitsInOneValue) {
   ASSERT_TRUE(move_volume(1, 1, 0, 2, 1));
-  const std::string root(kMaxSnapshotRootBytes, 'x');
+  const std::string root(kMaxCatalogRootBytes, 'x');
   ASSERT_TRUE(sync_snapshots(3, sync_snapshots(3).value().revision(), root));
   ASSERT_TRUE(move_volume(1, 1, 1, 3, 0, "later"));
   ASSERT_TRUE(call_api("POST", "/v1/snapshots/a/s/rollback", {}));

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/conversions.h"
+#include "protocol/volume_constants.h"
 
 namespace strew {
 namespace {
@@ -46,6 +47,8 @@ TEST(ExtentTest, EncodingRoundTripsAndRejectsAnExtentBeyondItsChunk) {
   const Extent overflowing{{0, 3}, Extent::Kind::kStored, make_chunk(1), 62};
   EXPECT_TRUE(has_error(decode_extents(encode_extents({&overflowing, 1}).span()), ErrorCode::kCorrupt));
 }
+
+TEST(VolumeRootTest, EmptyRootOfTheControllerIsValid) { EXPECT_EQ(to_string_view(encode_root({}).span()), kEmptyRoot); }
 
 TEST(VolumeRootTest, NewerFormatVersionIsNamed) {
   wire::VolumeRoot root;

@@ -1,0 +1,19 @@
+// What the controller and the gateways both need to know about volumes and their journals.
+#pragma once
+
+#include <string_view>
+
+#include "runtime/units.h"
+
+namespace strew {
+
+// A lane with this many fenced members can give neither a lease (8 members) nor a quorum (10 members).
+inline constexpr size_t kFenceQuorum = 5;
+
+// The catalog stores a volume's root up to this size, and the roots of all of its snapshots up to this size again.
+inline constexpr size_t kMaxCatalogRootBytes = 500 * kKiB;
+
+// An encoded root of format version 1 without extents. All other roots are opaque to the controller.
+inline constexpr std::string_view kEmptyRoot = "\x08\x01";
+
+}  // namespace strew
