@@ -2,30 +2,14 @@
 
 #include <algorithm>
 
+#include "controller/stored_value.h"
+
 namespace strew {
 namespace {
 
-constexpr char kFormatVersion = 1;
 constexpr Duration kPollInterval = 200ms;
 
 }  // namespace
-
-std::string encode_stored_value(const google::protobuf::MessageLite& message) {
-  std::string value(1, kFormatVersion);
-  message.AppendToString(&value);
-  return value;
-}
-
-Result<> decode_stored_value(const MetadataEntry& entry, google::protobuf::MessageLite& message) {
-  if (!entry.value.starts_with(kFormatVersion)) {
-    return make_error(ErrorCode::kCorrupt, "the value of etcd key {} does not have format version {}", entry.key,
-                      int{kFormatVersion});
-  }
-  if (!message.ParseFromArray(entry.value.data() + 1, static_cast<int>(entry.value.size() - 1))) {
-    return make_error(ErrorCode::kCorrupt, "the value of etcd key {} is not a {}", entry.key, message.GetTypeName());
-  }
-  return {};
-}
 
 Task<Result<Leadership>> read_leadership(MetadataStore& metadata) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await metadata.list(std::string(kLeaderKey)));

@@ -1,10 +1,8 @@
-// Leader election by compare-and-swap of one key, and the encoding of all stored values.
+// Leader election by compare-and-swap of one key.
 //
 // The leader rewrites the key at least every kRenewalInterval. A controller that sees it unchanged for kLeaderTimeout
 // replaces it. Timing affects only availability: every write is conditional on the key's revision.
 #pragma once
-
-#include <google/protobuf/message_lite.h>
 
 #include <string>
 #include <string_view>
@@ -16,13 +14,8 @@
 namespace strew {
 
 inline constexpr std::string_view kLeaderKey = "strew/leader";
-inline constexpr std::string_view kStateKeyPrefix = "strew/state/";
 inline constexpr Duration kRenewalInterval = 400ms;
 inline constexpr Duration kLeaderTimeout = 2s;
-
-// A stored value is one byte of format version followed by a protobuf message.
-std::string encode_stored_value(const google::protobuf::MessageLite& message);
-Result<> decode_stored_value(const MetadataEntry& entry, google::protobuf::MessageLite& message);
 
 // The leader key as last read or written.
 struct Leadership {

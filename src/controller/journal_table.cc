@@ -267,7 +267,7 @@ void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& reques
 
 void JournalTable::clear_possible_losses() {
   for (const auto& [id, loss] : std::exchange(possible_losses_, {})) {
-    store_.stage(std::move(ChangeGroup().erase(make_numbered_key(kLossPrefix, loss.journal()))));
+    store_.stage_erase(make_numbered_key(kLossPrefix, loss.journal()));
   }
 }
 
@@ -345,7 +345,7 @@ void JournalTable::delete_if_finished(JournalId id) {
   if (record.state() != wire::JOURNAL_DECIDED || catalog_.has_volumes(id)) return;
   runtime_.get_logger().info("journal_deleted journal={}", id);
   for (const wire::Lane& lane : record.lanes()) lanes_.remove_lane(lane);
-  store_.stage(std::move(ChangeGroup().erase(make_numbered_key(kJournalPrefix, record.id()))));
+  store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
   catalog_.forget_journal(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);
   journals_.erase(id);

@@ -20,11 +20,14 @@
 #include <vector>
 
 #include "controller/election.h"
+#include "controller/stored_value.h"
 #include "runtime/metadata_store.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
 
 namespace strew {
+
+inline constexpr std::string_view kStateKeyPrefix = "strew/state/";
 
 // Changes that commit together. Keys are relative to the cluster's prefix.
 class ChangeGroup {
@@ -68,6 +71,7 @@ class LeaderStore {
   // Queues the group, which must be within ChangeGroup's limits. The last change to a key wins.
   void stage(ChangeGroup group);
   void stage_put(std::string_view key, const google::protobuf::MessageLite& value);
+  void stage_erase(std::string_view key) { stage(std::move(ChangeGroup().erase(key))); }
 
   // Waits until all that is staged now has committed. Gives kNotLeader if the term ends first.
   Task<Result<>> sync();

@@ -122,7 +122,7 @@ Task<Result<>> PlacementStore::write_checkpoint(InitialMapBuilder* builder) {
   }
   for (const uint64_t version : covered_versions) obsolete_keys.push_back(make_numbered_key(kLogPrefix, version));
   for (size_t index = 0; index < obsolete_keys.size(); ++index) {
-    store_.stage(std::move(ChangeGroup().erase(obsolete_keys[index])));
+    store_.stage_erase(obsolete_keys[index]);
     if (index % (ChangeGroup::kMaxChangeCount / 2) == 0) CO_RETURN_IF_ERROR(co_await store_.sync());
   }
   co_return co_await store_.sync();

@@ -62,7 +62,7 @@ void DamageLog::release(uint64_t id) {
   if (--reference_counts_[id] != 0) return;
   reference_counts_.erase(id);
   if (id == open_record_.id()) flush();
-  store_.stage(std::move(ChangeGroup().erase(make_numbered_key(kDamagePrefix, id))));
+  store_.stage_erase(make_numbered_key(kDamagePrefix, id));
 }
 
 }  // namespace strew

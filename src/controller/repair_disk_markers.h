@@ -32,7 +32,7 @@ class DiskMarkers {
 
   void erase(DiskId disk) {
     if (disks_.erase(disk) == 0) return;
-    store_.stage(std::move(ChangeGroup().erase(make_numbered_key(prefix_, std::to_underlying(disk)))));
+    store_.stage_erase(make_numbered_key(prefix_, std::to_underlying(disk)));
   }
 
  private:

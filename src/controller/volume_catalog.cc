@@ -175,7 +175,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name) {
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
   sweep_board_.add_deleted_volumes(id, id);
-  store_.stage(std::move(ChangeGroup().erase(make_numbered_key(kVolumePrefix, id))));
+  store_.stage_erase(make_numbered_key(kVolumePrefix, id));
   return {};
 }
 

@@ -147,7 +147,7 @@ TEST_F(ElectionTest, UnknownFormatVersionStopsTheControllerAndNamesTheKey) {
   ScriptedController& follower = controllers[controllers[0].controller == nullptr ? 1 : 0];
   simulator.run_for(20s);
   ASSERT_TRUE(follower.fatal_error);
-  EXPECT_THAT(follower.fatal_error->message, HasSubstr("strew/state/cluster"));
+  EXPECT_THAT(follower.fatal_error->message, HasSubstr("strew/state/cluster has format version 127"));
 }
 
 TEST_F(ElectionTest, LeaderCutOffFromAllNodesResigns) {
