@@ -127,7 +127,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_count("cluster.busy_poll_us", config.busy_poll_us, 0, 10'000),
       bind_count("controller.initial_machine_count", config.controller.initial_machine_count, kMinMachineCount,
                  kMaxMachineCount),
-      bind_count("controller.ranges_per_disk", config.controller.ranges_per_disk, 1, 100'000),
+      bind_count("controller.ranges_per_disk", config.controller.placement.ranges_per_disk, 1, 100'000),
       bind_duration("controller.suspect_timeout", config.controller.suspect_timeout),
       bind_duration("controller.disk_grace_period", config.controller.disk_grace_period),
       bind_duration("controller.machine_grace_period", config.controller.machine_grace_period),

@@ -8,7 +8,7 @@
 
 #include "cli/files.h"
 #include "controller/settings.h"
-#include "gateway/gateway.h"
+#include "gateway/settings.h"
 #include "node/node.h"
 
 namespace strew {

@@ -19,7 +19,7 @@ struct ControlState {
         catalog(runtime, settings, store, sweep_board),
         snapshots(runtime, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
-        placement(runtime, store, disks, rpc, settings.get_placement_settings()) {}
+        placement(runtime, store, disks, rpc, settings.placement) {}
 
   bool is_disk_needed(DiskId disk) const { return placement.holds_data(disk) || journals.uses_disk(disk); }
 

@@ -48,7 +48,6 @@ Task<Error> LeaderStore::run() {
 
 void LeaderStore::stage(ChangeGroup group) {
   STREW_CHECK(group.changes_.size() <= ChangeGroup::kMaxChangeCount && group.size_bytes_ <= ChangeGroup::kMaxBytes);
-  backlog_bytes_ += group.size_bytes_;
   queue_.push_back(std::move(group));
   ++staged_count_;
   group_staged_.notify_all();
@@ -82,7 +81,6 @@ std::vector<MetadataTransaction::Change> LeaderStore::take_batch() {
     size_bytes += group.size_bytes_;
     for (MetadataTransaction::Change& change : group.changes_) values[change.key] = std::move(change.value);
   }
-  backlog_bytes_ -= size_bytes;
   std::vector<MetadataTransaction::Change> changes;
   changes.reserve(values.size());
   for (auto& [key, value] : values) changes.push_back({key, std::move(value)});

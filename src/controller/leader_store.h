@@ -80,8 +80,6 @@ class LeaderStore {
 
   // False while commits are so late that another controller may lead. No safety property depends on it.
   bool has_lease() const;
-  // Staged and not yet sent. Every reply waits behind these bytes, so bulk writers sync() to keep them few.
-  size_t get_backlog_bytes() const { return backlog_bytes_; }
   uint64_t get_term() const { return leadership_.record.term(); }
   // Committed. Advances with each transaction that changes the control state.
   uint64_t get_control_version() const { return leadership_.record.control_version(); }
@@ -96,7 +94,6 @@ class LeaderStore {
   MetadataStore& metadata_;
   Leadership leadership_;
   std::deque<ChangeGroup> queue_;
-  size_t backlog_bytes_ = 0;
   uint64_t staged_count_ = 0;
   uint64_t committed_count_ = 0;
   bool has_ended_ = false;

@@ -21,7 +21,6 @@ struct ControllerSettings {
   // The first map is built once this many machines have registered, and none has for registration_quiet_period.
   uint32_t initial_machine_count = 12;
   Duration registration_quiet_period = 1s;
-  uint32_t ranges_per_disk = 4800;
 
   // A silent machine's disks are suspect after suspect_timeout, and failed after machine_grace_period. A disk that is
   // silent on a machine that answers is failed after disk_grace_period.
@@ -35,13 +34,7 @@ struct ControllerSettings {
   // A volume that has a root and stays detached this long is offered to a gateway, for GC and sweep.
   Duration detached_volume_timeout = 10s;
 
-  PlacementSettings placement;  // Its ranges_per_disk is replaced by the one above.
-
-  PlacementSettings get_placement_settings() const {
-    PlacementSettings combined = placement;
-    combined.ranges_per_disk = ranges_per_disk;
-    return combined;
-  }
+  PlacementSettings placement;
 };
 
 }  // namespace strew

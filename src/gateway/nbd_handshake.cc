@@ -109,7 +109,10 @@ class Handshake {
         send_reply(OptionReply::kAck);
         co_return make_error(ErrorCode::kClosed, "the client aborted the negotiation");
       case Option::kList:
-        if (require_no_data(data)) co_await list_exports();
+        // Without TLS, the name of an export is all that a client needs to open it.
+        if (require_no_data(data)) {
+          send_error(OptionReply::kPolicy, "this gateway does not list its exports; use `strew volume list`");
+        }
         co_return {};
       case Option::kStartTls:
         if (settings_.tls_context) {
@@ -166,16 +169,6 @@ class Handshake {
       export_.name = std::move(*name);
       export_.session = std::move(*session);
     }
-  }
-
-  Task<> list_exports() {
-    if (!settings_.list_exports) {
-      co_return send_error(OptionReply::kPolicy, "this gateway does not list its exports; use `strew volume list`");
-    }
-    const Result<std::vector<std::string>> names = co_await settings_.list_exports();
-    if (!names) co_return send_error(OptionReply::kPolicy, names.error().message);
-    for (const std::string& name : *names) send_reply(OptionReply::kServer, name, Uint32(name.size()));
-    send_reply(OptionReply::kAck);
   }
 
   void match_meta_contexts(Bytes data) {

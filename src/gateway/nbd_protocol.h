@@ -69,7 +69,6 @@ enum class Option : uint32_t {
 
 enum class OptionReply : uint32_t {
   kAck = 1,
-  kServer = 2,
   kInfo = 3,
   kMetaContext = 4,
   kUnsupported = 0x80000001,
@@ -167,11 +166,6 @@ struct BlockDescriptor {
 
 template <typename T>
 concept WireStructure = alignof(T) == 1 && std::is_trivially_copyable_v<T>;
-
-template <WireStructure T>
-Bytes to_wire_bytes(const T& value) {
-  return {reinterpret_cast<const uint8_t*>(&value), sizeof(T)};
-}
 
 // Requires that bytes has at least sizeof(T) bytes.
 template <WireStructure T>

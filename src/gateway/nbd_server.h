@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "gateway/request_admission.h"
 #include "gateway/session.h"
@@ -40,8 +39,6 @@ struct NbdSettings {
   // A connection also stops reading while all connections together are at these limits.
   nbd::AdmissionSettings admission;
   size_t max_connection_count = 16384;
-  // Answers NBD_OPT_LIST. If it is empty the option is refused, since whoever knows an export's name can open it.
-  std::function<Task<Result<std::vector<std::string>>>()> list_exports;
   // If set, it is asked before an export is opened, and returns true if another server has taken the connection. The
   // socket has no operation in progress.
   std::function<Task<bool>(std::string export_name, Socket&, NbdNegotiation)> move_connection;

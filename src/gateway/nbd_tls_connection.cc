@@ -12,7 +12,6 @@ constexpr Duration kShutdownTimeout = 1s;
 TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access,
                              RequestAdmission& admission, NbdSettings settings)
     : runtime_(runtime), sessions_(sessions), access_(access), admission_(admission), settings_(std::move(settings)) {
-  settings_.list_exports = nullptr;
   if (!settings_.move_connection) return;
   settings_.move_connection = [this, move_transport = settings_.move_connection](
                                   std::string export_name, Socket&, NbdNegotiation negotiation) -> Task<bool> {

@@ -59,13 +59,12 @@ Task<Result<>> Volume::commit(Record record, std::shared_ptr<const void> pin, Ti
   co_return co_await context_->journal.wait_until_acknowledged(sequence, deadline);
 }
 
-Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents,
-                                    TimePoint deadline) {
+Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents) {
   if (extents.empty()) {
     abandon_chunk(chunk.chunk);
     co_return {};
   }
-  co_return co_await commit(make_extent_record(type, extents), std::move(chunk.pin), deadline);
+  co_return co_await commit(make_extent_record(type, extents), std::move(chunk.pin));
 }
 
 void Volume::abandon_chunk(const Chunk& chunk) {
@@ -102,7 +101,7 @@ Task<Result<UncommittedChunk>> Volume::write_chunk(BufferChain data, wire::Traff
     context_->journal.get_lanes().fence();
     co_return make_error(ErrorCode::kSessionEnded, "volume {} has used all chunk IDs of epoch {}", id_, epoch_);
   }
-  get_sweep_watermark();
+  drop_expired_pins();
   const auto pin = std::make_shared<const uint32_t>(next_chunk_sequence_);
   pins_.push_back(pin);
   ++chunk_change_count_;
@@ -131,8 +130,12 @@ void Volume::check_inherited_chunks(std::span<const Chunk> chunks) {
   }
 }
 
-uint64_t Volume::get_sweep_watermark() {
+void Volume::drop_expired_pins() {
   while (!pins_.empty() && pins_.front().expired()) pins_.pop_front();
+}
+
+uint64_t Volume::get_sweep_watermark() {
+  drop_expired_pins();
   const uint32_t sequence = pins_.empty() ? next_chunk_sequence_ : *pins_.front().lock();
   return ChunkId{.epoch = epoch_, .sequence = sequence}.get_serial();
 }

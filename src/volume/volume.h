@@ -99,8 +99,7 @@ class Volume {
   // Submits the record before its first suspension, and waits until it is applied.
   Task<Result<>> commit(Record record, std::shared_ptr<const void> pin = nullptr, TimePoint deadline = kNoDeadline);
   // Commits the extents, all of which are in the chunk. With no extents, deletes the chunk instead.
-  Task<Result<>> commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents,
-                              TimePoint deadline = kNoDeadline);
+  Task<Result<>> commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents);
   // Deletes a chunk that no record refers to.
   void abandon_chunk(const Chunk& chunk);
   // Called for each of the volume's records, in order, when it is acknowledged.
@@ -126,6 +125,8 @@ class Volume {
   bool has_uncommitted_chunks() { return static_cast<uint32_t>(get_sweep_watermark()) != next_chunk_sequence_; }
 
  private:
+  void drop_expired_pins();
+
   std::shared_ptr<VolumeContext> context_;
   VolumeId id_;
   uint32_t epoch_;

@@ -13,7 +13,7 @@ constexpr uint64_t kVolumeBytes = 4 * kBlockBytes;
 
 template <typename T>
 std::string encode_structure(const T& value) {
-  return copy_to_string(nbd::to_wire_bytes(value));
+  return copy_to_string(Bytes(reinterpret_cast<const uint8_t*>(&value), sizeof(value)));
 }
 
 std::string encode_string(const std::string& text) { return encode_structure(nbd::Uint32(text.size())) + text; }
@@ -59,10 +59,7 @@ void run_fuzz_input(const FuzzInput& input) {
   if (const size_t error_kind = input.front().kind; error_kind > 0 && error_kind <= kErrors.size()) {
     volume.error = Error{kErrors[error_kind - 1], input.front().content};
   }
-  const auto list_exports = []() -> Task<Result<std::vector<std::string>>> {
-    co_return std::vector<std::string>{"disk"};
-  };
-  NbdServer server(gateway, volume, {.max_request_count = 4, .list_exports = list_exports});
+  NbdServer server(gateway, volume, {.max_request_count = 4});
   STREW_CHECK(server.listen("gateway:1").has_value());
   client.run([&]() -> Task<> {
     const std::unique_ptr<Socket> socket = (co_await client.connect("gateway:1")).value();

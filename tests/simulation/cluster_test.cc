@@ -22,7 +22,7 @@ void crash_nodes(SimulatedCluster& cluster, size_t count) {
 
 TEST(ClusterTest, FailedDiskIsRebuiltByAllEligibleDisksWithoutClientErrors) {
   ClusterSettings settings{.machine_count = 24, .disks_per_machine = 4, .volume_count = 4, .volume_bytes = 32 * kMiB};
-  settings.controller.ranges_per_disk = 480;
+  settings.controller.placement.ranges_per_disk = 480;
   SimulatedCluster cluster(1, settings);
   Workload workload(cluster, {.think_time = {0ms, 200ms}, .hot_block_probability = 0.1, .session_duration = {1h, 1h}});
   ASSERT_TRUE(is_success(workload.start()));

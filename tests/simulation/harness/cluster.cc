@@ -45,7 +45,7 @@ GatewaySettings make_small_gateway_settings() {
 
 ControllerSettings make_small_controller_settings() {
   ControllerSettings settings;
-  settings.ranges_per_disk = 24;
+  settings.placement.ranges_per_disk = 24;
   settings.disk_grace_period = 6s;
   settings.machine_grace_period = 12s;
   settings.detached_volume_timeout = 3s;

@@ -70,7 +70,8 @@ class ControllerTest : public testing::Test {
 
   Simulator simulator{1};
   SimulatedMetadataStore metadata{simulator};
-  ControllerSettings controller_settings{.controller_addresses = {"c0:1", "c1:1", "c2:1"}, .ranges_per_disk = 24};
+  ControllerSettings controller_settings{.controller_addresses = {"c0:1", "c1:1", "c2:1"},
+                                         .placement = {.ranges_per_disk = 24}};
   std::deque<ScriptedController> controllers;
   std::deque<ScriptedNode> nodes;
   std::deque<ScriptedGateway> gateways;

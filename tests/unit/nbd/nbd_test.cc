@@ -171,12 +171,8 @@ TEST_F(NbdTest, RefusedOptionsLeaveTheNegotiationUsable) {
   EXPECT_EQ(negotiate(7, encode_export("disk")), kAck);
 }
 
-TEST_F(NbdTest, ListsExportsAndContexts) {
-  start_server(
-      {.list_exports = []() -> Task<Result<std::vector<std::string>>> { co_return std::vector<std::string>{"disk"}; }});
+TEST_F(NbdTest, ListsOnlyMatchingContexts) {
   connect();
-  ASSERT_EQ(negotiate(3), kAck);
-  EXPECT_THAT(option_replies, ElementsAre(encode_string("disk")));
   ASSERT_EQ(negotiate(9, encode_query("disk", "base:")), kAck);
   EXPECT_THAT(option_replies, ElementsAre(EndsWith("base:allocation")));
   ASSERT_EQ(negotiate(9, encode_query("disk", "qemu:dirty-bitmap:")), kAck);
