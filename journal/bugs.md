@@ -43,3 +43,4 @@
 | A takeover took intact slices of a newer format version for corrupt ones, ended the journal before them, and so would have discarded acknowledged writes during a rolling upgrade. | Review; no newer version exists; now `BatchOfANewerFormatLeavesTheJournalUndecided` | A disk with such a slice counts as silent. |
 | An owner answered a forwarded request with an unknown operation as a successful `GET_ALLOCATION`, so a newer gateway would have taken it for done. | Review; now `UnknownForwardedOperationIsRefused` | It is refused. |
 | If fewer than 5 nodes kept their names while the controllers were down, as after a change of host names, no node could ever register: only known names counted as witnesses. | Review; now `NewLeaderRegistersAClusterWhoseMachinesWereAllRenamed` | A node with a new name counts as the machine that its disks were on. |
+| A credential request that the HTTP server repeated after an unknown outcome took effect twice: it issued a second credential, or revoked one that had been issued meanwhile. | Review; now `RepeatedCredentialRequestsTakeEffectOnce` | A volume stores the IDs of its last 16 such requests. |

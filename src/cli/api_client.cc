@@ -3,6 +3,7 @@
 #include "cli/api_server.h"
 #include "cli/certificates.h"
 #include "cli/key_file.h"
+#include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
@@ -31,8 +32,8 @@ Result<Json> ApiClient::call(const std::string& method, const std::string& path,
 
 Result<Json> ApiClient::call_for_volume(const std::string& method, std::string_view collection, const std::string& name,
                                         const Json& body) {
-  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "the volume name is empty");
-  return call(method, fmt::format("/v1/{}/{}", collection, escape_url_component(name)), body);
+  RETURN_IF_ERROR(validate_volume_reference(name));
+  return call(method, fmt::format("/v1/{}/{}", collection, name), body);
 }
 
 Result<std::string> ApiClient::find_address() {

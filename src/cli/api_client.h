@@ -16,7 +16,7 @@ class ApiClient {
   // Sends the request once, to the first controller that answers a ping. path is already percent-encoded.
   Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr);
   Result<Json> get(const std::string& path) { return call("GET", path); }
-  // Calls /v1/COLLECTION/NAME.
+  // Calls /v1/COLLECTION/NAME. An invalid name is refused here, because it could select another route.
   Result<Json> call_for_volume(const std::string& method, std::string_view collection, const std::string& name,
                                const Json& body = nullptr);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/volume_name.h"
+
 namespace strew {
 namespace {
 
@@ -50,7 +52,7 @@ bool GatewayThreads::join(size_t thread_index, LinuxRuntime* runtime, Gateway* g
 
 // A volume that a thread already serves, as after a takeover, stays there. The others take turns.
 Task<size_t> GatewayThreads::choose_thread(size_t thread_index, std::string export_name) {
-  const size_t key = std::hash<std::string>()(export_name.substr(0, export_name.find('~')));
+  const size_t key = std::hash<std::string>()(strip_export_suffix(export_name));
   {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = thread_indexes_.find(key); entry != thread_indexes_.end()) co_return entry->second;

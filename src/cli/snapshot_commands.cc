@@ -3,38 +3,29 @@
 #include <fmt/chrono.h>
 
 #include "cli/api_client.h"
+#include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
 
-// The server decodes a path before it splits it, and the HTTP client resolves dot segments.
-Result<std::string> append_name(const std::string& path, std::string_view kind, const std::string& name) {
-  if (!name.empty() && !name.starts_with('.') && !name.contains('/')) return path + '/' + escape_url_component(name);
-  return make_error(ErrorCode::kInvalidArgument, "{} name {} is empty, starts with '.' or contains '/'", kind,
-                    serialize_json(name));
-}
-
-Result<Json> call_volume(const Config& config, const SnapshotOptions& options, const std::string& method,
-                         const Json& body = nullptr) {
-  ASSIGN_OR_RETURN(const std::string path, append_name("/v1/snapshots", "volume", options.volume_name));
-  return ApiClient(config).call(method, path, body);
-}
-
 Result<Json> call_snapshot(const Config& config, const SnapshotOptions& options, const std::string& method,
                            const std::string& suffix, const Json& body) {
-  ASSIGN_OR_RETURN(const std::string volume_path, append_name("/v1/snapshots", "volume", options.volume_name));
-  ASSIGN_OR_RETURN(const std::string path, append_name(volume_path, "snapshot", options.snapshot_name));
-  return ApiClient(config).call(method, path + suffix, body);
+  // An invalid name could select another route.
+  RETURN_IF_ERROR(validate_volume_reference(options.volume_name));
+  RETURN_IF_ERROR(validate_name("snapshot", options.snapshot_name));
+  const std::string path = fmt::format("/v1/snapshots/{}/{}{}", options.volume_name, options.snapshot_name, suffix);
+  return ApiClient(config).call(method, path, body);
 }
 
 }  // namespace
 
 Result<> create_snapshot(const Config& config, const SnapshotOptions& options, OutputFormat format) {
-  return print_reply(call_volume(config, options, "POST", {{"name", options.snapshot_name}}), format);
+  const Json body = {{"name", options.snapshot_name}};
+  return print_reply(ApiClient(config).call_for_volume("POST", "snapshots", options.volume_name, body), format);
 }
 
 Result<> list_snapshots(const Config& config, const SnapshotOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(Json snapshots, call_volume(config, options, "GET"));
+  ASSIGN_OR_RETURN(Json snapshots, ApiClient(config).call_for_volume("GET", "snapshots", options.volume_name));
   for (Json& snapshot : snapshots) {
     const Json& seconds = get_field(snapshot, "created_unix_seconds");
     if (format != OutputFormat::kTable || !seconds.is_number_unsigned()) continue;

@@ -4,6 +4,7 @@ namespace strew::api {
 namespace {
 
 constexpr size_t kMaxBodyBytes = 4096;
+constexpr size_t kMaxQuotedRouteBytes = 200;
 
 }  // namespace
 
@@ -27,6 +28,11 @@ Result<std::optional<bool>> get_boolean_field(const Json& body, const std::strin
   if (!body.contains(name)) return std::nullopt;
   if (!body.at(name).is_boolean()) return make_error(ErrorCode::kInvalidArgument, "{} must be true or false", name);
   return body.at(name).get<bool>();
+}
+
+std::unexpected<Error> make_route_error(const wire::ApiRequest& request) {
+  return make_error(ErrorCode::kNotFound, "the API has no route {}",
+                    serialize((request.method() + ' ' + request.path()).substr(0, kMaxQuotedRouteBytes)));
 }
 
 }  // namespace strew::api

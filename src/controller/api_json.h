@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/controller.pb.h"
 #include "runtime/result.h"
 
 namespace strew::api {
@@ -18,5 +19,7 @@ std::string serialize(const Json& value);
 Result<Json> parse_body(const std::string& text, const std::set<std::string>& field_names);
 // Gives nothing if the field is absent.
 Result<std::optional<bool>> get_boolean_field(const Json& body, const std::string& name);
+
+std::unexpected<Error> make_route_error(const wire::ApiRequest& request);
 
 }  // namespace strew::api

@@ -1,6 +1,7 @@
 // The components of one leadership term, each after those that it uses.
 #pragma once
 
+#include "controller/credential_catalog.h"
 #include "controller/journal_table.h"
 #include "controller/placement_service.h"
 #include "controller/snapshot_catalog.h"
@@ -18,6 +19,7 @@ struct ControlState {
         detector(runtime, settings, rpc, registry, disks),
         catalog(runtime, settings, store, sweep_board),
         snapshots(runtime, catalog),
+        credentials(runtime, store, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
         placement(runtime, store, disks, rpc, settings.placement) {}
 
@@ -33,6 +35,7 @@ struct ControlState {
   SweepBoard sweep_board;
   VolumeCatalog catalog;
   SnapshotCatalog snapshots;
+  CredentialCatalog credentials;
   JournalTable journals;
   PlacementService placement;
 };

@@ -212,7 +212,9 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   response.set_has_catalog_changes(has_changes);
   response.set_needs_all_clients(!journal->clients.is_complete());
   if (request.is_writable()) {
-    for (const VolumeId id : catalog_.take_volumes_to_attach()) response.add_volumes_to_attach(std::to_underlying(id));
+    for (const VolumeId id : catalog_.get_detached_volumes().take_due_volumes(runtime_.now())) {
+      response.add_volumes_to_attach(std::to_underlying(id));
+    }
   }
   return response;
 }

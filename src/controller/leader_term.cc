@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "controller/credentials.h"
+#include "controller/api.h"
 #include "controller/text.h"
 
 namespace strew {
@@ -293,7 +293,9 @@ Task<Result<wire::ListJournalVolumesResponse>> LeaderTerm::handle(const wire::Li
 }
 
 Task<Result<wire::LocateVolumeResponse>> LeaderTerm::handle(const wire::LocateVolumeRequest& request) {
-  if (request.should_attach()) state_.catalog.offer_now(VolumeId{request.volume()});
+  if (request.should_attach()) {
+    state_.catalog.get_detached_volumes().skip_delay(VolumeId{request.volume()}, runtime_.now());
+  }
   return confirm(state_.journals.locate_volume(request));
 }
 
@@ -311,13 +313,13 @@ Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSna
 }
 
 Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::CheckCredentialsRequest& request) {
-  wire::CheckCredentialsResponse response = check_credentials(state_, request);
+  wire::CheckCredentialsResponse response = state_.credentials.check_credentials(request);
   if (response.revoked().empty()) co_return response;
   co_return co_await confirm<wire::CheckCredentialsResponse>(std::move(response));
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
-  co_return co_await confirm(co_await handle_api_request(state_, request));
+  co_return co_await confirm(co_await api::handle_request(state_, request));
 }
 
 }  // namespace strew

@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 
-#include "controller/api.h"
 #include "controller/control_state.h"
 #include "protocol/methods.h"
 

@@ -3,8 +3,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-#include "controller/api.h"
 #include "controller/client_reports.h"
+#include "controller/request_history.h"
+#include "controller/volume_api.h"
 #include "protocol/methods.h"
 
 namespace strew::api {
@@ -129,8 +130,7 @@ Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest&
     CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(export_name));
     const std::string name = volume->get_record().name();
     CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, snapshot_name));
-    if (request.request_id() != 0 &&
-        std::ranges::count(volume->durable.rollback_request_ids(), request.request_id()) > 0) {
+    if (is_repeated_request(volume->durable.rollback_request_ids(), request.request_id())) {
       co_return describe_snapshot(state, *volume, *snapshot);
     }
     if (!gateways.empty()) {
@@ -180,14 +180,6 @@ Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiR
   if (parts[2] == "rollback") co_return co_await roll_back_volume(state, request, export_name, parts[1]);
   if (parts[2] == "clones") co_return clone_snapshot(state, request, *volume, *snapshot);
   co_return make_route_error(request);
-}
-
-Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
-  const Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
-  return {{"snapshot_count", volume.durable.snapshots_size()},
-          {"snapshot_bytes", volume.snapshot_bytes},
-          {"parent_volume", parent != nullptr ? parent->get_record().name() : ""},
-          {"parent_snapshot", volume.durable.parent_snapshot()}};
 }
 
 }  // namespace strew::api

@@ -10,7 +10,4 @@ inline constexpr std::string_view kSnapshotPathPrefix = "/v1/snapshots/";
 
 Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiRequest& request);
 
-// Returns the fields of a volume that describe its snapshots and its parent.
-Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume);
-
 }  // namespace strew::api

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "controller/request_history.h"
+#include "protocol/volume_name.h"
+
 namespace strew {
 namespace {
-
-// A delayed repetition of one of this many rollbacks is recognized.
-constexpr int kRememberedRollbackCount = 16;
 
 size_t count_root_bytes(const stored::Volume& volume) {
   size_t size_bytes = 0;
@@ -65,9 +65,7 @@ void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, cons
   catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
     durable.mutable_record()->set_root(snapshot.root());
     durable.mutable_record()->set_rollback_count(durable.record().rollback_count() + 1);
-    auto& request_ids = *durable.mutable_rollback_request_ids();
-    if (request_ids.size() >= kRememberedRollbackCount) request_ids.erase(request_ids.begin());
-    request_ids.Add(request_id);
+    record_request(*durable.mutable_rollback_request_ids(), request_id);
   });
 }
 

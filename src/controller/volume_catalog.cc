@@ -1,20 +1,15 @@
 #include "controller/volume_catalog.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
-#include <algorithm>
-#include <bit>
+#include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
 
 constexpr char kVolumePrefix[] = "volume/";
 constexpr char kCounterKey[] = "counter/volume";
-// It needs no escaping in a URI, and is not valid in a volume name.
-constexpr char kExportSeparator = '~';
 constexpr size_t kExportClusterIdBytes = 4;
-constexpr size_t kMaxOfferCount = 16;
 constexpr size_t kListPageBytes = 256 * kKiB;
 
 std::pair<VolumeId, std::string> get_parent(const VolumeCatalog::Volume& volume) {
@@ -29,24 +24,6 @@ Result<> validate_size(uint64_t size_bytes) {
 }
 
 }  // namespace
-
-std::string quote_name(const std::string& name) {
-  return '"' + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameBytes)) + '"';
-}
-
-Result<> validate_name(std::string_view kind, const std::string& name) {
-  const auto is_valid = [](char symbol) {
-    return absl::ascii_isalnum(symbol) || std::string_view("._-").contains(symbol);
-  };
-  if (!name.empty() && name.size() <= kMaxVolumeNameBytes && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_valid)) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} name {} is invalid: use 1 to {} ASCII letters, digits, '.', '_' and '-', and start with a "
-                    "letter or digit",
-                    kind, quote_name(name), kMaxVolumeNameBytes);
-}
 
 Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
@@ -74,7 +51,7 @@ const VolumeCatalog::Volume* VolumeCatalog::find_volume(VolumeId id) const {
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name) const {
-  const auto found = ids_by_name_.find(name.substr(0, name.find(kExportSeparator)));
+  const auto found = ids_by_name_.find(strip_export_suffix(name));
   if (found != ids_by_name_.end()) {
     const Volume& volume = volumes_.at(found->second);
     if (name == volume.get_record().name() || name == volume.get_record().export_name()) return &volume;
@@ -138,26 +115,24 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   return &volume;
 }
 
-Result<const VolumeCatalog::Volume*> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes) {
+Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes) {
   RETURN_IF_ERROR(validate_size(size_bytes));
   ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
   if (size_bytes < found->get_record().size_bytes()) {
     return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
                       found->get_record().size_bytes(), size_bytes);
   }
-  Volume& volume = volumes_.at(VolumeId{found->get_record().id()});
-  volume.durable.mutable_record()->set_size_bytes(size_bytes);
-  record_change(volume);
-  save_volume(volume);
-  return found;
+  change_volume(found->get_id(),
+                [&](stored::Volume& durable) { durable.mutable_record()->set_size_bytes(size_bytes); });
+  record_change(*found);
+  return {};
 }
 
 Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLimits& limits) {
   ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
-  Volume& volume = volumes_.at(VolumeId{found->get_record().id()});
-  *volume.durable.mutable_record()->mutable_limits() = limits;
-  record_change(volume);
-  save_volume(volume);
+  change_volume(found->get_id(),
+                [&](stored::Volume& durable) { *durable.mutable_record()->mutable_limits() = limits; });
+  record_change(*found);
   return {};
 }
 
@@ -177,6 +152,12 @@ Result<> VolumeCatalog::delete_volume(const std::string& name) {
   sweep_board_.add_deleted_volumes(id, id);
   store_.stage_erase(make_numbered_key(kVolumePrefix, id));
   return {};
+}
+
+void VolumeCatalog::change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  Volume& volume = volumes_.at(id);
+  change(volume.durable);
+  save_volume(volume);
 }
 
 void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
@@ -224,25 +205,6 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
   found->second.snapshot_bytes = usage.snapshot_bytes();
 }
 
-// The ID is random, so that no credential is issued twice, even after etcd has been restored from a backup.
-void VolumeCatalog::add_credential(VolumeId id) {
-  std::array<uint8_t, sizeof(uint64_t)> random_bytes{};
-  runtime_.fill_secure_random(random_bytes);
-  Volume& volume = volumes_.at(id);
-  volume.durable.mutable_record()->add_credential_ids(std::bit_cast<uint64_t>(random_bytes));
-  runtime_.get_logger().info("credential_issued volume={}", volume.get_record().id());
-  save_volume(volume);
-}
-
-void VolumeCatalog::revoke_credentials(VolumeId id, std::optional<uint64_t> credential_id) {
-  Volume& volume = volumes_.at(id);
-  auto& ids = *volume.durable.mutable_record()->mutable_credential_ids();
-  ids.erase(credential_id ? std::remove(ids.begin(), ids.end(), *credential_id) : ids.begin(), ids.end());
-  ++revocation_count_;
-  runtime_.get_logger().info("credentials_revoked volume={} remaining_count={}", volume.get_record().id(), ids.size());
-  save_volume(volume);
-}
-
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {
   wire::ListJournalVolumesResponse response;
   if (!has_volumes(journal)) return response;
@@ -255,24 +217,6 @@ wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, 
   return response;
 }
 
-std::vector<VolumeId> VolumeCatalog::take_volumes_to_attach() {
-  std::vector<VolumeId> ids;
-  while (!offers_.empty() && offers_.begin()->first < runtime_.now() && ids.size() < kMaxOfferCount) {
-    Volume& volume = volumes_.at(ids.emplace_back(offers_.begin()->second));
-    remove_from_indexes(volume);
-    add_to_indexes(volume);
-    volume.is_offered = true;
-  }
-  return ids;
-}
-
-void VolumeCatalog::offer_now(VolumeId id) {
-  const auto found = volumes_.find(id);
-  if (found == volumes_.end() || found->second.is_offered || offers_.erase({found->second.offer_at, id}) == 0) return;
-  found->second.offer_at = runtime_.now();
-  offers_.emplace(found->second.offer_at, id);
-}
-
 bool VolumeCatalog::has_changes(JournalId journal, uint64_t cursor) const {
   const auto found = change_cursors_.find(journal);
   return found != change_cursors_.end() && found->second > cursor;
@@ -282,7 +226,7 @@ void VolumeCatalog::forget_journal(JournalId journal, JournalId recoverer) {
   if (change_cursors_.erase(journal) > 0) change_cursors_[recoverer] = ++cursor_;
 }
 
-void VolumeCatalog::add_to_indexes(Volume& volume) {
+void VolumeCatalog::add_to_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
   ids_by_name_[record.name()] = id;
@@ -290,9 +234,7 @@ void VolumeCatalog::add_to_indexes(Volume& volume) {
   if (record.journal() != 0) {
     ids_by_journal_[JournalId{record.journal()}].insert(id);
   } else if (!record.root().empty()) {
-    volume.is_offered = false;
-    volume.offer_at = runtime_.now() + settings_.detached_volume_timeout;
-    offers_.emplace(volume.offer_at, id);
+    detached_volumes_.add_volume(id, runtime_.now());
   }
 }
 
@@ -304,7 +246,7 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
     clones->second.erase(record.name());
     if (clones->second.empty()) clones_.erase(clones);
   }
-  offers_.erase({volume.offer_at, id});
+  detached_volumes_.remove_volume(id);
   const auto siblings = ids_by_journal_.find(JournalId{record.journal()});
   if (siblings == ids_by_journal_.end()) return;
   siblings->second.erase(id);

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/detached_volume_queue.h"
 #include "controller/leader_store.h"
 #include "controller/settings.h"
 #include "controller/sweep_board.h"
@@ -21,13 +22,7 @@ namespace strew {
 
 inline constexpr uint64_t kVolumeSectorBytes = 512;
 inline constexpr uint64_t kMaxVolumeBytes = 16 * kTiB;
-inline constexpr size_t kMaxVolumeNameBytes = 64;
 inline constexpr size_t kMaxVolumeCount = 1'000'000;
-
-// For an error message, from any input.
-std::string quote_name(const std::string& name);
-// kind is "volume" or "snapshot".
-Result<> validate_name(std::string_view kind, const std::string& name);
 
 class VolumeCatalog {
  public:
@@ -36,15 +31,16 @@ class VolumeCatalog {
     uint64_t live_bytes = 0;  // These three as last reported in this term.
     uint64_t stored_bytes = 0;
     uint64_t snapshot_bytes = 0;
-    TimePoint offer_at;       // While it is detached with a root: when it is next offered to a gateway.
-    bool is_offered = false;  // Since its record last changed.
 
     VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }
   };
 
   VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, SweepBoard& sweep_board)
-      : runtime_(runtime), settings_(settings), store_(store), sweep_board_(sweep_board) {}
+      : runtime_(runtime),
+        store_(store),
+        sweep_board_(sweep_board),
+        detached_volumes_(settings.detached_volume_timeout) {}
 
   Task<Result<>> load(std::string cluster_id);
 
@@ -58,10 +54,12 @@ class VolumeCatalog {
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
   Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
                                      uint64_t request_id);
-  Result<const Volume*> grow_volume(const std::string& name, uint64_t size_bytes);
+  Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Deletes its snapshots too.
   Result<> delete_volume(const std::string& name);
+  // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
+  void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
   void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Returns the names of the snapshot's clones.
@@ -71,18 +69,10 @@ class VolumeCatalog {
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
 
-  // The volume exists.
-  void add_credential(VolumeId id);
-  // Revokes one credential, or without an ID all of them.
-  void revoke_credentials(VolumeId id, std::optional<uint64_t> credential_id);
-  uint64_t get_revocation_count() const { return revocation_count_; }
-
   bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
   wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;
-  // Returns some volumes that have been detached for long, and withholds each for another detached_volume_timeout.
-  std::vector<VolumeId> take_volumes_to_attach();
-  // Ends the wait of a detached volume, unless it has been offered since it was detached.
-  void offer_now(VolumeId id);
+
+  DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
 
   uint64_t get_cursor() const { return cursor_; }
   // Whether a volume of the journal was deleted or changed after the cursor.
@@ -92,13 +82,12 @@ class VolumeCatalog {
 
  private:
   Result<const Volume*> add_volume(stored::Volume durable);
-  void add_to_indexes(Volume& volume);
+  void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void record_change(const Volume& volume);
   void save_volume(const Volume& volume);
 
   Runtime& runtime_;
-  const ControllerSettings& settings_;
   LeaderStore& store_;
   SweepBoard& sweep_board_;
   std::string export_suffix_;
@@ -108,9 +97,8 @@ class VolumeCatalog {
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
   std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
   const std::set<std::string> no_clones_;
-  std::set<std::pair<TimePoint, VolumeId>> offers_;
+  DetachedVolumeQueue detached_volumes_;
   uint64_t cursor_ = 0;
-  uint64_t revocation_count_ = 0;  // In this term.
   std::map<JournalId, uint64_t> change_cursors_;
 };
 

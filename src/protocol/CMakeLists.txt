@@ -1,2 +1,2 @@
 strew_add_messages(protocol)
-strew_add_library(protocol strew_protocol_messages strew_placement strew_rpc)
+strew_add_library(protocol strew_protocol_messages strew_placement strew_rpc absl::strings)

@@ -55,7 +55,7 @@ def test_rollback_needs_a_volume_without_connections_and_keeps_later_snapshots(s
     assert [snapshot["name"] for snapshot in cluster.query_list("snapshot", "list", "volume")] == list(hashes)
     assert_refused(cluster, "already has a snapshot", "snapshot", "create", "volume", "first")
     assert_refused(cluster, "has no snapshot", "snapshot", "rollback", "volume", "third")
-    assert_refused(cluster, "contains '/'", "snapshot", "create", "volume/first/clones", "name")
+    assert_refused(cluster, "is invalid", "snapshot", "create", "volume/first/clones", "name")
 
     latest_hash = write_randomly(cluster, "volume")
     with open_volume(cluster, "volume", "gateway1"):

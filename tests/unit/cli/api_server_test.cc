@@ -70,6 +70,16 @@ TEST_F(ApiServerTest, ClientSkipsADeadControllerAndTheBridgeRepeatsWithTheSameId
   EXPECT_EQ(requests[1].method() + requests[1].path() + requests[1].json(), R"(PATCH/v1/a b{"size_bytes":1})");
 }
 
+TEST(ApiClientTest, NameThatCouldSelectAnotherRouteIsNotSent) {
+  const auto call = [](const char* name) {
+    return ApiClient({}).call_for_volume("GET", "volumes", name).error().message;
+  };
+  for (const char* name : {"", "..", "a/b", "a?b", "a~", "a~1/b", "~1"}) {
+    EXPECT_THAT(call(name), testing::HasSubstr("is invalid")) << name;
+  }
+  for (const char* name : {"a.b", "a~1-0123abcd"}) EXPECT_EQ(call(name), "cluster.api_addresses is not set");
+}
+
 TEST_F(ApiServerTest, SecondServerCannotShareThePort) {
   ApiServer second(*runtime, key, {rpc_port.get_address()});
   EXPECT_FALSE(second.listen(api_port.get_address()));

@@ -98,6 +98,21 @@ TEST_F(VolumeCatalogTest, DetachedVolumeIsOfferedOnceWithoutDelayOnRequest) {
   }
 }
 
+TEST_F(VolumeCatalogTest, RepeatedCredentialRequestsTakeEffectOnce) {
+  create_volume("a");
+  const auto list_after = [&](const std::string& method, const nlohmann::json& body, uint64_t request_id) {
+    return call_api(method, "/v1/credentials/a", body, request_id).value().at("usernames");
+  };
+  const nlohmann::json issued = list_after("POST", {}, 1);
+  restart_controllers();
+  EXPECT_EQ(list_after("POST", {}, 1), issued);
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(list_after("DELETE", {{"username", issued.at(0)}}, 2).empty());
+  EXPECT_TRUE(list_after("DELETE", {}, 3).empty());
+  const nlohmann::json reissued = list_after("POST", {}, 4);
+  EXPECT_EQ(reissued.size(), 1);
+  EXPECT_EQ(list_after("DELETE", {}, 3), reissued);
+}
+
 TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayFindsNoRoom) {
   ScriptedGateway& gateway = start_gateway("g0");
   for (const bool is_full : {true, false}) {
