@@ -3,13 +3,15 @@
 #include <functional>
 
 #include "cli/access_commands.h"
-#include "cli/cluster_commands.h"
+#include "cli/init_command.h"
 #include "cli/key_file.h"
 #include "cli/local_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
+#include "cli/status_commands.h"
 #include "cli/verify_command.h"
+#include "cli/volume_commands.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace strew {

@@ -69,6 +69,14 @@ Result<> change_machine(const Config& config, const MembershipOptions& options, 
 
 }  // namespace
 
+Result<> list_disks(const Config& config, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json disks, ApiClient(config).get("/v1/disks"));
+  print_rows(format, disks,
+             {"id", "machine", "state", "weight", "capacity_bytes", "used_bytes", "repair_read_bytes",
+              "repair_written_bytes", "path"});
+  return {};
+}
+
 Result<> add_disk(const Config& config, const MembershipOptions& options, OutputFormat format) {
   ApiClient api(config);
   const Json device = {{"machine", options.machine_name}, {"path", options.path}};

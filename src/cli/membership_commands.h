@@ -1,4 +1,4 @@
-// The `strew disk` and `strew machine` commands that change or check membership, through the HTTP API.
+// The `strew disk` and `strew machine` commands, through the HTTP API.
 #pragma once
 
 #include <string>
@@ -18,6 +18,7 @@ struct MembershipOptions {
   bool wait = false;
 };
 
+Result<> list_disks(const Config& config, OutputFormat format);
 // Returns when the disk has registered. A device that the node cannot use is withdrawn again.
 Result<> add_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> drain_disk(const Config& config, const MembershipOptions& options, OutputFormat format);

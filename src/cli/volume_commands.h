@@ -1,8 +1,8 @@
-// The commands that work on any cluster, through the HTTP API.
+// The `strew volume` commands that create, show, change and delete volumes, through the HTTP API.
 #pragma once
 
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "cli/config.h"
 #include "cli/output.h"
@@ -23,20 +23,5 @@ Result<> show_volume(const Config& config, const VolumeOptions& options, OutputF
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
-
-Result<> list_disks(const Config& config, OutputFormat format);
-Result<> show_status(const Config& config, OutputFormat format);
-// With watch, it prints once per second until health is ok.
-Result<> show_repair_status(const Config& config, bool watch, OutputFormat format);
-
-struct InitOptions {
-  std::string directory;
-  std::vector<std::string> controller_hosts;
-  std::vector<std::string> etcd_endpoints;  // If empty, etcd runs on the controllers' hosts.
-  std::string machine_count = "12";
-};
-
-// Writes the config file and the key file of a new cluster on separate machines.
-Result<> initialize_cluster(const InitOptions& options, OutputFormat format);
 
 }  // namespace strew
