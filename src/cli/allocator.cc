@@ -28,7 +28,8 @@ bool is_resident(char* page) {
 }
 
 // In a virtual machine the first write to a huge page can take 7 ms, and one chunk needs several
-// (journal/stalls.md). The first page of each segment is left to the allocator, as the sign that it has got there.
+// (journal/stalls.md). The first page of each segment is left to the allocator, and shows that it has reached the
+// segment.
 void prefault_ahead_of_allocator(std::span<char> heap) {
   for (size_t index = 0; index < heap.size() / kSegmentBytes; ++index) {
     char* const awaited_segment = &heap[(std::max(index, kSegmentsAhead) - kSegmentsAhead) * kSegmentBytes];

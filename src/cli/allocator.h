@@ -1,15 +1,15 @@
-// Keeps the memory allocator from handing pages back and forth with the kernel under load.
+// Keeps the memory allocator from repeatedly unmapping and faulting pages under load.
 #pragma once
 
 #include <cstddef>
 
 namespace strew {
 
-// Keeps freed pages for a moment, since each page that is returned costs a fault when it is used again.
+// Keeps freed pages for 2 s, since each page that is returned costs a fault when it is used again.
 void delay_page_release();
 
 // Serves the next allocations from transparent huge pages that are never returned. A thread makes them resident
-// up to 96 MiB ahead of their use. If the address space cannot be had, nothing changes.
+// up to 96 MiB ahead of their use. If the address space cannot be mapped, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
 
 // The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.

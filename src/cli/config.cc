@@ -30,7 +30,7 @@ struct Setting {
   bool is_list = false;
 };
 
-std::string quote(const std::string& text) {
+std::string quote_string(const std::string& text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
   return stream.str();
@@ -58,7 +58,7 @@ Setting bind_duration(std::string_view name, Duration& field) {
     if (duration < 1ms) return make_error(ErrorCode::kInvalidArgument, "'{}' is less than 1ms", text);
     return duration;
   };
-  return bind_scalar(name, field, parse, [](Duration duration) { return quote(format_duration(duration)); });
+  return bind_scalar(name, field, parse, [](Duration duration) { return quote_string(format_duration(duration)); });
 }
 
 Setting bind_size(std::string_view name, uint64_t& field, uint64_t minimum) {
@@ -67,7 +67,8 @@ Setting bind_size(std::string_view name, uint64_t& field, uint64_t minimum) {
     if (size_bytes >= minimum) return size_bytes;
     return make_error(ErrorCode::kInvalidArgument, "'{}' is less than {}", text, format_size(minimum));
   };
-  return bind_scalar(name, field, parse, [](uint64_t size_bytes) { return quote(format_exact_size(size_bytes)); });
+  return bind_scalar(name, field, parse,
+                     [](uint64_t size_bytes) { return quote_string(format_exact_size(size_bytes)); });
 }
 
 // Without choices, any text is valid.
@@ -76,7 +77,7 @@ Setting bind_text(std::string_view name, std::string& field, const Texts& choice
     if (choices.empty() || std::ranges::count(choices, text) > 0) return text;
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of {}", text, fmt::join(choices, ", "));
   };
-  return bind_scalar(name, field, parse, quote);
+  return bind_scalar(name, field, parse, quote_string);
 }
 
 Setting bind_code(std::string_view name, Code& field) {
@@ -86,7 +87,7 @@ Setting bind_code(std::string_view name, Code& field) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of clay, reed-solomon", text);
   };
   return bind_scalar(name, field, parse,
-                     [](Code code) { return quote(code == Code::kClay ? "clay" : "reed-solomon"); });
+                     [](Code code) { return quote_string(code == Code::kClay ? "clay" : "reed-solomon"); });
 }
 
 Setting bind_encryption(std::string_view name, Encryption& field) {
@@ -96,8 +97,9 @@ Setting bind_encryption(std::string_view name, Encryption& field) {
     if (found != kNames.end()) return static_cast<Encryption>(found - kNames.begin());
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of {}", text, fmt::join(kNames, ", "));
   };
-  return bind_scalar(name, field, parse,
-                     [](Encryption encryption) { return quote(std::string(kNames[std::to_underlying(encryption)])); });
+  return bind_scalar(name, field, parse, [](Encryption encryption) {
+    return quote_string(std::string(kNames[std::to_underlying(encryption)]));
+  });
 }
 
 Setting bind_addresses(std::string_view name, Texts& field,
@@ -109,7 +111,7 @@ Setting bind_addresses(std::string_view name, Texts& field,
   };
   const auto format = [&field] {
     Texts quoted;
-    std::ranges::transform(field, std::back_inserter(quoted), quote);
+    std::ranges::transform(field, std::back_inserter(quoted), quote_string);
     return fmt::format("[{}]", fmt::join(quoted, ", "));
   };
   return {name, assign, format, true};

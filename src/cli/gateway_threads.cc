@@ -10,7 +10,7 @@ namespace strew {
 namespace {
 
 // Clients choose the names, so beyond this many the hash alone selects the thread.
-constexpr size_t kMaxRememberedNames = 1 << 20;
+constexpr size_t kMaxCachedNameCount = 1 << 20;
 
 Result<std::string> add_to_port(const std::string& address, uint32_t increment) {
   ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
@@ -50,13 +50,13 @@ bool GatewayThreads::join(size_t thread_index, LinuxRuntime* runtime, Gateway* g
   return std::ranges::all_of(members_, [](const Member& member) { return member.mailbox != nullptr; });
 }
 
-// A volume that a thread already serves, as after a takeover, stays there. The others take turns.
+// A volume that a thread already serves, as after a takeover, stays there. The others are assigned round-robin.
 Task<size_t> GatewayThreads::choose_thread(size_t thread_index, std::string export_name) {
   const size_t key = std::hash<std::string>()(strip_export_suffix(export_name));
   {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = thread_indexes_.find(key); entry != thread_indexes_.end()) co_return entry->second;
-    if (thread_indexes_.size() >= kMaxRememberedNames) co_return key % settings_.size();
+    if (thread_indexes_.size() >= kMaxCachedNameCount) co_return key % settings_.size();
   }
   const std::string address = co_await members_[thread_index].gateway->find_serving_address(std::move(export_name));
   const auto owner = std::ranges::find(settings_, address, &GatewaySettings::advertised_address);

@@ -121,7 +121,7 @@ std::string read_last_lines(const Path& path) {
 // Gives the cluster's health once it can take writes on all gateways, and otherwise the reason why it cannot.
 Result<std::string> query_writable_health(ApiClient& api, uint32_t gateway_count) {
   ASSIGN_OR_RETURN(const Json status, api.get("/v1/status"));
-  // A full cluster has started, and only its user can make room.
+  // A full cluster has started, and only its user can free space.
   if (get_field(status, "is_writable") != true && get_field(status, "is_full") != true) {
     return make_error(ErrorCode::kUnavailable, "health is {}: {}", get_text(status, "health"),
                       get_text(status, "problems"));

@@ -25,8 +25,8 @@ constexpr uint32_t kFirstAutomaticPort = 11000;
 constexpr uint32_t kLastAutomaticPort = 19999;
 constexpr int kMaxPortAttemptCount = 200;
 
-void append(std::vector<std::string>& arguments, std::initializer_list<std::string> more) {
-  arguments.insert(arguments.end(), more);
+void append_arguments(std::vector<std::string>& arguments, std::initializer_list<std::string> additions) {
+  arguments.insert(arguments.end(), additions);
 }
 
 }  // namespace
@@ -97,15 +97,15 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
   for (uint32_t index = 0; index < kReplicaCount; ++index) plans.push_back(plan_etcd(index));
   for (uint32_t index = 0; index < kReplicaCount; ++index) {
     ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kController, index, kControllerOffset));
-    append(plan.arguments, {"--api-listen", get_address(kApiOffset + index)});
+    append_arguments(plan.arguments, {"--api-listen", get_address(kApiOffset + index)});
   }
   for (uint32_t index = 0; index < settings_.machine_count; ++index) {
     ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kNode, index, node_offset));
     if (settings_.rack_count != 0)
-      append(plan.arguments, {"--rack", fmt::format("rack{}", index % settings_.rack_count)});
+      append_arguments(plan.arguments, {"--rack", fmt::format("rack{}", index % settings_.rack_count)});
     for (uint32_t disk_index = 0; disk_index < settings_.disks_per_machine; ++disk_index) {
       plan.disk_paths.push_back(directory_ / plan.name / fmt::format("disk{}", disk_index));
-      append(plan.arguments, {"--disk", plan.disk_paths.back()});
+      append_arguments(plan.arguments, {"--disk", plan.disk_paths.back()});
     }
   }
   for (uint32_t index = 0; index < settings_.gateway_count; ++index) {
@@ -113,10 +113,11 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
                                     ? node_offset + settings_.machine_count + index * (gateway_thread_count_ - 1)
                                     : kGatewayOffset;
     ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kGateway, index, rpc_offset));
-    append(plan.arguments, {"--nbd-listen", settings_.nbd_transport == "unix"
-                                                ? "unix:" + (directory_ / "run" / (plan.name + ".sock")).native()
-                                                : get_address(nbd_offset + index)});
-    if (settings_.nbd_transport == "tls") append(plan.arguments, {"--nbd-tls"});
+    append_arguments(plan.arguments,
+                     {"--nbd-listen", settings_.nbd_transport == "unix"
+                                          ? "unix:" + (directory_ / "run" / (plan.name + ".sock")).native()
+                                          : get_address(nbd_offset + index)});
+    if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }
   return plans;
 }

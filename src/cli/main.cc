@@ -249,8 +249,8 @@ class CommandLine {
     CLI::App& drain = add_by_id("drain", "Copy a disk's data to other disks", drain_disk);
     drain.add_flag("--cancel", membership_.cancel, "Use the disk again, and refill it");
     drain.add_flag("--wait", membership_.wait, "Return when the disk can be removed")->excludes("--cancel");
-    add_by_id("remove", "Forget a drained or dead disk; this is final", remove_disk)
-        .add_flag("--force", membership_.force, "Give up on a failed or silent disk that is still needed");
+    add_by_id("remove", "Remove a drained or dead disk; this is final", remove_disk)
+        .add_flag("--force", membership_.force, "Discard the data of a failed or silent disk that is still needed");
     add_by_id("reweight", "Change a disk's share of the data", reweight_disk)
         .add_option("--weight", membership_.weight, "As a size, at most the capacity; `capacity` is the default")
         ->type_name("SIZE")

@@ -15,7 +15,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRegistrationTimeout = 60s;
-// An error that the node reported before it heard of the request is outdated after this long.
+// An error that the node reported before it received the request is outdated after this long.
 constexpr Duration kDeviceReportDelay = 4s;
 // A wait survives an election, or a restart of the controllers.
 constexpr Duration kApiOutageTimeout = 60s;

@@ -30,7 +30,7 @@ constexpr auto kStatusMetrics = std::to_array<FieldMetric>({
 });
 constexpr auto kRepairMetrics = std::to_array<FieldMetric>({
     {"degraded_ranges", "strew_repair_degraded_ranges", "Ranges under repair that lack full redundancy."},
-    {"ranges_short_of_space", "strew_repair_ranges_short_of_space", "Ranges for which no disk has room."},
+    {"ranges_short_of_space", "strew_repair_ranges_short_of_space", "Ranges for which no disk has free space."},
     {"ranges_short_of_machines", "strew_repair_ranges_short_of_machines", "Ranges for which no machine is eligible."},
     {"remaining_bytes", "strew_repair_remaining_bytes", "Bytes of queued moves."},
     {"progress", "strew_repair_progress_ratio", "Progress of the current repair."},

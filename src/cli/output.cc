@@ -19,7 +19,7 @@ std::string format_label(std::string_view name) {
   return absl::StrReplaceAll(std::string(name), {{"_", " "}});
 }
 
-// Control characters are replaced, so that a name cannot drive the terminal.
+// Control characters are replaced, so that a name cannot send escape sequences to the terminal.
 std::string format_value(std::string_view name, const Json& value) {
   if (value.is_null() || value == "" || (value.is_structured() && value.empty())) return "-";
   if (value.is_boolean()) return value == true ? "yes" : "no";

@@ -1,4 +1,4 @@
-// Prints the results of commands: tables for people, or JSON. Progress goes to standard error.
+// Prints the results of commands: tables or JSON. Progress goes to standard error.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -16,7 +16,7 @@ constexpr unsigned kBitsPerPrefix = 10;
 constexpr size_t kMaxDigitCount = 19;
 constexpr std::chrono::hours kMaxDuration{24 * 365};
 
-std::string trim(std::string_view text) {
+std::string strip_whitespace(std::string_view text) {
   std::string trimmed(text);
   absl::StripAsciiWhitespace(&trimmed);
   return trimmed;
@@ -34,9 +34,9 @@ std::optional<unsigned> get_unit_shift(std::string unit) {
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  std::string digits = trim(text);
+  std::string digits = strip_whitespace(text);
   const size_t unit_index = std::min(digits.find_first_not_of("0123456789."), digits.size());
-  const std::optional<unsigned> shift = get_unit_shift(trim(digits.substr(unit_index)));
+  const std::optional<unsigned> shift = get_unit_shift(strip_whitespace(digits.substr(unit_index)));
   digits.resize(unit_index);
   const size_t point_index = std::min(digits.find('.'), digits.size());
   digits.erase(point_index, 1);
@@ -59,8 +59,8 @@ Result<uint64_t> parse_size(std::string_view text) {
 
 Result<Duration> parse_duration(std::string_view text) {
   absl::Duration duration;
-  if (!absl::ParseDuration(absl::AsciiStrToLower(trim(text)), &duration) || duration < absl::ZeroDuration() ||
-      duration > absl::FromChrono(kMaxDuration)) {
+  if (!absl::ParseDuration(absl::AsciiStrToLower(strip_whitespace(text)), &duration) ||
+      duration < absl::ZeroDuration() || duration > absl::FromChrono(kMaxDuration)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' is not a duration with a unit, such as 500ms, 20s or 5m, of at most one year", text);
   }

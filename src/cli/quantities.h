@@ -14,7 +14,7 @@ Result<uint64_t> parse_size(std::string_view text);
 Result<Duration> parse_duration(std::string_view text);
 Result<uint32_t> parse_count(std::string_view text, uint32_t minimum, uint32_t maximum);
 
-// Rounded, for people: "1.5 GiB".
+// Rounded, for display: "1.5 GiB".
 std::string format_size(uint64_t size_bytes);
 // Exact, for parse_size: "1536M".
 std::string format_exact_size(uint64_t size_bytes);

@@ -25,7 +25,7 @@ class ClientReports {
   bool is_complete_ = true;
 };
 
-// Waits a moment for the report that the volume's last client has left. Returns the gateways that still have one.
+// Waits up to 1.5 s for the report that the volume's last client has left. Returns the gateways that still have one.
 Task<std::vector<std::string>> wait_for_disconnection(const ControlState& state, VolumeId volume);
 
 // Returns the fields of a gateway that describe its connections and their I/O.

@@ -17,7 +17,7 @@ struct ControlState {
         store(runtime, metadata, std::move(leadership)),
         registry(runtime, store, disks),
         detector(runtime, settings, rpc, registry, disks),
-        catalog(runtime, settings, store, sweep_board),
+        catalog(runtime, settings, store, sweep_records),
         snapshots(runtime, catalog),
         credentials(runtime, store, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
@@ -32,7 +32,7 @@ struct ControlState {
   DiskTable disks;
   DiskRegistry registry;
   FailureDetector detector;
-  SweepBoard sweep_board;
+  SweepRecordTable sweep_records;
   VolumeCatalog catalog;
   SnapshotCatalog snapshots;
   CredentialCatalog credentials;

@@ -7,7 +7,7 @@
 namespace strew {
 namespace {
 
-// A leader that hears no node for this long may be the one that is cut off, and lets another controller try.
+// A leader without any node heartbeat for this long may be partitioned, and resigns.
 constexpr Duration kIsolationTimeout = 10s;
 
 }  // namespace
@@ -62,12 +62,13 @@ class Controller::State {
     co_return co_await term_->run();
   }
 
-  // Resigns once per outage, so that the leadership comes to rest when the nodes are really down.
+  // Resigns once per outage, so that the leader stops changing when all nodes are down.
   Task<> resign_when_isolated() {
     while (!may_resign_ || term_->get_isolation_duration() < kIsolationTimeout) co_await sleep_for(1s);
     may_resign_ = false;
     runtime_.count_event("controller.resigned");
-    term_->end({ErrorCode::kClosed, fmt::format("no node was heard for {:.0f} s", to_seconds(kIsolationTimeout))});
+    term_->end(
+        {ErrorCode::kClosed, fmt::format("no node sent a heartbeat for {:.0f} s", to_seconds(kIsolationTimeout))});
   }
 
   Runtime& runtime_;

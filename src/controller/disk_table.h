@@ -24,12 +24,12 @@ struct DiskEntry {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint32_t incarnation = 0;  // Advances when the disk is found rolled back, and so may lack fragments.
-  // Suspect because nothing is heard from it, and not merely because it is slow.
+  // Suspect because it is not reported, and not merely because it is slow.
   bool is_silent = false;
   bool is_briefly_silent = false;  // Silent for only a few seconds so far, which is no reason to move a fragment.
   bool is_draining = false;        // Its state shows this only while it is neither failed nor silent.
   bool is_removed = false;
-  uint64_t weight_bytes = 0;  // 0 stands for its capacity.
+  uint64_t weight_bytes = 0;  // 0 means capacity_bytes.
   RackId rack{};
 
   uint64_t get_weight_bytes() const { return weight_bytes != 0 ? weight_bytes : capacity_bytes; }
@@ -64,7 +64,7 @@ class DiskTable {
   // False while silence is no evidence: early in a term, after the leader was paused or cut off, and while more than
   // 4 machines and more than 10% of all are silent. Suspect disks must then start no repair.
   bool is_silence_trusted() const { return is_silence_trusted_; }
-  // True once initial_machine_count machines have an up disk, and no disk has registered for a moment.
+  // True once initial_machine_count machines have an up disk, and no disk has registered for registration_quiet_period.
   bool is_ready_for_initial_map() const { return is_ready_for_initial_map_; }
 
   // Sets disk_cursor, and adds the disks that changed after cursor. Small changes of used_bytes are left out.

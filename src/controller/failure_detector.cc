@@ -85,7 +85,7 @@ void FailureDetector::record_answer(MachineId id) {
   }
 }
 
-bool FailureDetector::has_heard(MachineId id) const {
+bool FailureDetector::has_reported(MachineId id) const {
   return machines_.contains(id) && machines_.at(id).heartbeat_at.has_value();
 }
 

@@ -40,7 +40,7 @@ class FailureDetector {
   const std::map<std::string, Refusal>& get_refusals() const { return refusals_; }
   Duration get_observed_time() const { return observed_time_; }
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
-  bool has_heard(MachineId id) const;
+  bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
   // Whether the disk's own machine has reported it as working within suspect_timeout.
   bool is_disk_present(DiskId id) const;

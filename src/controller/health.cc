@@ -18,7 +18,7 @@ class HealthAssessment {
   explicit HealthAssessment(const ControlState& state) : state_(state) {}
 
   HealthReport assess() {
-    check_homes();
+    check_machine_counts();
     check_placement();
     for (const auto& [id, machine] : state_.registry.get_machines()) check_machine(id, machine);
     for (const auto& [id, journal] : state_.journals.get_journals()) check_journal(journal);
@@ -52,15 +52,15 @@ class HealthAssessment {
     return fmt::format("disk {} ({} on {})", id, disk.record.path(), state_.disks.get_machine(disk.get_machine()).name);
   }
 
-  void check_homes() {
+  void check_machine_counts() {
     std::set<MachineId> reachable_machines;
-    std::set<MachineId> machines_with_room;
+    std::set<MachineId> machines_with_space;
     for (const auto& [id, disk] : state_.disks.get_disks()) {
       if (disk.state == wire::DISK_FAILED || disk.is_silent) continue;
       reachable_machines.insert(disk.machine);
       const uint64_t required_bytes =
           get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) + kMaxFragmentBlocks * kBlockBytes;
-      if (disk.used_bytes + required_bytes <= disk.capacity_bytes) machines_with_room.insert(disk.machine);
+      if (disk.used_bytes + required_bytes <= disk.capacity_bytes) machines_with_space.insert(disk.machine);
     }
     if (!summary_.has_map) {
       add_problem(Health::kUnavailable, "the cluster starts once {} machines have an up disk; {} have: start the nodes",
@@ -71,12 +71,12 @@ class HealthAssessment {
     } else if (reachable_machines.size() < kWriteQuorum) {
       add_problem(Health::kReadOnly, "only {} machines have a working disk, and writes need {}: restore the others",
                   reachable_machines.size(), kWriteQuorum);
-    } else if (machines_with_room.size() < kWriteQuorum) {
+    } else if (machines_with_space.size() < kWriteQuorum) {
       report_.is_full = true;
       add_problem(
           Health::kReadOnly,
-          "the cluster is full: {} machines have room, and writes need {}: trim or delete volumes, or add disks",
-          machines_with_room.size(), kWriteQuorum);
+          "the cluster is full: {} machines have free space, and writes need {}: trim or delete volumes, or add disks",
+          machines_with_space.size(), kWriteQuorum);
     }
     if (state_.detector.is_mass_silence()) {
       add_problem(Health::kDegraded,
@@ -124,7 +124,7 @@ class HealthAssessment {
         add_problem(Health::kOk, "{} has failed: {}; {}", describe_disk(disk), record.failure(),
                     state_.placement.holds_data(disk)
                         ? "its fragments are not all rebuilt yet"
-                        : "it holds no data and can be replaced, and `strew disk remove` forgets it");
+                        : "it holds no data and can be replaced, and `strew disk remove` deregisters it");
       }
     }
     for (const std::string& device : machine.unusable_devices) {
@@ -145,7 +145,7 @@ class HealthAssessment {
                   fmt::join(remaining_disks, ", "), to_seconds(state_.settings.machine_grace_period));
       return;
     }
-    if (!state_.detector.has_heard(id)) {
+    if (!state_.detector.has_reported(id)) {
       add_problem(Health::kDegraded, "machine {} has not reported to the new leader yet", name);
     } else if (!state_.detector.is_heartbeat_recent(id)) {
       add_problem(Health::kDegraded,
@@ -213,7 +213,7 @@ class HealthAssessment {
       if (!journal.report->is_writable()) blocked_gateways.push_back(journal.record.gateway_name());
     }
     if (has_attached_volumes && !has_up_gateway) add_problem(Health::kUnavailable, "no gateway is up: start one");
-    // A client write needs room on every up disk of a range, so a few full disks can refuse all writes.
+    // A client write needs free space on every up disk of a range, so a few full disks can refuse all writes.
     if (has_full_gateway && !std::exchange(report_.is_full, true)) {
       add_problem(Health::kReadOnly,
                   "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");

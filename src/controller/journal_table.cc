@@ -17,7 +17,7 @@ constexpr int kInitialLaneCount = 3;
 constexpr int kMaxLaneCount = 16;
 constexpr int kMaxMoveCount = 64;
 constexpr size_t kMaxTextBytes = 1024;
-// A gateway is given a recovery, or a node's report of a renewal counts, for this long after it was heard.
+// A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
 constexpr Duration kRecentPeriod = 1500ms;
 
 Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t caller) {
@@ -110,7 +110,8 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   record.set_address(request.address());
   record.set_request_id(request.request_id());
   record.set_revision(1);
-  Journal& journal = journals_[JournalId{record.id()}] = {.record = record, .heard_at = detector_.get_observed_time()};
+  Journal& journal =
+      journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
 
   ChangeGroup group;
   group.put(kCountersKey, counters_).put(make_numbered_key(kJournalPrefix, record.id()), record);
@@ -190,7 +191,7 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
 Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
     const wire::GatewayHeartbeatRequest& request) {
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
-  journal->heard_at = detector_.get_observed_time();
+  journal->heartbeat_at = detector_.get_observed_time();
   journal->report.emplace(request).clear_usages();
   journal->report->clear_clients();
   journal->clients.apply_heartbeat(request);
@@ -279,7 +280,7 @@ const JournalTable::Journal* JournalTable::find_serving_journal(JournalId id) co
 }
 
 bool JournalTable::is_gateway_up(const Journal& journal) const {
-  return journal.is_open() && detector_.get_observed_time() - journal.heard_at < settings_.gateway_timeout;
+  return journal.is_open() && detector_.get_observed_time() - journal.heartbeat_at < settings_.gateway_timeout;
 }
 
 const JournalTable::Journal* JournalTable::find_journal(JournalId id) const {
@@ -301,8 +302,8 @@ bool JournalTable::add_lane(wire::JournalRecord& record, const LaneRequirements&
   return true;
 }
 
-// True if, in every lane, enough nodes to deny a lease are heard and report no renewal. Nodes that the controller does
-// not hear are no evidence, and a gateway that reaches only a few nodes cannot hold off its takeover.
+// True if, in every lane, enough nodes to deny a lease send heartbeats and report no renewal. Silent nodes are no
+// evidence, and a gateway that reaches only a few nodes cannot delay its takeover.
 bool JournalTable::has_lost_lease(const Journal& journal) const {
   const auto denies_lease = [&](const wire::Lane::Member& member) {
     const MachineId machine = disks_.find_disk(DiskId{member.disk()})->machine;
@@ -325,7 +326,7 @@ const JournalTable::Journal* JournalTable::choose_recoverer() const {
   const Journal* best = nullptr;
   for (const auto& [id, journal] : journals_) {
     if (!is_gateway_up(journal) || !journal.report) continue;
-    if (detector_.get_observed_time() - journal.heard_at > kRecentPeriod) continue;
+    if (detector_.get_observed_time() - journal.heartbeat_at > kRecentPeriod) continue;
     if (best == nullptr || get_cost(journal) < get_cost(*best)) best = &journal;
   }
   return best;
@@ -348,7 +349,7 @@ void JournalTable::delete_if_finished(JournalId id) {
   runtime_.get_logger().info("journal_deleted journal={}", id);
   for (const wire::Lane& lane : record.lanes()) lanes_.remove_lane(lane);
   store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
-  catalog_.forget_journal(id, JournalId{record.recoverer()});
+  catalog_.transfer_changes(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);
   journals_.erase(id);
 }

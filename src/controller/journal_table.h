@@ -3,9 +3,8 @@
 //
 // Invariants:
 // - A journal goes from OPEN to RECOVERING to DECIDED to deleted, and never back. A gateway name has at most one OPEN.
-// - A recoverer is OPEN when it is assigned, and is replaced only once it is DECIDED or deleted, when its lease is
-// over.
-//   It thus leaves OPEN later than every journal that it recovers, so chains of recoverers have no cycle.
+// - A recoverer is OPEN when it is assigned, and is replaced only once it is DECIDED or deleted, when its lease has
+//   expired. It thus leaves OPEN later than every journal that it recovers, so chains of recoverers have no cycle.
 // - A lane is allocated in the transaction that records it, so an allocated lane that no journal lists is retired.
 #pragma once
 
@@ -28,7 +27,7 @@ class JournalTable {
     // The rest is from this term only. Times are the failure detector's observed time.
     std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages and clients.
     ClientTable clients;
-    Duration heard_at{};
+    Duration heartbeat_at{};
     std::map<MachineId, Duration> renewed_at;
 
     JournalId get_id() const { return JournalId{record.id()}; }

@@ -10,21 +10,21 @@ namespace {
 constexpr uint32_t kProposalCount = 256;
 
 // From best to worst.
-enum class Fitness : uint8_t { kUpWithRoom, kUpWithoutRoom, kAvoided, kSuspect, kFailed };
+enum class DiskRank : uint8_t { kUp, kUpAndFull, kAvoided, kSuspect, kFailed };
 
-Fitness get_fitness(const DiskEntry& disk, const LaneRequirements& requirements) {
-  if (disk.state == wire::DISK_FAILED) return Fitness::kFailed;
-  if (disk.state != wire::DISK_UP) return Fitness::kSuspect;
-  if (requirements.avoided_disks.contains(disk.id)) return Fitness::kAvoided;
+DiskRank rank_disk(const DiskEntry& disk, const LaneRequirements& requirements) {
+  if (disk.state == wire::DISK_FAILED) return DiskRank::kFailed;
+  if (disk.state != wire::DISK_UP) return DiskRank::kSuspect;
+  if (requirements.avoided_disks.contains(disk.id)) return DiskRank::kAvoided;
   const uint64_t reserved_bytes = get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_GC);
-  return disk.used_bytes + reserved_bytes <= disk.capacity_bytes ? Fitness::kUpWithRoom : Fitness::kUpWithoutRoom;
+  return disk.used_bytes + reserved_bytes <= disk.capacity_bytes ? DiskRank::kUp : DiskRank::kUpAndFull;
 }
 
 }  // namespace
 
 // Sorts from best to worst.
 struct LaneAllocator::Candidate {
-  Fitness fitness{};
+  DiskRank rank{};
   size_t disk_overlap_count = 0;
   size_t machine_overlap_count = 0;
   size_t disk_lane_count = 0;
@@ -46,13 +46,13 @@ std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire:
   }
   std::vector<Candidate> members = select_members(proposals, journal, requirements);
   // The ring's sample may have missed the few good disks of a small or damaged cluster.
-  if (members.size() < kFragmentCount || members.back().fitness != Fitness::kUpWithRoom ||
+  if (members.size() < kFragmentCount || members.back().rank != DiskRank::kUp ||
       members.back().disk_overlap_count > 0 || ring_.has_rack_limit()) {
     for (const RingDisk& disk : ring_.get_disks()) proposals.push_back(disk.id);
     members = select_members(proposals, journal, requirements);
   }
   const size_t up_count =
-      std::ranges::count_if(members, [](const Candidate& member) { return member.fitness < Fitness::kAvoided; });
+      std::ranges::count_if(members, [](const Candidate& member) { return member.rank < DiskRank::kAvoided; });
   if (up_count < requirements.min_up_count) return std::nullopt;
 
   wire::Lane lane;
@@ -83,7 +83,7 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
   std::vector<Candidate> candidates;
   for (const DiskId id : proposals) {
     const DiskEntry& disk = *disks_.find_disk(id);
-    candidates.push_back({get_fitness(disk, requirements), own_disks.count(id), own_machines.count(disk.machine),
+    candidates.push_back({rank_disk(disk, requirements), own_disks.count(id), own_machines.count(disk.machine),
                           lanes_by_disk_[id].size(), machine_lane_counts[disk.machine], candidates.size(), id});
   }
   std::ranges::sort(candidates);
@@ -93,7 +93,7 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
   // A working disk matters more than the rack limit.
   for (const bool applies_rack_limit : {true, false}) {
     for (const Candidate& candidate : candidates) {
-      if (members.size() == kFragmentCount || (applies_rack_limit && candidate.fitness >= Fitness::kAvoided)) break;
+      if (members.size() == kFragmentCount || (applies_rack_limit && candidate.rank >= DiskRank::kAvoided)) break;
       const MachineId machine = disks_.find_disk(candidate.disk)->machine;
       if (std::ranges::count(used_machines, machine) != 0) continue;
       if (applies_rack_limit && !ring_.is_within_rack_limit(machine, used_machines)) continue;

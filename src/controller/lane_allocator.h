@@ -20,9 +20,9 @@ class LaneAllocator {
  public:
   explicit LaneAllocator(const DiskTable& disks) : disks_(disks) {}
 
-  // Returns 12 disks on 12 machines. It prefers, in this order: up disks, the rack limit, disks with room, disks and
-  // then machines that the journal's other lanes do not use, disks and then machines with few lanes, and the ring's
-  // order.
+  // Returns 12 disks on 12 machines. It prefers, in this order: up disks, the rack limit, disks with free space,
+  // disks and then machines that the journal's other lanes do not use, disks and then machines with few lanes, and the
+  // ring's order.
   std::optional<wire::Lane> draw_lane(uint64_t lane_id, const wire::JournalRecord& journal,
                                       const LaneRequirements& requirements);
 

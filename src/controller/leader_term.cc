@@ -148,10 +148,10 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
 Task<Result<>> LeaderTerm::check_control_version(const wire::NodeHeartbeatRequest& request) {
   if (request.control_version() <= initial_control_version_) co_return {};
   const DiskRegistry::Machine* machine = state_.registry.find_machine(request.machine_name());
-  bool is_answered = machine != nullptr && state_.detector.has_heard(MachineId{machine->record.id()});
+  bool is_answered = machine != nullptr && state_.detector.has_reported(MachineId{machine->record.id()});
   for (const DiskRegistry::DiskReport& report : request.disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
-    is_answered |= disk != nullptr && state_.detector.has_heard(disk->get_machine());
+    is_answered |= disk != nullptr && state_.detector.has_reported(disk->get_machine());
   }
   const uint64_t expected_version = is_answered ? state_.store.get_control_version() : initial_control_version_;
   if (request.control_version() <= expected_version) co_return {};
@@ -190,17 +190,17 @@ Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& 
                        kMinWitnessCount);
 }
 
-// A UUID that another machine still reports as working is a copy of that disk, or was moved a moment ago.
+// A UUID that another machine still reports as working is a copy of that disk, or has just been moved.
 void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
   for (DiskRegistry::DiskReport& report : *request.mutable_disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
     if (disk == nullptr || !state_.detector.is_disk_present(disk->get_id())) continue;
-    const std::string& holder = state_.disks.get_machine(disk->get_machine()).name;
-    if (holder == request.machine_name()) continue;
+    const std::string& disk_machine = state_.disks.get_machine(disk->get_machine()).name;
+    if (disk_machine == request.machine_name()) continue;
     runtime_.count_event("controller.cloned_disk_refused");
     report.clear_uuid();
     report.set_failure(
-        fmt::format("it has the UUID of disk {}, which is in use on machine {}", disk->get_id(), holder));
+        fmt::format("it has the UUID of disk {}, which is in use on machine {}", disk->get_id(), disk_machine));
   }
 }
 
@@ -223,8 +223,8 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
                          "the controller cannot reach machine {} at its advertised address {}: {}",
                          request.machine_name(), request.address(), reply.error().message);
   }
-  const bool is_overtaken = get_start_id() != previous_start_id && get_start_id() != request.start_id();
-  if (reply->body.start_id() != request.start_id() || is_overtaken) {
+  const bool is_superseded = get_start_id() != previous_start_id && get_start_id() != request.start_id();
+  if (reply->body.start_id() != request.start_id() || is_superseded) {
     runtime_.count_event("controller.stale_heartbeat_refused");
     co_return make_error(ErrorCode::kConflict, "another process than the sender answers at address {} of machine {}",
                          request.address(), request.machine_name());
@@ -233,14 +233,14 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
 }
 
 Task<Result<wire::GetSweepRecordsResponse>> LeaderTerm::handle(const wire::GetSweepRecordsRequest& request) {
-  auto response = state_.sweep_board.get_page(request.term() == state_.store.get_term() ? request.cursor() : 0);
+  auto response = state_.sweep_records.get_page(request.term() == state_.store.get_term() ? request.cursor() : 0);
   response.set_term(state_.store.get_term());
   co_return response;
 }
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::PublishSweepRecordsRequest& request) {
   for (const wire::SweepRecord& record : request.records()) {
-    if (state_.catalog.find_volume(VolumeId{record.volume()}) != nullptr) state_.sweep_board.publish_record(record);
+    if (state_.catalog.find_volume(VolumeId{record.volume()}) != nullptr) state_.sweep_records.publish_record(record);
   }
   co_return wire::Empty();
 }
@@ -255,27 +255,27 @@ Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClu
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportDamageRequest& request) {
   state_.placement.report_damage(request.reports());
-  co_return co_await confirm<wire::Empty>({});
+  co_return co_await confirm_response<wire::Empty>({});
 }
 
-// A deposed leader must not answer that a change was refused or needless: its successor may know better.
+// A deposed leader must not answer that a change was refused or needless: its state may be outdated.
 template <typename Response>
-Task<Result<Response>> LeaderTerm::confirm(Result<Response> response) {
+Task<Result<Response>> LeaderTerm::confirm_response(Result<Response> response) {
   CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership());
   co_return response;
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequest& request) {
-  // Lanes that were drawn earlier would crowd onto the first machines to register.
+  // Lanes that were drawn earlier would all use the first machines to register.
   if (!state_.placement.get_summary().has_map) {
     co_return make_error(ErrorCode::kTooFewHomes, "the cluster is waiting for {} machines to register; {} have",
                          state_.settings.initial_machine_count, state_.disks.get_machines().size());
   }
-  co_return co_await confirm(state_.journals.open_journal(request));
+  co_return co_await confirm_response(state_.journals.open_journal(request));
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequest& request) {
-  return confirm(state_.journals.update_lanes(request));
+  return confirm_response(state_.journals.update_lanes(request));
 }
 
 Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(const wire::GatewayHeartbeatRequest& request) {
@@ -283,12 +283,12 @@ Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(const wire::Gate
   // If etcd is rolled back, this number will be used again, and the gateway has to see that as a new term.
   if (response && !has_enough_witnesses_.is_set()) response->clear_term();
   if (response) co_return response;
-  co_return co_await confirm(std::move(response));
+  co_return co_await confirm_response(std::move(response));
 }
 
 // A recoverer takes this list as complete.
 Task<Result<wire::ListJournalVolumesResponse>> LeaderTerm::handle(const wire::ListJournalVolumesRequest& request) {
-  return confirm<wire::ListJournalVolumesResponse>(
+  return confirm_response<wire::ListJournalVolumesResponse>(
       state_.catalog.list_volumes(JournalId{request.journal()}, VolumeId{request.after_volume()}));
 }
 
@@ -296,30 +296,30 @@ Task<Result<wire::LocateVolumeResponse>> LeaderTerm::handle(const wire::LocateVo
   if (request.should_attach()) {
     state_.catalog.get_detached_volumes().skip_delay(VolumeId{request.volume()}, runtime_.now());
   }
-  return confirm(state_.journals.locate_volume(request));
+  return confirm_response(state_.journals.locate_volume(request));
 }
 
 Task<Result<wire::MoveVolumesResponse>> LeaderTerm::handle(const wire::MoveVolumesRequest& request) {
-  return confirm(state_.journals.move_volumes(request));
+  return confirm_response(state_.journals.move_volumes(request));
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRequest& request) {
-  return confirm(state_.journals.decide_journal(request));
+  return confirm_response(state_.journals.decide_journal(request));
 }
 
 Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {
   const auto journal = state_.journals.get_open_journal(request.journal());
-  return confirm(journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error()));
+  return confirm_response(journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error()));
 }
 
 Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::CheckCredentialsRequest& request) {
   wire::CheckCredentialsResponse response = state_.credentials.check_credentials(request);
   if (response.revoked().empty()) co_return response;
-  co_return co_await confirm<wire::CheckCredentialsResponse>(std::move(response));
+  co_return co_await confirm_response<wire::CheckCredentialsResponse>(std::move(response));
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
-  co_return co_await confirm(co_await api::handle_request(state_, request));
+  co_return co_await confirm_response(co_await api::handle_request(state_, request));
 }
 
 }  // namespace strew

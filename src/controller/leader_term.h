@@ -32,9 +32,9 @@ class LeaderTerm {
     tasks_.spawn([&]() -> Task<> {
       const ScopeExit notify([&] { finished.set(); });
       if (needs_current_state(request) && !co_await wait_for_witnesses()) {
-        response =
-            make_error(ErrorCode::kUnavailable, "term {} has heard too few machines to rule out a rollback of etcd",
-                       state_.store.get_term());
+        response = make_error(ErrorCode::kUnavailable,
+                              "too few machines have reported in term {} to rule out a rollback of etcd",
+                              state_.store.get_term());
         co_return;
       }
       Result<Response> uncommitted = co_await handle(request);
@@ -53,7 +53,7 @@ class LeaderTerm {
   static bool needs_current_state(const wire::GatewayHeartbeatRequest& /*request*/) { return false; }
   static bool needs_current_state(const google::protobuf::MessageLite& /*request*/) { return true; }
 
-  // Gives false unless enough machines have confirmed, within a moment, that etcd is not behind them.
+  // Gives false unless enough machines have confirmed, within a timeout, that etcd is not behind them.
   Task<bool> wait_for_witnesses();
   void add_witness(uint32_t machine);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
@@ -64,7 +64,7 @@ class LeaderTerm {
   Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
   template <typename Response>
-  Task<Result<Response>> confirm(Result<Response> response);
+  Task<Result<Response>> confirm_response(Result<Response> response);
 
   Task<Result<wire::NodeHeartbeatResponse>> handle(wire::NodeHeartbeatRequest& request);
   Task<Result<wire::GetSweepRecordsResponse>> handle(const wire::GetSweepRecordsRequest& request);

@@ -76,7 +76,7 @@ Result<> check_drain_is_possible(const ControlState& state, const DiskEntry& dra
                       drained.id, machines.size(), kFragmentCount);
   }
   if (used_bytes > usable_bytes) {
-    return make_error(ErrorCode::kConflict, "without disk {}, there is room for {} bytes, and {} are used: add a disk",
+    return make_error(ErrorCode::kConflict, "without disk {}, {} bytes are usable, and {} are used: add a disk",
                       drained.id, usable_bytes, used_bytes);
   }
   return {};
@@ -110,7 +110,7 @@ Result<> remove_disk(ControlState& state, const DiskEntry& disk, const std::stri
     return make_error(
         ErrorCode::kConflict, "disk {} is still needed by {}: {}", disk.id,
         state.placement.holds_data(disk.id) ? "ranges of the placement map" : "a journal",
-        is_dead ? "wait for the repair, or give up on its content for ever with --force" : "wait until it is drained");
+        is_dead ? "wait for the repair, or discard its content permanently with --force" : "wait until it is drained");
   }
   state.registry.remove_disk(disk.id);
   return {};
@@ -188,8 +188,9 @@ Task<std::vector<std::string>> list_stop_objections(const ControlState& state, c
     report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
   }
   if (unconfirmed_disk) {
-    const MachineEntry& holder = state.disks.get_machine(state.disks.find_disk(*unconfirmed_disk)->machine);
-    report.problems.push_back(fmt::format("machine {} has stopped reporting disk {}", holder.name, *unconfirmed_disk));
+    const MachineEntry& disk_machine = state.disks.get_machine(state.disks.find_disk(*unconfirmed_disk)->machine);
+    report.problems.push_back(
+        fmt::format("machine {} has stopped reporting disk {}", disk_machine.name, *unconfirmed_disk));
   }
   co_return report.problems;
 }

@@ -102,7 +102,7 @@ Ring Rebalancer::make_ring() const {
 }
 
 Task<bool> Rebalancer::run_round() {
-  // A drain changes the loads that the plan would rest on, and a silent disk can take no move.
+  // A drain changes the loads that the plan depends on, and a silent disk can take no move.
   const auto is_unready = [&](const auto& entry) {
     const DiskEntry& disk = entry.second;
     if (disk.state == wire::DISK_FAILED) return false;

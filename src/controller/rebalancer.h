@@ -39,7 +39,7 @@ class Rebalancer {
   Task<bool> run_round();
   Task<bool> measure_map(RebalancePlanner& planner);
   Task<bool> execute_plan(const RebalancePlanner& planner);
-  // Forgets the moves that the queue has finished or dropped. Returns whether all of those took effect.
+  // Removes the moves that the queue has finished or dropped. Returns whether all of those took effect.
   bool collect_moves(const RebalancePlanner& planner, std::deque<size_t>& range_indexes);
 
   const PlacementContext& context_;

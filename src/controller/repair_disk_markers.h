@@ -1,4 +1,4 @@
-// A durable set of disks for which some work is owed.
+// A durable set of disks that have pending work.
 #pragma once
 
 #include <set>

@@ -37,11 +37,11 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
       co_return make_error(ErrorCode::kCorrupt, "volume ID {} is not between {} and last_volume {}", id, previous_id,
                            counter_.last_volume());
     }
-    if (id > previous_id + 1) sweep_board_.add_deleted_volumes(previous_id + 1, id - 1);
+    if (id > previous_id + 1) sweep_records_.add_deleted_volumes(previous_id + 1, id - 1);
     previous_id = id;
     add_to_indexes(volumes_[VolumeId{id}] = {std::move(record)});
   }
-  if (previous_id < counter_.last_volume()) sweep_board_.add_deleted_volumes(previous_id + 1, counter_.last_volume());
+  if (previous_id < counter_.last_volume()) sweep_records_.add_deleted_volumes(previous_id + 1, counter_.last_volume());
   co_return {};
 }
 
@@ -149,7 +149,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name) {
   record_change(*volume);
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
-  sweep_board_.add_deleted_volumes(id, id);
+  sweep_records_.add_deleted_volumes(id, id);
   store_.stage_erase(make_numbered_key(kVolumePrefix, id));
   return {};
 }
@@ -222,7 +222,7 @@ bool VolumeCatalog::has_changes(JournalId journal, uint64_t cursor) const {
   return found != change_cursors_.end() && found->second > cursor;
 }
 
-void VolumeCatalog::forget_journal(JournalId journal, JournalId recoverer) {
+void VolumeCatalog::transfer_changes(JournalId journal, JournalId recoverer) {
   if (change_cursors_.erase(journal) > 0) change_cursors_[recoverer] = ++cursor_;
 }
 

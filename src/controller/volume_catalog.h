@@ -16,7 +16,7 @@
 #include "controller/detached_volume_queue.h"
 #include "controller/leader_store.h"
 #include "controller/settings.h"
-#include "controller/sweep_board.h"
+#include "controller/sweep_record_table.h"
 
 namespace strew {
 
@@ -36,10 +36,11 @@ class VolumeCatalog {
     const wire::VolumeRecord& get_record() const { return durable.record(); }
   };
 
-  VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, SweepBoard& sweep_board)
+  VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
+                SweepRecordTable& sweep_records)
       : runtime_(runtime),
         store_(store),
-        sweep_board_(sweep_board),
+        sweep_records_(sweep_records),
         detached_volumes_(settings.detached_volume_timeout) {}
 
   Task<Result<>> load(std::string cluster_id);
@@ -77,8 +78,8 @@ class VolumeCatalog {
   uint64_t get_cursor() const { return cursor_; }
   // Whether a volume of the journal was deleted or changed after the cursor.
   bool has_changes(JournalId journal, uint64_t cursor) const;
-  // The journal's recoverer inherits its changes, which it may not have heard of yet.
-  void forget_journal(JournalId journal, JournalId recoverer);
+  // The journal's recoverer inherits its changes, which it may not have been notified of yet.
+  void transfer_changes(JournalId journal, JournalId recoverer);
 
  private:
   Result<const Volume*> add_volume(stored::Volume durable);
@@ -89,7 +90,7 @@ class VolumeCatalog {
 
   Runtime& runtime_;
   LeaderStore& store_;
-  SweepBoard& sweep_board_;
+  SweepRecordTable& sweep_records_;
   std::string export_suffix_;
   stored::VolumeCounter counter_;
   std::map<VolumeId, Volume> volumes_;

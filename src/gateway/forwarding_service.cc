@@ -19,7 +19,7 @@ using ForwardReply = Message<wire::ForwardResponse>;
 Result<std::shared_ptr<OwnedVolume>> find_owned_volume(JournalOwner* owner, uint32_t id) {
   std::shared_ptr<OwnedVolume> owned = owner == nullptr ? nullptr : owner->find_volume(VolumeId{id});
   if (owned != nullptr) return owned;
-  // The caller may know better: an attach can commit long after this gateway has given up on it.
+  // The caller's lookup may be right: an attach can commit long after it has timed out here.
   if (owner != nullptr) owner->check_catalog();
   return make_error(ErrorCode::kNotOwner, "volume {} is not attached to this gateway", id);
 }

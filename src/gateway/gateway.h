@@ -15,7 +15,7 @@ class Gateway {
 
   // Returns only if an address cannot be bound.
   Task<Result<>> run();
-  // Finishes the requests in progress, closes the NBD connections, and detaches the volumes if that is quick.
+  // Finishes the requests in progress, closes the NBD connections, and detaches the volumes within a timeout.
   Task<> shut_down();
 
   // Returns the RPC address of the gateway that serves the volume, or an empty string if that is not known.

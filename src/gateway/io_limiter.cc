@@ -10,7 +10,8 @@ void IoLimiter::Bucket::set_rate(uint64_t new_rate, TimePoint now) {
 
 void IoLimiter::Bucket::charge_units(uint64_t unit_count, TimePoint start_time) {
   if (rate == 0) return;
-  paid_until = std::max(paid_until, start_time - kMaxBurst) + Duration(unit_count * Duration(1s).count() / rate);
+  next_start_time =
+      std::max(next_start_time, start_time - kMaxBurst) + Duration(unit_count * Duration(1s).count() / rate);
 }
 
 void IoLimiter::set_limits(const wire::VolumeLimits& limits, TimePoint now) {
@@ -19,7 +20,7 @@ void IoLimiter::set_limits(const wire::VolumeLimits& limits, TimePoint now) {
 }
 
 Duration IoLimiter::reserve_request(uint64_t size_bytes, TimePoint now) {
-  const TimePoint start_time = std::max({now, requests_.paid_until, bytes_.paid_until});
+  const TimePoint start_time = std::max({now, requests_.next_start_time, bytes_.next_start_time});
   requests_.charge_units(1, start_time);
   bytes_.charge_units(size_bytes, start_time);
   return start_time - now;

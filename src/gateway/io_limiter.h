@@ -1,4 +1,4 @@
-// A volume's limits on requests and bytes per second, as two token buckets that hand out start times.
+// A volume's limits on requests and bytes per second, as two token buckets that assign start times.
 //
 // Invariant: the requests whose start times lie in any interval cost no more than the interval plus kMaxBurst, plus one
 // request. The buckets start empty, so a change of owner or of limits grants no burst.
@@ -11,7 +11,7 @@ namespace strew {
 
 class IoLimiter {
  public:
-  // An idle volume saves up its rate for this long.
+  // An idle volume accumulates tokens for this long.
   static constexpr Duration kMaxBurst = 100ms;
 
   bool has_limits() const { return requests_.rate != 0 || bytes_.rate != 0; }
@@ -24,8 +24,8 @@ class IoLimiter {
     void set_rate(uint64_t new_rate, TimePoint now);
     void charge_units(uint64_t unit_count, TimePoint start_time);
 
-    uint64_t rate = 0;     // Units per second. 0 is unlimited.
-    TimePoint paid_until;  // No request starts before it.
+    uint64_t rate = 0;          // Units per second. 0 is unlimited.
+    TimePoint next_start_time;  // No request starts before it.
   };
 
   Bucket requests_;

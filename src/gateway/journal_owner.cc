@@ -214,7 +214,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
   meter_.fill_heartbeat(request);
-  // The volumes take turns, so that a heartbeat does not hold up the event loop.
+  // The volumes are reported round-robin, so that a heartbeat does not block the event loop.
   const VolumeMap& volumes = engine_.get_volumes();
   auto next = volumes.upper_bound(last_usage_volume_);
   for (size_t count = 0; count < std::min(volumes.size(), kMaxUsagesPerHeartbeat); ++count) {

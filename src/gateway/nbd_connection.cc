@@ -137,7 +137,7 @@ Task<Result<>> Connection::receive_requests() {
 
     const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
-    if (!has_room(transfer_bytes)) co_await wait_for_room(transfer_bytes);
+    if (!has_capacity(transfer_bytes)) co_await wait_for_capacity(transfer_bytes);
 
     const bool has_payload = request.get_command() == Command::kWrite;
     if (error) {
@@ -188,15 +188,15 @@ Task<> Connection::release_buffer_when_idle() {
 }
 
 // A request above the byte limit runs alone.
-bool Connection::has_room(uint64_t size_bytes) const {
+bool Connection::has_capacity(uint64_t size_bytes) const {
   const uint64_t used_bytes = request_bytes_ + writer_.get_unsent_bytes();
   return requests_.get_task_count() < settings_.max_request_count &&
          (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes);
 }
 
-Task<> Connection::wait_for_room(uint64_t size_bytes) {
+Task<> Connection::wait_for_capacity(uint64_t size_bytes) {
   runtime_.count_event("nbd.back_pressure");
-  while (!has_room(size_bytes)) {
+  while (!has_capacity(size_bytes)) {
     if (writer_.get_unsent_bytes() > 0) {
       co_await writer_.drain(writer_.get_unsent_bytes() - 1);
     } else {

@@ -29,8 +29,8 @@ class Connection {
   Task<Result<>> receive_requests();
   Task<Result<>> receive_header();
   Task<> release_buffer_when_idle();
-  bool has_room(uint64_t size_bytes) const;
-  Task<> wait_for_room(uint64_t size_bytes);
+  bool has_capacity(uint64_t size_bytes) const;
+  Task<> wait_for_capacity(uint64_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
   Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
 

@@ -132,7 +132,7 @@ Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint
     lookup = co_await look_up_owner(route);
     route.locate_time = services_.runtime.now();
     if (has_error(lookup, ErrorCode::kNotFound)) co_return std::unexpected(lookup.error());
-    // Without a controller, the last known owner is the best guess.
+    // Without a controller, the request goes to the last known owner.
     if (!lookup && !route.remote_address.empty()) route.needs_lookup = false;
   }
 }

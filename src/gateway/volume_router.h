@@ -23,7 +23,7 @@ struct Route {
   bool needs_lookup = true;
   Semaphore lookup_lock{1};
   bool has_limits = false;  // As last known. It is not used while local is set.
-  // Bounds the requests that hold a start time, so that gateways take turns and new limits soon apply to the queue.
+  // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
   Semaphore reservation_slots{16};
   TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;

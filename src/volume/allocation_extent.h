@@ -1,3 +1,4 @@
+// The result of a query for which parts of a volume hold data.
 #pragma once
 
 #include <cstdint>

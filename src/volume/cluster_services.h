@@ -1,3 +1,4 @@
+// References to the clients through which journals and volumes reach the cluster.
 #pragma once
 
 #include "chunk/chunk_store.h"

@@ -19,7 +19,7 @@ inline constexpr size_t kScanPageCount = 32;
 // By serial.
 using ChunkTable = absl::btree_map<uint64_t, ChunkUsage>;
 
-// Whoever awaits one of its methods holds a shared pointer to it.
+// A caller that awaits one of its methods holds a shared pointer to it.
 class IndexBase {
  public:
   // Requires a description from a valid root.

@@ -42,7 +42,7 @@ Task<> IndexMaintainer::maintain_index(std::shared_ptr<Volume> volume, bool shou
   if (!result) {
     context_.services.runtime.count_event("index.maintenance_failed");
     co_await sleep_for(kFailureDelay);
-    // Without room for a merge, resolving is what frees space.
+    // Without free space for a merge, resolving is what frees space.
     VolumeIndex& index = volume->get_state().get_index();
     if (should_merge && index.needs_resolution()) (void)co_await index.resolve_changes(delete_chunk);
   }

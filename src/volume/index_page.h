@@ -50,7 +50,7 @@ class IndexCache {
  public:
   explicit IndexCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
-  // The index memory that is not in pages. It reduces the room for pages, down to a quarter of the budget.
+  // The index memory that is not in pages. It reduces the memory for pages, down to a quarter of the budget.
   void set_unevictable_bytes(uint64_t size_bytes) { unevictable_bytes_ = size_bytes; }
   uint64_t get_page_bytes() const { return page_bytes_; }
   // Called before pages are added, so that a reader finds the pages that it has just loaded.

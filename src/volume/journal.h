@@ -30,7 +30,7 @@ class Journal {
   JournalId get_id() const { return id_; }
   LaneSet& get_lanes() { return lanes_; }
 
-  // Fixes the record's position and returns the sequence of its batch. It never refuses: callers check for room.
+  // Fixes the record's position and returns the sequence of its batch. It never refuses: callers check the length.
   uint64_t append(Record record);
   // Gives kTooFewHomes at the deadline, and kSessionEnded once the journal is fenced. The outcome is then unknown.
   Task<Result<>> wait_until_acknowledged(uint64_t sequence, TimePoint deadline = kNoDeadline);

@@ -44,7 +44,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
   *request.mutable_target() = make_lane_target(record_.id(), record_.lanes(static_cast<int>(lane_index)), index);
   request.set_first_sequence(record_.truncation());
   bool is_complete = true;
-  TimePoint last_plausible_time = services_.runtime.now();
+  TimePoint denial_start_time = services_.runtime.now();
   while (true) {
     const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
     Result<Message<wire::RecoverLaneResponse>> page = make_error(ErrorCode::kUnavailable, "the disk is unknown");
@@ -62,8 +62,8 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
     }
     if (!page || !added) {
       const TimePoint now = services_.runtime.now();
-      if (!has_error(page, ErrorCode::kIo) || disk->state() != wire::DISK_FAILED) last_plausible_time = now;
-      const bool is_destroyed = now - last_plausible_time > kDestroyedDelay || (disk != nullptr && disk->is_removed());
+      if (!has_error(page, ErrorCode::kIo) || disk->state() != wire::DISK_FAILED) denial_start_time = now;
+      const bool is_destroyed = now - denial_start_time > kDestroyedDelay || (disk != nullptr && disk->is_removed());
       if (std::exchange(member.is_final, is_destroyed) != is_destroyed) evidence_changed_.notify_all();
       co_await sleep_for(kRetryDelay);
       continue;

@@ -51,7 +51,7 @@ class LaneSet {
 
   bool has_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
   Task<Result<>> wait_for_lease(TimePoint deadline);
-  // True if the lease has long expired although the controller hears from enough of the active lane's disks.
+  // True if the lease has long expired although the controller shows enough of the active lane's disks as up.
   bool is_isolated() const;
   Event& get_fenced_event() { return fenced_; }
   void fence();

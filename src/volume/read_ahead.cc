@@ -69,9 +69,9 @@ Task<Result<BufferChain>> ReadAhead::read(Extent extent) {
     services_.runtime.count_event("read_ahead.blocks_used", block_count);
   }
   if (offset == end_offset) co_return data;
-  CO_ASSIGN_OR_RETURN(BufferChain rest, co_await services_.chunks.read_chunk(extent.chunk, offset, end_offset - offset,
-                                                                             wire::TRAFFIC_CLIENT));
-  std::ranges::move(rest, std::back_inserter(data));
+  CO_ASSIGN_OR_RETURN(BufferChain remainder, co_await services_.chunks.read_chunk(
+                                                 extent.chunk, offset, end_offset - offset, wire::TRAFFIC_CLIENT));
+  std::ranges::move(remainder, std::back_inserter(data));
   co_return data;
 }
 

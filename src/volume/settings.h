@@ -1,3 +1,4 @@
+// The settings of a journal and of its volumes.
 #pragma once
 
 #include "erasure/geometry.h"
@@ -39,7 +40,7 @@ struct VolumeSettings {
   uint64_t min_merged_extents = 8192;
   // A volume with a larger root is not handed off. Other gateways go on forwarding to its owner.
   size_t max_released_root_bytes = kMaxCatalogRootBytes;
-  // After this long without a request, a volume flushes its memtable and gives up the memory of its index.
+  // After this long without a request, a volume flushes its memtable and frees the memory of its index.
   Duration idle_timeout = 5min;
   // The interval between sweep records of a volume that changes, after a missed delete and otherwise.
   Duration prompt_sweep_interval = 10s;

@@ -14,7 +14,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", volume.get_id());
   }
   SharedChunks& shared = volume.get_shared_chunks();
-  // The controller may have given up on one that still runs.
+  // The controller may have timed out on a capture that still runs.
   if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "an earlier capture has not ended");
   shared.begin_capture();
   const ScopeExit end_capture([&] { shared.end_capture(volume.get_next_serial()); });

@@ -105,7 +105,7 @@ Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
     max_extent_count = std::max(max_extent_count, extent_count);
   }
   shared.set_retained(std::move(retained), generation);
-  if (generation != shared.get_generation()) volume.get_runtime().count_event("snapshot.listing_overtaken");
+  if (generation != shared.get_generation()) volume.get_runtime().count_event("snapshot.listing_superseded");
   volume.count_chunk_change();
   watch.listing = std::move(listing);
   watch.max_extent_count = max_extent_count;

@@ -1,4 +1,5 @@
-// Keeps each volume's shared chunks in step with its snapshots in the catalog, and frees the space that they give up.
+// Keeps each volume's shared chunks consistent with its snapshots in the catalog, and frees the space that they
+// release.
 //
 // Invariants:
 // - One task per volume does all of this in sequence. A volume that never had a snapshot or a parent has no task.

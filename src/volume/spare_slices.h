@@ -30,7 +30,7 @@ struct SpareWrite {
   size_t member_index = 0;
 };
 
-// Returns nothing when every kept batch survives the loss of any 2 machines, or when no disk has room for more.
+// Returns nothing when every kept batch survives the loss of any 2 machines, or when all disks are full.
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision);
 
 }  // namespace strew

@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-// Leaves room for the attempts that are in progress when the limit is reached.
+// Leaves sequences for the attempts that are in progress when the limit is reached.
 constexpr uint32_t kMaxChunkSequence = UINT32_MAX - (1U << 20);
 constexpr size_t kVolumesPerYield = 256;
 

@@ -1,6 +1,6 @@
 // One attachment of a volume to a journal: its state, its phase, and its access to the journal and to chunks.
 //
-// The operations on it are in volume_reader, volume_writer, flush, checkpoint and garbage_collector. Whoever runs one
+// The operations on it are in volume_reader, volume_writer, flush, checkpoint and garbage_collector. Their caller
 // holds a shared pointer to the volume.
 #pragma once
 
@@ -34,7 +34,7 @@ struct VolumeContext {
   Buffer zeros = Buffer::allocate_zeroed(256 * kKiB);
 };
 
-// A chunk that no record refers to yet. Sweep spares it while the pin exists.
+// A chunk that no record refers to yet. Sweep keeps it while the pin exists.
 struct UncommittedChunk {
   Chunk chunk;
   std::shared_ptr<const void> pin;

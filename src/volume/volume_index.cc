@@ -10,7 +10,7 @@ constexpr uint64_t kTableEntryBytes = 48;
 
 std::vector<ChunkId> VolumeIndex::assign(std::span<const Extent> extents) {
   is_used_ = true;
-  is_resolution_wanted_ = true;
+  is_resolution_requested_ = true;
   for (size_t index = 0; changes_since_snapshot_ && index < extents.size(); ++index) {
     changes_since_snapshot_->add(extents[index].blocks);
   }
@@ -74,7 +74,7 @@ Task<Result<>> VolumeIndex::resolve_changes(absl::FunctionRef<void(const ChunkId
   std::vector<BlockRange> ranges = std::exchange(unresolved_, {});
   const ScopeExit keep_remainder([&] { unresolved_.insert(unresolved_.end(), ranges.begin(), ranges.end()); });
   std::ranges::sort(ranges, std::greater(), &BlockRange::first);
-  // Neighbouring pages are read together when most pages will be needed.
+  // Adjacent pages are read together when most pages will be needed.
   const size_t page_count =
       ranges.size() * kMaxChunkBlocks > base_->get_description().extent_count() ? kScanPageCount : 1;
   for (size_t step = 1; !ranges.empty(); ++step) {
@@ -106,7 +106,7 @@ void VolumeIndex::unload() {
   base_->unload();
   table_.reset();
   unresolved_ = std::vector<BlockRange>();
-  is_resolution_wanted_ = false;
+  is_resolution_requested_ = false;
 }
 
 uint64_t VolumeIndex::get_extent_count() const {

@@ -35,15 +35,15 @@ class VolumeIndex {
   // Keeps only the changes since begin_merge in the overlay. Also sets the base of an empty index. Null is empty.
   void replace_base(std::shared_ptr<IndexBase> base);
 
-  // Whether resolve_changes has work that is wanted: after a change, or after request_resolution.
+  // Whether resolve_changes has requested work: after a change, or after request_resolution.
   bool needs_resolution() const {
-    return is_resolution_wanted_ && base_ != nullptr && (!table_ || !unresolved_.empty());
+    return is_resolution_requested_ && base_ != nullptr && (!table_ || !unresolved_.empty());
   }
-  void request_resolution() { is_resolution_wanted_ = is_used_ = true; }
+  void request_resolution() { is_resolution_requested_ = is_used_ = true; }
   // Subtracts what the overlay replaces from the liveness of the base's chunks, and passes on those that died. It must
   // not run concurrently with itself, replace_base or unload.
   Task<Result<>> resolve_changes(absl::FunctionRef<void(const ChunkId&)> on_unreferenced);
-  // Visits the chunks that may be worth collecting. Those of the base are known only while it is resolved.
+  // Visits the chunks that are candidates for GC. Those of the base are known only while it is resolved.
   void visit_chunks(absl::FunctionRef<void(const ChunkUsage&)> visit) const;
   bool is_resolved() const { return base_ == nullptr || table_.has_value(); }
 
@@ -66,7 +66,7 @@ class VolumeIndex {
   std::optional<BlockSet> changes_since_snapshot_;
   std::optional<ChunkTable> table_;
   std::vector<BlockRange> unresolved_;  // Disjoint. Kept only while the table is loaded.
-  bool is_resolution_wanted_ = false;
+  bool is_resolution_requested_ = false;
   mutable bool is_used_ = true;
   uint64_t base_live_blocks_ = 0;
   uint64_t base_stored_blocks_ = 0;

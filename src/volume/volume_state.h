@@ -1,5 +1,4 @@
-// The content of a volume in memory: memtable, index, checkpoint, and the records that are not acknowledged yet. No
-// I/O.
+// The content of a volume in memory: memtable, index, checkpoint, and the unacknowledged records. No I/O.
 //
 // Invariants:
 // - Readers see acknowledged records only. The memtable takes precedence over the index.

@@ -1,7 +1,7 @@
 // Replaces operator new and delete with a per-thread LIFO cache in front of mimalloc.
 //
 // mimalloc reuses a freed block only after the other free blocks of its page, by when it has left the CPU's cache. A
-// request allocates a dozen coroutine frames and buffers, and this file hands it those of the previous request.
+// request allocates about 12 coroutine frames and buffers, and reuses those of the previous request.
 //
 // Invariants:
 // - Every block from operator new has the full size of its class, so any block of a class can replace another.

@@ -82,7 +82,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "rpc.server_busy",
         "scheduler.request_refused",
         "snapshot.compaction_failed",
-        "snapshot.listing_overtaken",
+        "snapshot.listing_superseded",
         "snapshot.replacement_refused",
         "volume.chunk_abandoned",
         "volume.handoff_abandoned"}},

@@ -81,7 +81,7 @@ TEST_F(ElectionTest, RolledBackMetadataStoreStopsEveryController) {
   }
 }
 
-TEST_F(ElectionTest, RolledBackLeaderAttachesNoVolumeAndSendsNoViewBeforeItHasHeardTheNodes) {
+TEST_F(ElectionTest, RolledBackLeaderAttachesNoVolumeAndSendsNoViewBeforeTheNodesHaveReported) {
   start_cluster();
   start_gateway("g0");
   start_gateway("g1");
@@ -96,7 +96,7 @@ TEST_F(ElectionTest, RolledBackLeaderAttachesNoVolumeAndSendsNoViewBeforeItHasHe
   EXPECT_THAT(call(kGetClusterView, wire::GetClusterViewRequest()), has_error_code(ErrorCode::kUnavailable));
 }
 
-TEST_F(ElectionTest, NewLeaderGivesNoIdToANewDiskBeforeItHasHeardTheNodes) {
+TEST_F(ElectionTest, NewLeaderGivesNoIdToANewDiskBeforeTheNodesHaveReported) {
   start_cluster();
   for (ScriptedNode& node : nodes) {
     node.process->crash();
@@ -114,7 +114,7 @@ TEST_F(ElectionTest, NewLeaderGivesNoIdToANewDiskBeforeItHasHeardTheNodes) {
   for (ScriptedNode& node : nodes) EXPECT_GT(node.get_disk().id(), 28);
 }
 
-TEST_F(ElectionTest, NewLeaderRegistersNoRestartedNodeBeforeItHasHeardTheNodes) {
+TEST_F(ElectionTest, NewLeaderRegistersNoRestartedNodeBeforeTheNodesHaveReported) {
   start_cluster();
   for (ScriptedNode& node : nodes) node.process->crash();
   restart_controllers();

@@ -104,7 +104,7 @@ TEST_F(FailureDetectorTest, ControlPlaneOutageMakesNoDiskSuspect) {
   EXPECT_EQ(get_health(), "ok") << get_problems();
 }
 
-TEST_F(FailureDetectorTest, NewLeaderIsNotOkBeforeItHasHeardEveryMachine) {
+TEST_F(FailureDetectorTest, NewLeaderIsNotOkBeforeEveryMachineHasReported) {
   start_cluster();
   nodes[0].process->cut_power();
   restart_controllers();

@@ -113,7 +113,7 @@ TEST_F(VolumeCatalogTest, RepeatedCredentialRequestsTakeEffectOnce) {
   EXPECT_EQ(list_after("DELETE", {}, 3), reissued);
 }
 
-TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayFindsNoRoom) {
+TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayReportsNoSpace) {
   ScriptedGateway& gateway = start_gateway("g0");
   for (const bool is_full : {true, false}) {
     gateway.heartbeat.set_is_full(is_full);
@@ -153,17 +153,17 @@ TEST_F(VolumeCatalogTest, NewLeaderLoadsAndListsALargeCatalog) {
   EXPECT_EQ(get_json("/v1/volumes").size(), kVolumeCount);
 }
 
-TEST(SweepBoardTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
-  SweepBoard board;
-  for (uint32_t volume = 1; volume <= 10; ++volume) board.publish_record(make_sweep_record(volume, 5, 100'000));
-  board.publish_record(make_sweep_record(1, 6));
-  board.publish_record(make_sweep_record(2, 4));
-  board.add_deleted_volumes(3, 8);
+TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
+  SweepRecordTable table;
+  for (uint32_t volume = 1; volume <= 10; ++volume) table.publish_record(make_sweep_record(volume, 5, 100'000));
+  table.publish_record(make_sweep_record(1, 6));
+  table.publish_record(make_sweep_record(2, 4));
+  table.add_deleted_volumes(3, 8);
   std::vector<std::pair<uint32_t, uint64_t>> watermarks;
   wire::GetSweepRecordsResponse page;
   int page_count = 0;
   do {
-    page = board.get_page(page.cursor());
+    page = table.get_page(page.cursor());
     ++page_count;
     for (const wire::SweepRecord& record : page.records()) watermarks.emplace_back(record.volume(), record.watermark());
   } while (page.has_more());
@@ -172,11 +172,11 @@ TEST(SweepBoardTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   EXPECT_EQ(page_count, 2);
 }
 
-TEST(SweepBoardTest, CursorOlderThanTheDeletionLogGetsAllRuns) {
-  SweepBoard board;
-  const uint64_t cursor = board.get_page(0).cursor();
-  for (uint32_t volume = 1; volume <= 10'000; ++volume) board.add_deleted_volumes(volume, volume);
-  EXPECT_THAT(board.get_page(cursor).deleted_volume_runs(), ElementsAre(1, 10'000));
+TEST(SweepRecordTableTest, CursorOlderThanTheDeletionLogGetsAllRuns) {
+  SweepRecordTable table;
+  const uint64_t cursor = table.get_page(0).cursor();
+  for (uint32_t volume = 1; volume <= 10'000; ++volume) table.add_deleted_volumes(volume, volume);
+  EXPECT_THAT(table.get_page(cursor).deleted_volume_runs(), ElementsAre(1, 10'000));
 }
 
 }  // namespace

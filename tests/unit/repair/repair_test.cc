@@ -303,7 +303,7 @@ TEST(RepairTest, ChunkThatNeedsAFailedDiskSurvivesUntilItReturns) {
   expect_full_recovery(cluster);
 }
 
-TEST(RepairTest, ShortageOfSpaceIsReportedUntilRoomAppears) {
+TEST(RepairTest, ShortageOfSpaceIsReportedUntilSpaceIsFreed) {
   RepairCluster cluster(14, 2, kSmallMap);
   cluster.write_chunks(300);
   for (uint32_t id = 1; id <= 28; ++id) {

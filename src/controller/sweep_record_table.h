@@ -14,7 +14,7 @@
 
 namespace strew {
 
-class SweepBoard {
+class SweepRecordTable {
  public:
   void publish_record(const wire::SweepRecord& record);
   // Adds the inclusive run of IDs, none of which was added before.

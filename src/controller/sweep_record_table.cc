@@ -1,4 +1,4 @@
-#include "controller/sweep_board.h"
+#include "controller/sweep_record_table.h"
 
 #include <algorithm>
 
@@ -11,7 +11,7 @@ constexpr size_t kMaxRecentDeletionCount = 4096;
 
 }  // namespace
 
-void SweepBoard::publish_record(const wire::SweepRecord& record) {
+void SweepRecordTable::publish_record(const wire::SweepRecord& record) {
   if (const auto found = cursors_by_volume_.find(record.volume()); found != cursors_by_volume_.end()) {
     const Record& held = records_by_cursor_.at(found->second);
     if (record.watermark() < held.watermark) return;
@@ -25,7 +25,7 @@ void SweepBoard::publish_record(const wire::SweepRecord& record) {
   while (record_bytes_ > kMaxRecordBytes) drop_record(records_by_cursor_.begin()->second.volume);
 }
 
-void SweepBoard::add_deleted_volumes(uint32_t first, uint32_t last) {
+void SweepRecordTable::add_deleted_volumes(uint32_t first, uint32_t last) {
   for (auto entry = cursors_by_volume_.lower_bound(first); entry != cursors_by_volume_.end() && entry->first <= last;) {
     drop_record((entry++)->first);
   }
@@ -40,7 +40,7 @@ void SweepBoard::add_deleted_volumes(uint32_t first, uint32_t last) {
   deleted_runs_[first] = last;
 }
 
-wire::GetSweepRecordsResponse SweepBoard::get_page(uint64_t cursor) const {
+wire::GetSweepRecordsResponse SweepRecordTable::get_page(uint64_t cursor) const {
   wire::GetSweepRecordsResponse response;
   const auto add_run = [&](uint32_t first, uint32_t last) {
     response.add_deleted_volume_runs(first);
@@ -64,7 +64,7 @@ wire::GetSweepRecordsResponse SweepBoard::get_page(uint64_t cursor) const {
   return response;
 }
 
-void SweepBoard::drop_record(uint32_t volume) {
+void SweepRecordTable::drop_record(uint32_t volume) {
   const auto record = records_by_cursor_.extract(cursors_by_volume_.extract(volume).mapped());
   record_bytes_ -= record.mapped().serialized.size();
 }
