@@ -143,9 +143,10 @@ Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest&
       co_return describe_snapshot(state, *volume, *snapshot);
     }
     const Result<> requested = co_await request_handoff(state, *volume);
-    if (state.runtime.now() >= deadline) {
-      co_return make_error(ErrorCode::kBusy, "volume {} was not rolled back: {}", name,
-                           requested ? "its gateway has not finished storing it" : requested.error().message);
+    const bool is_refused = has_error(requested, ErrorCode::kConflict);
+    if (is_refused || state.runtime.now() >= deadline) {
+      co_return make_error(is_refused ? ErrorCode::kConflict : ErrorCode::kBusy, "volume {} was not rolled back: {}",
+                           name, requested ? "its gateway has not finished storing it" : requested.error().message);
     }
     co_await sleep_for(kRetryDelay);
   }
