@@ -249,7 +249,6 @@ Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::Locat
   wire::LocateVolumeResponse response;
   *response.mutable_volume() = volume->get_record();
   if (const Journal* serving = find_serving_journal(JournalId{volume->get_record().journal()})) {
-    response.set_serving_journal(serving->record.id());
     response.set_serving_address(serving->record.address());
   }
   return response;
