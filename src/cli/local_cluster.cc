@@ -118,7 +118,7 @@ std::string read_last_lines(const Path& path) {
   return fmt::format("  {}", fmt::join(lines, "\n  "));
 }
 
-// Gives the cluster's health once it can take writes on all gateways, and otherwise the reason why it cannot.
+// Returns the cluster's health once it can take writes on all gateways, and otherwise the reason why it cannot.
 Result<std::string> query_writable_health(ApiClient& api, uint32_t gateway_count) {
   ASSIGN_OR_RETURN(const Json status, api.get("/v1/status"));
   // A full cluster has started, and only its user can free space.

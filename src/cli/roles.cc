@@ -71,7 +71,7 @@ Result<> configure_nbd(GatewaySettings& settings, const Config& config, const Ro
   return {};
 }
 
-// Gives nothing if the API is served without TLS.
+// Returns nothing if the API is served without TLS.
 Result<std::optional<TlsCredentials>> load_api_credentials(const Config& config, const std::string& listen_address) {
   ASSIGN_OR_RETURN(const Address parsed, parse_address(listen_address));
   if (is_api_encrypted(config)) {

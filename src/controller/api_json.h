@@ -17,7 +17,7 @@ using Json = nlohmann::json;
 std::string serialize(const Json& value);
 // Accepts an object whose fields are among field_names. An empty text is an empty object.
 Result<Json> parse_body(const std::string& text, const std::set<std::string>& field_names);
-// Gives nothing if the field is absent.
+// Returns nothing if the field is absent.
 Result<std::optional<bool>> get_boolean_field(const Json& body, const std::string& name);
 
 std::unexpected<Error> make_route_error(const wire::ApiRequest& request);

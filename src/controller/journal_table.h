@@ -56,7 +56,7 @@ class JournalTable {
   const std::map<JournalId, stored::PossibleLoss>& get_possible_losses() const { return possible_losses_; }
   // The journal if it is open, or else its recoverer. Null if there is none.
   const Journal* find_serving_journal(JournalId id) const;
-  // Gives kFenced unless the journal is open.
+  // Returns kFenced unless the journal is open.
   Result<Journal*> get_open_journal(uint64_t id);
   bool is_gateway_up(const Journal& journal) const;
   // Whether a lane of any journal, open or not, has the disk.

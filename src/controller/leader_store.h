@@ -56,7 +56,7 @@ class LeaderStore {
   // Commits staged groups and renews the leadership. Returns the reason when the term has ended.
   Task<Error> run();
 
-  // Returns the committed values under the prefix, in key order. Gives kCorrupt for an unknown format.
+  // Returns the committed values under the prefix, in key order. Returns kCorrupt for an unknown format.
   template <typename Record>
   Task<Result<std::vector<Record>>> load(std::string prefix) {
     CO_ASSIGN_OR_RETURN(const auto entries, co_await metadata_.list(std::string(kStateKeyPrefix) + prefix));
@@ -73,7 +73,7 @@ class LeaderStore {
   void stage_put(std::string_view key, const google::protobuf::MessageLite& value);
   void stage_erase(std::string_view key) { stage(std::move(ChangeGroup().erase(key))); }
 
-  // Waits until all that is staged now has committed. Gives kNotLeader if the term ends first.
+  // Waits until all that is staged now has committed. Returns kNotLeader if the term ends first.
   Task<Result<>> sync();
   // As sync(), and also proves that this controller still led at some time after the call.
   Task<Result<>> confirm_leadership();

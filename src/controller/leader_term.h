@@ -53,7 +53,7 @@ class LeaderTerm {
   static bool needs_current_state(const wire::GatewayHeartbeatRequest& /*request*/) { return false; }
   static bool needs_current_state(const google::protobuf::MessageLite& /*request*/) { return true; }
 
-  // Gives false unless enough machines have confirmed, within a timeout, that etcd is not behind them.
+  // Returns false unless enough machines have confirmed, within a timeout, that etcd is not behind them.
   Task<bool> wait_for_witnesses();
   void add_witness(uint32_t machine);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);

@@ -13,7 +13,7 @@ namespace {
 
 using Volume = VolumeCatalog::Volume;
 
-// A request that has waited this long for a gateway gives kBusy, and the HTTP server repeats it.
+// A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kCaptureTimeout = 10s;

@@ -10,7 +10,7 @@
 namespace strew {
 
 std::string encode_stored_value(const google::protobuf::MessageLite& message);
-// Gives kCorrupt for another format version too.
+// Returns kCorrupt for another format version too.
 Result<> decode_stored_value(const MetadataEntry& entry, google::protobuf::MessageLite& message);
 
 }  // namespace strew

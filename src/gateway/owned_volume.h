@@ -33,7 +33,7 @@ class OwnedVolume {
   void open_session();
 
   Task<Result<>> write_local(WriteRequest request, TimePoint deadline);
-  // Gives kConflict, and changes nothing, if the token was revoked.
+  // Returns kConflict, and changes nothing, if the token was revoked.
   Task<Result<>> write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline);
 
   // A handoff waits for a pause in local requests.

@@ -27,7 +27,7 @@ class RoutedSession final : public Session {
   Task<> wait_for_admission(uint64_t size_bytes);
 
  private:
-  // Runs attempt(destination, deadline) until it gives anything but kNotOwner.
+  // Runs attempt(destination, deadline) until it returns anything but kNotOwner.
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
   bool has_ended(TimePoint now);

@@ -38,7 +38,7 @@ class SessionProvider {
  public:
   virtual ~SessionProvider() = default;
 
-  // Gives kNotFound for an unknown export.
+  // Returns kNotFound for an unknown export.
   virtual Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) = 0;
 };
 

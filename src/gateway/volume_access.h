@@ -25,7 +25,7 @@ class VolumeAccess {
     Client(VolumeAccess& access, SessionProvider& sessions, std::string username, Event& revoked)
         : access_(access), sessions_(sessions), username_(std::move(username)), revoked_(revoked) {}
 
-    // Gives kUnauthenticated unless export_name names the volume of the username.
+    // Returns kUnauthenticated unless export_name names the volume of the username.
     Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
 
    private:
@@ -55,7 +55,7 @@ class VolumeAccess {
     IntrusiveList<Client> clients;
   };
 
-  // Gives null if the credential is not valid. The pointer is valid until the caller suspends.
+  // Returns null if the credential is not valid. The pointer is valid until the caller suspends.
   Task<Result<Grant*>> find_grant(VolumeCredential credential);
   void remove_grant(VolumeCredential credential);
   Task<> follow_revocations();

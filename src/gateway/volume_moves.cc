@@ -31,7 +31,7 @@ Task<Result<wire::VolumeRecord>> request_move(ControllerClient& controller, Jour
   co_return response.volumes(0);
 }
 
-// Repeats the move until its outcome is known. Gives kNotFound for a deleted volume.
+// Repeats the move until its outcome is known. Returns kNotFound for a deleted volume.
 Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context, const Move& move) {
   while (true) {
     Result<wire::VolumeRecord> record =

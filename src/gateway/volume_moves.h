@@ -9,7 +9,7 @@ namespace strew {
 Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
                                                wire::VolumeRecord record);
 
-// Gives kConflict if the catalog cannot store a root of this size.
+// Returns kConflict if the catalog cannot store a root of this size.
 Result<> check_released_root_size(const Volume& volume, size_t root_bytes);
 
 // Stops the volume's writes, stores all of its state in chunks, and detaches it. On success the caller must close the

@@ -43,7 +43,7 @@ class VolumeRouter final : public SessionProvider {
 
   Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
 
-  // Gives kNotFound if the volume was deleted, and kUnavailable at the deadline.
+  // Returns kNotFound if the volume was deleted, and kUnavailable at the deadline.
   Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
   // Orders all later writes to the volume after those that have been forwarded so far.
   Task<Result<>> fence_forwarded_writes(Route& route, TimePoint deadline);

@@ -23,8 +23,8 @@ EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> rec
 // The valid slices of one batch that have been found so far.
 class BatchSlices {
  public:
-  // Verifies the slice against the journal, sequence and index that it was stored under. Gives kCorrupt otherwise, and
-  // kInvalidArgument for an intact slice of a newer format.
+  // Verifies the slice against the journal, sequence and index that it was stored under. Returns kCorrupt otherwise,
+  // and kInvalidArgument for an intact slice of a newer format.
   Result<> add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice);
 
   FragmentSet get_indexes() const { return indexes_; }

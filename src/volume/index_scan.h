@@ -12,7 +12,8 @@ inline Task<Result<>> scan_index(Volume& volume, absl::FunctionRef<void(const Ex
 }
 
 // Returns, in serial order, every chunk of the volume that it or one of its snapshots refers to throughout the call,
-// and perhaps some others. A clone leaves out the chunks of its parent. Gives kBusy while the snapshots are not known.
+// and perhaps some others. A clone leaves out the chunks of its parent. Returns kBusy while the snapshots are not
+// known.
 Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume);
 
 }  // namespace strew

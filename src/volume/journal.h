@@ -32,7 +32,7 @@ class Journal {
 
   // Fixes the record's position and returns the sequence of its batch. It never refuses: callers check the length.
   uint64_t append(Record record);
-  // Gives kTooFewHomes at the deadline, and kSessionEnded once the journal is fenced. The outcome is then unknown.
+  // Returns kTooFewHomes at the deadline, and kSessionEnded once the journal is fenced. The outcome is then unknown.
   Task<Result<>> wait_until_acknowledged(uint64_t sequence, TimePoint deadline = kNoDeadline);
   uint64_t get_first_unacknowledged() const { return first_unacknowledged_; }
   uint64_t get_last_sequence() const { return first_unacknowledged_ + batches_.size() - 1; }

@@ -23,7 +23,7 @@ class JournalRecovery {
   JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer);
 
   // Returns when the former owner can no longer serve. The first call may return an undecided journal; the next one
-  // waits for the decision. Gives kFenced if this gateway is no longer the recoverer.
+  // waits for the decision. Returns kFenced if this gateway is no longer the recoverer.
   Task<Result<RecoveredJournal>> recover();
 
  private:

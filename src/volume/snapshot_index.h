@@ -5,8 +5,8 @@
 
 namespace strew {
 
-// Lists the snapshots, after one attempt to apply the request's replacements. Gives kNotOwner unless the catalog still
-// shows this attachment of the volume.
+// Lists the snapshots, after one attempt to apply the request's replacements. Returns kNotOwner unless the catalog
+// still shows this attachment of the volume.
 Task<Result<wire::SyncSnapshotsResponse>> sync_snapshots(Volume& volume, wire::SyncSnapshotsRequest request = {});
 
 // Loads a snapshot into the empty index, visits its stored extents in address order, and returns its root.

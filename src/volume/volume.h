@@ -77,7 +77,7 @@ class Volume {
   // Reads of these blocks wait, because an undecided batch changes them.
   void set_undecided_blocks(BlockSet blocks) { undecided_blocks_ = std::move(blocks); }
 
-  // Both give kNotOwner if the volume closes first.
+  // Both return kNotOwner if the volume closes first.
   Task<Result<>> wait_until_readable(BlockRange blocks, TimePoint deadline);
   Task<Result<>> wait_until_writable(TimePoint deadline);
   bool is_readable(BlockRange blocks) const;
@@ -94,7 +94,7 @@ class Volume {
   void set_last_write_time(TimePoint time) { last_write_time_ = time; }
   bool is_write_idle(TimePoint now) const { return now - last_write_time_ > context_->settings.idle_timeout; }
 
-  // Appends the record to the journal and returns its batch. Gives kSessionEnded if the volume is closed.
+  // Appends the record to the journal and returns its batch. Returns kSessionEnded if the volume is closed.
   Result<uint64_t> submit(Record record, std::shared_ptr<const void> pin = nullptr);
   // Submits the record before its first suspension, and waits until it is applied.
   Task<Result<>> commit(Record record, std::shared_ptr<const void> pin = nullptr, TimePoint deadline = kNoDeadline);

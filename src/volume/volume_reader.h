@@ -1,6 +1,6 @@
 // A client's reads of a volume. Each checks the lease after it has its result.
 //
-// They give kNotOwner if the volume closes, and the caller repeats the request at the new owner.
+// They return kNotOwner if the volume closes, and the caller repeats the request at the new owner.
 #pragma once
 
 #include <vector>
@@ -21,7 +21,7 @@ Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t 
 Task<Result<std::vector<AllocationExtent>>> get_volume_allocation(Volume& volume, uint64_t offset, uint64_t size_bytes,
                                                                   TimePoint deadline);
 
-// One attempt to read an extent, with no lease check. For an unknown one, it loads its page and gives kNotFound.
+// One attempt to read an extent, with no lease check. For an unknown one, it loads its page and returns kNotFound.
 Task<Result<BufferChain>> read_extent(Volume& volume, Extent extent);
 
 }  // namespace strew

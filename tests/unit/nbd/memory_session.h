@@ -49,7 +49,7 @@ class MemorySession : public Session {
     co_return {};
   }
 
-  // Gives one extent per block, which is allocated if it is not all zeros.
+  // Returns one extent per block, which is allocated if it is not all zeros.
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
     CO_ASSIGN_OR_RETURN(MutableBytes bytes, co_await access_bytes(offset, size_bytes));
     std::vector<AllocationExtent> extents;
