@@ -47,10 +47,10 @@ BUGS = (
     Bug("skip-lease-check", "src/volume/volume_reader.cc",
         "if (!volume.get_context().journal.get_lanes().has_lease())", "if (false)"),
     Bug("erased-disk-counts-as-absent", "src/volume/journal_recovery.cc",
-        "if (!page || !add_page(member, index, *page)) {",
+        "const Result<> added = page ? add_page(",
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"
         "page->body.set_is_complete(true); }"
-        "if (!page || !add_page(member, index, *page)) {"),
+        "const Result<> added = page ? add_page("),
     Bug("gc-overwrites-newer-write", "src/volume/relocation.cc",
         "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
     Bug("sweep-ignores-snapshots", "src/volume/index_scan.cc", "chunks.push_back(entry.usage.chunk);", "(void)entry;"),
