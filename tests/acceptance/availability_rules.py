@@ -28,17 +28,19 @@ def find_documented_cause(record, request):
     impaired_count = record.count_impaired_machines(request.start, request.end)
     gateway_faults = record.find_faults(request.start - TAKEOVER_SECONDS, request.end, "gateway")
     own_faults = [fault for fault in gateway_faults if fault.target == request.gateway]
-    has_control_fault = record.find_faults(request.start - TAKEOVER_SECONDS, request.end, "controller", "etcd")
+    has_control_outage = any(
+        len({fault.target for fault in record.find_faults(request.start, request.end, role)}) >= count
+        for role, count in (("controller", 3), ("etcd", 2)))
     may_be_detached = record.histories[request.history].origin is not None
     if impaired_count > 4:
         return "more than 4 machines are impaired"
-    if request.command in WRITE_COMMANDS and request.result == "ENOSPC" and impaired_count > 2:
+    if request.command in WRITE_COMMANDS and request.result != "closed" and impaired_count > 2:
         return "more than 2 machines are impaired"
     if request.result == "closed":
         return "a gateway has a fault" if gateway_faults else None
     if own_faults and (request.command == "connect" or any(fault.end - fault.start > 15 for fault in own_faults)):
         return "its gateway has a fault"
-    if has_control_fault and (gateway_faults or may_be_detached):
+    if has_control_outage and (gateway_faults or may_be_detached):
         return "a takeover or attach needs the control plane"
     if impaired_count > 2 and record.find_faults(request.start - 60, request.end, "gateway"):
         return "a takeover with more than 2 impaired machines may be undecidable"
@@ -94,17 +96,21 @@ def check_health(record, report):
 
 
 def check_reply_times(record, report):
+    """A request may stall only where it might also have failed, or where two failovers add up."""
     for request in record.requests:
         seconds = request.end - request.start
-        if seconds > REPLY_TIMEOUT_SECONDS and not any(
-                fault.target == request.gateway for fault in record.find_faults(request.start, request.end, "gateway")):
-            report.add_violation("reply after the gateway's timeout", request)
-        if seconds < 0.1 or record.histories[request.history].origin:
+        if seconds < 0.1:
             continue
-        # The 100 ms target assumes idle processors and an idle client, so it is reported and not judged.
         faults = record.find_faults(request.start, request.end, *FAULT_ROLES)
-        if len(faults) <= 1 and all(fault.target != request.gateway for fault in faults):
+        if any(fault.role == "gateway" and fault.target == request.gateway for fault in faults):
+            continue
+        roles = {fault.role for fault in faults}
+        takeover_awaits_election = "gateway" in roles and roles & {"controller", "etcd"}
+        if seconds > REPLY_TIMEOUT_SECONDS and request.command != "connect":
+            report.add_violation("reply after the gateway's timeout", request)
+        elif seconds > TAKEOVER_SECONDS and not takeover_awaits_election and not find_documented_cause(record, request):
+            report.add_violation(f"stall of over {TAKEOVER_SECONDS} s", f"{request} with {faults}")
+        # The 100 ms target assumes idle processors and an idle client, so it is reported and not judged.
+        if len(faults) <= 1 and not record.histories[request.history].origin:
             name = f"longest request (s) with {f'{faults[0].role} {faults[0].kind}' if faults else 'no fault'}"
             report.figures[name] = max(report.figures[name], round(seconds, 2))
-            if seconds > TAKEOVER_SECONDS:
-                report.add_violation("stall of over 10 s with at most one fault", f"{request} with {faults}")

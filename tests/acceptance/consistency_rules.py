@@ -77,6 +77,16 @@ def find_inversion(zones, probes):
         [zone for zone in zones if zone[2].value != ZERO], ((math.inf, probe) for probe in probes))
 
 
+def find_late_failed_write(zones):
+    """Returns a failed write and a later acknowledged one whose value was current first."""
+    for _, latest_start, failed in zones:
+        if failed.result not in ("ok", "timeout"):
+            for earliest_end, _, write in zones:
+                if write.result == "ok" and write.start > failed.end and earliest_end < latest_start:
+                    return failed, write
+    return None
+
+
 def check_register(register, reads, location, report):
     """`reads` has pairs of request and value."""
     zones = {write: [write.end, write.start, write] for write in register.acknowledged}
@@ -91,7 +101,7 @@ def check_register(register, reads, location, report):
             zone[0], zone[1] = min(zone[0], read.end), max(zone[1], read.start)
         else:
             probes.append((min(read.end, max(map(get_acknowledgement_time, sources))), read.start, read))
-    if inversion := find_inversion(zones.values(), probes):
+    if inversion := find_inversion(zones.values(), probes) or find_late_failed_write(zones.values()):
         report.add_violation("P3 not linearizable", f"{location}: the reads give no order for {inversion}")
 
 

@@ -29,6 +29,9 @@ class FaultInjector:
     def choose_processes(self, role, count):
         return self.random.sample(sorted(self.cluster.get_pids(role)), count)
 
+    def get_owner(self, volume):
+        return self.cluster.api.get(f"/v1/volumes/{volume}")["gateway"] or self.choose_processes("gateway", 1)[0]
+
     def choose_disk(self, machine):
         return self.random.choice([disk for disk in self.cluster.get_disks().values()
                                    if disk["machine"] == machine and disk["state"] == "up"])

@@ -19,7 +19,7 @@ def stop_four_machines(injector, refusal_seconds, has_takeover):
             with injector.kill_processes(nodes[3:]):
                 time.sleep(refusal_seconds)
                 if has_takeover:
-                    with injector.kill_processes(injector.choose_processes("gateway", 1)):
+                    with injector.kill_processes([injector.get_owner("contended")]):
                         time.sleep(12)
     injector.wait_for_redundancy()
 
@@ -91,8 +91,8 @@ def run_full_schedule(injector, random_seconds):
     add_machines(injector, 1)
     measure_disk_faults(injector, "fail", 1, 0)
     add_machines(injector, 3)
-    hold_faults(injector, 8, injector.kill_processes(choose("gateway", 1)))
-    hold_faults(injector, 12, injector.pause_processes(choose("gateway", 1)))
+    hold_faults(injector, 8, injector.kill_processes([injector.get_owner("contended")]))
+    hold_faults(injector, 12, injector.pause_processes([injector.get_owner("contended")]))
     measure_disk_faults(injector, "pause", 1, 20)
     measure_disk_faults(injector, "fail", 1, 0)
     measure_disk_faults(injector, "fail", 2, 0.7)

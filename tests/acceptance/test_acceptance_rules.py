@@ -63,6 +63,7 @@ def test_damaged_and_misplaced_units_decode_as_corrupt():
     ("P3 value", [("write", 1, 2, 1, "ok", 1), ("read", 3, 4, 1)]),
     ("P3 not linearizable", [("write", 1, 9, 1), ("read", 2, 3, 1), ("read", 4, 5, 0)]),
     ("P3 not linearizable", [("write", 1, 3, 1), ("write", 2, 4, 2), ("read", 5, 6, 1), ("read", 7, 8, 2)]),
+    ("P3 not linearizable", [("write", 1, 2, 1, "ENOSPC"), ("write", 3, 9, 2), ("read", 4, 5, 2), ("read", 6, 7, 1)]),
     ("P3 not linearizable", [("trim", 1, 2), ("trim", 1, 2), ("write", 3, 9, 1), ("read", 4, 5, 1), ("read", 6, 7, 0)]),
 ])
 def test_register_rules(expected, requests):
