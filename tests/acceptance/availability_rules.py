@@ -1,5 +1,7 @@
 """P1, P4, P5 and the documented availability: which requests must fail, which may fail, and what status must say."""
 
+import dataclasses
+
 from tests.acceptance.record import FAULT_ROLES, WRITE_COMMANDS
 
 WRITE_QUORUM = 10
@@ -95,22 +97,29 @@ def check_health(record, report):
                                      f"{sample.health} at {sample.start} with {stopped_count} machines stopped")
 
 
+def has_own_gateway_fault(record, request):
+    return any(fault.target == request.gateway for fault in record.find_faults(request.start, request.end, "gateway"))
+
+
+def may_stall(record, request):
+    """A stall needs a cause in its first 10 s: one that allows an error, or a takeover that awaits an election."""
+    request = dataclasses.replace(request, end=request.start + TAKEOVER_SECONDS, result="ok")
+    roles = {fault.role for fault in record.find_faults(request.start, request.end, *FAULT_ROLES)}
+    return has_own_gateway_fault(record, request) or find_documented_cause(record, request) or (
+        "gateway" in roles and roles & {"controller", "etcd"})
+
+
 def check_reply_times(record, report):
-    """A request may stall only where it might also have failed, or where two failovers add up."""
     for request in record.requests:
         seconds = request.end - request.start
-        if seconds < 0.1:
+        if seconds > TAKEOVER_SECONDS and not may_stall(record, request):
+            report.add_violation(f"stall of over {TAKEOVER_SECONDS} s", request)
+        if seconds < 0.1 or has_own_gateway_fault(record, request):
             continue
-        faults = record.find_faults(request.start, request.end, *FAULT_ROLES)
-        if any(fault.role == "gateway" and fault.target == request.gateway for fault in faults):
-            continue
-        roles = {fault.role for fault in faults}
-        takeover_awaits_election = "gateway" in roles and roles & {"controller", "etcd"}
         if seconds > REPLY_TIMEOUT_SECONDS and request.command != "connect":
             report.add_violation("reply after the gateway's timeout", request)
-        elif seconds > TAKEOVER_SECONDS and not takeover_awaits_election and not find_documented_cause(record, request):
-            report.add_violation(f"stall of over {TAKEOVER_SECONDS} s", f"{request} with {faults}")
         # The 100 ms target assumes idle processors and an idle client, so it is reported and not judged.
+        faults = record.find_faults(request.start, request.end, *FAULT_ROLES)
         if len(faults) <= 1 and not record.histories[request.history].origin:
             name = f"longest request (s) with {f'{faults[0].role} {faults[0].kind}' if faults else 'no fault'}"
             report.figures[name] = max(report.figures[name], round(seconds, 2))

@@ -1,0 +1,50 @@
+# The acceptance check
+
+The first [independent check](independent-check.md) was written before several features were finished, and the system has been fixed
+against it since. The release needed a new one, written from the requirements and the manual alone, in which snapshots, GC,
+rebalancing and the default code run during the faults. [The manual](../docs/independent-check.md) lists its rules.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Linearizability | Search for an order; or compare intervals, which works when values are unique | Intervals. They take about 37 s for 540,000 requests, and fail differently from the first check's search. |
+| Which errors are permitted | A list per scenario; or derive it from a fault log | The fault log. Faults can then overlap, and can be injected by anything. |
+| P5 needs 12 machines, and P7 needs more | Two clusters; or one that grows | One that grows from 12 to 13 and 16, which also supplies the rebalancing. |
+| Showing that GC ran | The gateway's event counters; or the record | The record. One volume's writes each replace 7/8 of the previous one, so no chunk dies by itself, and `stored_bytes` below their sum proves relocation. The counters agreed when read once. |
+| Showing that Clay ran | The setting; or the record | Rebuilds read 2.9 to 4.1 bytes per byte, where Reed-Solomon reads 8. |
+| A snapshot | One more read in the history; or an instant of its own | An instant. The manual lets it hold part of a write that later fails, which a read may not. |
+| Fault times on separate machines | The injector's log; or a heartbeat file on each machine | Gaps in the heartbeats, which are killed and paused with the roles. Partitions and disk faults are logged by the step that causes them. |
+
+## What it found
+
+No run returned wrong data or lost a write.
+
+| Finding | Found by |
+|---|---|
+| Without controllers, a gateway that forwards a volume accepted no new connection to it. The connect hung for the whole outage, while that gateway served the volume's other connections. | The stall rule, in every run |
+| Without controllers, writes to a volume in mid-handoff get ENOSPC. The manual promised service without an exception. | The list of permitted errors |
+| Without any fault, health was `degraded` in 68 of 158 samples. Every attach counted as incomplete writes. | Samples, when a rebuild seemed never to end |
+| Connections to a deleted volume stayed open and got EIO. The manual said that they close. | Trying the manual's statements one by one |
+| The manual gave two limits for API bodies, and promised connections on any gateway without controllers. | The same |
+
+## Wrong guesses
+
+- The first version judged only errors. The hung connects ended in success, so two runs passed with that defect in their record.
+  It showed when the permitted errors were read one by one.
+- The first stall rule accepted any fault during the request as its cause. A hang was excused by the next phase's fault in its last
+  second. The cause must now lie in the first 10 s.
+- The interval method was compared with an enumeration of all orders on 60,000 random histories of up to 8 requests. It flagged no legal one, and missed 34 of
+  28,993 illegal ones, all with a failed write that a read observed. With a rule for that it misses 11, which have both a failed write and a trim.
+- A pause of a random gateway stalled nothing, because an earlier takeover had moved every volume to the other one. The fixed phases now stop the owner.
+- With 40 MiB on the failed disk, 13 machines reached 1.87 fair shares, since a share was three full fragments. The load now stores twice as much.
+
+## Runs
+
+The single machine had 4 cores for the cluster and the recorder, and a load average near 100. The separate machines were 22 VMs of 1 or 2 cores: 3 for
+control, 16 for storage, 2 gateways and the recorder. Their faults included real power loss, three times of all 21 servers.
+
+| Run | Commit | Reads and writes | Snapshots | Freed by GC | Busiest disk, 13 and 16 machines | Violations |
+|---|---|---|---|---|---|---|
+| Separate machines, 10 minutes | c853e26 | 527,000 | 467 | 1.9 GiB | 1.55, 1.42 shares | 8 hung connects |
+| One machine, 13 minutes | 2dc5c97 | 515,000 | 467 | 1.9 GiB | 1.42, 1.30 shares | 5 hung connects |
