@@ -192,7 +192,10 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   remove_from_indexes(volume);
   record.set_journal(move.to_journal());
   record.set_epoch(move.from_epoch() + 1);
-  if (move.has_root()) record.set_root(move.root());
+  if (move.has_root()) {
+    record.set_root(move.root());
+    record.set_has_unchecked_chunks(move.has_unchecked_chunks());
+  }
   add_to_indexes(volume);
   save_volume(volume);
 }

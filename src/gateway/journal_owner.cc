@@ -87,6 +87,7 @@ Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::
 Task<> JournalOwner::load_attached_volume(wire::VolumeRecord record) {
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch());
   if (!co_await load_root(owned, record.root(), {})) co_return;
+  if (!record.has_unchecked_chunks()) owned->get_volume().set_inherited_chunks_checked();
   owned->get_volume().set_phase(Volume::Phase::kServing);
   services_.runtime.get_logger().info("volume_attached volume={} epoch={}", record.name(), record.epoch());
 }

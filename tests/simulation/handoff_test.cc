@@ -114,6 +114,34 @@ TEST_F(HandoffTest, UnknownForwardedOperationIsRefused) {
                 ErrorCode::kInvalidArgument));
 }
 
+TEST_F(HandoffTest, HandoffsWithoutAFaultKeepHealthOk) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  for (size_t index = 1; index <= 4; ++index) {
+    simulator.run_for(10s);
+    ASSERT_TRUE(write_blocks(index % 2, 0, 'b'));
+    for (int poll_count = 0; poll_count < 40; ++poll_count) {
+      simulator.run_for(50ms);
+      ASSERT_EQ(cluster.call_api("GET", "/v1/status").value().at("health"), "ok");
+    }
+    ASSERT_EQ(simulator.get_event_count("volume.released"), index);
+  }
+}
+
+TEST_F(HandoffTest, ReleaseBeforeAllFragmentsAreWrittenHasTheChunksChecked) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  simulator.run_for(2s);
+  simulator.get_network().set_link_delay(get_gateway(0), cluster.get_node(0).process, 1500ms);
+  simulator.get_network().set_link_delay(get_gateway(0), cluster.get_node(1).process, 1500ms);
+  ASSERT_TRUE(write_blocks(1, 0, 'b', 128));
+  ASSERT_TRUE(wait_for_event("volume.released"));
+  EXPECT_TRUE(locate_volume(0).has_unchecked_chunks());
+  const uint64_t report_count = simulator.get_event_count("chunk.damage_reported");
+  crash_gateway(0);
+  EXPECT_EQ(read_block(1, 0).value(), 'b');
+  EXPECT_TRUE(
+      simulator.run_until([&] { return simulator.get_event_count("chunk.damage_reported") > report_count; }, 2s));
+}
+
 class OversizedRootTest : public SessionFixture {
  protected:
   OversizedRootTest() : SessionFixture(make_settings()) {}
