@@ -44,3 +44,5 @@
 | An owner answered a forwarded request with an unknown operation as a successful `GET_ALLOCATION`, so a newer gateway would have taken it for done. | Review; now `UnknownForwardedOperationIsRefused` | It is refused. |
 | If fewer than 5 nodes kept their names while the controllers were down, as after a change of host names, no node could ever register: only known names counted as witnesses. | Review; now `NewLeaderRegistersAClusterWhoseMachinesWereAllRenamed` | A node with a new name counts as the machine that its disks were on. |
 | A credential request that the HTTP server repeated after an unknown outcome took effect twice: it issued a second credential, or revoked one that had been issued meanwhile. | Review; now `RepeatedCredentialRequestsTakeEffectOnce` | A volume stores the IDs of its last 16 such requests. |
+| Each attach of a volume made health `degraded` for up to 0.5 s, until the new owner had listed its chunks. With a clone per second, 43% of the fault-free samples were `degraded`. | The acceptance check on separate machines; now `HandoffsWithoutAFaultKeepHealthOk` | A release records in the catalog whether it left unchecked chunks. A flag in the root would be wrong after a rollback, and a release that waits for stragglers would stall writes. |
+| While no controller answered, a forwarding gateway found a volume by its export name but not by its plain name. | The acceptance check; now `ForwarderWithoutAControllerOpensAVolumeByEitherName` | Owner and forwarder share one comparison. |

@@ -37,7 +37,7 @@ std::shared_ptr<OwnedVolume> JournalOwner::find_volume(VolumeId id) const {
 
 std::shared_ptr<OwnedVolume> JournalOwner::find_volume(const std::string& name) const {
   for (const auto& [id, owned] : volumes_) {
-    if (owned->get_record().export_name() == name || owned->get_record().name() == name) return owned;
+    if (has_name(owned->get_record(), name)) return owned;
   }
   return nullptr;
 }

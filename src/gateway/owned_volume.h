@@ -16,6 +16,11 @@
 
 namespace strew {
 
+// name is a volume name or an export name.
+inline bool has_name(const wire::VolumeRecord& record, const std::string& name) {
+  return record.export_name() == name || record.name() == name;
+}
+
 class OwnedVolume {
  public:
   OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord record);

@@ -1,5 +1,7 @@
 #include "gateway/volume_router.h"
 
+#include <ranges>
+
 #include "gateway/limited_session.h"
 #include "gateway/volume_moves.h"
 
@@ -62,9 +64,10 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
     if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
     // An attached volume accepts connections while no controller answers.
     if (const auto owned = owner_ == nullptr ? nullptr : owner_->find_volume(name)) co_return owned->get_record();
-    for (const auto& [id, weak_route] : routes_) {
+    // The newest comes first, because a deleted volume of the same name may still have a route.
+    for (const auto& [id, weak_route] : std::views::reverse(routes_)) {
       const std::shared_ptr<Route> route = weak_route.lock();
-      if (route != nullptr && route->record.export_name() == name) co_return route->record;
+      if (route != nullptr && has_name(route->record, name)) co_return route->record;
     }
     if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
     co_await sleep_for(4 * kLookupInterval);

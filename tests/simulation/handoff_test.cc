@@ -142,6 +142,19 @@ TEST_F(HandoffTest, ReleaseBeforeAllFragmentsAreWrittenHasTheChunksChecked) {
       simulator.run_until([&] { return simulator.get_event_count("chunk.damage_reported") > report_count; }, 2s));
 }
 
+TEST_F(HandoffTest, ForwarderWithoutAControllerOpensAVolumeByEitherName) {
+  const std::unique_ptr<Session> owner_session = open_session(get_gateway(0), 0).value();
+  ASSERT_TRUE(get_gateway(0).run(owner_session->write(0, make_block('a'))));
+  const std::unique_ptr<Session> forwarded_session = open_session(get_gateway(1), 0).value();
+  partition_from_controllers(get_gateway(0));
+  partition_from_controllers(get_gateway(1));
+  for (const std::string& name : {cluster.get_volumes()[0].name, cluster.get_volumes()[0].export_name}) {
+    const auto session = get_gateway(1).run(providers.at(get_gateway(1).name)->open_session(name));
+    ASSERT_TRUE(session) << name << ": " << session.error().message;
+    EXPECT_EQ(flatten(get_gateway(1).run((*session)->read(0, kBlockBytes)).value()).data()[0], 'a');
+  }
+}
+
 class OversizedRootTest : public SessionFixture {
  protected:
   OversizedRootTest() : SessionFixture(make_settings()) {}
