@@ -106,6 +106,7 @@ def create_client_parser(description: str | None, gateway_count: int,
     parser.add_argument("--gateways", type=int, default=gateway_count, help="gateway processes")
     parser.add_argument("--threads", type=int, default=1, help="of each gateway")
     parser.add_argument("--nbd-transport", choices=("unix", "tcp"), default="unix")
+    parser.add_argument("--node-transport", choices=("unix", "tcp"), default="tcp")
     parser.add_argument("--pin", action="append", default=[], type=parse_pinning, metavar="ROLE=FIRST-LAST",
                         help="pins each node or gateway to one of these cores, or the client to all of them")
     parser.add_argument("--seconds", type=float, default=15, help="the duration of each measurement")
@@ -117,6 +118,8 @@ def run_client_cluster(options: argparse.Namespace, machine_count: int = CLIENT_
                        disks_per_machine: int = 1, is_sparse: bool = False) -> Iterator[LocalCluster]:
     """Yields the cluster of the benchmarks that measure the client path."""
     settings = [f"local.nbd_transport={options.nbd_transport}", *options.set]
+    if options.node_transport != "tcp":
+        settings.append(f"local.node_transport={options.node_transport}")
     if options.threads > 1:
         settings.append(f"gateway.threads={options.threads}")
     shape = ClusterShape(machine_count, disks_per_machine, options.disk_mib * MIB, options.gateways, tuple(settings))

@@ -138,6 +138,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_code("gateway.code", config.gateway.chunk_client.code),
       bind_duration("gateway.merge_age", config.gateway.volume.merge_age),
       bind_size("gateway.merge_bandwidth", config.gateway.volume.merge_bytes_per_second, 0),
+      bind_count("gateway.extra_polls", config.gateway_extra_poll_count, 0, 64),
       bind_count("gateway.copy_threads", config.gateway_copy_thread_count, 0, 64),
       bind_count("gateway.spare_capacity_percent", config.gateway.chunk_client.spare_capacity_percent, 0, 99),
       bind_duration("gateway.idle_timeout", config.gateway.volume.idle_timeout),
@@ -158,6 +159,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_count("local.gateways", config.local.gateway_count, 1, 256),
       bind_count("local.racks", config.local.rack_count, 0, kMaxMachineCount),
       bind_count("local.base_port", config.local.base_port, 1024, 65535),
+      bind_text("local.node_transport", config.local.node_transport, {"tcp", "unix"}),
       bind_text("local.nbd_transport", config.local.nbd_transport, {"tcp", "unix", "tls"}),
   };
 }

@@ -103,8 +103,10 @@ Result<> create_disk_file(const Path& path, uint64_t size_bytes, bool prewrite) 
 }
 
 bool is_listening(const std::string& address) {
-  const auto targets = resolve_address(*parse_address(address), NameLookup::kDisabled);
-  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return false;
+  const auto targets = resolve_address(*parsed, NameLookup::kDisabled);
+  const FileDescriptor socket(::socket(parsed->is_unix() ? AF_UNIX : AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   return targets && ::connect(socket.get(), targets->front().get(), targets->front().size) == 0;
 }
 

@@ -63,6 +63,10 @@ Result<std::vector<uint16_t>> find_ports(const LocalCluster& cluster, const std:
       return make_error(ErrorCode::kNotFound, "the cluster has no node, gateway or controller named '{}'", name);
     }
     ASSIGN_OR_RETURN(const Address address, parse_address(plan->address));
+    if (address.is_unix()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} cannot be partitioned with local.node_transport=unix",
+                        plan->name);
+    }
     ports.push_back(address.port);
   }
   return ports;

@@ -45,6 +45,10 @@ std::string LocalLayout::get_address(uint32_t port_offset) const {
   return fmt::format("127.0.0.1:{}", settings_.base_port + port_offset);
 }
 
+std::string LocalLayout::get_unix_address(const std::string& process_name) const {
+  return "unix:" + (directory_ / "run" / (process_name + ".sock")).native();
+}
+
 void LocalLayout::fill_addresses(Config& config) const {
   config.controller_addresses = config.api_addresses = config.etcd_endpoints = {};
   for (uint32_t index = 0; index < kReplicaCount; ++index) {
@@ -56,7 +60,9 @@ void LocalLayout::fill_addresses(Config& config) const {
 
 ProcessPlan LocalLayout::plan_process(const Path& program, Role role, uint32_t index, uint32_t port_offset) const {
   const std::string name = fmt::format("{}{}", get_role_name(role), index);
-  const std::string address = get_address(port_offset + index);
+  const std::string address = role == Role::kNode && settings_.node_transport == "unix"
+                                  ? get_unix_address(name)
+                                  : get_address(port_offset + index);
   return {.name = name,
           .role = role,
           .address = address,
@@ -114,9 +120,8 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
                                     : kGatewayOffset;
     ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kGateway, index, rpc_offset));
     append_arguments(plan.arguments,
-                     {"--nbd-listen", settings_.nbd_transport == "unix"
-                                          ? "unix:" + (directory_ / "run" / (plan.name + ".sock")).native()
-                                          : get_address(nbd_offset + index)});
+                     {"--nbd-listen", settings_.nbd_transport == "unix" ? get_unix_address(plan.name)
+                                                                        : get_address(nbd_offset + index)});
     if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }
   return plans;

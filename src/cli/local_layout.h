@@ -41,6 +41,7 @@ class LocalLayout {
 
  private:
   std::string get_address(uint32_t port_offset) const;
+  std::string get_unix_address(const std::string& process_name) const;
   std::string get_url(uint32_t port_offset) const { return "http://" + get_address(port_offset); }
   ProcessPlan plan_process(const Path& program, Role role, uint32_t index, uint32_t port_offset) const;
   ProcessPlan plan_etcd(uint32_t index) const;

@@ -187,6 +187,7 @@ class GatewayProcess {
       return std::unexpected(runtime.error());
     }
     (*runtime)->set_copy_thread_count(config_.gateway_copy_thread_count);
+    (*runtime)->set_max_extra_poll_count(config_.gateway_extra_poll_count);
     Gateway gateway(**runtime, threads_.get_settings(index));
     states_[index].runtime = runtime->get();
     if (!threads_.join(index, runtime->get(), &gateway)) return {};

@@ -23,7 +23,12 @@ void Executor::run_until_idle() {
     waiter.timed_out = true;
     schedule(waiter);
   }
+  size_t extra_poll_count = 0;
   while (has_runnable()) {
+    if (runnable_.empty() && extra_poll_count < max_extra_poll_count_) {
+      ++extra_poll_count;
+      poll_ready_io();
+    }
     if (runnable_.empty()) runnable_.swap(deferred_);
     Waiter& waiter = runnable_.front();
     runnable_.pop_front();

@@ -48,6 +48,10 @@ class Executor {
   // Reads the clock. The value is never cached, because lease checks depend on it.
   virtual TimePoint now() = 0;
 
+  // Up to this many times in a loop iteration, I/O that has completed meanwhile is handled before the deferred
+  // coroutines run. That enlarges the batches of a saturated loop, and costs an idle one nothing.
+  void set_max_extra_poll_count(size_t count) { max_extra_poll_count_ = count; }
+
   // For awaitables.
   void schedule(Waiter& waiter);
   void schedule_when_idle(Waiter& waiter);
@@ -58,8 +62,11 @@ class Executor {
   void run_until_idle();
   bool has_runnable() const { return !runnable_.empty() || !deferred_.empty(); }
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline; }
+  // Wakes the waiters of I/O that has completed, without waiting.
+  virtual void poll_ready_io() {}
 
  private:
+  size_t max_extra_poll_count_ = 0;
   IntrusiveList<Waiter> runnable_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;

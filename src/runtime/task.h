@@ -124,7 +124,7 @@ struct DeferUntilIdle : std::suspend_always {
 [[nodiscard]] inline internal::Sleep sleep_for(Duration duration) { return {.duration = duration}; }
 // Resumes after the loop has polled for I/O. Long computations call it between pieces.
 [[nodiscard]] inline internal::Sleep yield_to_io() { return sleep_for(Duration::zero()); }
-// Resumes when nothing else is runnable, before the loop polls for I/O. This batches work without delaying it.
+// Resumes when nothing else is runnable, before the loop waits for I/O. This batches work without delaying it.
 [[nodiscard]] inline internal::DeferUntilIdle defer_until_idle() { return {}; }
 
 }  // namespace strew

@@ -95,12 +95,20 @@ bool IoRing::poll_without_sleeping(Duration timeout) {
   while (io_uring_cq_ready(&ring_) == 0) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     std::this_thread::yield();
-    if ((IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0) {
-      check_enter_result(io_uring_get_events(&ring_));
-    }
+    if (has_flagged_completions()) check_enter_result(io_uring_get_events(&ring_));
   }
   reap_completions();
   return true;
+}
+
+void IoRing::poll_if_ready() {
+  if (!has_flagged_completions()) return;
+  check_enter_result(io_uring_submit_and_get_events(&ring_));
+  reap_completions();
+}
+
+bool IoRing::has_flagged_completions() const {
+  return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
 }
 
 void IoRing::add_worker_capacity(unsigned worker_count) {

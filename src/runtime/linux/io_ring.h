@@ -81,6 +81,8 @@ class IoRing {
   void poll(Duration timeout);
   // As poll, but yields the core instead of sleeping. Returns whether there was a completion.
   bool poll_without_sleeping(Duration timeout);
+  // As poll without waiting, if the kernel has flagged a completion. It does not count as a poll.
+  void poll_if_ready();
   uint64_t get_poll_count() const { return poll_count_; }
 
   // Raises the limit on kernel worker threads for file I/O.
@@ -98,6 +100,7 @@ class IoRing {
   io_uring_sqe* allocate_entry();
   void cancel(std::unique_ptr<IoOperation> operation);
   void submit_cancellation(IoOperation* operation);
+  bool has_flagged_completions() const;
   void reap_completions();
 
   io_uring ring_{};

@@ -57,6 +57,7 @@ class LinuxRuntime : public Runtime {
   spdlog::logger& get_logger() final { return logger_; }
 
  private:
+  void poll_ready_io() final { ring_->poll_if_ready(); }
   void run_loop(Task<> task);
   // Returns after a completion or at the next timer.
   void wait_for_event();

@@ -178,6 +178,7 @@ Task<Result<std::unique_ptr<Socket>>> connect_socket(IoRing& ring, SocketAddress
     SocketAddress address;
   };
   CO_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
+  enlarge_unix_send_buffer(socket);
   const auto attempt = std::make_shared<Attempt>(std::move(socket), address);
   IoRing::Request request(ring, attempt);
   io_uring_prep_connect(request.allocate_entry(), attempt->socket.get(), attempt->address.get(), address.size);

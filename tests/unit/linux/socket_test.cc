@@ -80,6 +80,24 @@ TEST_F(SocketTest, InterruptedReceiveLosesNoBytes) {
   expect_transfer({create_random_buffer(10)});
 }
 
+TEST_F(SocketTest, ExtraPollHandlesArrivedInputBeforeDeferredWork) {
+  const std::string address = "unix:" + directory.get_path("socket");
+  connect_pair(address, address);
+  for (const size_t extra_poll_count : {1, 0}) {
+    runtime->set_max_extra_poll_count(extra_poll_count);
+    TaskScope receives(*runtime);
+    receives.spawn(server->receive(Buffer::allocate(2)));
+    const auto count_pending_receives = [&]() -> Task<size_t> {
+      co_await yield_to_io();
+      co_await yield_to_io();  // The first one may resume before the receive is submitted.
+      EXPECT_EQ(::write(client->get_descriptor(), "a", 1), 1);
+      co_await defer_until_idle();
+      co_return receives.get_task_count();
+    };
+    EXPECT_EQ(run(count_pending_receives()), 1 - extra_poll_count);
+  }
+}
+
 TEST_F(SocketTest, CancelledSendKeepsItsBufferUntilTheKernelIsDone) {
   connect_pair();
   TaskScope(*runtime).spawn(client->send({Buffer::allocate_zeroed(32 * kMiB)}));
