@@ -187,10 +187,12 @@ TEST(LinkPacingTest, ManySendersToOneReceiverDoNotQueueInItsLink) {
 }
 
 TEST(LinkPacingTest, WriteDoesNotWaitForTheReadsThatItsSenderHasQueued) {
-  ThrottledCluster cluster(8, kLinkRate);
-  for (size_t reader = 1; reader < 8; ++reader) cluster.start_reading(reader, 1, Priority::kRepair2Lost);
+  constexpr size_t kMachineCount = 21;  // More readers than the sender's window has pieces.
+  ThrottledCluster cluster(kMachineCount, kLinkRate);
+  for (size_t reader = 1; reader < kMachineCount; ++reader) cluster.start_reading(reader, 1, Priority::kRepair2Lost);
   cluster.measure(100ms);
-  EXPECT_LT(cluster.measure_write_seconds(0, 1, Priority::kRepair2Lost), 10.0 * kFragmentBytes / kLinkRate);
+  const double equal_share_seconds = 1.0 * kMachineCount * kFragmentBytes / kLinkRate;
+  EXPECT_LT(cluster.measure_write_seconds(0, 1, Priority::kRepair2Lost), equal_share_seconds);
 }
 
 TEST(LinkPacingTest, StartOfRepairOnLinksThatHaveBecomeSlowDelaysNoHeartbeatByASecond) {
