@@ -31,7 +31,9 @@ repair write, with its node, class and duration, showed three other causes in on
 | Urgent work was uneven | The target that runs a task, and so receives its 8 reads, was chosen by hash. Nodes had 8 to 21 urgent chunks, and finished them between 38 and 73 s after the failure. The early ones went on to less urgent work. | The target with the fewest queued and running bytes of that priority or higher runs the task. |
 | A write queued behind reads | A fragment for another machine took up to 20.6 s, behind the responses of the same class that its sender had been asked for. | The sender serves requests before responses, as the receiver already did. |
 
-The changes were measured together on real processes; the unit tests show each by itself.
+On real processes the changes were measured only together. In five runs at 0.5 MiB/s, 89, 95, 91, 91 and 92% of the chunks that
+lacked 1 still waited, against 40% in one run before. The unit tests show the last two by themselves: the busiest machine has at
+most 1.2 times the mean of urgent chunks instead of 1.64, and a write from a machine with 20 readers takes 46 ms instead of 3.6 s.
 
 The first change is a trade-off: a range that now lacks 2 competes equally with those that lack 3. Only ranges with a task
 that completed some of their fragments do so. Putting them first in their new class was not built, because the running tasks
@@ -63,10 +65,20 @@ overdue bytes, which the peers of a lost rack would exhaust. A link that becomes
 Whatever its cause, a silence of 30 ms must not move data. A disk now counts toward the 3 lost fragments that override the grace
 period after it has been marked silent for 5 s, which is 7 s after its machine's last answer. Health and priorities still count
 it at once. The price is that a range with 3 unavailable fragments waits 5 s longer for the moves of its silent disks. Failed disks
-do not wait.
+do not wait. In the simulation, a failed disk and two machines cut off for 4 s write 1.00 bytes per byte lost instead of 1.68.
 
 Reverting a recorded move when its source returns was not built. Writers already use the target, so the way back is a second
 move, with its own fence and copies.
+
+## Cost on fast links
+
+`bench.rebuild --profile latency --failures 2 --lost-mib 2048` with Clay on an idle 32-core VM, three alternating runs each. The
+second failure of a run is of a disk without a journal lane. During the run marked *, the CPUs waited 85 s for the hypervisor.
+
+| | Projected, s | Write p99, ms |
+|---|---|---|
+| Before | 203\*, 127\*; 131, 133; 137, 134 | 56.3\*, 12.0\*; 10.8, 9.5; 11.0, 9.0 |
+| After all changes above | 140, 123; 132, 141; 121, 133 | 10.5, 10.5; 10.5, 9.7; 10.8, 9.7 |
 
 ## Review of task replacement
 
