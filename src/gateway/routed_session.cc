@@ -36,7 +36,12 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
   while (true) {
     Destination destination{.local = route_->local};
     if (destination.local == nullptr || destination.local->is_closed()) {
-      CO_ASSIGN_OR_RETURN(destination, co_await router_.find_destination(*route_, deadline));
+      Result<Destination> found = co_await router_.find_destination(*route_, deadline);
+      if (has_error(found, ErrorCode::kNotFound)) {
+        end_.event.set();
+        found.error().code = ErrorCode::kSessionEnded;
+      }
+      CO_ASSIGN_OR_RETURN(destination, std::move(found));
       now = runtime_.now();
     }
     if (destination.local != nullptr && destination.local->is_rolled_back_since(rollback_count_)) end_.event.set();

@@ -99,6 +99,16 @@ TEST_F(HandoffTest, AttachThatArrivesAfterItsTimeoutLeavesTheVolumeUsable) {
   EXPECT_TRUE(get_gateway(1).run((*session)->write(0, make_block('a'))));
 }
 
+TEST_F(HandoffTest, RequestToADeletedVolumeEndsItsSession) {
+  const std::array sessions{open_session(get_gateway(0), 0).value(), open_session(get_gateway(1), 0).value()};
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/volume0", {{"force", true}}));
+  simulator.run_for(2s);
+  for (size_t index = 0; index < sessions.size(); ++index) {
+    EXPECT_TRUE(has_error(get_gateway(index).run(sessions[index]->read(0, kBlockBytes)), ErrorCode::kSessionEnded));
+    EXPECT_TRUE(sessions[index]->get_end_event().is_set());
+  }
+}
+
 TEST_F(HandoffTest, UnknownForwardedOperationIsRefused) {
   ASSERT_TRUE(write_blocks(0, 0, 'a'));
   wire::LocateVolumeRequest lookup;
