@@ -46,5 +46,4 @@
 | A credential request that the HTTP server repeated after an unknown outcome took effect twice: it issued a second credential, or revoked one that had been issued meanwhile. | Review; now `RepeatedCredentialRequestsTakeEffectOnce` | A volume stores the IDs of its last 16 such requests. |
 | Each attach of a volume made health `degraded` for up to 0.5 s, until the new owner had listed its chunks. With a clone per second, 43% of the fault-free samples were `degraded`. | The acceptance check on separate machines; now `HandoffsWithoutAFaultKeepHealthOk` | A release records in the catalog whether it left unchecked chunks. A flag in the root would be wrong after a rollback, and a release that waits for stragglers would stall writes. |
 | While no controller answered, a forwarding gateway found a volume by its export name but not by its plain name. | The acceptance check; now `ForwarderWithoutAControllerOpensAVolumeByEitherName` | Owner and forwarder share one comparison. |
-| Without a controller, a gateway that forwarded a volume accepted a new connection to its export name, but not to its name. | The acceptance check; now `ForwarderOpensAVolumeByEitherNameWithoutAController` | It looks up both names, as the owner does. |
 | The connections of a volume that was deleted with `--force` stayed open and got EIO, although the manual said that they close. | The acceptance check; now `RequestToADeletedVolumeEndsItsSession` | The next request closes the connection. |
