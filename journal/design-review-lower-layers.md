@@ -1,6 +1,6 @@
 # Design review of the lower layers
 
-A model that wrote none of this code read every file of `src/{runtime,rpc,erasure,placement,protocol,chunk,node}` (17,000
+A model that wrote none of this code read every file of `src/{runtime,rpc,erasure,placement,protocol,chunk,node}` (18,000
 lines) and their unit tests before release 0.1. It checked that dependencies point one way, that each file has one job, that
 no logic stands twice, that no code is dead, that names are technical terms, and that the formats match `docs/formats/`.
 Scripts listed repeated lines, includes of a later layer, unused includes, unreferenced symbols, and protobuf fields without
@@ -22,9 +22,9 @@ of constants and fields; all the repeated logic below was found by reading.
 | Repeated | The doubling period for which a failed disk is avoided, in client reads and in repair | `chunk/avoidance.h` |
 | Repeated | Write requests, retries of a busy disk, and the block count of a decode plan | `make_write_request`, `retry_while_busy`, `count_source_blocks` |
 | Repeated | Three resumable scans of the fragment index, and two encodings of an extent | `visit_from` returns its cursor; `pack_extent` |
-| Repeated | The link scheduler's default, the handshake's receive loop, the traffic class check, the sizes of a slice header and of an ISA-L table, the comment on busy polling | Each stands once. |
+| Repeated | The link scheduler's creation, the handshake's receive loop, the traffic class check, the sizes of a slice header and of an ISA-L table, the comment on busy polling | Each stands once. |
 | Style | `FragmentStore::is_refused` returned its result through a parameter. Seven headers stated no purpose. | `find_refusal`; a first line for each |
-| Dead code | `NodeHeartbeatRequest.damage_reports`, which no node set, and seven accessors of the simulator | Removed |
+| Dead code | `NodeHeartbeatRequest.damage_reports`, which no node set, `LocateVolumeResponse.serving_journal`, which no role read, and seven accessors of the simulator | Removed |
 | Vocabulary | "Gives", "room", "insists", "silent", "penalty", "last choice", "turn", "perfect", "forget". "Spare" meant both a spare slice and a source to avoid. | Renamed |
 | Contract | `node.proto` said that a fence waits for writes in progress. It lists or refuses each one. Two errors of a write were not stated. | Corrected |
 | Test | The test of a cancelled send passed if no byte arrived. | It requires one. |
@@ -45,6 +45,12 @@ second detach changes the order of wake-ups, and passed 200 seeds.
 The superblock's version is read only after its checksum has passed, since one flipped bit would otherwise refuse a disk with
 an intact second copy. So the offsets of the magic number, version and checksum can never change, which `disk.md` now says.
 
+## Not fixed in 0.1
+
+- `LinkScheduler::kIngress` and `kEgress` have the same values.
+- `kRingPositionCount` belongs in `ids.h`. Two planners include `placement_map.h` only for it.
+- `ScopeExit` is in `sync.h`, and the signal mask and resource limits of a process are in `linux_runtime.h`.
+
 ## Rejected
 
 | Proposal | Why not |
@@ -54,6 +60,6 @@ an intact second copy. So the offsets of the magic number, version and checksum 
 | One mixing function for `hash_pair` and `SeededRandom` | Placement must not change when the simulator does. |
 | Moving `TrafficScheduler` out of `rpc` | Disks use it too, but they already depend on `rpc`, and a directory for two files adds nothing. |
 | Removing `FenceRangeRequest.list_only` | No role sets it, but the simulator's leak check lists disks with it, without changing them. |
-| Closing the gaps in field and method numbers | They cost nothing, and renumbering would invalidate stored records. |
+| Closing the gaps in field and method numbers | They cost nothing, and some are in stored records. |
 | Renaming "home", "straggler", "greeting" and "vacated" | They are terms of the docs or of the field. |
 | One fake node for the chunk and repair tests | They inject different faults, and share only the loop that slices a fragment. |

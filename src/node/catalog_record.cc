@@ -1,7 +1,6 @@
 #include "node/catalog_record.h"
 
 #include <algorithm>
-#include <optional>
 
 namespace strew {
 namespace {

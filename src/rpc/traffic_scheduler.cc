@@ -21,7 +21,7 @@ constexpr std::array kFloors{Floor{Priority::kRepair3Lost, Priority::kRepair1Los
 
 // A floor applies only after this many windows of shortfall, so that a short burst of client work does not engage it.
 constexpr double kFloorDelayWindows = 4;
-constexpr Duration kOverloadMemory = 5s;
+constexpr Duration kOverloadHoldTime = 5s;
 
 }  // namespace
 
@@ -58,7 +58,7 @@ void TrafficScheduler::enqueue(Request& request) {
 void TrafficScheduler::dispatch() {
   while (Request* request = select_request(Priority::kClient, Priority::kScrub)) {
     if (Request* starved = select_request_below_floor()) {
-      overload_end_time_ = executor_.now() + kOverloadMemory;
+      overload_end_time_ = executor_.now() + kOverloadHoldTime;
       grant(*starved, get_piece_size(*starved), false);
       continue;
     }

@@ -82,16 +82,16 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const double rate = static_cast<double>(sample_.background_bytes + sample_.client_bytes) / seconds;
     const Duration base_latency = sample_.total_base_latency / sample_.piece_count;
     const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
-    const double goal_seconds = to_seconds(base_latency + settings_.target_delay);
+    const double target_seconds = to_seconds(base_latency + settings_.target_delay);
     // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
-    const double min_goal_bytes = queue_delay < settings_.target_delay / 2 ? kGrowthWithoutQueue * window_bytes_ : 0;
-    const double goal_bytes = std::clamp(rate * goal_seconds, min_goal_bytes, 2 * window_bytes_);
+    const double min_target_bytes = queue_delay < settings_.target_delay / 2 ? kGrowthWithoutQueue * window_bytes_ : 0;
+    const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
     floor_bytes_ = compute_floor_bytes(rate);
-    queued_fraction_ = to_seconds(settings_.target_delay) / goal_seconds;
+    queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;
     // A low rate together with a long queue means that the resource has become slower.
-    const bool is_oversized = goal_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;
-    const double gain = goal_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
-    window_bytes_ += (goal_bytes - window_bytes_) * gain;
+    const bool is_oversized = target_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;
+    const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
+    window_bytes_ += (target_bytes - window_bytes_) * gain;
     window_bytes_ =
         std::clamp(window_bytes_, get_min_estimate_bytes(), static_cast<double>(settings_.max_window_bytes));
   }
