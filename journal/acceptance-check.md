@@ -1,7 +1,6 @@
 # The acceptance check
 
-The first [independent check](independent-check.md) was written before several features were finished, and the system has been fixed
-against it since. The release needed a new one, written from the requirements and the manual alone, in which snapshots, GC,
+The release needed a second [independent check](independent-check.md), written from the requirements and the manual alone, in which snapshots, GC,
 rebalancing and the default code run during the faults. [The manual](../docs/independent-check.md) lists its rules.
 
 ## Decisions
