@@ -33,6 +33,7 @@ Task<Result<>> RepairCoordinator::load() {
   CO_RETURN_IF_ERROR(co_await cleaner_.load());
   CO_RETURN_IF_ERROR(co_await scanner_.load());
   CO_RETURN_IF_ERROR(co_await rebalancer_.load());
+  CO_RETURN_IF_ERROR(co_await queue_.get_rebuilt_bytes().load());
   CO_ASSIGN_OR_RETURN(const auto cursors,
                       co_await context_.store.load<stored::ScrubCursor>(std::string(kScrubCursorKey)));
   if (!cursors.empty()) scrub_cursor_ = cursors.front();
@@ -88,6 +89,8 @@ Task<> RepairCoordinator::run_planning() {
   for (;;) {
     queue_.get_planning_event().reset();
     if (scanner_.needs_scan()) co_await scanner_.scan();
+    if (scanner_.is_current() && queue_.get_totals().degraded_count == 0) queue_.get_rebuilt_bytes().clear();
+    queue_.get_rebuilt_bytes().flush();
     if (context_.runtime.now() >= replan_time_) {
       replan_time_ = context_.runtime.now() + context_.settings.replan_interval;
       co_await planning_.retry_placements();

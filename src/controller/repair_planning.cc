@@ -21,23 +21,18 @@ constexpr size_t kMeasureAttemptCount = 5;
 constexpr size_t kIntervalsPerRequest = 64;
 constexpr size_t kMaxConcurrentRequests = 2048;
 
-uint64_t get_or_zero(const std::map<DiskId, uint64_t>& values, DiskId disk) {
-  const auto found = values.find(disk);
-  return found == values.end() ? 0 : found->second;
-}
-
 // Prefers the disks most likely to hold every chunk of the range, and to answer quickly. A disk that has failed to
 // answer is still a candidate, because a stall of the controller makes all requests in flight time out.
 std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem* item, const DiskIndex& disks,
-                                           const std::map<DiskId, uint64_t>& failure_counts) {
+                                           const std::multiset<DiskId>& unresponsive_disks) {
   const FragmentSet moving = assess_range(range, disks).moving;
   std::optional<DiskId> best;
-  std::pair<uint64_t, bool> best_cost;
+  std::pair<size_t, bool> best_cost;
   for (size_t step = 0; step < kFragmentCount; ++step) {
     const size_t index = (hash_pair(range.first, 0) % kFragmentCount + step) % kFragmentCount;
     const DiskEntry& disk = disks.get_disk(range.layout[index]);
     if (!is_reachable(disk) || moving[index]) continue;
-    const std::pair cost(get_or_zero(failure_counts, disk.id),
+    const std::pair cost(unresponsive_disks.count(disk.id),
                          disk.state == wire::DISK_SUSPECT || (item != nullptr && item->lost[index]));
     if (best && cost >= best_cost) continue;
     best = disk.id;
@@ -142,7 +137,7 @@ Task<> RepairPlanning::add_chunk_lists(std::vector<MoveRequest>& requests, uint6
 Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(const std::vector<Range>& ranges,
                                                                                bool includes_chunks) {
   std::vector<std::optional<IntervalUsage>> usages(ranges.size());
-  std::map<DiskId, uint64_t> failure_counts;
+  std::multiset<DiskId> unresponsive_disks;  // One entry for each failed request.
   const auto measure_group = [&](DiskId disk, std::vector<size_t> indexes) -> Task<> {
     std::vector<Interval> intervals;
     intervals.reserve(indexes.size());
@@ -151,7 +146,7 @@ Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(c
         co_await measure_intervals(context_, disk, intervals, includes_chunks, context_.settings.measure_timeout);
     if (!result) {
       context_.runtime.count_event("repair.measure_failed");
-      ++failure_counts[disk];
+      unresponsive_disks.insert(disk);
       co_return;
     }
     for (size_t offset = 0; offset < indexes.size(); ++offset) usages[indexes[offset]] = std::move((*result)[offset]);
@@ -162,8 +157,8 @@ Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(c
     for (size_t index = 0; index < ranges.size(); ++index) {
       if (usages[index]) continue;
       if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
-      const std::optional<DiskId> disk =
-          choose_measured_disk(ranges[index], queue_.find_item(ranges[index].first), context_.disks, failure_counts);
+      const std::optional<DiskId> disk = choose_measured_disk(ranges[index], queue_.find_item(ranges[index].first),
+                                                              context_.disks, unresponsive_disks);
       if (!disk) continue;
       std::vector<std::vector<size_t>>& disk_groups = groups[*disk];
       if (disk_groups.empty() || disk_groups.back().size() == kIntervalsPerRequest) disk_groups.emplace_back();
@@ -229,7 +224,7 @@ std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<Mov
     const DiskEntry& disk = *context_.disk_table.find_disk(ring_disk.id);
     states.push_back({.is_eligible = disk.state == wire::DISK_UP && !disk.is_silent,
                       .assigned_bytes = assigned_bytes[std::to_underlying(disk.id)],
-                      .rebuilt_bytes = get_or_zero(queue_.get_rebuilt_bytes(), disk.id),
+                      .rebuilt_bytes = queue_.get_rebuilt_bytes().get_bytes(disk.id),
                       .repair_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST),
                       .rebalance_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REBALANCE)});
   }

@@ -349,7 +349,6 @@ std::vector<RepairDispatch> RepairQueue::start_tasks() {
     update_item(items_.at(delayed_.begin()->second).range, kNoChange);
   }
   if (std::cmp_equal(items_.size(), totals_.scrub_count + totals_.held_count)) source_bytes_.clear();
-  if (totals_.degraded_count == 0) rebuilt_bytes_.clear();
   std::vector<RepairDispatch> tasks;
   // Each pass starts at most one task on each node, so that a full batch still keeps all nodes busy.
   for (bool has_progress = true; std::exchange(has_progress, false) && !queued_.empty();) {
@@ -504,7 +503,7 @@ void RepairQueue::commit_moves(RepairItem& item, FragmentSet complete) {
   if (committed_count == 0) return;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (!item.is_degraded || !item.incoming[index] || !complete[index]) continue;
-    rebuilt_bytes_[item.range.layout[index]] += item.stored_bytes.value_or(0);
+    rebuilt_bytes_.add_bytes(item.range.layout[index], item.stored_bytes.value_or(0));
   }
   context_.placement.update_range(item.range);
   context_.runtime.count_event("repair.move_committed", committed_count);

@@ -20,6 +20,7 @@
 #include "controller/placement_context.h"
 #include "controller/repair_cleaner.h"
 #include "controller/repair_damage_log.h"
+#include "controller/repair_rebuilt_bytes.h"
 #include "protocol/node.pb.h"
 
 namespace strew {
@@ -124,8 +125,8 @@ class RepairQueue {
   const RepairItem* find_item(RingPosition first) const;
   const std::map<RingPosition, RepairItem>& get_items() const { return items_; }
   const RepairTotals& get_totals() const { return totals_; }
-  // The bytes of the committed repairs by target, since no range was last degraded.
-  const std::map<DiskId, uint64_t>& get_rebuilt_bytes() const { return rebuilt_bytes_; }
+  // Counts the committed moves of degraded ranges. The caller loads, flushes and clears it.
+  RebuiltBytes& get_rebuilt_bytes() { return rebuilt_bytes_; }
   // Set when there may be something to plan, or to start or flush. The consumer resets it.
   Event& get_planning_event() { return planning_event_; }
   Event& get_dispatch_event() { return dispatch_event_; }
@@ -168,7 +169,7 @@ class RepairQueue {
   absl::btree_set<QueueKey> queued_;
   std::map<std::pair<MachineId, uint8_t>, Window> windows_;
   std::map<MachineId, uint64_t> source_bytes_;  // The reads asked of each machine since the queue was last empty.
-  std::map<DiskId, uint64_t> rebuilt_bytes_;
+  RebuiltBytes rebuilt_bytes_{context_.runtime, context_.store};
   RepairTotals totals_;
   Event planning_event_;
   Event dispatch_event_;

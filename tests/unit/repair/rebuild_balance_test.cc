@@ -70,6 +70,21 @@ TEST_F(RebuildBalanceTest, PlanAfterBriefSilenceCountsFinishedMoves) {
   EXPECT_GT(cluster->get_simulator().get_event_count("repair.target_lost"), 0);
 }
 
+TEST_F(RebuildBalanceTest, NewLeaderCountsFinishedMoves) {
+  create_cluster(24, 12, 2, {.min_tasks_per_node = 1, .max_tasks_per_node = 1, .repair_window_factor = 1});
+  cluster->set_chunk_repair_time(3s);
+  const size_t lost_count = cluster->get_disk(1).fragments.size();
+  cluster->fail_disk(1);
+  for (size_t count = 1; count <= 3; ++count) {
+    run_until_written(lost_count * count / 4);
+    cluster->get_simulator().run_for(2s);
+    cluster->restart_leader();
+  }
+  EXPECT_LE(finish_rebuild(), 2);
+  cluster->get_simulator().run_for(1s);
+  EXPECT_EQ(cluster->count_keys("placement/rebuilt"), 0);
+}
+
 TEST_F(RebuildBalanceTest, MeasurementIsRepeatedAfterAllRequestsTimeOut) {
   create_cluster(24, 4, 2);
   cluster->set_measurement_stalled(true);

@@ -10,9 +10,6 @@
 namespace strew {
 namespace {
 
-// The time for a link of 125 MB/s to receive 8 fragments.
-constexpr Duration kChunkRepairTime = 33'587us;
-
 std::string make_address(uint32_t machine) { return fmt::format("node{}:1", machine); }
 
 }  // namespace
@@ -256,7 +253,7 @@ Task<wire::ReconcileResponse> RepairCluster::reconcile(Node& node, wire::Reconci
     const FragmentSet sources = available & ~FragmentSet(request.avoided_source_mask());
     for (size_t index = 0; index < kFragmentCount; ++index)
       disks_.at(range.layout[index]).read_count += sources[index] ? 1 : 0;
-    co_await sleep_for(kChunkRepairTime);
+    co_await sleep_for(chunk_repair_time_);
   }
   response.set_complete_mask(complete.to_ulong());
   co_return response;

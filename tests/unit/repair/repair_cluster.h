@@ -45,6 +45,7 @@ class RepairCluster {
   uint32_t add_disk(uint32_t machine);
   void fail_disk(uint32_t id);
   void set_machine_silent(uint32_t machine, bool is_silent);
+  void set_chunk_repair_time(Duration time) { chunk_repair_time_ = time; }
   // A measurement that arrives meanwhile is answered after its timeout.
   void set_measurement_stalled(bool is_stalled) { is_measurement_stalled_ = is_stalled; }
 
@@ -90,6 +91,7 @@ class RepairCluster {
   std::vector<TaskStart> task_starts_;
   PlacementMap map_;
   bool is_silence_trusted_ = true;
+  Duration chunk_repair_time_ = 33'587us;  // For a link of 125 MB/s to receive 8 fragments.
   bool is_measurement_stalled_ = false;
   Leader* leader_ = nullptr;
   std::vector<std::unique_ptr<Node>> nodes_;
