@@ -31,7 +31,7 @@ repair write, with its node, class and duration, showed three other causes in on
 | Urgent work was uneven | The target that runs a task, and so receives its 8 reads, was chosen by hash. Nodes had 8 to 21 urgent chunks, and finished them between 38 and 73 s after the failure. The early ones went on to less urgent work. | The target with the fewest queued and running bytes of that priority or higher runs the task. |
 | A write queued behind reads | A fragment for another machine took up to 20.6 s, behind the responses of the same class that its sender had been asked for. | The sender serves requests before responses, as the receiver already did. |
 
-On real processes the changes were measured only together. In five runs at 0.5 MiB/s, 89, 95, 91, 91 and 92% of the chunks that
+On real processes the changes were measured only together. In six runs at 0.5 MiB/s, 89, 95, 91, 91, 92 and 89% of the chunks that
 lacked 1 still waited, against 40% in one run before. The unit tests show the last two by themselves: the busiest machine has at
 most 1.2 times the mean of urgent chunks instead of 1.64, and a write from a machine with 20 readers takes 46 ms instead of 3.6 s.
 
