@@ -26,6 +26,8 @@ A search for repeated runs of six lines found one real pair. The other repetitio
 | The independent check's write timeout went from 10 s to the default 20 s | Weaker. The timeout was also the only bound on a write's latency, in every scenario, although both errors arose during gateway faults. A write must again take at most 10 s outside the faults that permit errors. Inside them, 20 s is those 10 s plus the 10 s that a takeover may take. The short run in CI has no such bound, because CI has no timing assertions. |
 | P7's floor of one fragment includes its checksums | As strict: the counters include them too, so two fragments had measured as 2.002 shares. A test now accepts two fragments and rejects one block more. |
 | P7 is checked at every size, against the eligible disks, with an exception where no assignment meets it | Stricter below 16 machines, where there was no check. Weaker from 16, where it is unconditional again. An empty listing of lost fragments made only the writers eligible, and now fails. |
+| The churn tests run on links of half the bandwidth, with the default suspect timeout | Stricter. The bounds are unchanged. |
+| A volume name with a slash must give "is invalid" instead of "contains '/'" | As strict. The message changed, and the command must still be refused. |
 
 ## Structure
 
@@ -63,3 +65,4 @@ Every command, option and default was compared with the binary, and the refusals
 | Drop `failed_seeds.txt`, whose seeds mean other runs after any change | They cost under a minute, and the file says so. |
 | Move the filler volume out of the simulator's `Workload` | It shares the clients' lifetime in the gateway's process, so a class of its own would repeat that plumbing. |
 | Observe an idle simulated cluster for 12 s instead of 2 s, which is longer than repair's longest backoff | Put off. A loop that retries less often than every 2 s passes today. With 12 s, 300 seeds passed at about the same cost, which is too few to tell whether a harmless periodic failure would stop a run of 100,000. |
+| Have `peer_table.py` size its volumes with `steady_state.get_volume_bytes`, and let `measure_load` return its report, which `aging.py` and `cloud_load.py` capture in a closure | Put off. The release's figures were being measured with these files, and the two sizes round differently. |
