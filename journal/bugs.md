@@ -47,3 +47,4 @@
 | Each attach of a volume made health `degraded` for up to 0.5 s, until the new owner had listed its chunks. With a clone per second, 43% of the fault-free samples were `degraded`. | The acceptance check on separate machines; now `HandoffsWithoutAFaultKeepHealthOk` | A release records in the catalog whether it left unchecked chunks. A flag in the root would be wrong after a rollback, and a release that waits for stragglers would stall writes. |
 | While no controller answered, a forwarding gateway found a volume by its export name but not by its plain name. | The acceptance check; now `ForwarderWithoutAControllerOpensAVolumeByEitherName` | Owner and forwarder share one comparison. |
 | The connections of a volume that was deleted with `--force` stayed open and got EIO, although the manual said that they close. | The acceptance check; now `RequestToADeletedVolumeEndsItsSession` | The next request closes the connection. |
+| A deletion that the HTTP server repeated after an unknown outcome could delete a new volume or snapshot of the same name. | Review; now `RepeatedDeletionKeepsASuccessorOfTheSameName` | The catalog keeps the IDs of the last 256 deletions of volumes, and of the last 16 of each volume's snapshots. |

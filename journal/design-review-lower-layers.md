@@ -45,11 +45,8 @@ second detach changes the order of wake-ups, and passed 200 seeds.
 The superblock's version is read only after its checksum has passed, since one flipped bit would otherwise refuse a disk with
 an intact second copy. So the offsets of the magic number, version and checksum can never change, which `disk.md` now says.
 
-## Not fixed in 0.1
-
-- `LinkScheduler::kIngress` and `kEgress` have the same values.
-- `kRingPositionCount` belongs in `ids.h`. Two planners include `placement_map.h` only for it.
-- `ScopeExit` is in `sync.h`, and the signal mask and resource limits of a process are in `linux_runtime.h`.
+Also fixed: the two directions of `LinkScheduler` had one constant twice, `kRingPositionCount` moved to `ids.h`, and `ScopeExit`
+and the set-up of a process got their own files.
 
 ## Rejected
 

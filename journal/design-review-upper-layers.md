@@ -57,7 +57,6 @@ controller did not match the volume's name, and the connections of a deleted vol
 |---|---|
 | `apply_heartbeat` evaluates `is_registration` twice. | A wait and the removal of cloned disks lie between them, and each can change the answer. |
 | A volume with a root above 500 KiB cannot be handed off. | It needs about 14 TiB of random 4 KiB writes, of at most 16 TiB. The cure is a root that lists its chunks indirectly, which is a new format. It is in `docs/limits.md`. |
-| The deletion of a volume or snapshot ignores its request ID, so a repetition can return 404, or match a successor of the same name. | Nothing remains to store the ID in. `docs/api.md` describes the 404, and export names for volumes. |
 | The record of a gateway stays in etcd after the gateway is retired, and it is listed as down. | It is one small record per name. Removing it needs a new command. |
 | `JournalOwner` loads volumes, takes over journals and sends heartbeats. | All three change one map of volumes, and the file is under 350 lines. |
 | An index scan and an index merge have similar paging loops. | One tolerates a replaced base, and the other writes chunks between steps. |

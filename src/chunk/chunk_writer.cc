@@ -1,4 +1,5 @@
 #include "chunk/chunk_writer.h"
+#include "runtime/scope_exit.h"
 
 #include <ranges>
 

@@ -3,6 +3,7 @@
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "protocol/space_reserve.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

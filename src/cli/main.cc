@@ -13,6 +13,7 @@
 #include "cli/verify_command.h"
 #include "cli/volume_commands.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/process_setup.h"
 
 namespace strew {
 namespace {

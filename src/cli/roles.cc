@@ -12,6 +12,8 @@
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
+#include "runtime/linux/process_setup.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

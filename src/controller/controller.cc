@@ -3,6 +3,7 @@
 #include "controller/election.h"
 #include "controller/leader_term.h"
 #include "rpc/server.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -9,6 +9,7 @@
 
 #include "controller/control_state.h"
 #include "protocol/methods.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 

@@ -14,9 +14,8 @@ inline bool is_repeated_request(const RequestHistory& history, uint64_t request_
   return request_id != 0 && std::ranges::count(history, request_id) > 0;
 }
 
-inline void record_request(RequestHistory& history, uint64_t request_id) {
-  constexpr int kMaxRequestCount = 16;
-  if (history.size() >= kMaxRequestCount) history.erase(history.begin());
+inline void record_request(RequestHistory& history, uint64_t request_id, int max_request_count = 16) {
+  if (history.size() >= max_request_count) history.erase(history.begin());
   history.Add(request_id);
 }
 

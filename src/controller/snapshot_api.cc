@@ -7,6 +7,7 @@
 #include "controller/request_history.h"
 #include "controller/volume_api.h"
 #include "protocol/methods.h"
+#include "runtime/scope_exit.h"
 
 namespace strew::api {
 namespace {
@@ -174,7 +175,9 @@ Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiR
   if (parts.size() == 2 && (method == "GET" || method == "DELETE")) {
     Json description = describe_snapshot(state, *volume, *snapshot);
     description["clones"] = state.catalog.get_clones(volume->get_id(), parts[1]);
-    if (method == "DELETE") CO_RETURN_IF_ERROR(state.snapshots.delete_snapshot(*volume, parts[1]));
+    if (method == "DELETE") {
+      CO_RETURN_IF_ERROR(state.snapshots.delete_snapshot(*volume, parts[1], request.request_id()));
+    }
     co_return description;
   }
   if (parts.size() != 3 || method != "POST") co_return make_route_error(request);

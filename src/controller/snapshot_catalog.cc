@@ -47,12 +47,17 @@ Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stor
   return {};
 }
 
-Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name) {
+Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name,
+                                          uint64_t request_id) {
+  if (is_repeated_request(volume.durable.snapshot_deletion_request_ids(), request_id)) {
+    return make_error(ErrorCode::kNotFound, "this request has already deleted snapshot {}", name);
+  }
   RETURN_IF_ERROR(find_snapshot(volume, name));
   RETURN_IF_ERROR(catalog_.check_no_clones(volume, name));
   runtime_.get_logger().info("snapshot_deleted volume={} name={}", volume.get_id(), name);
   catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
     durable.mutable_snapshots()->erase(std::ranges::find(durable.snapshots(), name, &stored::Snapshot::name));
+    record_request(*durable.mutable_snapshot_deletion_request_ids(), request_id);
   });
   return {};
 }

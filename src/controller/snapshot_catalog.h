@@ -32,7 +32,7 @@ class SnapshotCatalog {
   void end_capture(VolumeId id) { captures_.erase(id); }
 
   Result<> add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot);
-  Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
+  Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name, uint64_t request_id);
   // Requires a detached volume.
   void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot, uint64_t request_id);
   // The caller checks that the journal is open.

@@ -65,7 +65,7 @@ Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& re
                          volume->get_record().name(), fmt::join(gateways, ", "));
   }
   Json description = describe_volume(state, *volume);
-  CO_RETURN_IF_ERROR(state.catalog.delete_volume(name));
+  CO_RETURN_IF_ERROR(state.catalog.delete_volume(name, request.request_id()));
   co_return description;
 }
 

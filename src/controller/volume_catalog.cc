@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "controller/request_history.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr char kVolumePrefix[] = "volume/";
 constexpr char kCounterKey[] = "counter/volume";
+constexpr int kMaxDeletionRequestCount = 256;
 constexpr size_t kExportClusterIdBytes = 4;
 constexpr size_t kListPageBytes = 256 * kKiB;
 
@@ -136,7 +138,10 @@ Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLi
   return {};
 }
 
-Result<> VolumeCatalog::delete_volume(const std::string& name) {
+Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_id) {
+  if (is_repeated_request(counter_.deletion_request_ids(), request_id)) {
+    return make_error(ErrorCode::kNotFound, "this request has already deleted its volume");
+  }
   ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
   for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
     RETURN_IF_ERROR(check_no_clones(*volume, snapshot.name()));
@@ -150,7 +155,8 @@ Result<> VolumeCatalog::delete_volume(const std::string& name) {
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
   sweep_records_.add_deleted_volumes(id, id);
-  store_.stage_erase(make_numbered_key(kVolumePrefix, id));
+  record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
+  store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumePrefix, id))));
   return {};
 }
 

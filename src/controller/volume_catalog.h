@@ -58,7 +58,8 @@ class VolumeCatalog {
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Deletes its snapshots too.
-  Result<> delete_volume(const std::string& name);
+  // Returns kNotFound for a repetition, also if another volume has the name by then.
+  Result<> delete_volume(const std::string& name, uint64_t request_id);
   // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
   void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/nbd_stream.h"
+#include "runtime/scope_exit.h"
 
 namespace strew::nbd {
 namespace {

@@ -1,5 +1,6 @@
 #include "gateway/owned_volume.h"
 
+#include "runtime/scope_exit.h"
 #include "volume/volume_reader.h"
 
 namespace strew {

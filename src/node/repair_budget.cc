@@ -1,4 +1,5 @@
 #include "node/repair_budget.h"
+#include "runtime/scope_exit.h"
 
 #include <algorithm>
 #include <numeric>

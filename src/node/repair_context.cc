@@ -1,6 +1,7 @@
 #include "node/repair_context.h"
 
 #include "chunk/fragment_requests.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -22,6 +22,7 @@ inline uint64_t format_as(LaneId id) { return std::to_underlying(id); }
 
 // A point of the placement ring.
 using RingPosition = uint32_t;
+inline constexpr uint64_t kRingPositionCount = uint64_t{1} << 32;
 
 // Unique forever by (volume, epoch, sequence). The writer chooses the position, which selects the range. IDs sort by
 // position, so the chunks of a range are adjacent in a disk's catalog.

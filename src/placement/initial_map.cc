@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "placement/placement_map.h"
 #include "placement/shares.h"
 
 namespace strew {

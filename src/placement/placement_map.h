@@ -18,8 +18,6 @@
 
 namespace strew {
 
-inline constexpr uint64_t kRingPositionCount = uint64_t{1} << 32;
-
 class PlacementMap {
  public:
   // Stores range wherever the map has nothing, or a lower version. Returns whether anything changed.

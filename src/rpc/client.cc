@@ -8,6 +8,7 @@
 
 #include "rpc/frame_stream.h"
 #include "rpc/handshake.h"
+#include "runtime/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

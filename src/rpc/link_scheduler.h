@@ -9,13 +9,11 @@ namespace strew {
 struct LinkScheduler {
   // A piece is in flight for a round trip: from its grant to its arrival, or from its sending to its acknowledgement.
   // The delay is therefore shared by the queues of both links in both directions.
-  static constexpr WindowSettings kIngress{
-      .target_delay = 2500us, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
-  static constexpr WindowSettings kEgress{
+  static constexpr WindowSettings kDefaultSettings{
       .target_delay = 2500us, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
 
-  explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kIngress,
-                         const WindowSettings& egress_settings = kEgress)
+  explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kDefaultSettings,
+                         const WindowSettings& egress_settings = kDefaultSettings)
       : ingress(executor, ingress_settings), egress(executor, egress_settings) {}
 
   TrafficScheduler ingress;

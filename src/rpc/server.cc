@@ -1,6 +1,7 @@
 #include "rpc/server.h"
 
 #include "rpc/handshake.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -137,17 +137,4 @@ class Semaphore {
   IntrusiveList<Awaiter> queue_;
 };
 
-// Calls a function at scope exit, which includes cancellation.
-template <typename Function>
-class [[nodiscard]] ScopeExit {
- public:
-  explicit ScopeExit(Function function) : function_(std::move(function)) {}
-  ScopeExit(const ScopeExit&) = delete;
-  ScopeExit& operator=(const ScopeExit&) = delete;
-  ~ScopeExit() { function_(); }
-
- private:
-  Function function_;
-};
-
 }  // namespace strew

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "runtime/scope_exit.h"
 #include "volume/index_merge.h"
 
 namespace strew {

@@ -1,4 +1,5 @@
 #include "volume/flush.h"
+#include "runtime/scope_exit.h"
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 #include "volume/index_base.h"
 
 #include "protocol/conversions.h"
+#include "runtime/scope_exit.h"
 #include "volume/serialization.h"
 
 namespace strew {

@@ -1,4 +1,5 @@
 #include "volume/journal.h"
+#include "runtime/scope_exit.h"
 
 #include <algorithm>
 

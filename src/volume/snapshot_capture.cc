@@ -1,6 +1,7 @@
 #include "volume/snapshot_capture.h"
 
 #include "protocol/conversions.h"
+#include "runtime/scope_exit.h"
 #include "volume/checkpoint.h"
 #include "volume/flush.h"
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "runtime/scope_exit.h"
 #include "volume/chunk_write_group.h"
 #include "volume/journal.h"
 #include "volume/read_ahead.h"

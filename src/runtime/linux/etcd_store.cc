@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/linux/http_client.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

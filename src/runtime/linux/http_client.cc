@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "runtime/sync.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

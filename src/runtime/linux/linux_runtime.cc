@@ -3,7 +3,6 @@
 #include <openssl/rand.h>
 #include <poll.h>
 #include <spdlog/sinks/stdout_sinks.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <ctime>
@@ -115,23 +114,6 @@ Task<Result<std::unique_ptr<Socket>>> LinuxRuntime::connect(std::string address)
 
 Task<Result<std::unique_ptr<Device>>> LinuxRuntime::open_device(std::string path) {
   return open_linux_device(*ring_, mailbox_, std::move(path));
-}
-
-sigset_t block_signals(std::initializer_list<int> signal_numbers) {
-  sigset_t signals{};
-  ::sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) ::sigaddset(&signals, signal_number);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
-void raise_resource_limits() {
-  for (const auto resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
-    rlimit limit{};
-    if (::getrlimit(resource, &limit) != 0) continue;
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(resource, &limit);
-  }
 }
 
 }  // namespace strew

@@ -72,10 +72,4 @@ class LinuxRuntime : public Runtime {
   TaskScope scope_{*this};
 };
 
-// Blocks the signals in the calling thread and in the threads that it starts later. Returns them as a set.
-sigset_t block_signals(std::initializer_list<int> signal_numbers);
-
-// Raises the soft limits on open files and locked memory to the hard limits.
-void raise_resource_limits();
-
 }  // namespace strew

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "protocol/methods.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -1,4 +1,5 @@
 #include "tests/simulation/harness/workload.h"
+#include "runtime/scope_exit.h"
 
 #include <fmt/ranges.h>
 

@@ -113,6 +113,22 @@ TEST_F(VolumeCatalogTest, RepeatedCredentialRequestsTakeEffectOnce) {
   EXPECT_EQ(list_after("DELETE", {}, 3), reissued);
 }
 
+TEST_F(VolumeCatalogTest, RepeatedDeletionKeepsASuccessorOfTheSameName) {
+  const std::string snapshot_path = "/v1/snapshots/a/first";
+  const auto create_snapshot = [&] { return call_api("POST", "/v1/snapshots/a", {{"name", "first"}}); };
+  create_volume("a");
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/a", {}, 1));
+  create_volume("a");
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(call_api("DELETE", snapshot_path, {}, 2));
+  ASSERT_TRUE(create_snapshot());
+  restart_controllers();
+  EXPECT_FALSE(call_api("DELETE", "/v1/volumes/a", {}, 1));
+  EXPECT_FALSE(call_api("DELETE", snapshot_path, {}, 2));
+  EXPECT_TRUE(call_api("DELETE", snapshot_path, {}, 3));
+  EXPECT_TRUE(call_api("DELETE", "/v1/volumes/a", {}, 4));
+}
+
 TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayReportsNoSpace) {
   ScriptedGateway& gateway = start_gateway("g0");
   for (const bool is_full : {true, false}) {

@@ -1,5 +1,6 @@
 #include <future>
 
+#include "runtime/linux/process_setup.h"
 #include "tests/unit/linux/linux_fixture.h"
 
 namespace strew {

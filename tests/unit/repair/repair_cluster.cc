@@ -6,6 +6,7 @@
 #include "placement/ring.h"
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -1,0 +1,15 @@
+// The signal mask and the resource limits of this process.
+#pragma once
+
+#include <csignal>
+#include <initializer_list>
+
+namespace strew {
+
+// Blocks the signals in the calling thread and in the threads that it starts later. Returns them as a set.
+sigset_t block_signals(std::initializer_list<int> signal_numbers);
+
+// Raises the soft limits on open files and locked memory to the hard limits.
+void raise_resource_limits();
+
+}  // namespace strew
