@@ -17,7 +17,9 @@ struct DiskSettings {
   Duration generation_interval = 3s;
 
   // On a nearly full disk, a repair write waits this long for GC before it takes space that client writes need.
-  Duration max_collection_wait = 3s;
+  Duration max_collection_wait = 100ms;
+  // If the disk has seen no delete for this long, the write waits as long for one, and later writes do not wait.
+  Duration collection_idle_timeout = 3s;
 
   Duration tombstone_lifetime = 120s;
   size_t max_tombstone_count = 65'536;

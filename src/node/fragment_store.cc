@@ -127,21 +127,25 @@ std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
 }
 
 // Repair is faster than GC, and its reserve is smaller than that of clients, so it would stop their writes until GC had
-// caught up. A wait without any delete shows that there is no garbage, and repair then uses its reserve at full speed.
+// caught up. Only the first write of the queue can time out, so the minimum rate does not depend on the queue's length.
+// A wait without any delete shows that there is no garbage, and repair then uses its reserve at full speed.
 Task<> FragmentStore::wait_for_collection() {
   const uint64_t capacity_bytes = catalog_.get_capacity_bytes();
   const uint64_t min_free_bytes =
       get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) + get_write_headroom_bytes(capacity_bytes);
-  const auto should_wait = [&] {
-    return catalog_.get_free_bytes() < min_free_bytes && deleted_count_ != deleted_count_at_timeout_;
-  };
+  const auto should_wait = [&] { return catalog_.get_free_bytes() < min_free_bytes && expects_deletes_; };
   if (!should_wait()) co_return;
   Runtime& runtime = io_.get_runtime();
   runtime.count_event("fragments.repair_waited_for_gc");
-  const uint64_t initial_deleted_count = deleted_count_;
-  const TimePoint deadline = runtime.now() + settings_.max_collection_wait;
-  while (should_wait() && runtime.now() < deadline) co_await sleep_for(kCollectionPollInterval);
-  if (runtime.now() >= deadline && deleted_count_ == initial_deleted_count) deleted_count_at_timeout_ = deleted_count_;
+  const Semaphore::Permit permit = co_await collection_wait_lock_.acquire();
+  const TimePoint start_time = runtime.now();
+  while (should_wait()) {
+    const TimePoint now = runtime.now();
+    const bool is_gc_active = last_delete_time_ > now - settings_.collection_idle_timeout;
+    if (is_gc_active && now >= start_time + settings_.max_collection_wait) break;
+    if (now >= start_time + settings_.collection_idle_timeout) expects_deletes_ = false;
+    co_await sleep_for(kCollectionPollInterval);
+  }
 }
 
 Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
@@ -205,7 +209,9 @@ void FragmentStore::delete_chunk(const ChunkId& id) {
     return entry.chunk_id == id;
   });
   for (const FragmentKey& key : keys) catalog_.append(key);
-  deleted_count_ += keys.size();
+  if (keys.empty()) return;
+  last_delete_time_ = io_.get_runtime().now();
+  expects_deletes_ = true;
 }
 
 Result<> FragmentStore::raise_fence(const Range& range) {

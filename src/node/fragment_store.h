@@ -57,8 +57,9 @@ class FragmentStore {
   const DiskSettings& settings_;
   TombstoneSet tombstones_;
   FenceMap vacated_;  // In memory only: durable fences for the whole ring would not fit the catalog of a small disk.
-  uint64_t deleted_count_ = 0;
-  std::optional<uint64_t> deleted_count_at_timeout_;  // Of the last wait_for_collection that saw no delete.
+  Semaphore collection_wait_lock_{1};
+  TimePoint last_delete_time_ = TimePoint::min();
+  bool expects_deletes_ = true;  // False from a wait_for_collection that saw no delete until the next delete.
   uint64_t repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
 };

@@ -202,11 +202,13 @@ TEST_F(FragmentTest, RepairWaitsForGcOnlyWhileTheFullDiskSeesDeletes) {
     return simulator.get_time() - start_time;
   };
   const Duration max_wait = settings.disk.max_collection_wait;
-  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_2_LOST), max_wait / 10);
-  EXPECT_GT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait * 9 / 10);
-  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait / 10);
+  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_2_LOST), max_wait / 2);
+  EXPECT_GT(time_write(wire::TRAFFIC_REPAIR_1_LOST), settings.disk.collection_idle_timeout / 2);
+  EXPECT_LT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait / 2);
   ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(1))));
-  EXPECT_GT(time_write(wire::TRAFFIC_REPAIR_1_LOST), max_wait * 9 / 10);
+  const Duration wait = time_write(wire::TRAFFIC_REPAIR_1_LOST);
+  EXPECT_GT(wait, max_wait / 2);
+  EXPECT_LT(wait, 2 * max_wait);
 }
 
 TEST_F(FragmentTest, DeleteReportsTheSpaceThatItFrees) {
