@@ -24,11 +24,11 @@ inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass t
     case wire::TRAFFIC_REPAIR_2_LOST:
     case wire::TRAFFIC_REPAIR_1_LOST:
     case wire::TRAFFIC_FLUSH:
-      return get_reserve(20, 6);
+      return get_reserve(15, 6);
     case wire::TRAFFIC_GC:  // GC must run when all else is refused, because it frees space.
-      return get_reserve(15, 4);
+      return get_reserve(10, 4);
     default:
-      return get_reserve(30, 10);
+      return get_reserve(25, 10);
   }
 }
 
