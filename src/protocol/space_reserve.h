@@ -35,7 +35,7 @@ inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass t
 // The space above the clients' reserve that a repair of stripes with one lost fragment leaves to the writes in flight,
 // for as long as GC frees more (FragmentStore::wait_for_collection).
 inline uint64_t get_write_headroom_bytes(uint64_t capacity_bytes) {
-  return std::clamp(capacity_bytes / 200, 6 * kFragmentSpaceBytes, 64 * kMiB);
+  return std::clamp(capacity_bytes / 80, 6 * kFragmentSpaceBytes, 64 * kMiB);
 }
 
 }  // namespace strew
