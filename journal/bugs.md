@@ -48,3 +48,4 @@
 | While no controller answered, a forwarding gateway found a volume by its export name but not by its plain name. | The acceptance check; now `ForwarderWithoutAControllerOpensAVolumeByEitherName` | Owner and forwarder share one comparison. |
 | The connections of a volume that was deleted with `--force` stayed open and got EIO, although the manual said that they close. | The acceptance check; now `RequestToADeletedVolumeEndsItsSession` | The next request closes the connection. |
 | A deletion that the HTTP server repeated after an unknown outcome could delete a new volume or snapshot of the same name. | Review; now `RepeatedDeletionKeepsASuccessorOfTheSameName` | The catalog keeps the IDs of the last 256 deletions of volumes, and of the last 16 of each volume's snapshots. |
+| Repair writes that waited for GC on a nearly full disk held its admission, so reads and writes of GC itself, flushes and more urgent repairs were refused as busy there. | Review; now `RepairWritesThatWaitForGcDoNotBlockGcReads` | The wait precedes admission. |

@@ -18,7 +18,6 @@ constexpr size_t kMaxUsagesPerHeartbeat = 1024;
 JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
                            const wire::JournalRecord& record)
     : services_(services),
-
       meter_(meter),
       settings_(settings),
       engine_(services, record, settings.volume),

@@ -170,8 +170,9 @@ Task<Result<>> Connection::receive_header() {
       const TimePoint previous_wait_time = std::exchange(wait_time_, runtime_.now());
       if (wait_time_ - previous_wait_time > kSlowClientInterval) reader_.release_buffer();
     }
-    if (reader_.has_large_buffer() && !std::exchange(is_buffer_watched_, true))
+    if (reader_.has_large_buffer() && !std::exchange(is_buffer_watched_, true)) {
       loops_.spawn(release_buffer_when_idle());
+    }
     is_awaiting_header_ = true;
     Result<> filled = co_await reader_.fill(sizeof(Request));
     is_awaiting_header_ = false;

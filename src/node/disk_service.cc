@@ -33,6 +33,8 @@ void DiskService::add_handlers(RpcServer& server) {
 Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
     Message<wire::WriteFragmentRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
+  // The wait precedes admission, which GC's own requests need. The senders' write budgets bound its memory.
+  if (request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) co_await disk->get_fragments().wait_for_collection();
   CO_ASSIGN_OR_RETURN(const auto admission,
                       admit(*disk, get_total_size(request.payload), request.body.traffic_class()));
   Message<wire::WriteFragmentResponse> response;

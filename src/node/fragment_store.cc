@@ -84,7 +84,6 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
   if (is_repair || !get_index().find(key)) {
-    if (request.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) co_await wait_for_collection();
     CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
     CO_RETURN_IF_ERROR(co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class()));
     if (auto refusal = find_refusal(request)) {

@@ -25,6 +25,8 @@ class FragmentStore {
 
   // Leaves the response's machine unset. Cancelling it leaks the fragment's sectors until the next start.
   Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
+  // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
+  Task<> wait_for_collection();
   Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request);
   void delete_chunk(const ChunkId& id);
   Task<Result<wire::FenceRangeResponse>> fence_range(const wire::FenceRangeRequest& request);
@@ -43,7 +45,6 @@ class FragmentStore {
  private:
   // Returns the reply to a write that a fence or a tombstone refuses.
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
-  Task<> wait_for_collection();
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<Buffer>> read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);

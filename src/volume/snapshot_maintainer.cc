@@ -14,9 +14,9 @@ constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCaptureDelay = 20ms;
 constexpr Duration kFailureDelay = 500ms;
 constexpr double kThresholdStep = 0.02;
+constexpr uint64_t kMinChunksPerCompaction = 4;
 // Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
 // doubles the delay before that pass.
-constexpr uint64_t kMinChunksPerCompaction = 4;
 constexpr size_t kMinVictimCount = 4;
 constexpr uint32_t kMaxHalvingCount = 16;
 constexpr Duration kMaxCompactionDelay = 30s;

@@ -211,6 +211,25 @@ TEST_F(FragmentTest, RepairWaitsForGcOnlyWhileTheFullDiskSeesDeletes) {
   EXPECT_LT(wait, 2 * max_wait);
 }
 
+TEST_F(FragmentTest, RepairWritesThatWaitForGcDoNotBlockGcReads) {
+  constexpr size_t kBackgroundRequestLimit = 2;
+  settings.disk.scheduler.max_admitted_requests = 2 * kBackgroundRequestLimit;
+  restart_node();
+  uint32_t sequence = 0;
+  while (write_fragment(make_chunk(++sequence, 7))) continue;
+  for (size_t count = 0; count < kBackgroundRequestLimit; ++count) {
+    const Chunk chunk = make_chunk(++sequence);
+    client_process.spawn(
+        send(kWriteFragment, make_write(chunk, 1, wire::TRAFFIC_REPAIR_1_LOST), {make_fragment(chunk)}));
+  }
+  simulator.run_for(settings.disk.collection_idle_timeout / 2);
+  const BlockRuns runs = {{0, 1}};
+  EXPECT_TRUE(call(kReadFragment, make_read_request(DiskId{1}, make_chunk(1).id, 0, runs, wire::TRAFFIC_GC)));
+  EXPECT_EQ(get_error_code(check_fragment(make_chunk(sequence))), ErrorCode::kNotFound);
+  simulator.run_for(settings.disk.collection_idle_timeout);
+  EXPECT_TRUE(check_fragment(make_chunk(sequence)));
+}
+
 TEST_F(FragmentTest, DeleteReportsTheSpaceThatItFrees) {
   const uint64_t used_bytes = write_fragment(make_chunk(1)).value().body.used_bytes();
   ASSERT_TRUE(write_fragment(make_chunk(2)));
