@@ -49,3 +49,4 @@
 | The connections of a volume that was deleted with `--force` stayed open and got EIO, although the manual said that they close. | The acceptance check; now `RequestToADeletedVolumeEndsItsSession` | The next request closes the connection. |
 | A deletion that the HTTP server repeated after an unknown outcome could delete a new volume or snapshot of the same name. | Review; now `RepeatedDeletionKeepsASuccessorOfTheSameName` | The catalog keeps the IDs of the last 256 deletions of volumes, and of the last 16 of each volume's snapshots. |
 | Repair writes that waited for GC on a nearly full disk held its admission, so reads and writes of GC itself, flushes and more urgent repairs were refused as busy there. | Review; now `RepairWritesThatWaitForGcDoNotBlockGcReads` | The wait precedes admission. |
+| Repair writes that waited for GC held the write budget of their node, so the write of a stripe with several lost fragments queued behind them. | Review; now `UrgentWriteDoesNotQueueBehindWritesThatWaitForGc` | Such stripes have their own write budget. |

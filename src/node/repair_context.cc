@@ -25,7 +25,14 @@ RepairContext::RepairContext(Runtime& runtime, RpcClient& rpc, LocalFragmentServ
       settings_(settings),
       read_budget_([this] { return get_read_budget_bytes(); }),
       write_budget_(settings.write_budget_bytes),
+      urgent_write_budget_(settings.write_budget_bytes),
       local_calls_(runtime) {}
+
+// A write of TRAFFIC_REPAIR_1_LOST may wait for GC while it holds its budget, so more urgent ones have their own.
+Semaphore& RepairContext::get_write_budget(wire::TrafficClass traffic_class) {
+  const bool is_urgent = traffic_class == wire::TRAFFIC_REPAIR_3_LOST || traffic_class == wire::TRAFFIC_REPAIR_2_LOST;
+  return is_urgent ? urgent_write_budget_ : write_budget_;
+}
 
 // Like a remote handler, a local one runs to completion when its caller times out or is cancelled.
 template <typename T>

@@ -37,7 +37,7 @@ class RepairContext {
   const RepairSettings& get_settings() const { return settings_; }
   RepairBudget& get_read_budget() { return read_budget_; }
   RepairPacer& get_pacer() { return pacer_; }
-  Semaphore& get_write_budget() { return write_budget_; }
+  Semaphore& get_write_budget(wire::TrafficClass traffic_class);
 
  private:
   template <typename T>
@@ -52,6 +52,7 @@ class RepairContext {
   RepairSettings settings_;
   RepairBudget read_budget_;
   Semaphore write_budget_;
+  Semaphore urgent_write_budget_;
   RepairPacer pacer_{runtime_, settings_.min_read_bytes_per_second};
   std::map<uint32_t, size_t> reads_by_machine_;
   std::map<uint32_t, size_t> reads_by_disk_;

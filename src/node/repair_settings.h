@@ -33,7 +33,7 @@ struct RepairSettings {
   size_t read_budget_bytes = 24 * kMiB;  // Per traffic class.
   // Multiplies it while clients saturate the link. Each of a read's four trips then waits in their queues.
   size_t overload_read_budget_factor = 4;
-  size_t write_budget_bytes = 64 * kMiB;
+  size_t write_budget_bytes = 64 * kMiB;  // For stripes with several lost fragments, and again for the others.
   size_t max_chunks_per_task = 32;
 
   // A fixed limit on a node's repair reads, on top of the schedulers. It lowers client latency at the price of a longer

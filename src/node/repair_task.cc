@@ -110,7 +110,7 @@ Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, RepairBudget::R
 
   size_t size_bytes = 0;
   for (const Buffer& fragment : rebuilt.fragments) size_bytes += fragment.size();
-  const Semaphore::Permit write_reservation = co_await context_.get_write_budget().acquire(size_bytes);
+  const Semaphore::Permit write_reservation = co_await context_.get_write_budget(traffic_class_).acquire(size_bytes);
   read_reservation.release();
   TaskScope writes(context_.get_runtime());
   for (size_t index = 0; index < kFragmentCount; ++index) {

@@ -27,6 +27,7 @@ struct FakeDisk {
   bool is_broken = false;
   bool is_full = false;
   Duration read_latency = 1ms;
+  Duration collection_wait{};  // Delays a write of TRAFFIC_REPAIR_1_LOST.
   int read_count = 0;
   int busy_reply_count = 0;
 };
@@ -65,6 +66,9 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
       Message<wire::WriteFragmentRequest> request) override {
     FakeDisk& disk = disks[request.body.disk()];
     Message<wire::WriteFragmentResponse> response;
+    if (disk.collection_wait > 0s && request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) {
+      co_await sleep_for(disk.collection_wait);
+    }
     if (disk.is_full) co_return make_error(ErrorCode::kNoSpace, "full");
     if (disk.fence_version > request.body.range_version()) {
       response.body.mutable_newer_range()->set_version(disk.fence_version);
@@ -404,6 +408,21 @@ TEST_F(RepairWorkerTest, UrgentTaskPreemptsARunningOneAtAChunkBoundary) {
   EXPECT_EQ(std::ranges::count(written_classes, wire::TRAFFIC_REPAIR_1_LOST), 4);  // Those that had started.
   process.run(scope.join());
   EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, UrgentWriteDoesNotQueueBehindWritesThatWaitForGc) {
+  add_chunk(8, 1);
+  add_chunk(8, 100);
+  replace_failed_member(0, 13);
+  disks[13].collection_wait = 3s;
+  RepairWorker small_worker(process, client, *this, {.write_budget_bytes = kBlockBytes});
+  TaskScope scope(process);
+  scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_1_LOST)}));
+  simulator.run_for(500ms);
+  current_range.first = current_range.last = 100;
+  scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_2_LOST)}));
+  simulator.run_for(4s);
+  EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_2_LOST, wire::TRAFFIC_REPAIR_1_LOST));
 }
 
 TEST_F(RepairWorkerTest, TaskThatIsNotPolledStops) {
