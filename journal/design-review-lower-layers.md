@@ -60,3 +60,20 @@ and the set-up of a process got their own files.
 | Closing the gaps in field and method numbers | They cost nothing, and some are in stored records. |
 | Renaming "home", "straggler", "greeting" and "vacated" | They are terms of the docs or of the field. |
 | One fake node for the chunk and repair tests | They inject different faults, and share only the loop that slices a fragment. |
+
+## The last changes of behavior
+
+A second review read the changes to repair, GC, request admission, takeover and registration that came after the first. It
+found no way to lose or corrupt data. It found two priority inversions, both on a nearly full disk, where a repair write
+waits for GC ([bugs.md](bugs.md)): the write held the disk's admission, which GC needs, and the node's write budget, which
+more urgent repairs need. Each now has a test that failed before its fix.
+
+These were found by reading only, and are left:
+
+| Finding | Why it stays |
+|---|---|
+| While a nearly full disk sees a delete every 3 s, it may take only 10 rebuilt fragments per second, whatever their size. | Stripes that lack several fragments do not wait. A rate in bytes would need new measurements. |
+| An NBD client that sends a write's header and then stalls holds its permit until it expires, which takes 2 s or more. A header for 32 MiB takes the whole budget of first writes on that thread. | Each connection can do so once per request, and reads have their own budgets. |
+| A takeover that meets a journal of a newer format waits, and logs `journal_format_unsupported`, until its gateway is upgraded or stopped. | No newer format exists yet, and waiting loses nothing. |
+| The bytes rebuilt per disk are cleared only when no range is degraded, so overlapping rebuilds count as one. | Only the balance of a plan depends on them. |
+| A socket must now outlive a cancelled receive, whose destructor writes to it. The simulator's socket does not show a violation. | Every owner in `src/` destroys its tasks first. |
