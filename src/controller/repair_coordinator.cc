@@ -54,6 +54,7 @@ Task<Result<>> RepairCoordinator::run() {
     std::vector<RepairDispatch> tasks = queue_.start_tasks();
     for (const RepairDispatch& task : tasks) scanner_.note_layout(queue_.find_item(task.first)->range);
     update_repair_period();
+    queue_.get_rebuilt_bytes().flush();
     context_.placement.flush();
     CO_RETURN_IF_ERROR(co_await context_.store.sync());
     for (RepairDispatch& task : tasks) scope.spawn(run_task(std::move(task)));

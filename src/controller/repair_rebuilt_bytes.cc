@@ -6,7 +6,8 @@ namespace strew {
 namespace {
 
 constexpr std::string_view kKey = "placement/rebuilt";
-constexpr Duration kFlushInterval = 1s;
+// Limits the writes to the metadata store to about 100 KB/s.
+constexpr Duration kFlushIntervalPerDisk = 100us;
 // A disk takes at most 19 bytes of the stored page.
 constexpr int kMaxStoredDiskCount = ChangeGroup::kMaxBytes / 20;
 
@@ -41,7 +42,7 @@ void RebuiltBytes::clear() {
 void RebuiltBytes::flush() {
   if (!has_unstaged_bytes_ || runtime_.now() < next_flush_time_) return;
   has_unstaged_bytes_ = false;
-  next_flush_time_ = runtime_.now() + kFlushInterval;
+  next_flush_time_ = runtime_.now() + kFlushIntervalPerDisk * std::ssize(bytes_by_disk_);
   stored::ProgressPage page;
   for (const auto& [disk, bytes] : bytes_by_disk_) {
     if (page.entries_size() == kMaxStoredDiskCount) break;

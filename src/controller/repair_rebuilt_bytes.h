@@ -1,6 +1,6 @@
 // The bytes that each disk has received in the current rebuild, so that a later plan can keep it within its fair share.
 //
-// A stored copy serves a new leader. It is about one second old, and only the balance of a plan depends on it.
+// A stored copy serves a new leader. It may lack the latest bytes, and only the balance of a plan depends on it.
 #pragma once
 
 #include <map>
@@ -18,7 +18,7 @@ class RebuiltBytes {
   uint64_t get_bytes(DiskId disk) const;
   void add_bytes(DiskId disk, uint64_t bytes);
   void clear();
-  // Stages the changes, at most once per second.
+  // Stages the changes, unless the last time was too recent for their size.
   void flush();
 
  private:
