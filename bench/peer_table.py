@@ -126,7 +126,7 @@ def parse_options() -> argparse.Namespace:
                         help="fio checks no reads, and skips the rows with faults")
     parser.add_argument("--rows", nargs="+", choices=ROW_NAMES, default=ROW_NAMES, metavar="ROW",
                         help=" ".join(ROW_NAMES))
-    parser.add_argument("--load-threads", type=int, default=4)
+    parser.add_argument("--load-threads", type=int, default=3)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--aging-seconds", type=float, default=1800,
                         help="limits the two passes of random writes that bring GC to its steady state")
@@ -134,6 +134,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--pause-seconds", type=float, default=20)
     parser.add_argument("--fault-iops", type=int, default=1000, help="the rate of the rows with faults")
     parser.add_argument("--no-verify", dest="verify", action="store_false", help="do not read everything at the end")
+    parser.set_defaults(node_transport="unix")
     options = parser.parse_args()
     options.rows = set(options.rows)
     return options

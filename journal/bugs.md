@@ -50,3 +50,4 @@
 | A deletion that the HTTP server repeated after an unknown outcome could delete a new volume or snapshot of the same name. | Review; now `RepeatedDeletionKeepsASuccessorOfTheSameName` | The catalog keeps the IDs of the last 256 deletions of volumes, and of the last 16 of each volume's snapshots. |
 | Repair writes that waited for GC on a nearly full disk held its admission, so reads and writes of GC itself, flushes and more urgent repairs were refused as busy there. | Review; now `RepairWritesThatWaitForGcDoNotBlockGcReads` | The wait precedes admission. |
 | Repair writes that waited for GC held the write budget of their node, so the write of a stripe with several lost fragments queued behind them. | Review; now `UrgentWriteDoesNotQueueBehindWritesThatWaitForGc` | Such stripes have their own write budget. |
+| A burst from 10,000 connections kept a gateway's loop from its timers for over 4 s, so it lost its journal and closed every connection. Smaller bursts failed with ENOSPC or EIO. | `bench.many_volumes`; now `NbdOverloadTest` | A limit on the requests in progress per thread ([back-pressure](back-pressure.md)). |

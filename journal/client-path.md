@@ -105,6 +105,39 @@ These have single runs on the loaded host or only a profile behind them, so no g
   8-bit displacement of a broadcast operand of `vgf2p8affineqb` wrongly. The matrix is now forced into a register.
 - **jemalloc**, preloaded, was within the noise of mimalloc in two runs.
 
+## Third round
+
+A gateway that serves 4 KiB requests spends 47% of its time in the kernel, and 11% in waking nodes. So the lever is still
+the number of requests per message.
+
+**Extra polls.** Before a gateway sends or seals a batch, it handles input that has arrived meanwhile, up to
+`gateway.extra_polls` times per iteration. The kernel flags such input in shared memory, so an idle loop makes no extra
+system call.
+
+Three runs of each configuration on a separate host, in turn, with 640 MiB disks, 6 s of aging and 1.5 s per row. That is
+less than GC's steady state. The cost of the client's own copies drifted by 40% between runs, and the rows of 1 MiB follow
+that drift, so they show no effect of the first three configurations.
+
+| Gateways, client threads, nodes | 4 KiB writes, 1,000 IOPS | 4 KiB reads, 1,000 IOPS | Read at depth 1, us | 1 MiB writes, GB/s | 1 MiB reads, GB/s |
+|---|---|---|---|---|---|
+| 4, 4, TCP, no extra polls | 95, 101, 128 | 287, 264, 269 | 202, 178, 187 | 2.3, 3.0, 3.1 | 4.7, 5.7, 6.0 |
+| 4, 4, TCP | 105, 104, 105 | 335, 315, 281 | 190, 178, 216 | 2.4, 2.6, 3.0 | 4.5, 4.0, 6.0 |
+| 4, 3, unix: the new default | 109, 110, 126 | 326, 383, 374 | 148, 168, 172 | 2.5, 3.0, 2.8 | 4.1, 5.5, 4.2 |
+| 6, 3, unix | 118, 112, 98 | 276, 308, 318 | 155, 185, 164 | 2.5, 3.1, 3.0 | 4.1, 4.9, 5.2 |
+| 8, 3, TCP | 125, 127, 104 | 268, 228, 217 | 173, 161, 179 | 3.4, 2.9, 2.7 | 5.9, 5.0, 4.7 |
+| 8, 3, unix | 113, 116, 128 | 267, 248, 265 | 152, 148, 144 | 3.5, 3.4, 3.2 | 5.5, 5.4, 5.5 |
+
+| Change | Its own gain | Verdict |
+|---|---|---|
+| Extra polls | Reads: median 17% more, with 12.6 instead of 14.6 us in the gateway. Writes and one busy volume (98, 90, 113 against 97, 92, 102 thousand IOPS): within the noise. On the loaded host 1 MiB reads lost 5 to 8% in two comparisons of medians, with overlapping ranges. | Kept |
+| 16 extra polls instead of 4, or extra polls in nodes (loaded host) | Within the noise | Dropped |
+| Unix sockets to the nodes | With 8 gateways, reads take 18.7 + 17.4 instead of 22.1 + 20.7 us of gateway and node. With 4 gateways and one client thread fewer, 19% more reads. Nothing for 1 MiB. | `local.node_transport`, for benchmarks. Across machines there is nothing to gain, so the product does not switch by itself. |
+| Both, on the fleet load | Mean 4.7 to 6.9 instead of 8.6 to 10.4 ms; p99 48 to 98 instead of 61 to 90 ms | The tail has another cause, which was not found |
+| At least 1.5 ms between journal batches (100,000 IOPS, 400 volumes, loaded host) | The same gateway CPU, 7% less node CPU, p99 52 instead of 43 ms | Dropped |
+| ThinLTO (loaded host, medians of seven alternate runs of 1 s) | Gateway CPU within 1%, node CPU 5% less. 4 to 9% more IOPS, well within the range of the runs | Not enabled: the tests would run other code than the product, or link much longer |
+
+Only eight gateways help large writes, and they halve the batches of small reads, so four stay the default.
+
 ## A disk failure under the fleet load
 
 With fast disks and links, the processor limits a rebuild, and no scheduler saw that. Repair fills the nodes' loops,
@@ -130,9 +163,9 @@ one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. `gateway.spare_
 
 - With 1,000 connections nothing batches on the NBD side, and a gateway thread saturates at about 30,000 IOPS. Below that
   rate its journal batches shrink until the loop is full anyway, so no core is ever spare for a burst of flushes. A
-  minimum interval between batches would free those cores, but would slow clients at depths 4 to 8.
+  minimum interval between batches did not free those cores in the third round.
 - Evacuating a journal flushes all of it at once, at the moment when repair starts.
 - Random writes are limited by the gateway loops, which also encode, flush and collect. Encoding on another thread needs
   buffers that can cross threads.
 - Volumes take turns among threads without regard to their load, so a skewed load saturates one thread first.
-- Multishot receive, zero-copy sends, unix sockets for RPC, larger paced pieces and LTO were not tried.
+- Multishot receive, zero-copy sends and larger paced pieces were not tried.
