@@ -47,3 +47,8 @@ control, 16 for storage, 2 gateways and the recorder. Their faults included real
 |---|---|---|---|---|---|---|
 | Separate machines, 10 minutes | c853e26 | 527,000 | 467 | 1.9 GiB | 1.55, 1.42 shares | 8 hung connects |
 | One machine, 13 minutes | 2dc5c97 | 515,000 | 467 | 1.9 GiB | 1.42, 1.30 shares | 5 hung connects |
+| Separate machines, 10 minutes | d826d3f | 484,000 | 421 | 1.8 GiB | 1.48, 1.35 shares | None |
+| One machine, 10 minutes | d826d3f | 442,000 | 347 | 1.9 GiB | 1.37, 1.39 shares | None |
+
+At d826d3f on separate machines, health was `degraded` in 9 of 123 samples without a fault. A gateway's power loss or partition stalled the
+other gateway's clients for up to 7.3 s. The longest request without a fault took 1.1 s; whether the recorder or the cluster caused that is unknown.
