@@ -51,4 +51,4 @@ control, 16 for storage, 2 gateways and the recorder. Their faults included real
 | One machine, 10 minutes | d826d3f | 442,000 | 347 | 1.9 GiB | 1.37, 1.39 shares | None |
 
 At d826d3f on separate machines, health was `degraded` in 9 of 123 samples without a fault. A gateway's power loss or partition stalled the
-other gateway's clients for up to 7.3 s. The longest request without a fault took 1.1 s; whether the recorder or the cluster caused that is unknown.
+other gateway's clients for up to 7.3 s. Without a fault, only one connect took over 0.5 s (1.1 s, cause unknown).
