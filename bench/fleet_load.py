@@ -17,7 +17,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--volume-skew", type=float, default=0.8, help="the Zipf exponent of the volumes' rates")
     parser.add_argument("--load-threads", type=int, default=8)
     parser.add_argument("--runs", type=int, default=3, help="before the disk fails")
-    parser.set_defaults(node_transport="unix")
     return parser.parse_args()
 
 

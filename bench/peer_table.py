@@ -134,7 +134,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--pause-seconds", type=float, default=20)
     parser.add_argument("--fault-iops", type=int, default=1000, help="the rate of the rows with faults")
     parser.add_argument("--no-verify", dest="verify", action="store_false", help="do not read everything at the end")
-    parser.set_defaults(node_transport="unix")
     options = parser.parse_args()
     options.rows = set(options.rows)
     return options

@@ -4,6 +4,7 @@
 #include <climits>
 #include <thread>
 
+#include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 #include "cli/api_server.h"
 #include "cli/certificates.h"
@@ -231,6 +232,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   settings.force_format = options.force_format;
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();
+  is_block_cache_enabled = true;
   Node node(*runtime, std::move(settings));
   return runtime->run_until_complete(supervise_role(*runtime, node.run(), wait_for_termination(*runtime)));
 }
@@ -241,6 +243,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
   delay_page_release();
+  is_block_cache_enabled = true;
   reserve_huge_page_heap(config.gateway_thread_count * kGatewayThreadHeapBytes);
   return GatewayProcess(config, options, std::move(threads)).run();
 }

@@ -25,14 +25,25 @@ STEPS = {"resident_bytes": 2 * MIB, "allocated_bytes": MIB, "descriptor_count": 
 
 
 def sample_resources(cluster):
-    """Maps `PROCESS RESOURCE` to its current value."""
-    sample = {"cluster used_bytes": get_used_bytes(cluster)}
+    """Maps `PROCESS RESOURCE` to its current value.
+
+    Resident memory is taken per role. A node's varies threefold with its last burst, and a controller's triples when it
+    first leads. Controllers are compared by rank, because leadership moves between them.
+    """
     pids = cluster.get_pids()
+    nodes, controllers, gateways = (
+        [read_status_bytes(pids[name], "RssAnon") for name in SURVIVING_NAMES if name.startswith(role)]
+        for role in ("node", "controller", "gateway"))
+    sample = {"cluster used_bytes": get_used_bytes(cluster), "all-nodes resident_bytes": sum(nodes),
+              "largest-node resident_bytes": max(nodes), "largest-controller resident_bytes": max(controllers),
+              "largest-gateway resident_bytes": max(gateways)}
     for name in SURVIVING_NAMES:
-        sample |= {f"{name} resident_bytes": read_status_bytes(pids[name], "RssAnon"),
-                   f"{name} allocated_bytes": read_event_counts(cluster, [name])["heap.allocated_bytes"],
+        sample |= {f"{name} allocated_bytes": read_event_counts(cluster, [name])["heap.allocated_bytes"],
                    f"{name} descriptor_count": len(os.listdir(f"/proc/{pids[name]}/fd")),
                    f"{name} thread_count": len(os.listdir(f"/proc/{pids[name]}/task"))}
+    for resource in ("allocated_bytes", "descriptor_count", "thread_count"):
+        sample[f"smallest-controller {resource}"], sample[f"largest-controller {resource}"] = sorted(
+            sample.pop(f"{name} {resource}") for name in SURVIVING_NAMES if name.startswith("controller"))
     assert all(sample.values()), f"a resource was not measured: {sample}"
     return sample
 
@@ -100,7 +111,7 @@ def test_memory_descriptors_and_space_stay_flat_under_faults(start_cluster):
         report = run.stop()
     print(f"{len(samples)} cycles of faults; load: {report['total']}\nMedians of each quarter:")
     for key, medians in compute_quarter_medians(samples).items():
-        print(f"{key:32}", *(f"{median:14,}" for median in medians))
+        print(f"{key:38}", *(f"{median:14,}" for median in medians))
 
     assert all(cluster.get_pids()[name] == initial_pids[name] for name in SURVIVING_NAMES)
     assert "write EIO" not in report["total"]["errors"]

@@ -6,6 +6,8 @@
 // Invariants:
 // - Every block from operator new has the full size of its class, so any block of a class can replace another.
 // - A thread caches blocks only while a handler is registered that frees them at its exit.
+#include "cli/allocation/block_cache.h"
+
 #include <mimalloc.h>
 
 #include <array>
@@ -43,7 +45,7 @@ struct CacheExitHandler {
 
 [[gnu::noinline]] void free_uncached_block(void* pointer) {
   mi_free(pointer);
-  if (std::exchange(cache.is_initialized, true)) return;
+  if (!strew::is_block_cache_enabled || std::exchange(cache.is_initialized, true)) return;
   thread_local const CacheExitHandler exit_handler;
   cache.available_bytes = kMaxCachedBytes;
 }

@@ -4,6 +4,7 @@
 #include <thread>
 #include <vector>
 
+#include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 
 namespace strew {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kAllocationBytes = 1000;
 
 TEST(BlockCache, FreedBlockIsReusedFirst) {
+  is_block_cache_enabled = true;
   ::operator delete(::operator new(kAllocationBytes), kAllocationBytes);  // Initializes the cache.
   void* const block = ::operator new(kAllocationBytes);
   const auto address = reinterpret_cast<uintptr_t>(block);
@@ -22,6 +24,7 @@ TEST(BlockCache, FreedBlockIsReusedFirst) {
 }
 
 TEST(BlockCache, ThreadExitDoesNotLeakCachedBlocks) {
+  is_block_cache_enabled = true;
   constexpr size_t kBlockCount = 2000;
   const size_t initial_bytes = count_allocated_bytes();
   std::vector<void*> blocks(kBlockCount);

@@ -1,0 +1,12 @@
+// The switch of the per-thread cache of freed blocks in block_cache.cc.
+#pragma once
+
+#include <atomic>
+
+namespace strew {
+
+// Only nodes and gateways set it. In a controller, blocks from other threads would fill each cache over hours, and no
+// request would gain from that (journal/soak.md).
+inline constinit std::atomic<bool> is_block_cache_enabled = false;
+
+}  // namespace strew
