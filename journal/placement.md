@@ -51,6 +51,8 @@ The successor rule uses about as many targets as the failed disk had points. A f
 Poisson variance. The planner probes under a bound of exactly one share, and gives what does not fit to the least loaded
 machine. A looser bound such as 1.5 shares was not built: it permits idle disks, and the busiest machine sets the time.
 
+[rebuild-balance.md](rebuild-balance.md) adds a second pass for small clusters.
+
 ## Ranges per disk
 
 Same program, 200 x 12, 8 TB. "Sources" is the busiest machine's part of the surviving fragments, over the mean.

@@ -41,7 +41,7 @@ only this change switched off and on.
 |---|---|---|
 | The greedy pass filled the failed disk's machine with pieces that had another target. | Augmenting paths from the busiest disk | 2.41 / at most 2 |
 | A plan after a target's silence knew only the unfinished moves, so disks that had finished looked idle. | The queue counts finished bytes. | 1.96 / 1.47 |
-| A new leader did the same. | Those counts are stored once per second. | 2.44 / 1.47 |
+| A new leader did the same. | Those counts are stored. | 2.44 / 1.47 |
 | A disk whose measurement timed out was not asked again. After one stall no disk was left, and all ranges were planned as empty. | Such a disk is only the last choice, and there are 5 attempts. | 3.24 / 1.08 |
 | No piece was smaller than 1/16,384 of a disk's capacity, so a nearly empty large disk was not split. | The limit follows the bytes that it holds. | 5.59 / 1.86 |
 | A disk that returned half rebuilt stayed emptier, so most stripes left out its machine. | Below 16 machines, its return starts a rebalance. | 3.86 / 1.43 |
@@ -54,15 +54,25 @@ The logs of both runs are gone, so their causes are not confirmed. Clay is not t
 machines with the old planner, and 1.26 on 100 simulated ones. Both runs were disturbed, by a load average of up to 115 and by 471 silent
 machines, and the second to fourth causes need just that.
 
-`spread --mixed-weights --lost-mib 512` with all 200 machines on 3 cores showed the third. The starved leader lost its term about twice in each rebuild.
+`spread --mixed-weights --lost-mib 512` with all 200 machines on 3 cores showed the third. The starved leader changed 7 times in three rebuilds.
 The fragments per disk then had a Poisson distribution (1,552, 683, 145 and 17 disks got 0 to 3), because each plan was even only by itself.
+
+| Counts of finished bytes | Leader changes | Shares in three rebuilds |
+|---|---|---|
+| In memory | 7 | 1.00, 2.00, 3.00 |
+| Stored once per second | 12 | 1.01, 2.00, 3.00: a term's work often took less than that |
+| **Stored with the commits, at up to 100 KB/s** | 9 | 1.01, 1.01, 2.00 |
+| The same, with the nodes at a lower priority | 0 | 1.00, 1.00, 1.00 |
+
+Each row is one run. The counts can still lag, by 0.24 s with 2,400 disks. A new plan balances the machines' remaining work, not their
+totals, so after leader changes the busiest machine had received up to 2.7 times the mean.
 
 ## Options that were not built
 
 - **Limit how often a small machine is left out.** One of 13 machines with half the weight would have to be in about 76% of the
   stripes, not 48%. It would fill first, and the cluster would have to refuse writes at 63% of its capacity.
 - **Maximum flow.** It is exact only if a piece can be divided, and each division is a new range for ever. Paths over whole pieces are
-  exact for pieces of equal size, and otherwise were at most 0.25 shares above the optimum.
+  exact for pieces of equal size, and otherwise ended at most 0.25 shares above the optimum or 1.5.
 
 ## Wrong guesses
 
