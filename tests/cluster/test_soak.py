@@ -36,7 +36,7 @@ def sample_resources(cluster):
         for role in ("node", "controller", "gateway"))
     sample = {"cluster used_bytes": get_used_bytes(cluster), "all-nodes resident_bytes": sum(nodes),
               "largest-node resident_bytes": max(nodes), "largest-controller resident_bytes": max(controllers),
-              "largest-gateway resident_bytes": max(gateways)}
+              "smallest-controller resident_bytes": min(controllers), "largest-gateway resident_bytes": max(gateways)}
     for name in SURVIVING_NAMES:
         sample |= {f"{name} allocated_bytes": read_event_counts(cluster, [name])["heap.allocated_bytes"],
                    f"{name} descriptor_count": len(os.listdir(f"/proc/{pids[name]}/fd")),
