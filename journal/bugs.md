@@ -52,3 +52,5 @@
 | Repair writes that waited for GC held the write budget of their node, so the write of a stripe with several lost fragments queued behind them. | Review; now `UrgentWriteDoesNotQueueBehindWritesThatWaitForGc` | Such stripes have their own write budget. |
 | A burst from 10,000 connections kept a gateway's loop from its timers for over 4 s, so it lost its journal and closed every connection. Smaller bursts failed with ENOSPC or EIO. | `bench.many_volumes`; now `NbdOverloadTest` | A limit on the requests in progress per thread ([back-pressure](back-pressure.md)). |
 | A rebuild exceeded twice the fair share (P7) on 13 machines, after a leader change or a lost measurement, and for a nearly empty large disk. | The independent check, `spread` on a starved host, and review; now `RebuildBalanceTest` | Six changes, in [rebuild-balance.md](rebuild-balance.md) |
+| GC's own steps in flight filled small disks, and a gateway learned of freed space up to a second late. Writes blocked for seconds, and write amplification once doubled. | The aging test on a loaded host | The steps follow the free space, and a delete reports the used bytes. |
+| A rebuild on a small cluster took the space that client writes need, and blocked them for up to 2.7 s. | `bench.peer_table`, then `SpaceTest` | Repair leaves headroom while GC frees space. |

@@ -157,7 +157,8 @@ Sending flushes in the client class once the journal is 69% full did not shorten
 loaded host), and was dropped.
 
 A different stall hits a small cluster that fails right after peak random writes. GC keeps about a tenth free, the rebuild of
-one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. `gateway.spare_capacity_percent` exists for that.
+one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. Repair now waits for GC instead
+([garbage collection](garbage-collection.md#a-rebuild-on-a-small-cluster)).
 
 ## Open
 

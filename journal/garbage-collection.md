@@ -43,9 +43,24 @@ of memory on the host.
 | Greedy | 3.30, 3.19, 3.55 | 2.77, 2.71, 2.93 |
 | Square root of age | 2.49, 2.43 | 2.15, 2.09 |
 
-**Wrong guess.** The model promised 0.9 chunk bytes per client byte on the cloud load, and the cluster writes 1.7. The
-cost per flushed byte was predicted well. But the model's memtable absorbed 58% of the writes, and the cluster's 23%: writes of
-512 KiB, a fifth of the bytes, bypass it, and 1 GiB disks halve the journal.
+**Wrong guess.** The model promised 0.9 chunk bytes per client byte on the cloud load, and the cluster writes 1.7. Its memtable
+absorbed 58% of the writes, and the cluster's 23%. That was blamed on writes of 512 KiB, which bypass the memtable. But sending
+lone ones through the journal left the flushed share at 0.79, and was dropped. The cause was the model's volume size, a power of two, for which the load
+generator puts the hottest blocks next to each other. So the first table's cloud column is too low. With volumes of 259 chunks:
+
+| Victims | Separation | Cloud load | Uniform |
+|---|---|---|---|
+| Greedy | relocated apart | 2.78 (1.80) | 2.93 |
+| **Square root of age** | **relocated apart** | 2.39 (1.54) | 2.93 |
+| The same | SepBIT | 2.23 (1.44) | 2.99 |
+| The same | one stream per number of relocations, up to 3 | 2.40 (1.55) | 2.97 |
+| Age to the power 0.75 | relocated apart | 2.37 (1.53) | 2.93 |
+| Square root of the data's age, inherited through relocations | relocated apart | 2.45 (1.58) | 3.05 |
+| Square root of age, and 1.4 times the score for relocated chunks | relocated apart | 2.41 (1.55) | 2.95 |
+
+The last four were temporary edits of the model. The cluster writes 2.3 blocks per flushed block, as the model does with victims
+ranked across all volumes, so neither the passes per volume nor the journals cost much. It flushes 0.76 of the client's bytes,
+and SepBIT would bring that to 1.7. None of these policies reaches 1.5.
 
 ## Pacing
 
@@ -80,15 +95,73 @@ At 80% live data, each percent of space costs 5% more GC. The disk's metadata, c
 uniform writes went from 3.21 and 3.24 to 3.07, 2.98 and 2.95. The two were measured together. The benchmarks still count 95%
 of the raw capacity as usable.
 
-The price of running this full: on 16 disks, a rebuild needs 6% and finds 3 or 4, so an unthrottled one blocks writes until GC has
-made room. Keeping a disk's worth free by default would raise the amplification above 4 there, by calculation, and is
-pointless on 2,400 disks. It is the setting `gateway.spare_capacity_percent`.
+Two further steps, on uniform writes with 832 MiB disks:
+
+| Clients' reserve | Free fraction at a score of 1 | Amplification | Waits of blocked writes |
+|---|---|---|---|
+| 3% | 2.5% | 2.98, 2.96, 2.85 | 1,606, 0, 2,304 |
+| **2.5%** | **2.5%** | 2.99, 2.84, 2.81 | 161, 537, 0 |
+| 2.5% | 1.5% | 2.80, 2.91, 2.84 | 406, 5,811, 3,640 |
+
+The last two rows also have the changes of the next section. The gains, 2% and 3%, are as calculated, but within the noise. The cloud load
+went from 1.79, 1.73 and 1.85 to 1.71, 1.86 and 1.68. The smaller free fraction was rejected, because it blocks more writes.
+
+## Small disks
+
+The aging test (64 MiB disks, 60% live data) once measured an amplification of 5.06. Two causes were found:
+
+1. A gateway learned of freed space only from its next write to a disk, or from the controller a second later. Until then it
+   refused writes and collected at full speed. The reply to a delete now has the disk's used bytes.
+2. GC's eight steps in flight took 6 MiB of each disk before they freed any, which was all the free space. So GC filled the
+   cluster itself, and then ran at full speed until its victims were nearly full. The steps in flight and the tolerated backlog
+   now follow the free space, and the idle rate rises without a step. Under 8.5 MiB, a disk's free space counts for less than its share.
+
+Four copies of the test on two cores of a busy host:
+
+| | Amplification | Longest request, s | Waits of blocked writes |
+|---|---|---|---|
+| Before (8 runs) | 2.33 to 2.86 | 1.7 to 5.2 | 9,400 to 18,200 |
+| Used bytes in the reply (8 runs) | 2.18 to 2.91 | 1.4 to 3.5 | 5,400 to 15,200 |
+| And more free space, and the continuous idle rate (4 runs) | 2.87 to 3.53 | 2.2 to 4.0 | 11,000 to 22,200 |
+| **And steps and backlog by free space** (4 runs) | 2.28 to 2.37 | 0.19 to 0.45 | 540 to 830 |
+
+**Wrong guess:** that more free space would suffice. It made GC overshoot further. The 5.06 itself did not recur.
+
+## A rebuild on a small cluster
+
+One disk of 16 needs 6% of the others, and GC keeps 1 to 3% free. Repair has a smaller reserve than clients, so that a full
+cluster can rebuild, and it is faster than GC. So it took the clients' space, and they waited for GC.
+
+`bench.peer_table --rows write_peak rebuild --disk-mib 640 --gateways 2` on five cores of the busy host. A disk
+fails under 1,000 IOPS, right after random writes at full speed and 70% live data:
+
+| Option | Longest request in the rebuild, ms | Random writes before it, 1,000 IOPS |
+|---|---|---|
+| Before | 1,765, 1,250 | 39, 35; 32, 32 |
+| Keep a disk's space free (`gateway.spare_capacity_percent = 7`) | 79 | 34, 34 |
+| Repair leaves 0.5%, and each write waits up to 3 s | 338 | 31, 35 |
+| Only the first write of the queue times out, after 100 ms | 242, 336 | 31, 32; 40, 42 |
+| **The same, leaving 1.25%** | 75, 67, 66 | 35, 38; 21, 29; 29, 24 |
+
+- The rates follow the host's load. In the last two runs the processes got only 3 of the 5 cores, at an unchanged cost per
+  request, so a small loss cannot be excluded. GC moved 0.99 blocks per flushed block over a whole run before, and 0.97
+  with the chosen option, which does nothing until a disk fails.
+- Spare space costs all the time: by calculation it raises the amplification from 2.2 to 2.7 at 70% live data, and above 4 at 80%.
+- 0.5% was too little, because the failure of a lane's disk flushes the whole journal at once: 0.6% of each disk per gateway.
+- The price is a slower rebuild, which follows GC, with at least 5 MB/s per disk. The headroom is at most 64 MiB, so large disks
+  wait only when clients are about to be refused. Stripes that lack several fragments never wait.
+- Under writes at full speed, the longest request of a run rose from 50 to 140 ms. No write was blocked, so it is probably the
+  smaller tolerated backlog, when GC starts.
 
 ## Aged reads
 
 A 1 MiB read of an aged volume needs up to 256 requests. Extents of one chunk that are at most 4 blocks apart now share one.
 Before, the busier half of the volumes read at 0.31 of their fresh rate. After, the busiest two read at 0.42 and all at 0.64;
 the sets of volumes differ, so the gain by itself is not known. Defragmenting by address would cost amplification, and was not tried.
+
+In the model, 1 MiB of the two busiest volumes takes 27 requests, against 2 or 3 when fresh. A gap of 16 blocks instead of 4
+saves 1% of them. Sorting 8 chunks per GC step instead of 2 saves about a quarter, but only in volumes that are not much larger
+than a step, and takes four times the memory and free space. Neither was adopted.
 
 ## The cloud load on 24 x 12
 
