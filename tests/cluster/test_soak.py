@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from bench.fault_injection import pause_processes
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, wait_until
 from bench.process_metrics import read_event_counts, read_status_bytes
@@ -76,6 +77,15 @@ def use_temporary_volumes(cluster, generator):
         cluster.run_command("volume", "delete", name, "--force")
 
 
+def elect_each_controller(cluster):
+    """A controller's first term allocates memory that it keeps, so that term comes before the first sample."""
+    names = list(cluster.get_pids("controller"))
+    for name in names:
+        with pause_processes(cluster, [other for other in names if other != name]):
+            cluster.wait_for_health("ok")
+            assert cluster.get_status()["leader"] == name
+
+
 def remove_failed_disks(cluster):
     """A failed disk is listed with its last usage until it is removed."""
     for disk_id, disk in cluster.get_disks().items():
@@ -96,6 +106,7 @@ def test_memory_descriptors_and_space_stay_flat_under_faults(start_cluster):
     cluster = start_cluster(machine_count=14, disks_per_machine=2, disk_size_bytes=192 * MIB, gateway_count=2,
                             settings=("controller.disk_grace_period=5s", "controller.machine_grace_period=8s"))
     load = create_filled_load(cluster, 4, 256 * MIB)
+    elect_each_controller(cluster)
     initial_pids = cluster.get_pids()
     generator = random.Random(1)
     samples = []
