@@ -1,7 +1,8 @@
 #include "chunk/chunk_writer.h"
-#include "runtime/scope_exit.h"
 
 #include <ranges>
+
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -2,7 +2,7 @@
 // event loop stays responsive to leases and heartbeats (journal/back-pressure.md).
 //
 // Invariants:
-// - A connection waits for one permit at a time, in FIFO order, so connections take turns.
+// - A connection waits for one permit at a time, in FIFO order, so connections are served round robin.
 // - Reads and writes have separate budgets, so writes that cannot complete delay no other connection's reads.
 // - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1.
 // - A permit is old once an expiry interval has ended after its grant. At the end of an interval in which no request

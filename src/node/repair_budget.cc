@@ -1,9 +1,10 @@
 #include "node/repair_budget.h"
-#include "runtime/scope_exit.h"
 
 #include <algorithm>
 #include <numeric>
 #include <tuple>
+
+#include "runtime/scope_exit.h"
 
 namespace strew {
 

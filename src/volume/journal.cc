@@ -1,7 +1,8 @@
 #include "volume/journal.h"
-#include "runtime/scope_exit.h"
 
 #include <algorithm>
+
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

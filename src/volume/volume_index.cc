@@ -1,4 +1,5 @@
 #include "volume/volume_index.h"
+
 #include "runtime/scope_exit.h"
 
 namespace strew {

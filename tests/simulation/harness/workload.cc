@@ -1,7 +1,8 @@
 #include "tests/simulation/harness/workload.h"
-#include "runtime/scope_exit.h"
 
 #include <fmt/ranges.h>
+
+#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -1,4 +1,5 @@
 #include "tests/unit/controller/test_cluster.h"
+
 #include "runtime/scope_exit.h"
 
 namespace strew {
