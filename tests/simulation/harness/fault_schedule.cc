@@ -67,8 +67,12 @@ void FaultSchedule::run_phase(size_t fault_count) {
   }
   const bool have_faults_ended = simulator_.run_until([this] { return active_count_ == 0; });
   STREW_CHECK(have_faults_ended);
-  if (std::exchange(has_moved_disks_, false) && operator_.has_forced_removal()) replace_removed_disks();
+  if (has_moved_disks_ && operator_.has_forced_removal()) replace_removed_disks();
   replace_unreadable_disks();
+}
+
+Result<> FaultSchedule::finish_membership_changes() {
+  return operator_.finish_changes(std::exchange(has_moved_disks_, false) ? kFailureReportDelay : Duration::zero());
 }
 
 // A disk that was removed by force during a move is refused on its new machine, which then lists no disk at that path.

@@ -28,7 +28,7 @@ class FaultSchedule {
   // last one has ended and all members run.
   void run_phase(size_t fault_count);
   // Ends the phase's maintenance and drains. Requires free space, because a full cluster rightly holds back a drain.
-  Result<> finish_membership_changes() { return operator_.finish_changes(); }
+  Result<> finish_membership_changes();
 
  private:
   // Each returns false, without effect, if the fault does not apply to the member now.

@@ -79,7 +79,7 @@ Result<Json> OperatorSchedule::call_until_answered(const std::string& method, co
   return reply;
 }
 
-Result<> OperatorSchedule::finish_changes() {
+Result<> OperatorSchedule::finish_changes(Duration location_delay) {
   has_forced_removal_ = false;
   if (!std::exchange(has_changes_, false)) return {};
   ASSIGN_OR_RETURN(const Json machines, call_until_answered("GET", "/v1/machines"));
@@ -100,6 +100,7 @@ Result<> OperatorSchedule::finish_changes() {
       RETURN_IF_ERROR(call_until_answered("PATCH", path, {{"is_draining", false}}));
     }
   }
+  if (!drained_paths.empty() && location_delay > 0s) cluster_.get_simulator().run_for(location_delay);
   for (const std::string& path : drained_paths) RETURN_IF_ERROR(finish_drain(path));
   return {};
 }

@@ -17,7 +17,8 @@ class OperatorSchedule {
   // Sets or removes the I/O limits of a random volume.
   void change_limits();
   // Called when all faults have ended. Ends each maintenance, and cancels or completes each drain.
-  Result<> finish_changes();
+  // Before it exchanges a drained disk, it waits for location_delay, so that the controller knows where that disk is.
+  Result<> finish_changes(Duration location_delay);
   // Whether a disk that seemed replaced was removed by force since finish_changes. It may only have been moved.
   bool has_forced_removal() const { return has_forced_removal_; }
   Result<nlohmann::json> call_until_answered(const std::string& method, const std::string& path,
