@@ -22,15 +22,21 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 
 ## The recorded run
 
-105,549 seeds all pass at commit 5c3fcf3. They ran as 63 shards on separate machines, and were added up with `--merge`. Shard N
-ran `--seed (5000000 + 2000 N) --seed-count 2000 --time-limit 460`, so the slower machines ran only a prefix of their seeds.
+103,792 of 103,793 new seeds pass at commit d86af86, which has the product code of 0.1.0. They ran as 36 pairs of shards on
+separate machines, and were added up with `--merge`. Pair N ran `--seed (6000000 + 5000 N) --time-limit 150` and
+`--seed (6001000 + 5000 N) --seed-count 4000 --time-limit 660`, so each ran a prefix of its seeds.
 [simulation-run.txt](simulation-run.txt) is the output, with every counter.
+
+The failure, seed 6127169, was the harness's. Its operator removed a drained disk 0.3 s after a fault had moved it, and exchanged the
+device at the old location. That destroyed a good disk and left the removed one as the only disk of its new machine, so 11 machines
+remained, as status said. The operator now waits for the new location, and the seed passes. The campaign was not repeated with
+that wait, which changes only seeds that both move and drain a disk.
 
 | Total | Value |
 |---|---|
 | Successful requests and faults | At least 1,000 and 5 in each seed, without the operator's changes |
-| Time | 84 simulated days in 63 CPU hours |
-| Declared rare paths | All 104 were reached. The rarest is `fragments.drop_superseded`, in 32 seeds. |
+| Time | 83 simulated days in 64 CPU hours |
+| Declared rare paths | All 104 were reached. The rarest is `fragments.drop_superseded`, in 20 seeds. |
 
 No seed reaches the counters of NBD, TLS and the real etcd client, which the simulator does not run, `volume.root_too_large`, or the
 four that the last section leaves to scripted tests.
@@ -46,6 +52,7 @@ The campaigns before it:
 | a8dfa02 | 100,000, and 8,877 at density 3 | 0 | |
 | 377ae47 | 96,000 | 1 | A leader on a rolled-back etcd reused a disk ID |
 | 45a3256 | 113,286 | 1 | Such a leader hid the rollback of a disk |
+| 5c3fcf3 | 105,549 | 0 | |
 
 The last two bugs were already in a8dfa02, whose 100,000 seeds passed. So a clean run of this size does not rule out bugs that
 one seed in 100,000 finds.

@@ -16,6 +16,9 @@ each poll starts, and a thread pool was nearly written. A program of ten lines s
 The main thread's cache keeps the blocks that other threads allocated, in sizes that it never asks for, until it holds its 4 MiB.
 That is bounded, but a controller has 17 such threads and gains nothing from the cache. Only nodes and gateways now enable it.
 
+An idle follower then confirmed the bound: it stopped at 8.6 MiB after 85 minutes. An idle gateway grows by 19 KiB per minute for
+the same reason. In a build without the cache, neither grew in 5 minutes.
+
 ## The first run failed
 
 It had 71 cycles, on a host with a load average of 90 to 150. Every read was right, and space, descriptors, threads and allocated
