@@ -194,7 +194,7 @@ Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& 
 void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
   for (DiskRegistry::DiskReport& report : *request.mutable_disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
-    if (disk == nullptr || !state_.detector.is_disk_present(disk->get_id())) continue;
+    if (disk == nullptr || disk->record.is_removed() || !state_.detector.is_disk_present(disk->get_id())) continue;
     const std::string& disk_machine = state_.disks.get_machine(disk->get_machine()).name;
     if (disk_machine == request.machine_name()) continue;
     runtime_.count_event("controller.cloned_disk_refused");

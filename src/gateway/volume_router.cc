@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kOpenTimeout = 45s;
 constexpr Duration kLookupTimeout = 1s;
 constexpr Duration kLookupInterval = 50ms;
+constexpr Duration kRouteRetention = 10min;
 constexpr Duration kMaxPause = 4s;
 constexpr Duration kPauseCheckInterval = 500ms;
 
@@ -28,9 +29,19 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
     while (true) {
       co_await sleep_for(kPauseCheckInterval);
       check_for_pause(services_.runtime.now());
-      std::erase_if(routes_, [](const auto& entry) { return entry.second.expired(); });
+      expire_routes(services_.runtime.now());
     }
   });
+}
+
+void VolumeRouter::expire_routes(TimePoint now) {
+  for (auto entry = routes_.begin(); entry != routes_.end();) {
+    Route& route = *entry->second;
+    const bool is_in_use = entry->second.use_count() > 1;
+    if (is_in_use) route.last_use_time = now;
+    const bool is_kept = is_in_use || (!route.remote_address.empty() && now - route.last_use_time < kRouteRetention);
+    entry = is_kept ? std::next(entry) : routes_.erase(entry);
+  }
 }
 
 void VolumeRouter::check_for_pause(TimePoint now) {
@@ -47,9 +58,8 @@ void VolumeRouter::end_local_sessions() {
 }
 
 void VolumeRouter::end_sessions(bool (*should_end)(const OwnedVolume* owned)) {
-  for (const auto& [id, weak_route] : routes_) {
-    const std::shared_ptr<Route> route = weak_route.lock();
-    if (route == nullptr || !should_end(owner_ == nullptr ? nullptr : owner_->find_volume(id).get())) continue;
+  for (const auto& [id, route] : routes_) {
+    if (!should_end(owner_ == nullptr ? nullptr : owner_->find_volume(id).get())) continue;
     for (SessionEnd& session : route->sessions) session.event.set();
   }
 }
@@ -65,9 +75,8 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
     // An attached volume accepts connections while no controller answers.
     if (const auto owned = owner_ == nullptr ? nullptr : owner_->find_volume(name)) co_return owned->get_record();
     // The newest comes first, because a deleted volume of the same name may still have a route.
-    for (const auto& [id, weak_route] : std::views::reverse(routes_)) {
-      const std::shared_ptr<Route> route = weak_route.lock();
-      if (route != nullptr && has_name(route->record, name)) co_return route->record;
+    for (const auto& [id, route] : std::views::reverse(routes_)) {
+      if (has_name(route->record, name)) co_return route->record;
     }
     if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
     co_await sleep_for(4 * kLookupInterval);
@@ -77,8 +86,10 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
 Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string export_name) {
   const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
   CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
-  std::shared_ptr<Route> route = routes_[VolumeId{record.id()}].lock();
+  std::shared_ptr<Route> route = routes_[VolumeId{record.id()}];
   if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
+  if (route->sessions.empty()) route->needs_lookup = true;
+  route->last_use_time = services_.runtime.now();
   record.clear_root();
   record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
   route->record = std::move(record);

@@ -14,7 +14,7 @@ struct SessionEnd : ListHook {
   Event event;
 };
 
-// Shared by the sessions of one volume.
+// Shared by the sessions of one volume. A route to another gateway outlives them, for a reconnect without a controller.
 struct Route {
   wire::VolumeRecord record;
   std::shared_ptr<OwnedVolume> local;  // May be closed.
@@ -27,6 +27,7 @@ struct Route {
   Semaphore reservation_slots{16};
   TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;
+  TimePoint last_use_time;
 };
 
 // Exactly one is set.
@@ -60,6 +61,7 @@ class VolumeRouter final : public SessionProvider {
  private:
   Task<Result<wire::VolumeRecord>> find_record(const std::string& name, TimePoint deadline);
   Task<Result<>> look_up_owner(Route& route);
+  void expire_routes(TimePoint now);
   // owned is null for a volume that is not attached here.
   void end_sessions(bool (*should_end)(const OwnedVolume* owned));
 
@@ -67,7 +69,7 @@ class VolumeRouter final : public SessionProvider {
   const GatewaySettings& settings_;
   const std::unique_ptr<JournalOwner>& owner_;
   IoMeter& meter_;
-  std::map<VolumeId, std::weak_ptr<Route>> routes_;
+  std::map<VolumeId, std::shared_ptr<Route>> routes_;
   TimePoint last_running_time_;
   TaskScope tasks_;
 };

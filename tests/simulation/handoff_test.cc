@@ -165,6 +165,17 @@ TEST_F(HandoffTest, ForwarderWithoutAControllerOpensAVolumeByEitherName) {
   }
 }
 
+TEST_F(HandoffTest, ForwarderWithoutAControllerAcceptsAReconnectAfterItsLastSession) {
+  const std::unique_ptr<Session> owner_session = open_session(get_gateway(0), 0).value();
+  ASSERT_TRUE(get_gateway(0).run(owner_session->write(0, make_block('a'))));
+  ASSERT_TRUE(open_session(get_gateway(1), 0));
+  partition_from_controllers(get_gateway(0));
+  partition_from_controllers(get_gateway(1));
+  simulator.run_for(60s);
+  ASSERT_TRUE(write_blocks(1, 0, 'b'));
+  EXPECT_EQ(read_block(0, 0).value(), 'b');
+}
+
 class OversizedRootTest : public SessionFixture {
  protected:
   OversizedRootTest() : SessionFixture(make_settings()) {}
