@@ -55,3 +55,4 @@
 | GC's own steps in flight filled small disks, and a gateway learned of freed space up to a second late. Writes blocked for seconds, and write amplification once doubled. | The aging test on a loaded host | The steps follow the free space, and a delete reports the used bytes. |
 | A rebuild on a small cluster took the space that client writes need, and blocked them for up to 2.7 s. | `bench.peer_table`, then `SpaceTest` | Repair leaves headroom while GC frees space. |
 | While no controller answered, a forwarding gateway lost its route with the last connection to a volume, so a reconnect hung for the 25 s of the outage. | The repetition of the acceptance check; now `ForwarderWithoutAControllerAcceptsAReconnectAfterItsLastSession` | A route to another gateway is kept for 10 minutes. |
+| In a chroot, the first `make build` killed every etcd of the host after 30 s, through Debian's init script. | Trying the README in a chroot, which ended a soak, an acceptance run, a test and a benchmark at once. Reproduced in a PID namespace. | `invoke-rc.d`, which stops nothing where no init system runs. |

@@ -26,7 +26,7 @@ bytes passed. Two series of resident memory did not. Medians of each quarter, in
 
 | Series | 1 | 2 | 3 | 4 | Cause |
 |---|---|---|---|---|---|
-| controller1 | 5.1 | 13.1 | 16.8 | 16.7 | It first led in the second quarter, and its caches then filled. |
+| controller1 | 5.1 | 13.1 | 16.8 | 16.7 | It first led late in the first quarter, and its caches then filled. |
 | node4 | 51 | 60 | 70 | 70 | Probably noise: one node varies from 32 to 138 MiB with its last burst, at 13 MiB allocated. |
 | All 10 nodes, which passes | 591 | 701 | 716 | 692 | |
 

@@ -43,7 +43,8 @@ if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
   if [[ -d /run/systemd/system ]]; then
     run_as_root systemctl disable --now etcd.service
   elif [[ -x /etc/init.d/etcd ]]; then
-    run_as_root /etc/init.d/etcd stop
+    # invoke-rc.d does nothing in a chroot, where the init script would kill every /usr/bin/etcd of the host.
+    run_as_root invoke-rc.d etcd stop
     run_as_root update-rc.d etcd disable
   fi
 fi
