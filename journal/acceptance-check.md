@@ -49,6 +49,11 @@ control, 16 for storage, 2 gateways and the recorder. Their faults included real
 | One machine, 13 minutes | 2dc5c97 | 515,000 | 467 | 1.9 GiB | 1.42, 1.30 shares | 5 hung connects |
 | Separate machines, 10 minutes | d826d3f | 484,000 | 421 | 1.8 GiB | 1.48, 1.35 shares | None |
 | One machine, 10 minutes | d826d3f | 442,000 | 347 | 1.9 GiB | 1.37, 1.39 shares | None |
+| Separate machines, 10 minutes | 0c97ce8 | 537,000 | 378 | 1.9 GiB | 1.43, 1.37 shares | 1 hung reconnect ([bugs](bugs.md)) |
+| One machine | 0c97ce8 | | | | | Void: a build in a chroot killed the cluster's etcd ([bugs](bugs.md)) |
+| Separate machines, 10 minutes | 49005b6 | 482,000 | 421 | 1.9 GiB | 1.51, 1.34 shares | None |
+| One machine, 10 minutes | 49005b6 | 444,000 | 373 | 1.9 GiB | 1.37, 1.29 shares | None |
 
-At d826d3f on separate machines, health was `degraded` in 9 of 123 samples without a fault. A gateway's power loss or partition stalled the
-other gateway's clients for up to 7.3 s. Without a fault, only one connect took over 0.5 s (1.1 s, cause unknown).
+At 49005b6 on separate machines, health was still `degraded` in 11 of 118 samples without a fault, under about one clone per second. The
+likely cause, not confirmed, is a handoff or rollback whose chunks are checked. A gateway's power loss or partition stalled the
+other gateway's clients for up to 7.2 s. Without a fault, no request took over 0.5 s.

@@ -86,3 +86,14 @@ second failure of a run is of a disk without a journal lane. During the run mark
 cancelled the running task before it was refused. Two limits remain, and neither writes a fragment twice. While a deposed leader
 still polls, the two leaders' tasks of a range restart each other. A superseded task whose successor runs on another node
 keeps reading until its first refused write, or for 15 s.
+
+## The effect on rebuild time
+
+bd6ce46 and d86af86 alternated on `latency` at 4 GB, with three runs of two failures each. Besides these fixes, d86af86 has the new planner
+and changes to GC and the gateway, so the gain is not theirs alone.
+
+| Projected s | bd6ce46 | d86af86 |
+|---|---|---|
+| Clay | 124 to 189, mean 150; one run was disturbed by the hypervisor | 118 to 149, mean 129 |
+| Reed-Solomon | 322 to 366, mean 351 | 319 to 340, mean 331 |
+| Write p99 with Reed-Solomon, ms | 7.4 to 11.0 | 9.0 to 11.5 |

@@ -122,7 +122,7 @@ that drift, so they show no effect of the first three configurations.
 |---|---|---|---|---|---|
 | 4, 4, TCP, no extra polls | 95, 101, 128 | 287, 264, 269 | 202, 178, 187 | 2.3, 3.0, 3.1 | 4.7, 5.7, 6.0 |
 | 4, 4, TCP | 105, 104, 105 | 335, 315, 281 | 190, 178, 216 | 2.4, 2.6, 3.0 | 4.5, 4.0, 6.0 |
-| 4, 3, unix: the new default | 109, 110, 126 | 326, 383, 374 | 148, 168, 172 | 2.5, 3.0, 2.8 | 4.1, 5.5, 4.2 |
+| 4, 3, unix | 109, 110, 126 | 326, 383, 374 | 148, 168, 172 | 2.5, 3.0, 2.8 | 4.1, 5.5, 4.2 |
 | 6, 3, unix | 118, 112, 98 | 276, 308, 318 | 155, 185, 164 | 2.5, 3.1, 3.0 | 4.1, 4.9, 5.2 |
 | 8, 3, TCP | 125, 127, 104 | 268, 228, 217 | 173, 161, 179 | 3.4, 2.9, 2.7 | 5.9, 5.0, 4.7 |
 | 8, 3, unix | 113, 116, 128 | 267, 248, 265 | 152, 148, 144 | 3.5, 3.4, 3.2 | 5.5, 5.4, 5.5 |
@@ -170,3 +170,30 @@ one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. Repair now wait
   buffers that can cross threads.
 - Volumes take turns among threads without regard to their load, so a skewed load saturates one thread first.
 - Multishot receive, zero-copy sends and larger paced pieces were not tried.
+
+## The side-by-side runs
+
+The table in [performance](../docs/performance.md#client-path) is the second of two runs, three hours apart on one VM. The first had older code,
+a busier host and better figures:
+
+| Medians | Vitastor, first / second | `baseline` | Strew | x Vitastor |
+|---|---|---|---|---|
+| 4 KiB writes, 1,000 IOPS | 7.9 / 6.7 | 67 / 42 | 95 / 63 | 12.1 / 9.4 |
+| 4 KiB reads, 1,000 IOPS | 123 / 98 | 225 / 130 | 277 / 201 | 2.3 / 2.1 |
+| Sequential writes, GB/s | 2.26 / 1.86 | 2.20 / 1.50 | 3.74 / 2.41 | 1.65 / 1.3 |
+| Sequential reads, GB/s | 4.32 / 3.49 | 2.75 / 2.88 | 7.11 / 4.83 | 1.65 / 1.4 |
+
+The first guess was a regression from the admission limits or GC's pacing. But the unchanged `baseline` and the load generator had slowed
+as much. bd6ce46 and d86af86 then ran alternately with `--disk-mib 768 --seconds 4`:
+
+| | bd6ce46 | d86af86 |
+|---|---|---|
+| 4 KiB writes, 1,000 IOPS | 68, 67, 69 | 69, 67, 74 |
+| 4 KiB reads, 1,000 IOPS | 207, 190, 194 | 223, 204, 214 |
+| Sequential writes, GB/s | 2.37, 2.32, 2.23 | 2.23, 2.22, 2.31 |
+| Sequential reads, GB/s | 5.15, 4.98, 4.91 | 4.72, 4.66, 5.14 |
+| Longest request while aging, ms | 146, 740, 327 | 116, 38, 40 |
+
+So the host explains the drop. Sequential requests may have lost about 5%, with overlapping ranges.
+
+The benchmarks use TCP to the nodes by default. Unix sockets give more small reads, but neither the peers nor a real cluster can use them.

@@ -22,21 +22,15 @@ so a concurrent write to the same block can hide one early acknowledgement. It s
 
 ## The recorded run
 
-103,792 of 103,793 new seeds pass at commit d86af86, which has the product code of 0.1.0. They ran as 36 pairs of shards on
-separate machines, and were added up with `--merge`. Pair N ran `--seed (6000000 + 5000 N) --time-limit 150` and
-`--seed (6001000 + 5000 N) --seed-count 4000 --time-limit 660`, so each ran a prefix of its seeds.
+100,860 new seeds all pass at commit 49005b6. They ran as 45 shards on separate machines, and were added up with `--merge`. Shard N
+ran `--seed (7000000 + 5000 N) --seed-count 5000 --time-limit 680`, so each ran a prefix of its seeds.
 [simulation-run.txt](simulation-run.txt) is the output, with every counter.
-
-The failure, seed 6127169, was the harness's. Its operator removed a drained disk 0.3 s after a fault had moved it, and exchanged the
-device at the old location. That destroyed a good disk and left the removed one as the only disk of its new machine, so 11 machines
-remained, as status said. The operator now waits for the new location, and the seed passes. The campaign was not repeated with
-that wait, which changes only seeds that both move and drain a disk.
 
 | Total | Value |
 |---|---|
 | Successful requests and faults | At least 1,000 and 5 in each seed, without the operator's changes |
-| Time | 83 simulated days in 64 CPU hours |
-| Declared rare paths | All 104 were reached. The rarest is `fragments.drop_superseded`, in 20 seeds. |
+| Time | 81 simulated days in 68 CPU hours |
+| Declared rare paths | All 104 were reached. The rarest is `fragments.drop_superseded`, in 16 seeds. |
 
 No seed reaches the counters of NBD, TLS and the real etcd client, which the simulator does not run, `volume.root_too_large`, or the
 four that the last section leaves to scripted tests.
@@ -53,8 +47,13 @@ The campaigns before it:
 | 377ae47 | 96,000 | 1 | A leader on a rolled-back etcd reused a disk ID |
 | 45a3256 | 113,286 | 1 | Such a leader hid the rollback of a disk |
 | 5c3fcf3 | 105,549 | 0 | |
+| d86af86 | 103,793 | 1 | The harness: its operator exchanged the wrong device |
 
-The last two bugs were already in a8dfa02, whose 100,000 seeds passed. So a clean run of this size does not rule out bugs that
+In that seed, 6127169, the operator removed a drained disk 0.3 s after a fault had moved it, and exchanged the device at the old
+location. That left 11 machines, as status said. The operator now waits 10 s for the new location, so no seed removes a drained disk
+during a move any more.
+
+The two bugs with a rolled-back etcd were already in a8dfa02, whose 100,000 seeds passed. So a clean run of this size does not rule out bugs that
 one seed in 100,000 finds.
 
 Two bugs escaped all of them (`bugs.md`): one that an exception in the checker permitted, and one that needs a partition that

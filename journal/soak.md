@@ -39,3 +39,12 @@ Besides the change to the cache, the test changed in three ways, with the same b
 
 The first replacement dropped the smaller controller's resident memory, so the failed run's samples would have passed it. A
 review noticed that, and the series is back.
+
+A second review replayed those samples without the time before the first term, and they then pass. So the warm-up probably hides a
+bounded growth like that of the caches.
+
+## Later runs
+
+The second run, at d86af86, ended after 29 minutes because its etcd was killed from outside ([bugs](bugs.md)). Until then the
+leader had 2.7 to 2.8 MiB allocated, against 6.9 to 8.1 MiB with the cache. The gateway's resident memory stepped from 221 to
+253 MiB, which is one segment of its heap, as it had in the first run. The test fails if that step comes in the second half.
