@@ -48,3 +48,15 @@ bounded growth like that of the caches.
 The second run, at d86af86, ended after 29 minutes because its etcd was killed from outside ([bugs](bugs.md)). Until then the
 leader had 2.7 to 2.8 MiB allocated, against 6.9 to 8.1 MiB with the cache. The gateway's resident memory stepped from 221 to
 253 MiB, which is one segment of its heap, as it had in the first run. The test fails if that step comes in the second half.
+
+The third run, at 49005b6, had only 35 minutes (43 cycles), and passed. No run of the full hour has passed yet.
+
+| Medians of each quarter, MiB | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Used space | 2,297 | 2,703 | 2,773 | 2,760 |
+| Resident: all 10 nodes | 603 | 788 | 781 | 847 |
+| Resident: the gateway | 189 | 253 | 253 | 253 |
+| Resident: the larger controller | 13.4 | 12.8 | 12.5 | 12.9 |
+| Resident: the smaller controller, at 2.1 MiB allocated | 5.9 | 8.2 | 9.7 | 10.6 |
+
+The last series still rises, probably towards that of the larger controller as leadership alternates.
