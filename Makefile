@@ -6,6 +6,9 @@ PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 : ($(JOBS) + 3) / 4 )))
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 SOURCE_DIRECTORIES := src tests bench
+TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
+LONGEST_TESTS := ChurnTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
+CHECK_BASE ?= HEAD
 PROFILE ?= small
 # About a minute on up to 10 cores.
 SEED_COUNT ?= $(shell echo $$(( $(JOBS) < 10 ? 30 * $(JOBS) : 300 )))
@@ -27,7 +30,7 @@ else ifeq ($(SUITE),reduced)
 TIDY_STRIDE := 8
 SANITIZED_TARGETS := simulation_test fuzzers
 SANITIZED_TEST_DIRECTORIES := tests/simulation tests/fuzz
-SANITIZED_TEST_OPTIONS := --exclude-regex 'ChurnTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])'
+SANITIZED_TEST_OPTIONS := --exclude-regex '$(LONGEST_TESTS)'
 CLUSTER_TEST_MARKS := not long and not slow
 else
 $(error SUITE must be full or reduced, not '$(SUITE)')
@@ -36,7 +39,7 @@ endif
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
-.PHONY: help build package demo lint format clean bench bench-catalog bench-index $(BENCHMARK_TARGETS)
+.PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-cluster test-long test-model model fuzz
 .PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs
 
@@ -57,19 +60,26 @@ demo: build ## Start a local cluster, fail a disk under load, show the rebuild, 
 
 test: lint test-model test-unit test-seeds test-sanitize test-cluster ## Run the linters and all tests except the long ones
 
+check: lint-quick ## Run the quick checks for one change: CHECK_BASE=HEAD~3 lints what changed since that commit
+	git diff --name-only --diff-filter=d $(CHECK_BASE) -- $(SOURCE_DIRECTORIES:%='%/*.cc') | $(TIDY)
+	$(CTEST) --test-dir build --exclude-regex '$(LONGEST_TESTS)'
+	build/bin/strew_simulate --seed-count $(JOBS) --jobs $(JOBS) --cpu-limit 600 --quiet
+	$(PYTEST) -m 'not long and not slow' tests/scripts $(patsubst %,tests/system/test_%.py,cli rebuild released_formats)
+
 test-dependencies:
 	scripts/install_dependencies.sh test
 	cmake --preset release
 	cmake --build build --parallel $(JOBS)
 
-lint: test-dependencies ## Run clang-format, flake8, mypy, shellcheck and clang-tidy, and check that type names are unique
+lint-quick: test-dependencies
 	find $(SOURCE_DIRECTORIES) -name '*.cc' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	$(PYTHON) scripts/check_unique_types.py $(SOURCE_DIRECTORIES)
-	shellcheck .ci/run scripts/*.sh tests/cluster/*.sh packaging/strew.bash packaging/debian/p*
-	find $(SOURCE_DIRECTORIES) -name '*.cc' | sort | awk '(NR + $(TIDY_OFFSET)) % $(TIDY_STRIDE) == 0' \
-		| xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
+	shellcheck .ci/run scripts/*.sh tests/system/*.sh packaging/strew.bash packaging/debian/p*
+
+lint: lint-quick ## Run clang-format, flake8, mypy, shellcheck and clang-tidy, and check that type names are unique
+	find $(SOURCE_DIRECTORIES) -name '*.cc' | sort | awk '(NR + $(TIDY_OFFSET)) % $(TIDY_STRIDE) == 0' | $(TIDY)
 
 format: ## Format the C++ sources in place
 	find $(SOURCE_DIRECTORIES) -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
@@ -115,20 +125,20 @@ fuzz: ## Run the fuzzers on the corpora in build-fuzz/corpus: make fuzz FUZZ_SEC
 		&& echo "NAME: $$(grep DONE NAME.log)" || { tail -n 60 NAME.log; exit 1; }'
 
 test-faults: test-dependencies ## Inject random faults into 6 clusters: STREW_FAULT_SEED=100 STREW_FAULT_CYCLES=20
-	$(PYTEST) -m long tests/cluster/test_random_faults.py $(PYTEST_OPTIONS)
+	$(PYTEST) -m long tests/system/test_random_faults.py $(PYTEST_OPTIONS)
 
 test-soak: test-dependencies ## Check that memory, descriptors and space stay flat under faults: STREW_SOAK_SECONDS=3600
-	$(PYTHON) -m pytest -m long --capture no tests/cluster/test_soak.py
+	$(PYTHON) -m pytest -m long --capture no tests/system/test_soak.py
 
 test-reed-solomon: test-dependencies ## Run the cluster fault tests with Reed-Solomon instead of the default code
 	STREW_TEST_SETTINGS=gateway.code=reed-solomon $(PYTEST) -m 'not long' $(PYTEST_OPTIONS) \
-		$(patsubst %,tests/cluster/test_%.py,crash control_outage disk_faults full_cluster gateway_failover machine_loss partitions rebuild)
+		$(patsubst %,tests/system/test_%.py,crash control_outage disk_faults full_cluster gateway_failover machine_loss partitions rebuild)
 
 test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=750
-	$(PYTHON) -m tests.independent.driver --seed $(SEED) --duration $(DURATION)
+	$(PYTHON) -m tests.system.independent.driver --seed $(SEED) --duration $(DURATION)
 
 test-acceptance: build ## Check every promise from outside, with snapshots, GC and rebalancing: SEED=1 DURATION=750
-	$(PYTHON) -m tests.acceptance.driver --seed $(SEED) --duration $(DURATION)
+	$(PYTHON) -m tests.system.acceptance.driver --seed $(SEED) --duration $(DURATION)
 
 $(BENCHMARK_TARGETS): bench-%: build
 	$(PYTHON) -m bench.$(subst -,_,$*) $(BENCH_OPTIONS)

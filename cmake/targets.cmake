@@ -1,7 +1,13 @@
-# Defines the static library strew_<name> from the .cc files of the current directory. Other arguments are dependencies.
+# Defines the static library strew_<name> from the .cc files below the current directory, except those of
+# subdirectories that have their own build file. Other arguments are dependencies.
 function(strew_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
+  list(REMOVE_ITEM sources main.cc)
+  file(GLOB build_files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(build_file ${build_files})
+    cmake_path(GET build_file PARENT_PATH directory)
+    list(FILTER sources EXCLUDE REGEX "^${directory}/")
+  endforeach()
   add_library(strew_${name} STATIC ${sources})
   target_include_directories(strew_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(strew_${name} PUBLIC ${ARGN})
@@ -16,11 +22,11 @@ function(strew_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 
-# Generates code for .proto files of the current directory into the library strew_<name>_messages.
+# Generates code for .proto files below the current directory into the library strew_<name>_messages.
 function(strew_add_messages name)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
-  file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
   list(TRANSFORM schemas PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE inputs)
   list(TRANSFORM schemas PREPEND ${output_directory}/ OUTPUT_VARIABLE outputs)
   list(TRANSFORM outputs REPLACE "\\.proto$" ".pb.cc" OUTPUT_VARIABLE sources)

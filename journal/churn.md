@@ -1,6 +1,6 @@
 # Churn and priority on real processes
 
-The simulator had shown what repair writes during churn, and in which order. `tests/cluster/test_churn.py` repeats that
+The simulator had shown what repair writes during churn, and in which order. `tests/system/test_churn.py` repeats that
 on `strew local`. Current figures are in [performance](../docs/performance.md).
 
 No command lists a disk's fragments, and the controller's counters would judge themselves. So the test parses the

@@ -63,4 +63,4 @@ controller did not match the volume's name, and the connections of a deleted vol
 | The NBD batcher and the volume each have a threshold of 512 KiB. | The NBD layer knows only `Session`, and a mismatch costs only speed. |
 | Four places subtract a space reserve from a disk's capacity. | Each is one line, with its own traffic class and margin. |
 | *Home*, *silent*, *witness*, *sweep* and *handoff* are metaphors. | They are defined terms of the documentation, and some are in stored field names. |
-| The unit tests of `gateway` are in `tests/unit/nbd`, and those of `controller` in two directories. | Each directory is a test program with its own fixture. Routing and takeover are tested in `tests/simulation`. |
+| The unit tests of `gateway` are in `tests/unit/gateway`, and those of `controller` in two directories. | Each directory is a test program with its own fixture. Routing and takeover are tested in `tests/simulation`. |

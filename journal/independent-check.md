@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the cluster tests were written by the authors of the code, and share its decoders and its assumptions.
-The check in `tests/independent/` was written from the requirements and the user docs, before reading any source or test.
+The check in `tests/system/independent/` was written from the requirements and the user docs, before reading any source or test.
 
 ## Options
 

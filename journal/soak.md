@@ -1,7 +1,7 @@
 # The soak
 
 The question was whether memory, descriptors and space stay flat for an hour under faults. Restarts hide leaks, so
-`tests/cluster/test_soak.py` never restarts 10 nodes, 2 controllers and a gateway, and samples those after each cycle of faults.
+`tests/system/test_soak.py` never restarts 10 nodes, 2 controllers and a gateway, and samples those after each cycle of faults.
 
 ## Growth of an idle controller
 

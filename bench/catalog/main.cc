@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
-#include "node/catalog.h"
+#include "node/catalog/catalog.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace strew {

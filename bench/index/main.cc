@@ -5,7 +5,7 @@
 
 #include "bench/index/memory_chunk_store.h"
 #include "runtime/linux/linux_runtime.h"
-#include "volume/volume_index.h"
+#include "volume/index/volume_index.h"
 
 namespace strew {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "volume/index_merge.h"
+#include "volume/index/index_merge.h"
 
 namespace strew {
 

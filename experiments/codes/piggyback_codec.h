@@ -5,7 +5,7 @@
 // partial reads it serves only those that involve no piggyback.
 #pragma once
 
-#include "chunk/chunk_codec.h"
+#include "chunk/codec/chunk_codec.h"
 
 namespace strew {
 

@@ -5,7 +5,7 @@
 #include <chrono>
 
 #include "placement/ring.h"
-#include "tests/unit/repair/repair_cluster.h"
+#include "tests/unit/controller/repair/repair_cluster.h"
 
 namespace strew {
 namespace {

@@ -1,6 +1,6 @@
 #include "chunk/chunk_client.h"
 
-#include "chunk/chunk_reader.h"
+#include "chunk/read/chunk_reader.h"
 
 namespace strew {
 

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "base/units.h"
 #include "erasure/geometry.h"
-#include "runtime/units.h"
 
 namespace strew {
 
@@ -18,7 +18,7 @@ struct ChunkClientSettings {
   Duration client_write_timeout = 10s;
   Duration background_timeout = 60s;
 
-  // The lower bounds of the two adaptive delays of chunk/hedge_policy.h.
+  // The lower bounds of the two adaptive delays of chunk/read/hedge_policy.h.
   Duration min_hedge_delay = 3ms;
   Duration min_stall_delay = 30ms;
   Duration min_background_stall_delay = 500ms;

@@ -1,9 +1,9 @@
 // What the read and write paths of one ChunkClient share.
 #pragma once
 
-#include "chunk/chunk_deleter.h"
 #include "chunk/damage_reporter.h"
 #include "chunk/disk_monitor.h"
+#include "chunk/write/chunk_deleter.h"
 
 namespace strew {
 

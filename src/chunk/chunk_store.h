@@ -3,9 +3,9 @@
 
 #include <functional>
 
+#include "base/buffer.h"
 #include "protocol/chunk.h"
 #include "protocol/common.pb.h"
-#include "runtime/buffer.h"
 #include "runtime/task.h"
 
 namespace strew {

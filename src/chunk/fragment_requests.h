@@ -4,7 +4,7 @@
 #include <span>
 #include <type_traits>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "placement/range.h"
 #include "protocol/node.pb.h"
 #include "runtime/task.h"

@@ -7,7 +7,7 @@
 #include <span>
 #include <thread>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -4,8 +4,8 @@
 
 #include <array>
 
+#include "base/units.h"
 #include "runtime/linux/file_descriptor.h"
-#include "runtime/units.h"
 
 namespace strew {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace strew {
 

@@ -5,7 +5,7 @@
 #include "cli/access_commands.h"
 #include "cli/init_command.h"
 #include "cli/key_file.h"
-#include "cli/local_commands.h"
+#include "cli/local/local_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"

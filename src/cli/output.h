@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/result.h"
-#include "runtime/units.h"
+#include "base/result.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "runtime/result.h"
-#include "runtime/units.h"
+#include "base/result.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -4,6 +4,7 @@
 #include <climits>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 #include "cli/api_server.h"
@@ -14,7 +15,6 @@
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
 #include "runtime/linux/process_setup.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "chunk/verifier.h"
+#include "chunk/read/verifier.h"
 #include "cli/api_client.h"
 #include "cli/quantities.h"
 #include "runtime/linux/linux_runtime.h"

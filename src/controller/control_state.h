@@ -1,10 +1,10 @@
 // The components of one leadership term, each after those that it uses.
 #pragma once
 
-#include "controller/credential_catalog.h"
-#include "controller/journal_table.h"
-#include "controller/placement_service.h"
-#include "controller/snapshot_catalog.h"
+#include "controller/journals/journal_table.h"
+#include "controller/repair/placement_service.h"
+#include "controller/volumes/credential_catalog.h"
+#include "controller/volumes/snapshot_catalog.h"
 
 namespace strew {
 

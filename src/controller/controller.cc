@@ -1,9 +1,9 @@
 #include "controller/controller.h"
 
-#include "controller/election.h"
+#include "base/scope_exit.h"
 #include "controller/leader_term.h"
+#include "controller/store/election.h"
 #include "rpc/server.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

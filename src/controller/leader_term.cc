@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "controller/api.h"
+#include "controller/http/api.h"
 #include "controller/text.h"
 
 namespace strew {

@@ -7,9 +7,9 @@
 #include <optional>
 #include <set>
 
+#include "base/scope_exit.h"
 #include "controller/control_state.h"
 #include "protocol/methods.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 

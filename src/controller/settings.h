@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "controller/placement_settings.h"
+#include "base/units.h"
+#include "controller/repair/placement_settings.h"
 #include "rpc/message.h"
-#include "runtime/units.h"
 
 namespace strew {
 

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 
 namespace strew {
 

@@ -10,9 +10,9 @@
 #include <optional>
 #include <ranges>
 
+#include "base/buffer.h"
 #include "erasure/matrix_kernel.h"
 #include "erasure/reed_solomon.h"
-#include "runtime/buffer.h"
 
 namespace strew {
 namespace {

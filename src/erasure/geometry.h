@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -8,8 +8,8 @@
 #include <limits>
 #include <vector>
 
+#include "base/result.h"
 #include "erasure/matrix_kernel.h"
-#include "runtime/result.h"
 
 namespace strew {
 namespace {

@@ -1,9 +1,9 @@
 #include "gateway/gateway.h"
 
 #include "chunk/chunk_client.h"
-#include "gateway/forwarding_service.h"
+#include "gateway/routing/forwarding_service.h"
+#include "gateway/routing/volume_router.h"
 #include "gateway/volume_access.h"
-#include "gateway/volume_router.h"
 
 namespace strew {
 namespace {

@@ -4,8 +4,8 @@
 // request. The buckets start empty, so a change of owner or of limits grants no burst.
 #pragma once
 
+#include "base/units.h"
 #include "protocol/controller.pb.h"
-#include "runtime/units.h"
 
 namespace strew {
 

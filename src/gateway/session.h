@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 #include "runtime/sync.h"
 #include "volume/allocation_extent.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "chunk/chunk_client_settings.h"
-#include "gateway/nbd_server.h"
+#include "gateway/nbd/nbd_server.h"
 #include "rpc/message.h"
 #include "volume/settings.h"
 

@@ -9,8 +9,8 @@
 #include <optional>
 #include <string>
 
-#include "node/fragment_store.h"
-#include "node/lane_store.h"
+#include "node/fragments/fragment_store.h"
+#include "node/lanes/lane_store.h"
 
 namespace strew {
 

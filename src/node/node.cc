@@ -3,7 +3,7 @@
 #include "node/disk_service.h"
 #include "node/disk_set.h"
 #include "node/heartbeat_sender.h"
-#include "node/repair_worker.h"
+#include "node/repair/repair_worker.h"
 #include "node/sweeper.h"
 
 namespace strew {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "node/disk_settings.h"
-#include "node/repair_settings.h"
+#include "node/disk/disk_settings.h"
+#include "node/repair/repair_settings.h"
 #include "rpc/message.h"
 #include "rpc/settings.h"
 

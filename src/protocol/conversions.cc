@@ -1,6 +1,6 @@
 #include "protocol/conversions.h"
 
-#include "rpc/priority.h"
+#include "scheduling/priority.h"
 
 namespace strew {
 

@@ -1,10 +1,10 @@
 // Conversions between domain types and their protobuf form. Decoding validates.
 #pragma once
 
+#include "base/result.h"
 #include "placement/range.h"
 #include "protocol/chunk.h"
 #include "protocol/common.pb.h"
-#include "runtime/result.h"
 
 namespace strew {
 

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/units.h"
 #include "protocol/common.pb.h"
-#include "runtime/units.h"
 
 namespace strew {
 

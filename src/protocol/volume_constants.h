@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

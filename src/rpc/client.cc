@@ -6,9 +6,9 @@
 #include <array>
 #include <optional>
 
+#include "base/scope_exit.h"
 #include "rpc/frame_stream.h"
 #include "rpc/handshake.h"
-#include "runtime/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

@@ -3,10 +3,10 @@
 
 #include <cstdint>
 
-#include "rpc/priority.h"
-#include "runtime/buffer.h"
-#include "runtime/result.h"
-#include "runtime/units.h"
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "scheduling/priority.h"
 
 namespace strew {
 

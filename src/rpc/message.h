@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 #include "runtime/tls/credentials.h"
 
 namespace strew {

@@ -15,9 +15,9 @@
 #include <optional>
 
 #include "rpc/frame.h"
-#include "rpc/link_scheduler.h"
 #include "runtime/stream.h"
 #include "runtime/task_scope.h"
+#include "scheduling/link_scheduler.h"
 
 namespace strew {
 

@@ -1,7 +1,7 @@
 #include "rpc/server.h"
 
+#include "base/scope_exit.h"
 #include "rpc/handshake.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

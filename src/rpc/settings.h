@@ -4,8 +4,8 @@
 #include <cstddef>
 #include <memory>
 
-#include "rpc/link_scheduler.h"
-#include "runtime/units.h"
+#include "base/units.h"
+#include "scheduling/link_scheduler.h"
 
 namespace strew {
 

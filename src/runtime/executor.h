@@ -9,7 +9,7 @@
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -4,16 +4,15 @@
 // kernel is done with them, and a cancelled write may still take effect.
 #pragma once
 
-#include <spdlog/logger.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
-#include "runtime/buffer.h"
-#include "runtime/result.h"
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/logger.h"
 #include "runtime/task.h"
 
 namespace strew {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/result.h"
+#include "base/result.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 

@@ -1,2 +1,1 @@
-strew_add_messages(volume strew_protocol_messages)
-strew_add_library(volume strew_volume_messages strew_chunk)
+strew_add_library(volume strew_journal)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
 #include "volume/volume.h"
 
 namespace strew {

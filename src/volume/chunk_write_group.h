@@ -9,9 +9,9 @@
 #include <memory>
 #include <vector>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
+#include "journal/block_set.h"
 #include "runtime/sync.h"
-#include "volume/block_set.h"
 
 namespace strew {
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "volume/extent.h"
+#include "journal/extent.h"
 
 namespace strew {
 

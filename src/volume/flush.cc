@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
 
 namespace strew {
 namespace {

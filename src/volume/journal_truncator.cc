@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "volume/checkpoint.h"
 #include "volume/flush.h"
+#include "volume/index/checkpoint.h"
 
 namespace strew {
 namespace {

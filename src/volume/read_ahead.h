@@ -7,9 +7,9 @@
 #include <map>
 #include <memory>
 
+#include "journal/cluster_services.h"
+#include "journal/extent.h"
 #include "runtime/task_scope.h"
-#include "volume/cluster_services.h"
-#include "volume/extent.h"
 
 namespace strew {
 

@@ -8,11 +8,12 @@
 #include <map>
 #include <memory>
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
+#include "journal/journal.h"
 #include "volume/chunk_write_group.h"
-#include "volume/journal.h"
 #include "volume/read_ahead.h"
-#include "volume/shared_chunks.h"
+#include "volume/settings.h"
+#include "volume/snapshot/shared_chunks.h"
 #include "volume/volume_state.h"
 #include "volume/write_pacer.h"
 

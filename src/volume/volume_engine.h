@@ -1,11 +1,11 @@
 // One journal, the volumes that are attached to it, and their background work.
 #pragma once
 
-#include "volume/garbage_collector.h"
-#include "volume/index_maintainer.h"
+#include "volume/gc/garbage_collector.h"
+#include "volume/gc/sweep_publisher.h"
+#include "volume/index/index_maintainer.h"
 #include "volume/journal_truncator.h"
-#include "volume/snapshot_maintainer.h"
-#include "volume/sweep_publisher.h"
+#include "volume/snapshot/snapshot_maintainer.h"
 
 namespace strew {
 

@@ -11,9 +11,9 @@
 #include <memory>
 #include <variant>
 
-#include "volume/record.h"
-#include "volume/volume_index.h"
-#include "volume/volume_root.h"
+#include "journal/record.h"
+#include "volume/index/volume_index.h"
+#include "volume/index/volume_root.h"
 
 namespace strew {
 

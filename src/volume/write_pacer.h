@@ -7,7 +7,7 @@
 
 #include <cstdint>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

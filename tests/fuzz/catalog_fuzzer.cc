@@ -1,6 +1,6 @@
 // The catalog's records without a device, which is far faster than disk_fuzzer. Each section is one commit's payload. A
 // state that loads must survive a checkpoint unchanged.
-#include "node/catalog_state.h"
+#include "node/catalog/catalog_state.h"
 #include "tests/fuzz/catalog_seed.h"
 
 namespace strew {

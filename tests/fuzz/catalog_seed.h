@@ -1,8 +1,8 @@
 // A valid catalog with every type of record, for the smallest disk.
 #pragma once
 
-#include "node/catalog_record.h"
-#include "node/superblock.h"
+#include "node/catalog/catalog_record.h"
+#include "node/disk/superblock.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace strew {

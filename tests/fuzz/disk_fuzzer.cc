@@ -1,7 +1,7 @@
 // Opens a disk image that the input describes: the superblock, the catalog's regions and a lane segment, each with
 // valid checksums, and then raw damage. A disk that opens is read, written and opened again.
-#include "node/commit_format.h"
 #include "node/disk.h"
+#include "node/disk/commit_format.h"
 #include "protocol/conversions.h"
 #include "runtime/simulator/simulator.h"
 #include "tests/fuzz/catalog_seed.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 
 namespace strew {
 

@@ -3,7 +3,7 @@
 #include "protocol/conversions.h"
 #include "runtime/simulator/simulator.h"
 #include "tests/fuzz/fuzz_target.h"
-#include "volume/volume_index.h"
+#include "volume/index/volume_index.h"
 
 namespace strew {
 namespace {

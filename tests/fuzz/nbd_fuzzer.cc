@@ -1,10 +1,10 @@
 // An NBD connection from its first byte. The session aborts on a request outside the volume, and the server must
 // release the connection and the session once the client has gone. The first section's kind selects the volume's error.
-#include "gateway/nbd_protocol.h"
-#include "gateway/nbd_server.h"
+#include "gateway/nbd/nbd_protocol.h"
+#include "gateway/nbd/nbd_server.h"
 #include "runtime/simulator/simulator.h"
 #include "tests/fuzz/scripted_peer.h"
-#include "tests/unit/nbd/memory_session.h"
+#include "tests/unit/gateway/memory_session.h"
 
 namespace strew {
 namespace {

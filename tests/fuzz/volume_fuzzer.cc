@@ -3,9 +3,9 @@
 #include <boost/endian/conversion.hpp>
 
 #include "erasure/checksum.h"
+#include "journal/batch_format.h"
 #include "protocol/conversions.h"
 #include "tests/fuzz/fuzz_target.h"
-#include "volume/batch_format.h"
 #include "volume/volume_state.h"
 
 namespace strew {

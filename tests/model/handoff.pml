@@ -96,7 +96,7 @@ inline move_volume(to_journal, new_root) {
 #endif
 #define SOURCE gateway[SELF.adoption_source[epoch]]
 
-/* What concerns one version of the record: gateway/journal_owner.cc and JournalTable::move_volumes. */
+/* What concerns one version of the record: gateway/ownership/journal_owner.cc and JournalTable::move_volumes. */
 proctype run_epoch(byte index; byte epoch) {
   do
   :: d_step { epoch <= current_epoch && record[epoch].journal == NONE -> SELF.has_sent_attach[epoch] = true }
@@ -121,7 +121,7 @@ proctype run_epoch(byte index; byte epoch) {
 
 #define OTHER gateway[other]
 
-/* The takeover of the other gateway's journal: controller/journal_table.cc and JournalOwner::recover_volume. */
+/* The takeover of the other gateway's journal: controller/journals/journal_table.cc and JournalOwner::recover_volume. */
 proctype run_takeover(byte index; byte other) {
   do
   :: d_step {
@@ -154,7 +154,7 @@ proctype run_takeover(byte index; byte other) {
   od
 }
 
-/* gateway/volume_moves.cc */
+/* gateway/ownership/volume_moves.cc */
 proctype run_gateway(byte index) {
   do
   :: d_step { SELF.phase == SERVING && acknowledged_count < MAX_WRITE_COUNT -> SELF.has_pending_write = true }

@@ -153,7 +153,7 @@ inline finish_step() {
 c_decl { static int compare_columns(const void* left, const void* right); }
 c_code { static int compare_columns(const void* left, const void* right) { return memcmp(left, right, sizeof(now.column[0])); } }
 
-/* The decision: volume/recovery_decision.cc */
+/* The decision: journal/recovery/recovery_decision.cc */
 
 inline check_fenced() {
   result = true;
@@ -189,7 +189,7 @@ inline check_never_acknowledged(quorum) {
   } \
   COUNT_MEMBERS(HAS(slice_indexes, each_index))
 
-/* volume/spare_slices.cc: whether the batch is known to survive the loss of any member. */
+/* journal/recovery/spare_slices.cc: whether the batch is known to survive the loss of any member. */
 inline check_durable() {
   is_durable = true;
   FOR(lost_index, MEMBER_COUNT) {
@@ -379,7 +379,7 @@ inline record_decision() {
   fi
 }
 
-/* The owner: volume/journal.cc and volume/lane_set.cc */
+/* The owner: journal/journal.cc and journal/lane_set.cc */
 
 inline seal_batch(blocks) {
   header_commit[sealed_count] = first_unacknowledged;
@@ -467,7 +467,7 @@ proctype run_lane(byte lane) {
   od
 }
 
-/* A disk: node/lane_store.cc, and its answer as read by volume/journal_recovery.cc */
+/* A disk: node/lanes/lane_store.cc, and its answer as read by journal/recovery/journal_recovery.cc */
 
 #define SELF MEMBER(lane, index)
 #define CAN_FAIL (fault_count < MAX_FAULT_COUNT && SELF.condition == INTACT && lane < created_lane_count)
@@ -579,7 +579,7 @@ proctype run_spare(byte lane; byte index; byte spare_index) {
 }
 #endif
 
-/* The controller and the recoverers: controller/journal_table.cc and gateway/journal_owner.cc */
+/* The controller and the recoverers: controller/journals/journal_table.cc and gateway/ownership/journal_owner.cc */
 
 inline clear_evidence() {
   FOR(each_lane, LANE_COUNT) {

@@ -72,7 +72,7 @@ inline start_task() {
 #define EACH_HOME column[each_index].home[each_home]
 #define IS_SOURCE(home) (home.listing == LISTED_HOLDING && home.holds_fragment)
 
-/* Sets any_count and all_count as has_fence_quorum of node/repair_inventory.cc does, and the other summaries. */
+/* Sets any_count and all_count as has_fence_quorum of node/repair/repair_inventory.cc does, and the other summaries. */
 inline summarize_listings() {
   any_count = 0;
   all_count = 0;
@@ -102,7 +102,7 @@ inline summarize_listings() {
 #define SELF column[index].home[position]
 #define IS_IN_RANGE (position >= column[index].first_home && position <= column[index].last_home)
 
-/* A disk: node/fragment_store.cc */
+/* A disk: node/fragments/fragment_store.cc */
 proctype run_home(byte index; byte position) {
   do
   :: d_step {  /* The writer's request may arrive at any time, also after the disk has left the range. */
@@ -141,7 +141,7 @@ proctype run_index(byte index) {
        start_task();
        finish_step()
      }
-  :: d_step {  /* node/repair_chunk.cc copies or decodes the fragment. */
+  :: d_step {  /* node/repair/repair_chunk.cc copies or decodes the fragment. */
        has_listing_ended && IS_MOVING && !column[index].is_complete && LAYOUT_MEMBER(index).listing != UNREACHED ->
        summarize_listings();
        has_source = false;
@@ -150,7 +150,7 @@ proctype run_index(byte index) {
        }
        is_unrecoverable = is_unrecoverable || (is_listed && source_count < DATA_COUNT);
        LAYOUT_MEMBER(index).holds_fragment = LAYOUT_MEMBER(index).holds_fragment || has_source || source_count >= DATA_COUNT;
-       /* A later rollback of the new home is a fault, which controller/repair_scanner.cc reports. */
+       /* A later rollback of the new home is a fault, which controller/repair/repair_scanner.cc reports. */
        LAYOUT_MEMBER(index).listing = (has_source || source_count >= DATA_COUNT -> LISTED_HOLDING : LAYOUT_MEMBER(index).listing);
        column[index].is_complete = true;
        finish_step()

@@ -118,7 +118,7 @@ def test_weakened_rule_has_counterexample(configuration, macros, violation, tmp_
 @pytest.mark.parametrize("header, constant, macro", [
     ("erasure/geometry.h", "kDataFragmentCount", "DATA_COUNT"),
     ("erasure/geometry.h", "kWriteQuorum", "WRITE_QUORUM"),
-    ("volume/lane_set.h", "kLeaseQuorum", "LEASE_QUORUM"),
+    ("journal/lane_set.h", "kLeaseQuorum", "LEASE_QUORUM"),
     ("protocol/volume_constants.h", "kFenceQuorum", "FENCE_QUORUM"),
 ])
 def test_full_size_quorum_equals_source_constant(header, constant, macro):

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace strew {
 

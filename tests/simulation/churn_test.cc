@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
 

@@ -4,9 +4,9 @@
 #include <boost/endian/conversion.hpp>
 
 #include "erasure/checksum.h"
+#include "journal/format.pb.h"
+#include "journal/lane_set.h"
 #include "tests/simulation/session_fixture.h"
-#include "volume/format.pb.h"
-#include "volume/lane_set.h"
 
 namespace strew {
 namespace {

@@ -6,8 +6,8 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "base/scope_exit.h"
 #include "runtime/linux/http_client.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -7,8 +7,8 @@
 #include <system_error>
 #include <utility>
 
-#include "runtime/result.h"
-#include "runtime/units.h"
+#include "base/result.h"
+#include "base/units.h"
 
 namespace strew {
 

@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
 
 namespace strew {
 namespace {

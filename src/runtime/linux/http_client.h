@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "runtime/result.h"
+#include "base/result.h"
+#include "base/units.h"
 #include "runtime/tls/credentials.h"
-#include "runtime/units.h"
 
 namespace strew {
 

@@ -12,7 +12,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 #include "runtime/sync.h"
 
 namespace strew {

@@ -7,8 +7,8 @@
 #include <array>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "runtime/linux/file_descriptor.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "runtime/units.h"
+#include "base/units.h"
 
 namespace strew {
 

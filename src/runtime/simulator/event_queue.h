@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/buffer.h"
-#include "runtime/units.h"
+#include "base/buffer.h"
+#include "base/units.h"
 
 namespace strew {
 

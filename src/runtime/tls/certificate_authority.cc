@@ -6,7 +6,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 #include "runtime/tls/openssl_support.h"
 
 namespace strew {

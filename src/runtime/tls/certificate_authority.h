@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/result.h"
+#include "base/result.h"
 #include "runtime/tls/credentials.h"
 
 namespace strew {

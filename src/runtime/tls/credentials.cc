@@ -2,7 +2,7 @@
 
 #include <openssl/hmac.h>
 
-#include "runtime/buffer.h"
+#include "base/buffer.h"
 
 namespace strew {
 

@@ -8,7 +8,7 @@
 
 #include <memory>
 
-#include "runtime/result.h"
+#include "base/result.h"
 #include "runtime/tls/credentials.h"
 
 namespace strew {

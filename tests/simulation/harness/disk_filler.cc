@@ -1,6 +1,6 @@
 #include "tests/simulation/harness/disk_filler.h"
 
-#include "chunk/chunk_codec.h"
+#include "chunk/codec/chunk_codec.h"
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
 

@@ -16,11 +16,11 @@
 #include <tuple>
 #include <vector>
 
+#include "journal/batch_format.h"
 #include "rpc/frame.h"
 #include "runtime/simulator/disk.h"
 #include "runtime/simulator/network.h"
 #include "tests/simulation/harness/history.h"
-#include "volume/batch_format.h"
 
 namespace strew {
 

@@ -9,8 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/buffer.h"
 #include "placement/ids.h"
-#include "runtime/buffer.h"
 #include "tests/simulation/harness/linearizability.h"
 
 namespace strew {

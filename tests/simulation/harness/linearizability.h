@@ -9,8 +9,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "runtime/result.h"
-#include "runtime/units.h"
+#include "base/result.h"
+#include "base/units.h"
 
 namespace strew {
 

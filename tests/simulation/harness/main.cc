@@ -11,8 +11,8 @@
 #include <cstdio>
 #include <fstream>
 
+#include "base/units.h"
 #include "cli/allocator.h"
-#include "runtime/units.h"
 #include "tests/simulation/harness/campaign_summary.h"
 
 namespace strew {

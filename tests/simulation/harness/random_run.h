@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace strew {
 

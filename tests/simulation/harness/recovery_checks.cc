@@ -4,8 +4,8 @@
 
 #include <bit>
 
-#include "chunk/fragment_format.h"
-#include "chunk/verifier.h"
+#include "chunk/codec/fragment_format.h"
+#include "chunk/read/verifier.h"
 #include "protocol/conversions.h"
 
 namespace strew {

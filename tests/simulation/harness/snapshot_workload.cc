@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/scope_exit.h"
 #include "protocol/methods.h"
-#include "runtime/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "chunk/chunk_codec.h"
-#include "chunk/fetched_blocks.h"
+#include "chunk/codec/chunk_codec.h"
+#include "chunk/read/fetched_blocks.h"
 #include "erasure/checksum.h"
 #include "tests/unit/chunk/fake_cluster.h"
 

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <random>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "protocol/conversions.h"
 
 namespace strew {

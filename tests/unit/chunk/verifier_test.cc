@@ -1,8 +1,8 @@
-#include "chunk/verifier.h"
+#include "chunk/read/verifier.h"
 
 #include <gmock/gmock.h>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "tests/unit/chunk/fake_cluster.h"
 
 namespace strew {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "protocol/space_reserve.h"
 #include "tests/unit/chunk/fake_cluster.h"
 

@@ -5,7 +5,7 @@
 #include "cli/key_file.h"
 #include "protocol/methods.h"
 #include "rpc/server.h"
-#include "tests/unit/linux/linux_fixture.h"
+#include "tests/unit/runtime/linux/linux_fixture.h"
 
 namespace strew {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/access_commands.h"
 #include "cli/key_file.h"
 #include "cli/quantities.h"
-#include "tests/unit/linux/linux_fixture.h"
+#include "tests/unit/runtime/linux/linux_fixture.h"
 
 namespace strew {
 namespace {

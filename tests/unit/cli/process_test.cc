@@ -1,6 +1,6 @@
-#include "cli/process.h"
+#include "cli/local/process.h"
 
-#include "tests/unit/linux/linux_fixture.h"
+#include "tests/unit/runtime/linux/linux_fixture.h"
 
 namespace strew {
 namespace {

@@ -1,4 +1,4 @@
-#include "controller/client_table.h"
+#include "controller/journals/client_table.h"
 
 #include <gtest/gtest.h>
 

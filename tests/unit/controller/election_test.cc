@@ -1,4 +1,4 @@
-#include "controller/leader_store.h"
+#include "controller/store/leader_store.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,4 +1,4 @@
-#include "controller/snapshot_catalog.h"
+#include "controller/volumes/snapshot_catalog.h"
 
 #include "tests/unit/controller/test_cluster.h"
 

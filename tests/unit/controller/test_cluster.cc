@@ -1,6 +1,6 @@
 #include "tests/unit/controller/test_cluster.h"
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
 
 namespace strew {
 namespace {

@@ -1,4 +1,4 @@
-#include "controller/volume_catalog.h"
+#include "controller/volumes/volume_catalog.h"
 
 #include "tests/unit/controller/test_cluster.h"
 

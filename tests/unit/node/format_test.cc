@@ -1,8 +1,8 @@
 // The on-disk parsers and the in-memory structures, without a device.
 
-#include "node/catalog_state.h"
-#include "node/commit_format.h"
-#include "node/extent_allocator.h"
+#include "node/catalog/catalog_state.h"
+#include "node/catalog/extent_allocator.h"
+#include "node/disk/commit_format.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {

@@ -7,10 +7,10 @@
 #include <map>
 #include <random>
 
-#include "chunk/fragment_format.h"
+#include "chunk/codec/fragment_format.h"
 #include "chunk/fragment_requests.h"
+#include "node/disk/superblock.h"
 #include "node/node.h"
-#include "node/superblock.h"
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"

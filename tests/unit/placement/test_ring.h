@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/units.h"
 #include "placement/ring.h"
-#include "runtime/units.h"
 
 namespace strew {
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "runtime/scope_exit.h"
+#include "base/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

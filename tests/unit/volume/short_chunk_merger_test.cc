@@ -1,8 +1,8 @@
-#include "volume/short_chunk_merger.h"
+#include "volume/gc/short_chunk_merger.h"
 
 #include <gtest/gtest.h>
 
-#include "chunk/chunk_codec.h"
+#include "chunk/codec/chunk_codec.h"
 
 namespace strew {
 namespace {

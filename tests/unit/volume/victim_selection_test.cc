@@ -1,4 +1,4 @@
-#include "volume/victim_selection.h"
+#include "volume/gc/victim_selection.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "volume/volume_index.h"
+#include "volume/index/volume_index.h"
 
 #include <gtest/gtest.h>
 

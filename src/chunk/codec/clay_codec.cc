@@ -1,0 +1,207 @@
+// A fragment is cut into sections of 128, 64, 32 and 16 blocks, so that no chunk needs more padding than with
+// Reed-Solomon. The remaining blocks, fewer than 16, are Reed-Solomon stripes.
+#include "chunk/codec/clay_codec.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "erasure/clay.h"
+#include "erasure/reed_solomon.h"
+
+namespace strew {
+namespace {
+
+using BlockMasks = std::array<BlockMask, kFragmentCount>;
+// The stored blocks by fragment index and block index. Null for those that are neither read nor computed.
+using BlockPointers = std::array<std::array<uint8_t*, kMaxFragmentBlocks>, kFragmentCount>;
+
+// The position of one codeword, which is the same in every fragment. The two codewords of a section of 128 blocks
+// alternate, so that a repair reads both in one run.
+struct Codeword {
+  uint32_t first_block;
+  uint32_t block_stride;
+  uint32_t block_count;
+
+  size_t get_symbol_bytes() const { return block_count * kBlockBytes / kClayLayerCount; }
+  size_t get_block(size_t layer) const { return first_block + layer * block_count / kClayLayerCount * block_stride; }
+
+  LayerSet find_layers(const BlockMask& blocks) const {
+    LayerSet layers;
+    for (size_t layer = 0; layer < kClayLayerCount; ++layer) layers[layer] = blocks[get_block(layer)];
+    return layers;
+  }
+
+  BlockMask find_blocks(LayerSet layers) const {
+    BlockMask blocks;
+    for (uint64_t rest = layers.to_ullong(); rest != 0; rest &= rest - 1) blocks.set(get_block(std::countr_zero(rest)));
+    return blocks;
+  }
+};
+
+absl::InlinedVector<Codeword, 3> list_codewords(const Chunk& chunk) {
+  const uint32_t fragment_blocks = chunk.get_fragment_blocks();
+  static_assert(kMaxFragmentBlocks == 2 * kClayLayerCount);
+  if (fragment_blocks == kMaxFragmentBlocks) return {{0, 2, kClayLayerCount}, {1, 2, kClayLayerCount}};
+  absl::InlinedVector<Codeword, 3> codewords;
+  for (uint32_t first_block = 0; fragment_blocks - first_block >= kMinClayFragmentBlocks;) {
+    codewords.push_back({first_block, 1, std::bit_floor(fragment_blocks - first_block)});
+    first_block += codewords.back().block_count;
+  }
+  return codewords;
+}
+
+// Returns the part of run that no codeword covers. It may be empty.
+BlockRun find_remainder(const Chunk& chunk, BlockRun run) {
+  const uint32_t end_block = run.first_block + run.block_count;
+  const uint32_t codeword_blocks = chunk.get_fragment_blocks() / kMinClayFragmentBlocks * kMinClayFragmentBlocks;
+  const uint32_t first_block = std::clamp(codeword_blocks, run.first_block, end_block);
+  return {first_block, end_block - first_block};
+}
+
+void set_block_pointers(std::span<uint8_t*> pointers, std::span<const BlockRun> runs, const Buffer& stored) {
+  size_t offset = 0;
+  for (const BlockRun& run : runs) {
+    for (uint32_t block = 0; block < run.block_count; ++block, offset += kStoredBlockBytes) {
+      pointers[run.first_block + block] = stored.data() + offset;
+    }
+  }
+  STREW_CHECK(offset == stored.size());
+}
+
+void run_schedule(const ClaySchedule& schedule, const Codeword& codeword, const BlockPointers& blocks) {
+  const size_t symbol_bytes = codeword.get_symbol_bytes();
+  SymbolPointers symbols{};
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    for (size_t layer = 0; layer < kClayLayerCount; ++layer) {
+      uint8_t* block = blocks[index][codeword.get_block(layer)];
+      if (block != nullptr) symbols[index][layer] = block + layer * symbol_bytes % kBlockBytes;
+    }
+  }
+  schedule.run(symbols, symbol_bytes);
+}
+
+void decode_remainder(BlockRun remainder, const BlockPointers& blocks, FragmentSet sources, FragmentSet targets) {
+  if (remainder.block_count == 0) return;
+  StripePointers stripe{};
+  for (size_t index = 0; index < kFragmentCount; ++index) stripe[index] = blocks[index][remainder.first_block];
+  decode_reed_solomon(stripe, remainder.block_count * kStoredBlockBytes, sources, targets);
+}
+
+// Prefers two whole groups to the order of the candidates: the repair of the third group reads them anyway.
+FragmentSet choose_base_sources(std::span<const uint8_t> candidates, FragmentSet readable) {
+  for (size_t index = 0; index < kFragmentCount; index += kClayGroupSize) {
+    if ((readable | get_clay_group(index)).all()) return ~get_clay_group(index);
+  }
+  FragmentSet sources;
+  for (const uint8_t index : candidates) {
+    if (readable[index] && sources.count() < kDataFragmentCount) sources.set(index);
+  }
+  return sources;
+}
+
+// Uses all readable fragments if that reads less than the whole codeword of 8 of them.
+ClaySchedule make_schedule(const DecodePlan& plan, const Codeword& codeword, LayerSet layers) {
+  ClaySchedule schedule(plan.readable, plan.targets, layers);
+  size_t block_count = 0;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    block_count += codeword.find_blocks(schedule.get_source_layers(index)).count();
+  }
+  if (block_count < kDataFragmentCount * codeword.block_count || plan.readable == plan.base_sources) return schedule;
+  return {plan.base_sources, plan.targets, layers};
+}
+
+void visit_schedules(const DecodePlan& plan, auto visit) {
+  const BlockMask target_blocks = to_block_mask({&plan.target_run, 1});
+  for (const Codeword& codeword : list_codewords(plan.chunk)) {
+    const LayerSet layers = codeword.find_layers(target_blocks);
+    if (layers.any()) visit(make_schedule(plan, codeword, layers), codeword);
+  }
+}
+
+class ClayCodec final : public ChunkCodec {
+ public:
+  StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data) const override {
+    const std::vector<const uint8_t*> data_blocks = list_blocks(data);
+    STREW_CHECK(data_blocks.size() == chunk.block_count);
+    const BlockRun whole = get_whole_fragment_run(chunk);
+    StoredFragments fragments;
+    BlockPointers blocks{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      fragments[index] = Buffer::allocate(get_stored_fragment_bytes(chunk));
+      set_block_pointers(blocks[index], {&whole, 1}, fragments[index]);
+      if (!kDataFragments[index]) continue;
+      copy_blocks(data_blocks, index * whole.block_count, whole.block_count, fragments[index].data());
+      write_block_checksums(chunk.id, index, 0, fragments[index].span());
+    }
+    for (const Codeword& codeword : list_codewords(chunk)) run_schedule(ClaySchedule::get_encoder(), codeword, blocks);
+    decode_remainder(find_remainder(chunk, whole), blocks, kDataFragments, ~kDataFragments);
+    for (size_t index = kDataFragmentCount; index < kFragmentCount; ++index) {
+      write_block_checksums(chunk.id, index, 0, fragments[index].span());
+    }
+    return fragments;
+  }
+
+  Result<DecodePlan> plan_decode(const Chunk& chunk, std::span<const uint8_t> candidates, FragmentSet targets,
+                                 BlockRun target_run) const override {
+    DecodePlan plan{.chunk = chunk, .targets = targets, .target_run = target_run};
+    for (const uint8_t index : candidates) plan.readable[index] = !targets[index];
+    if (plan.readable.count() < kDataFragmentCount) return make_too_few_sources_error(plan.readable);
+    plan.base_sources = choose_base_sources(candidates, plan.readable);
+
+    BlockMasks masks;
+    visit_schedules(plan, [&](const ClaySchedule& schedule, const Codeword& codeword) {
+      for (size_t index = 0; index < kFragmentCount; ++index) {
+        masks[index] |= codeword.find_blocks(schedule.get_source_layers(index));
+      }
+    });
+    const BlockMask remainder = to_block_mask(std::array{find_remainder(chunk, target_run)});
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (plan.base_sources[index]) masks[index] |= remainder;
+      plan.sources[index] = masks[index].any();
+      plan.source_runs[index] = to_block_runs(masks[index]);
+    }
+    return plan;
+  }
+
+  StoredFragments decode_blocks(const DecodePlan& plan, const StoredFragments& inputs) const override {
+    StoredFragments outputs;
+    BlockPointers blocks{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (plan.sources[index]) set_block_pointers(blocks[index], plan.source_runs[index], inputs[index]);
+      if (!plan.targets[index]) continue;
+      outputs[index] = Buffer::allocate(plan.target_run.block_count * kStoredBlockBytes);
+      set_block_pointers(blocks[index], {&plan.target_run, 1}, outputs[index]);
+    }
+    visit_schedules(plan, [&](const ClaySchedule& schedule, const Codeword& codeword) {
+      run_schedule(schedule, codeword, blocks);
+    });
+    decode_remainder(find_remainder(plan.chunk, plan.target_run), blocks, plan.base_sources, plan.targets);
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      write_block_checksums(plan.chunk.id, index, plan.target_run.first_block, outputs[index].span());
+    }
+    return outputs;
+  }
+
+  // A data fragment needs a quarter of each other fragment. A parity fragment needs every fourth symbol, which is in
+  // more than a quarter of the blocks if a symbol is smaller than a block.
+  uint32_t count_repair_blocks(const Chunk& chunk) const override {
+    constexpr size_t kSurvivorCount = kFragmentCount - 1;
+    size_t block_count =
+        kFragmentCount * kDataFragmentCount * find_remainder(chunk, get_whole_fragment_run(chunk)).block_count;
+    for (const Codeword& codeword : list_codewords(chunk)) {
+      block_count += kDataFragmentCount * kSurvivorCount * codeword.block_count / kClayGroupSize;
+      block_count += kClayGroupSize * std::min(kSurvivorCount * kClayLayerCount / kClayGroupSize,
+                                               kDataFragmentCount * codeword.block_count);
+    }
+    return block_count;
+  }
+};
+
+}  // namespace
+
+const ChunkCodec& get_clay_codec() {
+  static const ClayCodec codec;
+  return codec;
+}
+
+}  // namespace strew

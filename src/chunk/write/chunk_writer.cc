@@ -1,0 +1,98 @@
+#include "chunk/write/chunk_writer.h"
+
+#include <ranges>
+
+#include "base/scope_exit.h"
+
+namespace strew {
+namespace {
+
+// The 12 requests of a chunk take about as long as encoding this many blocks.
+constexpr size_t kFixedCostBlocks = 64;
+
+}  // namespace
+
+Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClass traffic_class,
+                                             ChunkStore::IdAllocator allocate_id) {
+  const size_t block_count = get_total_size(data) / kBlockBytes;
+  STREW_CHECK(block_count >= 1 && block_count <= kMaxChunkBlocks);
+  Chunk chunk{.block_count = static_cast<uint16_t>(block_count)};
+  chunk.code = choose_code(context_.settings.code, chunk);
+  if (chunk.code == Code::kClay) context_.runtime.count_event("chunk.clay_encoded");
+  if (traffic_class != wire::TRAFFIC_CLIENT) {
+    // Encoding a full chunk blocks the event loop for about 1 ms, so client requests run after each such amount.
+    const Semaphore::Permit permit = co_await background_encoding_blocks_.acquire(block_count + kFixedCostBlocks);
+    co_await yield_to_io();
+  }
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(WriteTarget target, chooser_.choose_target(traffic_class, get_stored_fragment_bytes(chunk)));
+    chunk.id = allocate_id();
+    chunk.id.position = target.position;
+    auto attempt = std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class,
+                                                  get_codec(chunk.code).encode_chunk(chunk, data));
+    const Result<> result = co_await run_attempt(std::move(attempt), traffic_class);
+    if (result) co_return chunk;
+    context_.runtime.count_event("chunk.write_attempt_failed");
+    if (attempt_count >= context_.settings.max_write_attempts) co_return std::unexpected(result.error());
+  }
+}
+
+Task<Result<>> ChunkWriter::run_attempt(std::unique_ptr<WriteAttempt> attempt, wire::TrafficClass traffic_class) {
+  const ScopeExit delete_abandoned([&] {
+    if (attempt != nullptr) context_.deleter.delete_chunk(attempt->get_chunk().id);
+  });
+  CO_RETURN_IF_ERROR(co_await attempt->wait_for_quorum());
+  // Waiting paces background writers to the slower disks, which would otherwise fall behind without bound.
+  if (traffic_class != wire::TRAFFIC_CLIENT) co_await attempt->wait_for_stragglers();
+  tasks_.spawn(finish_attempt(std::move(attempt)));
+  limit_stragglers();
+  co_return {};
+}
+
+// Reports come only after the quorum, so that the reconcile that they cause finds the chunk.
+Task<> ChunkWriter::finish_attempt(std::unique_ptr<WriteAttempt> attempt) {
+  const auto entry = finishing_.insert(finishing_.end(), attempt.get());
+  const ScopeExit remove_entry([&] { finishing_.erase(entry); });
+  const ChunkId id = attempt->get_chunk().id;
+  FragmentSet reported;
+  while (!context_.deleter.was_deleted(id)) {
+    if (const FragmentSet unreported = attempt->get_missing() & ~reported; unreported.any()) {
+      context_.runtime.count_event("chunk.fragment_not_written", unreported.count());
+      context_.reporter.report_missing(id, unreported);
+      reported |= unreported;
+    }
+    if (attempt->get_pending_bytes() == 0) {
+      if (attempt->has_shared_machine()) context_.reporter.request_check(id);
+      break;
+    }
+    co_await attempt->wait_for_change();
+  }
+}
+
+void ChunkWriter::limit_stragglers() {
+  uint64_t newer_bytes = 0;
+  for (WriteAttempt* attempt : std::views::reverse(finishing_)) {
+    const uint64_t pending_bytes = attempt->get_pending_bytes();
+    // A small fragment counts as more, which also bounds the length of the list.
+    newer_bytes += std::max(pending_bytes, 128 * kKiB);
+    if (newer_bytes <= context_.settings.max_straggler_bytes || pending_bytes == 0) continue;
+    context_.runtime.count_event("chunk.straggler_abandoned");
+    attempt->abandon_pending();
+  }
+}
+
+bool ChunkWriter::is_writing(const ChunkId& id) const {
+  return std::ranges::any_of(finishing_, [&](const WriteAttempt* attempt) { return attempt->get_chunk().id == id; });
+}
+
+uint64_t ChunkWriter::get_first_writing_serial(VolumeId volume) const {
+  uint64_t serial = UINT64_MAX;
+  for (const WriteAttempt* attempt : finishing_) {
+    if (attempt->get_chunk().id.volume == volume) serial = std::min(serial, attempt->get_chunk().id.get_serial());
+  }
+  return serial;
+}
+
+bool ChunkWriter::has_stalled_writes() const { return std::ranges::any_of(finishing_, &WriteAttempt::is_stalled); }
+
+}  // namespace strew

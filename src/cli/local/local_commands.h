@@ -1,0 +1,37 @@
+// The `strew local` commands.
+#pragma once
+
+#include <optional>
+
+#include "cli/local/local_cluster.h"
+
+namespace strew {
+
+struct LocalOptions {
+  std::string directory;
+  LocalCluster::Overrides overrides;
+  bool prewrite_disks = false;
+  std::vector<std::string> process_names;
+  std::optional<std::string> disk_bandwidth;
+  std::optional<std::string> link_bandwidth;
+  std::string disk;  // An ID or a path.
+  std::string fault;
+  std::string node_name;
+  std::string disk_size;  // local.disk_size if empty.
+  std::vector<std::string> source_names;
+  std::vector<std::string> destination_names;
+  bool is_one_way = false;
+};
+
+Result<> start_local_cluster(const LocalOptions& options, OutputFormat format);
+Result<> stop_local_cluster(const LocalOptions& options, OutputFormat format);
+Result<> list_local_processes(const LocalOptions& options, OutputFormat format);
+Result<> start_local_processes(const LocalOptions& options, OutputFormat format);
+Result<> add_local_machine(const LocalOptions& options, OutputFormat format);
+Result<> add_local_disk(const LocalOptions& options, OutputFormat format);
+Result<> set_local_throttle(const LocalOptions& options, OutputFormat format);
+Result<> set_local_fault(const LocalOptions& options, OutputFormat format);
+// Heals the network if options names no processes.
+Result<> set_local_partition(const LocalOptions& options, OutputFormat format);
+
+}  // namespace strew

@@ -1,0 +1,97 @@
+#include "controller/http/api.h"
+
+#include <absl/strings/escaping.h>
+
+#include "controller/http/client_reports.h"
+#include "controller/http/credential_api.h"
+#include "controller/http/health.h"
+#include "controller/http/membership_api.h"
+#include "controller/http/snapshot_api.h"
+#include "controller/http/volume_api.h"
+
+namespace strew::api {
+namespace {
+
+Json describe_status(const ControlState& state) {
+  const HealthReport report = assess_health(state);
+  std::map<std::string, size_t> disk_counts = {
+      {"up", 0}, {"suspect", 0}, {"failed", 0}, {"draining", 0}, {"drained", 0}};
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.is_removed) continue;
+    ++disk_counts[get_disk_state_name(state, disk)];
+    if (disk.state == wire::DISK_FAILED) continue;
+    capacity_bytes += disk.capacity_bytes;
+    used_bytes += disk.used_bytes;
+  }
+  return {{"health", format_as(report.health)},
+          {"problems", report.problems},
+          {"is_writable", report.is_writable},
+          {"is_full", report.is_full},
+          {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
+          {"leader", state.settings.name},
+          {"term", state.store.get_term()},
+          {"machine_count", std::ranges::count_if(state.registry.get_machines(),
+                                                  [](const auto& entry) { return !entry.second.disks.empty(); })},
+          {"disk_counts", disk_counts},
+          {"volume_count", state.catalog.get_ids_by_name().size()},
+          {"capacity_bytes", capacity_bytes},
+          {"used_bytes", used_bytes}};
+}
+
+Json describe_gateways(const ControlState& state) {
+  std::map<std::string, const JournalTable::Journal*> up_journals;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (state.journals.is_gateway_up(journal)) up_journals[journal.record.gateway_name()] = &journal;
+  }
+  Json gateways = Json::array();
+  for (const auto& [name, gateway] : state.journals.get_gateways()) {
+    gateways.push_back({{"name", name},
+                        {"nbd_address", gateway.nbd_address()},
+                        {"address", gateway.address()},
+                        {"is_up", up_journals.contains(name)}});
+    if (!up_journals.contains(name)) continue;
+    if (const auto& report = up_journals.at(name)->report)
+      gateways.back().update(describe_gateway_io(*report, up_journals.at(name)->clients));
+  }
+  return gateways;
+}
+
+Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& request) {
+  const std::string& method = request.method();
+  const std::string& path = request.path();
+  if (method == "GET" && path == "/v1/status") co_return describe_status(state);
+  if (method == "GET" && path == "/v1/repair") co_return state.placement.describe_repair();
+  if (method == "GET" && path == "/v1/gateways") co_return describe_gateways(state);
+  if (method == "POST" && path == "/v1/volumes") co_return create_volume(state, request);
+  if (path.starts_with(kVolumePathPrefix)) co_return co_await handle_volume_request(state, request);
+  if (path.starts_with(kSnapshotPathPrefix)) co_return co_await handle_snapshot_request(state, request);
+  if (path.starts_with(kCredentialsPathPrefix)) co_return handle_credentials_request(state, request);
+  if ((method == "GET" || method == "PATCH") && path.starts_with(kMachinePathPrefix)) {
+    co_return co_await handle_machine_request(state, request);
+  }
+  if (method == "DELETE" && path == "/v1/possible-losses") {
+    state.journals.clear_possible_losses();
+    co_return Json::object();
+  }
+  if (std::optional<Result<Json>> reply = route_membership_request(state, request)) co_return *reply;
+  co_return make_route_error(request);
+}
+
+}  // namespace
+
+Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request) {
+  wire::ApiResponse response;
+  if (request.method() == "GET" && request.path() == "/v1/volumes") {
+    response.set_json(co_await serialize_volumes(state));
+  } else if (request.method() == "GET" && request.path() == "/v1/disks") {
+    response.set_json(co_await serialize_disks(state));
+  } else {
+    CO_ASSIGN_OR_RETURN(const Json body, co_await route_request(state, request));
+    response.set_json(serialize(body));
+  }
+  co_return response;
+}
+
+}  // namespace strew::api

@@ -1,0 +1,249 @@
+#include "controller/http/health.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "protocol/space_reserve.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kMaxProblemCount = 100;
+constexpr size_t kMaxListedDiskCount = 12;
+
+class HealthAssessment {
+ public:
+  explicit HealthAssessment(const ControlState& state) : state_(state) {}
+
+  HealthReport assess() {
+    check_machine_counts();
+    check_placement();
+    for (const auto& [id, machine] : state_.registry.get_machines()) check_machine(id, machine);
+    for (const auto& [id, journal] : state_.journals.get_journals()) check_journal(journal);
+    check_gateways();
+    for (const auto& [address, refusal] : state_.detector.get_refusals()) {
+      add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
+    }
+
+    for (const auto& [health, problems] : problems_) {
+      report_.health = std::max(report_.health, health);
+      if (health != Health::kOk) report_.fault_count += problems.size();
+      std::ranges::copy(problems, std::back_inserter(report_.problems));
+    }
+    if (const size_t problem_count = report_.problems.size(); problem_count > kMaxProblemCount) {
+      report_.problems.resize(kMaxProblemCount);
+      report_.problems.push_back(fmt::format("{} more problems are not shown", problem_count - kMaxProblemCount));
+    }
+    report_.fault_count = std::min(report_.fault_count, report_.problems.size());
+    report_.is_writable &= report_.health < Health::kReadOnly;
+    return report_;
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_problem(Health health, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    problems_[health].push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  std::string describe_disk(DiskId id) const {
+    const DiskRegistry::Disk& disk = state_.registry.get_disks().at(id);
+    return fmt::format("disk {} ({} on {})", id, disk.record.path(), state_.disks.get_machine(disk.get_machine()).name);
+  }
+
+  void check_machine_counts() {
+    std::set<MachineId> reachable_machines;
+    std::set<MachineId> machines_with_space;
+    for (const auto& [id, disk] : state_.disks.get_disks()) {
+      if (disk.state == wire::DISK_FAILED || disk.is_silent) continue;
+      reachable_machines.insert(disk.machine);
+      const uint64_t required_bytes =
+          get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) + kMaxFragmentBlocks * kBlockBytes;
+      if (disk.used_bytes + required_bytes <= disk.capacity_bytes) machines_with_space.insert(disk.machine);
+    }
+    if (!summary_.has_map) {
+      add_problem(Health::kUnavailable, "the cluster starts once {} machines have an up disk; {} have: start the nodes",
+                  state_.settings.initial_machine_count, reachable_machines.size());
+    } else if (reachable_machines.size() < kDataFragmentCount) {
+      add_problem(Health::kUnavailable, "only {} machines have a working disk, and reads need {}: restore the others",
+                  reachable_machines.size(), kDataFragmentCount);
+    } else if (reachable_machines.size() < kWriteQuorum) {
+      add_problem(Health::kReadOnly, "only {} machines have a working disk, and writes need {}: restore the others",
+                  reachable_machines.size(), kWriteQuorum);
+    } else if (machines_with_space.size() < kWriteQuorum) {
+      report_.is_full = true;
+      add_problem(
+          Health::kReadOnly,
+          "the cluster is full: {} machines have free space, and writes need {}: trim or delete volumes, or add disks",
+          machines_with_space.size(), kWriteQuorum);
+    }
+    if (state_.detector.is_mass_silence()) {
+      add_problem(Health::kDegraded,
+                  "so many machines are silent that silence starts no repair: check the network and the power, and run "
+                  "`strew machine fail` for those that will not return");
+    }
+  }
+
+  void check_placement() {
+    if (!summary_.has_map) return;
+    if (summary_.max_unavailable_count > kFragmentCount - kDataFragmentCount) {
+      add_problem(Health::kUnavailable,
+                  "some data cannot be read, because {} of its 12 fragments are unavailable: restore the silent or "
+                  "failed disks",
+                  summary_.max_unavailable_count);
+    }
+    if (!summary_.has_writable_range) {
+      add_problem(Health::kReadOnly, "no range has {} working disks for new writes: restore the silent or failed disks",
+                  kWriteQuorum);
+    }
+    if (summary_.degraded_range_count > 0) {
+      add_problem(Health::kDegraded, "{} ranges lack full redundancy: see `strew repair status`",
+                  summary_.degraded_range_count);
+    } else if (!summary_.is_fully_redundant) {
+      add_problem(Health::kDegraded, "full redundancy is not confirmed for all ranges: see `strew repair status`");
+    }
+    if (summary_.is_short_of_space) {
+      add_problem(Health::kDegraded, "repair is short of space: add a disk, or trim or delete volumes");
+    }
+    if (summary_.is_short_of_machines) {
+      add_problem(Health::kDegraded, "repair needs up disks on {} machines: add a machine, or replace the failed disks",
+                  kFragmentCount);
+    }
+  }
+
+  void check_machine(MachineId id, const DiskRegistry::Machine& machine) {
+    const std::string& name = machine.record.name();
+    std::vector<DiskId> remaining_disks;
+    for (const DiskId disk : machine.disks) {
+      const stored::Disk& record = state_.registry.get_disks().at(disk).record;
+      if (record.failure().empty()) {
+        remaining_disks.push_back(disk);
+        if (record.is_draining()) check_drain(disk);
+      } else {
+        add_problem(Health::kOk, "{} has failed: {}; {}", describe_disk(disk), record.failure(),
+                    state_.placement.holds_data(disk)
+                        ? "its fragments are not all rebuilt yet"
+                        : "it holds no data and can be replaced, and `strew disk remove` deregisters it");
+      }
+    }
+    for (const std::string& device : machine.unusable_devices) {
+      add_problem(Health::kOk, "machine {} cannot use {}", name, device);
+    }
+    const bool is_in_maintenance = machine.record.is_in_maintenance();
+    if (is_in_maintenance) {
+      add_problem(machine.record.is_silent() ? get_health_without(remaining_disks) : Health::kOk,
+                  "machine {} is in maintenance and {}: end it with `strew machine resume`", name,
+                  machine.record.is_silent() ? "silent" : "running");
+    }
+    if (remaining_disks.empty() || (is_in_maintenance && machine.record.is_silent())) return;
+
+    if (machine.record.is_silent()) {
+      const Health health = get_health_without(remaining_disks);
+      remaining_disks.resize(std::min(remaining_disks.size(), kMaxListedDiskCount));
+      add_problem(health, "machine {} (disks {}) is silent: restart its node, or its disks fail after {:.0f} s", name,
+                  fmt::join(remaining_disks, ", "), to_seconds(state_.settings.machine_grace_period));
+      return;
+    }
+    if (!state_.detector.has_reported(id)) {
+      add_problem(Health::kDegraded, "machine {} has not reported to the new leader yet", name);
+    } else if (!state_.detector.is_heartbeat_recent(id)) {
+      add_problem(Health::kDegraded,
+                  "machine {} answers probes but sends no heartbeat: check its route to the controllers", name);
+    }
+    for (const DiskId disk : remaining_disks) {
+      const DiskEntry& entry = *state_.disks.find_disk(disk);
+      if (entry.state != wire::DISK_SUSPECT) continue;
+      add_problem(get_health_without({disk}), "{} is {}: check the device; it fails after {:.0f} s without progress",
+                  describe_disk(disk), entry.is_silent ? "hung" : "slow",
+                  to_seconds(state_.settings.disk_grace_period));
+    }
+  }
+
+  void check_drain(DiskId disk) {
+    add_problem(Health::kOk, "{} {}", describe_disk(disk),
+                state_.is_disk_needed(disk) ? "is draining" : "is drained: run `strew disk remove`");
+  }
+
+  Health get_health_without(const std::vector<DiskId>& disks) const {
+    const auto holds_data = [&](DiskId disk) { return state_.placement.holds_data(disk); };
+    return std::ranges::any_of(disks, holds_data) ? Health::kDegraded : Health::kOk;
+  }
+
+  void check_journal(const JournalTable::Journal& journal) {
+    const std::string& name = journal.record.gateway_name();
+    if (!journal.is_open()) {
+      const JournalTable::Journal* recoverer = state_.journals.find_serving_journal(journal.get_id());
+      add_problem(Health::kDegraded, "journal {} of gateway {} is being recovered by {}", journal.get_id(), name,
+                  recoverer != nullptr ? "gateway " + recoverer->record.gateway_name() : "no gateway: start one");
+      return;
+    }
+    const bool has_volumes = state_.catalog.has_volumes(journal.get_id());
+    if (!state_.journals.is_gateway_up(journal)) {
+      add_problem(has_volumes ? Health::kDegraded : Health::kOk,
+                  "gateway {} is silent: restart it, or check its route to the controllers", name);
+      return;
+    }
+    if (!journal.report) {
+      if (has_volumes) add_problem(Health::kDegraded, "gateway {} has not reported to the new leader yet", name);
+      return;
+    }
+    if (journal.report->is_degraded()) {
+      add_problem(Health::kDegraded, "gateway {} is completing recent writes that have fewer than 12 fragments", name);
+    }
+    for (const uint32_t id : journal.report->journal_disks()) {
+      const DiskEntry* disk = state_.disks.find_disk(DiskId{id});
+      if (disk == nullptr || disk->state == wire::DISK_UP || disk->state == wire::DISK_DRAINING) continue;
+      add_problem(Health::kDegraded, "the journal of gateway {} still depends on {}", name, describe_disk(disk->id));
+    }
+  }
+
+  void check_gateways() {
+    std::vector<std::string> blocked_gateways;
+    bool has_full_gateway = false;
+    bool has_up_gateway = false;
+    bool has_attached_volumes = false;
+    for (const auto& [id, journal] : state_.journals.get_journals()) {
+      has_attached_volumes |= state_.catalog.has_volumes(id);
+      if (!state_.journals.is_gateway_up(journal)) continue;
+      has_up_gateway = true;
+      if (!journal.report) continue;
+      has_full_gateway |= journal.report->is_full();
+      report_.is_writable |= journal.report->is_writable();
+      if (!journal.report->is_writable()) blocked_gateways.push_back(journal.record.gateway_name());
+    }
+    if (has_attached_volumes && !has_up_gateway) add_problem(Health::kUnavailable, "no gateway is up: start one");
+    // A client write needs free space on every up disk of a range, so a few full disks can refuse all writes.
+    if (has_full_gateway && !std::exchange(report_.is_full, true)) {
+      add_problem(Health::kReadOnly,
+                  "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");
+    }
+    for (const std::string& name : blocked_gateways) {
+      add_problem(report_.is_writable ? Health::kDegraded : Health::kReadOnly,
+                  "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,
+                  kWriteQuorum);
+    }
+    for (const auto& [id, loss] : state_.journals.get_possible_losses()) {
+      add_problem(
+          Health::kDegraded,
+          "journal {} of gateway {} may have lost writes: {}; check its volumes, then DELETE /v1/possible-losses", id,
+          loss.gateway_name(), loss.description());
+    }
+  }
+
+  const ControlState& state_;
+  const PlacementSummary summary_ = state_.placement.get_summary();
+  HealthReport report_;
+  std::map<Health, std::vector<std::string>, std::greater<>> problems_;
+};
+
+}  // namespace
+
+std::string_view format_as(Health health) {
+  constexpr std::array<std::string_view, 4> kNames = {"ok", "degraded", "read_only", "unavailable"};
+  return kNames.at(std::to_underlying(health));
+}
+
+HealthReport assess_health(const ControlState& state) { return HealthAssessment(state).assess(); }
+
+}  // namespace strew

@@ -1,0 +1,16 @@
+// A volume's I/O limits in the API's JSON.
+#pragma once
+
+#include "controller/http/api_json.h"
+#include "protocol/controller.pb.h"
+
+namespace strew::api {
+
+inline constexpr char kIopsLimitField[] = "iops_limit";
+inline constexpr char kBandwidthLimitField[] = "bandwidth_limit_bytes";
+
+// Returns limits with the changes that body asks for, or nothing if body has neither field.
+Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::VolumeLimits limits);
+Json describe_limits(const wire::VolumeLimits& limits);
+
+}  // namespace strew::api

@@ -1,0 +1,306 @@
+#include "controller/http/membership_api.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
+
+#include "controller/http/health.h"
+#include "controller/repair/repair_assessment.h"
+#include "protocol/space_reserve.h"
+
+namespace strew::api {
+namespace {
+
+using Machine = DiskRegistry::Machine;
+using LaneIndexes = std::map<DiskId, std::vector<int>>;
+
+constexpr std::string_view kDiskPathPrefix = "/v1/disks/";
+constexpr Duration kConfirmationTimeout = 1500ms;
+constexpr Duration kConfirmationPollInterval = 50ms;
+constexpr size_t kMaxDevicePathBytes = 512;
+constexpr int kMaxAddedDeviceCount = 256;
+constexpr size_t kMaxQuotedNameBytes = 200;
+constexpr size_t kDisksPerYield = 256;
+
+LaneIndexes list_lane_indexes(const ControlState& state) {
+  LaneIndexes lane_indexes;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    for (int index = 0; journal.is_open() && index < journal.record.lanes_size(); ++index) {
+      for (const auto& member : journal.record.lanes(index).members()) {
+        lane_indexes[DiskId{member.disk()}].push_back(index);
+      }
+    }
+  }
+  return lane_indexes;
+}
+
+Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>& lane_indexes) {
+  const DiskRegistry::Disk& disk = state.registry.get_disks().at(id);
+  const stored::Machine& machine = state.registry.get_machines().at(disk.get_machine()).record;
+  const DiskEntry& entry = *state.disks.find_disk(id);
+  return {{"id", disk.record.id()},
+          {"machine", machine.name()},
+          {"machine_id", machine.id()},
+          {"rack", machine.rack()},
+          {"address", machine.address()},
+          {"path", disk.record.path()},
+          {"state", get_disk_state_name(state, entry)},
+          {"is_draining", entry.is_draining},
+          {"failure", disk.record.failure()},
+          {"incarnation", disk.record.incarnation()},
+          {"weight", static_cast<double>(entry.get_weight_bytes()) / kGiB},
+          {"capacity_bytes", disk.record.capacity_bytes()},
+          {"used_bytes", disk.progress.used_bytes()},
+          {"repair_read_bytes", disk.progress.repair_read_bytes()},
+          {"repair_written_bytes", disk.progress.repair_written_bytes()},
+          {"lane_indexes", lane_indexes}};
+}
+
+Result<> check_drain_is_possible(const ControlState& state, const DiskEntry& drained) {
+  if (drained.state == wire::DISK_FAILED) {
+    return make_error(ErrorCode::kConflict, "disk {} has failed, so its data is rebuilt and not drained", drained.id);
+  }
+  std::set<MachineId> machines;
+  uint64_t used_bytes = 0;
+  uint64_t usable_bytes = 0;
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.state == wire::DISK_FAILED) continue;
+    used_bytes += disk.used_bytes;
+    if (disk.is_draining || id == drained.id) continue;
+    machines.insert(disk.machine);
+    usable_bytes += disk.capacity_bytes -
+                    std::min(disk.capacity_bytes, get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REBALANCE));
+  }
+  if (machines.size() < kFragmentCount) {
+    return make_error(ErrorCode::kConflict, "without disk {}, {} machines would hold data, and {} are needed: add one",
+                      drained.id, machines.size(), kFragmentCount);
+  }
+  if (used_bytes > usable_bytes) {
+    return make_error(ErrorCode::kConflict, "without disk {}, {} bytes are usable, and {} are used: add a disk",
+                      drained.id, usable_bytes, used_bytes);
+  }
+  return {};
+}
+
+Result<> change_disk(ControlState& state, const DiskEntry& disk, const std::string& text) {
+  ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_draining", "weight_bytes"}));
+  ASSIGN_OR_RETURN(const std::optional<bool> is_draining, get_boolean_field(body, "is_draining"));
+  if (disk.is_removed) return make_error(ErrorCode::kConflict, "disk {} was removed, which is final", disk.id);
+  const Json weight = body.value("weight_bytes", Json(disk.weight_bytes));
+  if (!weight.is_null() && body.contains("weight_bytes") &&
+      (!weight.is_number_unsigned() || weight < kMiB || weight > disk.capacity_bytes)) {
+    return make_error(ErrorCode::kInvalidArgument, "weight_bytes must be null, or from {} to the capacity of {}", kMiB,
+                      disk.capacity_bytes);
+  }
+  if (is_draining == true && !disk.is_draining) RETURN_IF_ERROR(check_drain_is_possible(state, disk));
+  if (is_draining) state.registry.set_draining(disk.id, *is_draining);
+  if (body.contains("weight_bytes")) state.registry.set_weight(disk.id, weight.is_null() ? 0 : weight.get<uint64_t>());
+  return {};
+}
+
+Result<> remove_disk(ControlState& state, const DiskEntry& disk, const std::string& text) {
+  ASSIGN_OR_RETURN(const Json body, parse_body(text, {"force"}));
+  ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
+  if (disk.is_removed) return {};
+  const bool is_dead = disk.state == wire::DISK_FAILED || disk.is_silent;
+  if (!is_dead && !disk.is_draining) {
+    return make_error(ErrorCode::kConflict, "disk {} works: run `strew disk drain {} --wait` first", disk.id, disk.id);
+  }
+  if (state.is_disk_needed(disk.id) && !(is_dead && force == true)) {
+    return make_error(
+        ErrorCode::kConflict, "disk {} is still needed by {}: {}", disk.id,
+        state.placement.holds_data(disk.id) ? "ranges of the placement map" : "a journal",
+        is_dead ? "wait for the repair, or discard its content permanently with --force" : "wait until it is drained");
+  }
+  state.registry.remove_disk(disk.id);
+  return {};
+}
+
+Result<Json> handle_disk_request(ControlState& state, const wire::ApiRequest& request, const std::string& id_text) {
+  uint32_t id = 0;
+  const DiskEntry* disk = absl::SimpleAtoi(id_text, &id) ? state.disks.find_disk(DiskId{id}) : nullptr;
+  if (disk == nullptr) {
+    return make_error(ErrorCode::kNotFound, "there is no disk {}", serialize(id_text.substr(0, kMaxQuotedNameBytes)));
+  }
+  if (request.method() == "PATCH") RETURN_IF_ERROR(change_disk(state, *disk, request.json()));
+  if (request.method() == "DELETE") RETURN_IF_ERROR(remove_disk(state, *disk, request.json()));
+  state.registry.record_progress();
+  return describe_disk(state, disk->id, list_lane_indexes(state)[disk->id]);
+}
+
+Result<const Machine*> get_machine(const ControlState& state, const std::string& name) {
+  if (const Machine* machine = state.registry.find_machine(name)) return machine;
+  return make_error(ErrorCode::kNotFound, "there is no machine {}", serialize(name.substr(0, kMaxQuotedNameBytes)));
+}
+
+Json describe_machine(const Machine& machine) {
+  Json disk_ids = Json::array();
+  for (const DiskId id : machine.disks) disk_ids.push_back(std::to_underlying(id));
+  return {{"name", machine.record.name()},
+          {"rack", machine.record.rack()},
+          {"address", machine.record.address()},
+          {"state", machine.record.is_silent() ? "silent" : "up"},
+          {"is_in_maintenance", machine.record.is_in_maintenance()},
+          {"disk_ids", disk_ids},
+          {"unusable_devices", machine.unusable_devices}};
+}
+
+Json describe_machines(const ControlState& state) {
+  Json machines = Json::array();
+  for (const auto& [id, machine] : state.registry.get_machines()) {
+    if (!machine.disks.empty() || !machine.record.is_silent()) machines.push_back(describe_machine(machine));
+  }
+  return machines;
+}
+
+bool is_machine_needed(const ControlState& state, const Machine& machine) {
+  return std::ranges::any_of(machine.disks, [&](DiskId id) {
+    const DiskEntry& disk = *state.disks.find_disk(id);
+    return disk.state != wire::DISK_FAILED && (!disk.is_draining || state.is_disk_needed(id));
+  });
+}
+
+// Health shows a stop only after suspect_timeout, in which a script could stop several machines. So this waits for a
+// fresh report of every up disk, and returns one that has none.
+Task<std::optional<DiskId>> find_unconfirmed_disk(const ControlState& state) {
+  const Duration start_time = state.detector.get_observed_time();
+  const auto is_unconfirmed = [&](const auto& entry) {
+    const DiskEntry& disk = entry.second;
+    return is_reachable(disk) && !state.detector.is_disk_present_since(disk.id, start_time);
+  };
+  for (Duration waited{};; waited += kConfirmationPollInterval) {
+    const auto disk = std::ranges::find_if(state.disks.get_disks(), is_unconfirmed);
+    if (disk == state.disks.get_disks().end()) co_return std::nullopt;
+    if (waited >= kConfirmationTimeout) co_return disk->first;
+    co_await sleep_for(kConfirmationPollInterval);
+  }
+}
+
+// A stop is safe if it leaves every range and lane with 11 of 12 disks, so that one more may fail with no refused
+// write. Machines are never erased from the registry, so the reference stays valid.
+Task<std::vector<std::string>> list_stop_objections(const ControlState& state, const Machine& machine) {
+  if (!is_machine_needed(state, machine)) co_return {};
+  const std::optional<DiskId> unconfirmed_disk = co_await find_unconfirmed_disk(state);
+  HealthReport report = assess_health(state);
+  report.problems.resize(report.fault_count);
+  for (const auto& [id, other] : state.registry.get_machines()) {
+    if (&other == &machine || !other.record.is_in_maintenance() || !is_machine_needed(state, other)) continue;
+    report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
+  }
+  if (unconfirmed_disk) {
+    const MachineEntry& disk_machine = state.disks.get_machine(state.disks.find_disk(*unconfirmed_disk)->machine);
+    report.problems.push_back(
+        fmt::format("machine {} has stopped reporting disk {}", disk_machine.name, *unconfirmed_disk));
+  }
+  co_return report.problems;
+}
+
+Task<Result<>> change_machine(ControlState& state, const Machine& machine, const std::string& text) {
+  const std::string name = machine.record.name();
+  CO_ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_in_maintenance", "is_failed", "force"}));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_in_maintenance, get_boolean_field(body, "is_in_maintenance"));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_failed, get_boolean_field(body, "is_failed"));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
+  if (is_failed == false) co_return make_error(ErrorCode::kInvalidArgument, "is_failed ends when the machine returns");
+  if (is_in_maintenance == true && !machine.record.is_in_maintenance() && force != true) {
+    const std::vector<std::string> objections = co_await list_stop_objections(state, machine);
+    if (!objections.empty()) {
+      co_return make_error(ErrorCode::kConflict, "machine {} cannot be stopped safely: {}", name, objections.front());
+    }
+  }
+  if (is_failed && !machine.record.is_silent()) {
+    co_return make_error(ErrorCode::kConflict, "machine {} answers: drain its disks, or stop its node first", name);
+  }
+  if (is_in_maintenance) state.registry.set_maintenance(MachineId{machine.record.id()}, *is_in_maintenance);
+  if (!is_failed) co_return {};
+  for (const DiskId disk : machine.disks) state.registry.fail_disk(disk, "an operator declared its machine failed");
+  co_return {};
+}
+
+Result<Json> handle_device_request(ControlState& state, const wire::ApiRequest& request) {
+  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"machine", "path"}));
+  if (!body["machine"].is_string() || !body["path"].is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "machine and path must be strings");
+  }
+  ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, body["machine"]));
+  const MachineId machine_id{machine->record.id()};
+  const std::string path = body["path"];
+  if (!path.starts_with('/') || path.size() > kMaxDevicePathBytes || std::ranges::any_of(path, absl::ascii_iscntrl)) {
+    return make_error(ErrorCode::kInvalidArgument, "path must be absolute, printable and at most {} bytes long",
+                      kMaxDevicePathBytes);
+  }
+  const auto working_disk = std::ranges::find_if(machine->disks, [&](DiskId id) {
+    const DiskRegistry::Disk& disk = state.registry.get_disks().at(id);
+    return disk.record.path() == path && !disk.is_failed();
+  });
+  if (working_disk != machine->disks.end()) {
+    return make_error(ErrorCode::kAlreadyExists, "{} on machine {} is in use as disk {}", path, machine->record.name(),
+                      *working_disk);
+  }
+  if (request.method() == "DELETE") {
+    state.registry.withdraw_device(machine_id, path);
+  } else if (machine->record.is_silent()) {
+    return make_error(ErrorCode::kConflict, "machine {} is silent: start its node", machine->record.name());
+  } else if (machine->record.added_devices_size() >= kMaxAddedDeviceCount) {
+    return make_error(ErrorCode::kNoSpace, "a machine has at most {} added devices", kMaxAddedDeviceCount);
+  } else {
+    state.registry.add_device(machine_id, path, request.request_id());
+  }
+  return describe_machine(*machine);
+}
+
+}  // namespace
+
+Task<std::string> serialize_disks(ControlState& state) {
+  LaneIndexes lane_indexes = list_lane_indexes(state);
+  const auto& disks = state.disks.get_disks();
+  std::string text = "[";
+  size_t disk_count = 0;
+  for (auto entry = disks.begin(); entry != disks.end();) {
+    const DiskId id = entry->first;
+    if (!entry->second.is_removed) {
+      if (disk_count++ > 0) text += ',';
+      text += serialize(describe_disk(state, id, lane_indexes[id]));
+      if (disk_count % kDisksPerYield == 0) co_await yield_to_io();
+    }
+    entry = disks.upper_bound(id);
+  }
+  state.registry.record_progress();  // No later leader may show lower counters.
+  co_return text + ']';
+}
+
+std::string get_disk_state_name(const ControlState& state, const DiskEntry& disk) {
+  if (disk.is_removed) return "removed";
+  if (disk.is_draining && disk.state != wire::DISK_FAILED && !state.is_disk_needed(disk.id)) return "drained";
+  return absl::AsciiStrToLower(wire::DiskState_Name(disk.state).substr(std::string_view("DISK_").size()));
+}
+
+Task<Result<Json>> handle_machine_request(ControlState& state, const wire::ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, request.path().substr(kMachinePathPrefix.size())));
+  if (request.method() == "PATCH") {
+    CO_RETURN_IF_ERROR(co_await change_machine(state, *machine, request.json()));
+    co_return describe_machine(*machine);
+  }
+  const std::vector<std::string> objections = co_await list_stop_objections(state, *machine);
+  Json description = describe_machine(*machine);
+  description["can_stop"] = objections.empty();
+  description["stop_objections"] = objections;
+  co_return description;
+}
+
+std::optional<Result<Json>> route_membership_request(ControlState& state, const wire::ApiRequest& request) {
+  const std::string& method = request.method();
+  const std::string& path = request.path();
+  if (method == "GET" && path == "/v1/machines") return describe_machines(state);
+  if ((method == "POST" || method == "DELETE") && path == "/v1/devices") return handle_device_request(state, request);
+  if ((method == "GET" || method == "PATCH" || method == "DELETE") && path.starts_with(kDiskPathPrefix)) {
+    return handle_disk_request(state, request, path.substr(kDiskPathPrefix.size()));
+  }
+  if (method == "POST" && path == "/v1/rebalance") {
+    state.placement.start_rebalance();
+    return state.placement.describe_repair();
+  }
+  return std::nullopt;
+}
+
+}  // namespace strew::api

@@ -1,0 +1,112 @@
+#include "controller/http/volume_api.h"
+
+#include <fmt/ranges.h>
+
+#include "controller/http/client_reports.h"
+#include "controller/http/limits_api.h"
+
+namespace strew::api {
+namespace {
+
+constexpr size_t kVolumesPerYield = 1000;
+
+Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
+  return {{"snapshot_count", volume.durable.snapshots_size()},
+          {"snapshot_bytes", volume.snapshot_bytes},
+          {"parent_volume", parent != nullptr ? parent->get_record().name() : ""},
+          {"parent_snapshot", volume.durable.parent_snapshot()}};
+}
+
+Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volume& volume,
+                           const ClientReports& clients) {
+  const wire::VolumeRecord& record = volume.get_record();
+  const JournalTable::Journal* serving = state.journals.find_serving_journal(JournalId{record.journal()});
+  Json description = {{"id", record.id()},
+                      {"name", record.name()},
+                      {"export_name", record.export_name()},
+                      {"size_bytes", record.size_bytes()},
+                      {"gateway", serving != nullptr ? serving->record.gateway_name() : ""},
+                      {"live_bytes", volume.live_bytes},
+                      {"stored_bytes", volume.stored_bytes}};
+  description.update(describe_limits(record.limits()));
+  description.update(describe_lineage(state, volume));
+  description.update(clients.describe_clients(VolumeId{record.id()}));
+  return description;
+}
+
+Result<uint64_t> get_size_field(Json& body) {
+  if (body["size_bytes"].is_number_unsigned()) return body["size_bytes"].get<uint64_t>();
+  return make_error(ErrorCode::kInvalidArgument, "size_bytes must be a positive integer");
+}
+
+Result<> change_volume(ControlState& state, const wire::ApiRequest& request, const wire::VolumeRecord& record) {
+  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"size_bytes", kIopsLimitField, kBandwidthLimitField}));
+  ASSIGN_OR_RETURN(const auto limits, parse_limits(body, record.limits()));
+  if (!limits || body.contains("size_bytes")) {
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
+    RETURN_IF_ERROR(state.catalog.grow_volume(record.name(), size_bytes));
+  }
+  return limits ? state.catalog.set_limits(record.name(), *limits) : Result<>();
+}
+
+Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
+  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
+  // The wait must not end on a successor of the same name.
+  const std::string name = volume->get_record().export_name();
+  std::vector<std::string> gateways;
+  if (force != true) gateways = co_await wait_for_disconnection(state, volume->get_id());
+  CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(name));
+  if (!gateways.empty()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "volume {} has client connections on gateway {}: close them, or use --force",
+                         volume->get_record().name(), fmt::join(gateways, ", "));
+  }
+  Json description = describe_volume(state, *volume);
+  CO_RETURN_IF_ERROR(state.catalog.delete_volume(name, request.request_id()));
+  co_return description;
+}
+
+}  // namespace
+
+Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  return describe_with_clients(state, volume, ClientReports(state, volume.get_id()));
+}
+
+Task<std::string> serialize_volumes(const ControlState& state) {
+  const std::map<std::string, VolumeId>& ids = state.catalog.get_ids_by_name();
+  const ClientReports clients(state);
+  std::string text = "[";
+  size_t volume_count = 0;
+  for (auto entry = ids.begin(); entry != ids.end();) {
+    if (volume_count++ > 0) text += ',';
+    text += serialize(describe_with_clients(state, *state.catalog.find_volume(entry->second), clients));
+    const std::string name = entry->first;
+    if (volume_count % kVolumesPerYield == 0) co_await yield_to_io();
+    entry = ids.upper_bound(name);
+  }
+  co_return text + ']';
+}
+
+Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request) {
+  ASSIGN_OR_RETURN(Json body,
+                   parse_body(request.json(), {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField}));
+  ASSIGN_OR_RETURN(const auto limits, parse_limits(body, {}));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
+  if (!body["name"].is_string()) return make_error(ErrorCode::kInvalidArgument, "name must be a string");
+  ASSIGN_OR_RETURN(const auto* volume, state.catalog.create_volume(body["name"], size_bytes, request.request_id()));
+  if (limits) RETURN_IF_ERROR(state.catalog.set_limits(body["name"], *limits));
+  return describe_volume(state, *volume);
+}
+
+Task<Result<Json>> handle_volume_request(ControlState& state, const wire::ApiRequest& request) {
+  if (request.method() == "DELETE") co_return co_await delete_volume(state, request);
+  if (request.method() != "GET" && request.method() != "PATCH") co_return make_route_error(request);
+  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
+  if (request.method() == "PATCH") CO_RETURN_IF_ERROR(change_volume(state, request, volume->get_record()));
+  co_return describe_volume(state, *volume);
+}
+
+}  // namespace strew::api

@@ -1,0 +1,371 @@
+#include "controller/journals/journal_table.h"
+
+#include <algorithm>
+
+#include "controller/text.h"
+#include "protocol/volume_constants.h"
+
+namespace strew {
+namespace {
+
+constexpr char kJournalPrefix[] = "journal/";
+constexpr char kGatewayPrefix[] = "gateway/";
+constexpr char kLossPrefix[] = "possible-loss/";
+constexpr char kCountersKey[] = "counter/journal";
+
+constexpr int kInitialLaneCount = 3;
+constexpr int kMaxLaneCount = 16;
+constexpr int kMaxMoveCount = 64;
+constexpr size_t kMaxTextBytes = 1024;
+// A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
+constexpr Duration kRecentPeriod = 1500ms;
+
+Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t caller) {
+  const bool is_attach = move.from_journal() == 0 && move.to_journal() == caller;
+  const bool is_release = move.from_journal() == caller && move.to_journal() == 0 && move.has_root();
+  const bool is_adoption = move.from_journal() != 0 && move.from_journal() != caller && move.to_journal() == caller;
+  if (!is_attach && !is_release && !is_adoption) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the move of volume {} from journal {} to {} is not an attach, release or adoption by journal {}",
+                      move.volume(), move.from_journal(), move.to_journal(), caller);
+  }
+  if (move.root().size() > kMaxCatalogRootBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}", move.volume(),
+                      move.root().size(), kMaxCatalogRootBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+JournalTable::JournalTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
+                           const DiskTable& disks, const FailureDetector& detector, VolumeCatalog& catalog)
+    : runtime_(runtime),
+      settings_(settings),
+      store_(store),
+      disks_(disks),
+      detector_(detector),
+      catalog_(catalog),
+      lanes_(disks) {}
+
+Task<Result<>> JournalTable::load() {
+  CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::JournalCounters>(kCountersKey));
+  CO_ASSIGN_OR_RETURN(const auto records, co_await store_.load<wire::JournalRecord>(kJournalPrefix));
+  CO_ASSIGN_OR_RETURN(const auto gateways, co_await store_.load<stored::Gateway>(kGatewayPrefix));
+  CO_ASSIGN_OR_RETURN(const auto losses, co_await store_.load<stored::PossibleLoss>(kLossPrefix));
+  if (!counters.empty()) counters_ = counters.front();
+  for (const wire::JournalRecord& record : records) {
+    const Journal& journal = journals_[JournalId{record.id()}] = {record};
+    if (!journal.is_open()) closed_journals_.insert(journal.get_id());
+    for (const wire::Lane& lane : record.lanes()) {
+      const auto is_known = [&](const wire::Lane::Member& member) { return disks_.find_disk(DiskId{member.disk()}); };
+      if (!std::ranges::all_of(lane.members(), is_known)) {
+        co_return make_error(ErrorCode::kCorrupt, "lane {} of journal {} has an unknown disk", lane.id(), record.id());
+      }
+      lanes_.add_lane(lane);
+    }
+  }
+  for (const stored::Gateway& gateway : gateways) gateways_[gateway.name()] = gateway;
+  for (const stored::PossibleLoss& loss : losses) possible_losses_[JournalId{loss.journal()}] = loss;
+  co_return {};
+}
+
+void JournalTable::tick() {
+  for (auto& [id, journal] : journals_) {
+    if (journal.is_open()) {
+      if (is_gateway_up(journal) || !has_lost_lease(journal)) continue;
+    } else {
+      const Journal* recoverer = find_journal(JournalId{journal.record.recoverer()});
+      if (recoverer != nullptr && recoverer->record.state() != wire::JOURNAL_DECIDED) continue;
+    }
+    const Journal* successor = choose_recoverer();
+    if (successor == nullptr) break;
+    assign_recoverer(journal, *successor);
+  }
+  for (const JournalId id : std::set(closed_journals_)) delete_if_finished(id);
+}
+
+Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRequest& request) {
+  const std::string& name = request.gateway_name();
+  if (name.empty() || std::max({name.size(), request.address().size(), request.nbd_address().size()}) > kMaxTextBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "gateway_name is empty, or it, address or nbd_address has more than {} bytes", kMaxTextBytes);
+  }
+  Journal* predecessor = nullptr;
+  for (auto& [id, journal] : journals_) {
+    if (journal.record.gateway_name() != name) continue;
+    if (journal.record.request_id() == request.request_id()) return journal.record;
+    if (journal.is_open()) predecessor = &journal;
+  }
+  wire::JournalRecord record;
+  // Nothing that a draw depends on for success changes here, so the lanes are drawn all or none.
+  while (record.lanes_size() < kInitialLaneCount) {
+    if (add_lane(record, {})) continue;
+    return make_error(ErrorCode::kTooFewHomes, "a lane needs {} machines, and up disks on {} of them", kFragmentCount,
+                      kDataFragmentCount);
+  }
+  counters_.set_last_journal(counters_.last_journal() + 1);
+  record.set_id(counters_.last_journal());
+  record.set_gateway_name(name);
+  record.set_address(request.address());
+  record.set_request_id(request.request_id());
+  record.set_revision(1);
+  Journal& journal =
+      journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
+
+  ChangeGroup group;
+  group.put(kCountersKey, counters_).put(make_numbered_key(kJournalPrefix, record.id()), record);
+  save_gateway(name, request.address(), request.nbd_address());
+  runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
+  if (predecessor != nullptr) {
+    assign_recoverer(*predecessor, journal, std::move(group));
+  } else {
+    store_.stage(std::move(group));
+  }
+  return record;
+}
+
+Result<wire::JournalRecord> JournalTable::update_lanes(const wire::UpdateLanesRequest& request) {
+  ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
+  wire::JournalRecord& record = journal->record;
+  if (request.revision() != record.revision()) return record;
+
+  bool has_changed = request.truncation() > record.truncation();
+  record.set_truncation(std::max(record.truncation(), request.truncation()));
+  for (const uint64_t lane_id : request.retired_lanes()) {
+    const auto lane = std::ranges::find(record.lanes(), lane_id, &wire::Lane::id);
+    if (lane == record.lanes().end()) continue;
+    runtime_.count_event("controller.lane_retired");
+    lanes_.remove_lane(*lane);
+    record.mutable_lanes()->erase(lane);
+    has_changed = true;
+  }
+  if (request.min_up_count() > 0 && record.lanes_size() < kMaxLaneCount) {
+    LaneRequirements requirements{.min_up_count = request.min_up_count()};
+    for (const uint32_t disk : request.avoided_disks()) requirements.avoided_disks.insert(DiskId{disk});
+    has_changed |= add_lane(record, requirements);
+  }
+  if (has_changed) save_journal(*journal, std::move(ChangeGroup().put(kCountersKey, counters_)));
+  return record;
+}
+
+Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJournalRequest& request) {
+  ASSIGN_OR_RETURN(const Journal* caller, get_open_journal(request.caller_journal()));
+  const JournalId id{request.journal()};
+  if (!journals_.contains(id) && request.journal() != 0 && request.journal() <= counters_.last_journal()) {
+    wire::JournalRecord deleted;
+    deleted.set_id(request.journal());
+    deleted.set_state(wire::JOURNAL_DECIDED);
+    deleted.set_recoverer(request.caller_journal());
+    deleted.set_end_sequence(request.end_sequence());
+    return deleted;
+  }
+  if (!journals_.contains(id) || journals_.at(id).record.recoverer() != request.caller_journal()) {
+    return make_error(ErrorCode::kFenced, "journal {} is not the recoverer of journal {}", caller->get_id(), id);
+  }
+  Journal& journal = journals_.at(id);
+  if (journal.record.state() == wire::JOURNAL_DECIDED) return journal.record;
+
+  journal.record.set_state(wire::JOURNAL_DECIDED);
+  journal.record.set_end_sequence(request.end_sequence());
+  ChangeGroup group;
+  if (!request.possible_loss().empty()) {
+    stored::PossibleLoss& loss = possible_losses_[id];
+    loss.set_journal(request.journal());
+    loss.set_gateway_name(journal.record.gateway_name());
+    loss.set_description(truncate_text(request.possible_loss(), kMaxTextBytes));
+    group.put(make_numbered_key(kLossPrefix, request.journal()), loss);
+    runtime_.get_logger().error("possible_loss journal={} description=\"{}\"", id, loss.description());
+  }
+  save_journal(journal, std::move(group));
+  runtime_.count_event("controller.journal_decided");
+  runtime_.get_logger().info("journal_decided journal={} end_sequence={}", id, request.end_sequence());
+  for (const JournalId closed : closed_journals_) {
+    if (journals_.at(closed).record.recoverer() == request.journal()) assign_recoverer(journals_.at(closed), *caller);
+  }
+  wire::JournalRecord record = journal.record;
+  delete_if_finished(id);
+  return record;
+}
+
+Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
+    const wire::GatewayHeartbeatRequest& request) {
+  ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
+  journal->heartbeat_at = detector_.get_observed_time();
+  journal->report.emplace(request).clear_usages();
+  journal->report->clear_clients();
+  journal->clients.apply_heartbeat(request);
+  for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
+  if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
+    save_gateway(journal->record.gateway_name(), journal->record.address(), request.nbd_address());
+  }
+
+  wire::GatewayHeartbeatResponse response;
+  response.set_term(store_.get_term());
+  response.set_catalog_cursor(catalog_.get_cursor());
+  bool has_changes =
+      request.term() != store_.get_term() || catalog_.has_changes(journal->get_id(), request.catalog_cursor());
+  for (const JournalId id : closed_journals_) {
+    if (journals_.at(id).record.recoverer() != request.journal()) continue;
+    *response.add_journals_to_recover() = journals_.at(id).record;
+    has_changes |= catalog_.has_changes(id, request.catalog_cursor());
+  }
+  response.set_has_catalog_changes(has_changes);
+  response.set_needs_all_clients(!journal->clients.is_complete());
+  if (request.is_writable()) {
+    for (const VolumeId id : catalog_.get_detached_volumes().take_due_volumes(runtime_.now())) {
+      response.add_volumes_to_attach(std::to_underlying(id));
+    }
+  }
+  return response;
+}
+
+Result<wire::MoveVolumesResponse> JournalTable::move_volumes(const wire::MoveVolumesRequest& request) {
+  RETURN_IF_ERROR(get_open_journal(request.caller_journal()));
+  if (request.moves_size() > kMaxMoveCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} moves; the limit is {}", request.moves_size(),
+                      kMaxMoveCount);
+  }
+  for (const auto& move : request.moves()) RETURN_IF_ERROR(validate_move(move, request.caller_journal()));
+  wire::MoveVolumesResponse response;
+  for (const auto& move : request.moves()) {
+    const Journal* source = find_journal(JournalId{move.from_journal()});
+    const bool may_adopt = source != nullptr && source->record.state() == wire::JOURNAL_DECIDED &&
+                           source->record.recoverer() == request.caller_journal();
+    if (move.from_journal() == 0 || move.to_journal() == 0 || may_adopt) catalog_.move_volume(move);
+    if (may_adopt) delete_if_finished(source->get_id());
+    const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{move.volume()});
+    *response.add_volumes() = volume != nullptr ? volume->get_record() : wire::VolumeRecord();
+  }
+  return response;
+}
+
+Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::LocateVolumeRequest& request) const {
+  const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{request.volume()});
+  if (request.volume() == 0) {
+    ASSIGN_OR_RETURN(volume, catalog_.find_volume(request.name()));
+  }
+  if (volume == nullptr) return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", request.volume());
+  wire::LocateVolumeResponse response;
+  *response.mutable_volume() = volume->get_record();
+  if (const Journal* serving = find_serving_journal(JournalId{volume->get_record().journal()})) {
+    response.set_serving_address(serving->record.address());
+  }
+  return response;
+}
+
+void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& request,
+                                        wire::NodeHeartbeatResponse& response) {
+  for (const uint64_t id : request.renewed_journals()) {
+    const auto found = journals_.find(JournalId{id});
+    if (found != journals_.end())
+      found->second.renewed_at[MachineId{response.machine()}] = detector_.get_observed_time();
+  }
+  for (wire::NodeHeartbeatResponse::Disk& disk : *response.mutable_disks()) {
+    for (const uint64_t lane : lanes_.get_live_lanes(DiskId{disk.id()})) disk.add_live_lanes(lane);
+  }
+  response.set_next_lane(counters_.last_lane() + 1);
+}
+
+void JournalTable::clear_possible_losses() {
+  for (const auto& [id, loss] : std::exchange(possible_losses_, {})) {
+    store_.stage_erase(make_numbered_key(kLossPrefix, loss.journal()));
+  }
+}
+
+const JournalTable::Journal* JournalTable::find_serving_journal(JournalId id) const {
+  const Journal* journal = find_journal(id);
+  return journal == nullptr || journal->is_open() ? journal : find_journal(JournalId{journal->record.recoverer()});
+}
+
+bool JournalTable::is_gateway_up(const Journal& journal) const {
+  return journal.is_open() && detector_.get_observed_time() - journal.heartbeat_at < settings_.gateway_timeout;
+}
+
+const JournalTable::Journal* JournalTable::find_journal(JournalId id) const {
+  const auto found = journals_.find(id);
+  return found == journals_.end() ? nullptr : &found->second;
+}
+
+Result<JournalTable::Journal*> JournalTable::get_open_journal(uint64_t id) {
+  const auto found = journals_.find(JournalId{id});
+  if (found != journals_.end() && found->second.is_open()) return &found->second;
+  return make_error(ErrorCode::kFenced, "journal {} is not open", id);
+}
+
+bool JournalTable::add_lane(wire::JournalRecord& record, const LaneRequirements& requirements) {
+  const std::optional<wire::Lane> lane = lanes_.draw_lane(counters_.last_lane() + 1, record, requirements);
+  if (!lane) return false;
+  counters_.set_last_lane(lane->id());
+  lanes_.add_lane(*record.add_lanes() = *lane);
+  return true;
+}
+
+// True if, in every lane, enough nodes to deny a lease send heartbeats and report no renewal. Silent nodes are no
+// evidence, and a gateway that reaches only a few nodes cannot delay its takeover.
+bool JournalTable::has_lost_lease(const Journal& journal) const {
+  const auto denies_lease = [&](const wire::Lane::Member& member) {
+    const MachineId machine = disks_.find_disk(DiskId{member.disk()})->machine;
+    const auto renewal = journal.renewed_at.find(machine);
+    return detector_.is_heartbeat_recent(machine) &&
+           (renewal == journal.renewed_at.end() || detector_.get_observed_time() - renewal->second > kRecentPeriod);
+  };
+  return std::ranges::all_of(journal.record.lanes(), [&](const wire::Lane& lane) {
+    return std::cmp_greater_equal(std::ranges::count_if(lane.members(), denies_lease), kFenceQuorum);
+  });
+}
+
+// Prefers a gateway that can write, and then one with few recoveries.
+const JournalTable::Journal* JournalTable::choose_recoverer() const {
+  std::map<uint64_t, size_t> recovery_counts;
+  for (const JournalId id : closed_journals_) ++recovery_counts[journals_.at(id).record.recoverer()];
+  const auto get_cost = [&](const Journal& journal) {
+    return std::pair(!journal.report->is_writable(), recovery_counts[journal.record.id()]);
+  };
+  const Journal* best = nullptr;
+  for (const auto& [id, journal] : journals_) {
+    if (!is_gateway_up(journal) || !journal.report) continue;
+    if (detector_.get_observed_time() - journal.heartbeat_at > kRecentPeriod) continue;
+    if (best == nullptr || get_cost(journal) < get_cost(*best)) best = &journal;
+  }
+  return best;
+}
+
+void JournalTable::assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group) {
+  runtime_.count_event(journal.is_open() ? "controller.takeover_started" : "controller.recoverer_replaced");
+  runtime_.get_logger().info("recoverer_assigned journal={} gateway={} recoverer={} recoverer_gateway={}",
+                             journal.get_id(), journal.record.gateway_name(), recoverer.get_id(),
+                             recoverer.record.gateway_name());
+  if (journal.is_open()) journal.record.set_state(wire::JOURNAL_RECOVERING);
+  journal.record.set_recoverer(recoverer.record.id());
+  closed_journals_.insert(journal.get_id());
+  save_journal(journal, std::move(group));
+}
+
+void JournalTable::delete_if_finished(JournalId id) {
+  const wire::JournalRecord& record = journals_.at(id).record;
+  if (record.state() != wire::JOURNAL_DECIDED || catalog_.has_volumes(id)) return;
+  runtime_.get_logger().info("journal_deleted journal={}", id);
+  for (const wire::Lane& lane : record.lanes()) lanes_.remove_lane(lane);
+  store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
+  catalog_.transfer_changes(id, JournalId{record.recoverer()});
+  closed_journals_.erase(id);
+  journals_.erase(id);
+}
+
+// Commits the journal's next revision together with the group.
+void JournalTable::save_journal(Journal& journal, ChangeGroup group) {
+  journal.record.set_revision(journal.record.revision() + 1);
+  store_.stage(std::move(group.put(make_numbered_key(kJournalPrefix, journal.record.id()), journal.record)));
+}
+
+void JournalTable::save_gateway(const std::string& name, const std::string& address, const std::string& nbd_address) {
+  stored::Gateway& gateway = gateways_[name];
+  if (gateway.name() == name && gateway.address() == address && gateway.nbd_address() == nbd_address) return;
+  gateway.set_name(name);
+  gateway.set_address(address);
+  gateway.set_nbd_address(nbd_address);
+  store_.stage_put(kGatewayPrefix + name, gateway);
+}
+
+}  // namespace strew

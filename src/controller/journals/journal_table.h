@@ -1,0 +1,89 @@
+// The journals, their lanes and their recoverers, and the gateways that own them. The rules of each request are in
+// protocol/controller.proto.
+//
+// Invariants:
+// - A journal goes from OPEN to RECOVERING to DECIDED to deleted, and never back. A gateway name has at most one OPEN.
+// - A recoverer is OPEN when it is assigned, and is replaced only once it is DECIDED or deleted, when its lease has
+//   expired. It thus leaves OPEN later than every journal that it recovers, so chains of recoverers have no cycle.
+// - A lane is allocated in the transaction that records it, so an allocated lane that no journal lists is retired.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/journals/client_table.h"
+#include "controller/journals/lane_allocator.h"
+#include "controller/membership/failure_detector.h"
+#include "controller/volumes/volume_catalog.h"
+
+namespace strew {
+
+class JournalTable {
+ public:
+  struct Journal {
+    wire::JournalRecord record;
+    // The rest is from this term only. Times are the failure detector's observed time.
+    std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages and clients.
+    ClientTable clients;
+    Duration heartbeat_at{};
+    std::map<MachineId, Duration> renewed_at;
+
+    JournalId get_id() const { return JournalId{record.id()}; }
+    bool is_open() const { return record.state() == wire::JOURNAL_OPEN; }
+  };
+
+  JournalTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, const DiskTable& disks,
+               const FailureDetector& detector, VolumeCatalog& catalog);
+
+  Task<Result<>> load();
+  // Starts takeovers, replaces recoverers and deletes finished journals.
+  void tick();
+
+  Result<wire::JournalRecord> open_journal(const wire::OpenJournalRequest& request);
+  Result<wire::JournalRecord> update_lanes(const wire::UpdateLanesRequest& request);
+  Result<wire::JournalRecord> decide_journal(const wire::DecideJournalRequest& request);
+  Result<wire::GatewayHeartbeatResponse> apply_gateway_heartbeat(const wire::GatewayHeartbeatRequest& request);
+  Result<wire::MoveVolumesResponse> move_volumes(const wire::MoveVolumesRequest& request);
+  Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request) const;
+  // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
+  void apply_node_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
+  void clear_possible_losses();
+
+  const std::map<JournalId, Journal>& get_journals() const { return journals_; }
+  const std::map<std::string, stored::Gateway>& get_gateways() const { return gateways_; }
+  const std::map<JournalId, stored::PossibleLoss>& get_possible_losses() const { return possible_losses_; }
+  // The journal if it is open, or else its recoverer. Null if there is none.
+  const Journal* find_serving_journal(JournalId id) const;
+  // Returns kFenced unless the journal is open.
+  Result<Journal*> get_open_journal(uint64_t id);
+  bool is_gateway_up(const Journal& journal) const;
+  // Whether a lane of any journal, open or not, has the disk.
+  bool uses_disk(DiskId disk) const { return lanes_.has_live_lane(disk); }
+
+ private:
+  const Journal* find_journal(JournalId id) const;
+  bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
+  bool has_lost_lease(const Journal& journal) const;
+  const Journal* choose_recoverer() const;
+  void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
+  void delete_if_finished(JournalId id);
+  void save_journal(Journal& journal, ChangeGroup group);
+  void save_gateway(const std::string& name, const std::string& address, const std::string& nbd_address);
+
+  Runtime& runtime_;
+  const ControllerSettings& settings_;
+  LeaderStore& store_;
+  const DiskTable& disks_;
+  const FailureDetector& detector_;
+  VolumeCatalog& catalog_;
+  LaneAllocator lanes_;
+  stored::JournalCounters counters_;
+  std::map<JournalId, Journal> journals_;
+  std::set<JournalId> closed_journals_;  // Those that are not open.
+  std::map<std::string, stored::Gateway> gateways_;
+  std::map<JournalId, stored::PossibleLoss> possible_losses_;
+};
+
+}  // namespace strew

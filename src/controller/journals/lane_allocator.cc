@@ -1,0 +1,123 @@
+#include "controller/journals/lane_allocator.h"
+
+#include <algorithm>
+
+#include "protocol/space_reserve.h"
+
+namespace strew {
+namespace {
+
+constexpr uint32_t kProposalCount = 256;
+
+// From best to worst.
+enum class DiskRank : uint8_t { kUp, kUpAndFull, kAvoided, kSuspect, kFailed };
+
+DiskRank rank_disk(const DiskEntry& disk, const LaneRequirements& requirements) {
+  if (disk.state == wire::DISK_FAILED) return DiskRank::kFailed;
+  if (disk.state != wire::DISK_UP) return DiskRank::kSuspect;
+  if (requirements.avoided_disks.contains(disk.id)) return DiskRank::kAvoided;
+  const uint64_t reserved_bytes = get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_GC);
+  return disk.used_bytes + reserved_bytes <= disk.capacity_bytes ? DiskRank::kUp : DiskRank::kUpAndFull;
+}
+
+}  // namespace
+
+// Sorts from best to worst.
+struct LaneAllocator::Candidate {
+  DiskRank rank{};
+  size_t disk_overlap_count = 0;
+  size_t machine_overlap_count = 0;
+  size_t disk_lane_count = 0;
+  size_t machine_lane_count = 0;
+  size_t proposal_index = 0;
+  DiskId disk{};
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire::JournalRecord& journal,
+                                                   const LaneRequirements& requirements) {
+  update_ring();
+  if (ring_.get_machine_count() < kFragmentCount) return std::nullopt;
+  std::vector<DiskId> proposals;
+  proposals.reserve(kProposalCount);
+  for (uint32_t attempt = 0; attempt < kProposalCount; ++attempt) {
+    proposals.push_back(ring_.get_disks()[ring_.probe_disk(lane_id, attempt % kFragmentCount, attempt)].id);
+  }
+  std::vector<Candidate> members = select_members(proposals, journal, requirements);
+  // The ring's sample may have missed the few good disks of a small or damaged cluster.
+  if (members.size() < kFragmentCount || members.back().rank != DiskRank::kUp ||
+      members.back().disk_overlap_count > 0 || ring_.has_rack_limit()) {
+    for (const RingDisk& disk : ring_.get_disks()) proposals.push_back(disk.id);
+    members = select_members(proposals, journal, requirements);
+  }
+  const size_t up_count =
+      std::ranges::count_if(members, [](const Candidate& member) { return member.rank < DiskRank::kAvoided; });
+  if (up_count < requirements.min_up_count) return std::nullopt;
+
+  wire::Lane lane;
+  lane.set_id(lane_id);
+  for (const Candidate& candidate : members) {
+    wire::Lane::Member& member = *lane.add_members();
+    member.set_disk(std::to_underlying(candidate.disk));
+    member.set_incarnation(disks_.find_disk(candidate.disk)->incarnation);
+  }
+  return lane;
+}
+
+std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::vector<DiskId>& proposals,
+                                                                    const wire::JournalRecord& journal,
+                                                                    const LaneRequirements& requirements) {
+  std::multiset<DiskId> own_disks;
+  std::multiset<MachineId> own_machines;
+  for (const wire::Lane& lane : journal.lanes()) {
+    for (const wire::Lane::Member& member : lane.members()) {
+      own_disks.insert(DiskId{member.disk()});
+      own_machines.insert(disks_.find_disk(DiskId{member.disk()})->machine);
+    }
+  }
+  std::map<MachineId, size_t> machine_lane_counts;
+  for (const auto& [id, lanes] : lanes_by_disk_) {
+    if (!lanes.empty()) machine_lane_counts[disks_.find_disk(id)->machine] += lanes.size();
+  }
+  std::vector<Candidate> candidates;
+  for (const DiskId id : proposals) {
+    const DiskEntry& disk = *disks_.find_disk(id);
+    candidates.push_back({rank_disk(disk, requirements), own_disks.count(id), own_machines.count(disk.machine),
+                          lanes_by_disk_[id].size(), machine_lane_counts[disk.machine], candidates.size(), id});
+  }
+  std::ranges::sort(candidates);
+
+  std::vector<Candidate> members;
+  std::vector<MachineId> used_machines;
+  // A working disk matters more than the rack limit.
+  for (const bool applies_rack_limit : {true, false}) {
+    for (const Candidate& candidate : candidates) {
+      if (members.size() == kFragmentCount || (applies_rack_limit && candidate.rank >= DiskRank::kAvoided)) break;
+      const MachineId machine = disks_.find_disk(candidate.disk)->machine;
+      if (std::ranges::count(used_machines, machine) != 0) continue;
+      if (applies_rack_limit && !ring_.is_within_rack_limit(machine, used_machines)) continue;
+      used_machines.push_back(machine);
+      members.push_back(candidate);
+    }
+  }
+  return members;
+}
+
+void LaneAllocator::add_lane(const wire::Lane& lane) {
+  for (const wire::Lane::Member& member : lane.members()) lanes_by_disk_[DiskId{member.disk()}].insert(lane.id());
+}
+
+void LaneAllocator::remove_lane(const wire::Lane& lane) {
+  for (const wire::Lane::Member& member : lane.members()) lanes_by_disk_[DiskId{member.disk()}].erase(lane.id());
+}
+
+// Failed disks stay on the ring, because a lane needs 12 members even when only 8 machines are up.
+void LaneAllocator::update_ring() {
+  if (std::exchange(ring_change_count_, disks_.get_change_count()) == disks_.get_change_count()) return;
+  std::vector<RingDisk> ring_disks;
+  for (const auto& [id, disk] : disks_.get_disks()) ring_disks.push_back(disk.get_ring_disk());
+  if (ring_disks != ring_.get_disks()) ring_ = Ring(std::move(ring_disks));
+}
+
+}  // namespace strew

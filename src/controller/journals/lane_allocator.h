@@ -1,0 +1,47 @@
+// Chooses the disks of new lanes, and knows the live lanes of each disk.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "controller/membership/disk_table.h"
+#include "placement/ring.h"
+
+namespace strew {
+
+struct LaneRequirements {
+  size_t min_up_count = kDataFragmentCount;  // Of up disks that are not avoided.
+  std::set<DiskId> avoided_disks;
+};
+
+class LaneAllocator {
+ public:
+  explicit LaneAllocator(const DiskTable& disks) : disks_(disks) {}
+
+  // Returns 12 disks on 12 machines. It prefers, in this order: up disks, the rack limit, disks with free space,
+  // disks and then machines that the journal's other lanes do not use, disks and then machines with few lanes, and the
+  // ring's order.
+  std::optional<wire::Lane> draw_lane(uint64_t lane_id, const wire::JournalRecord& journal,
+                                      const LaneRequirements& requirements);
+
+  void add_lane(const wire::Lane& lane);
+  void remove_lane(const wire::Lane& lane);
+  const std::set<uint64_t>& get_live_lanes(DiskId disk) { return lanes_by_disk_[disk]; }
+  bool has_live_lane(DiskId disk) const { return lanes_by_disk_.contains(disk) && !lanes_by_disk_.at(disk).empty(); }
+
+ private:
+  struct Candidate;
+
+  void update_ring();
+  std::vector<Candidate> select_members(const std::vector<DiskId>& proposals, const wire::JournalRecord& journal,
+                                        const LaneRequirements& requirements);
+
+  const DiskTable& disks_;
+  Ring ring_;
+  uint64_t ring_change_count_ = 0;
+  std::map<DiskId, std::set<uint64_t>> lanes_by_disk_;
+};
+
+}  // namespace strew

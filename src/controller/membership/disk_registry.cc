@@ -1,0 +1,365 @@
+#include "controller/membership/disk_registry.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr char kClusterKey[] = "cluster";
+constexpr char kMachinePrefix[] = "machine/";
+constexpr char kDiskPrefix[] = "disk/";
+constexpr char kProgressPrefix[] = "progress/";
+constexpr uint32_t kDisksPerPage = 512;
+constexpr size_t kClusterIdBytes = 16;
+
+bool is_working(const DiskRegistry::DiskReport& report) { return !report.uuid().empty() && report.failure().empty(); }
+
+// Entries are never removed, so the highest ID in use is the highest ever used.
+template <typename Id, typename Value>
+Id get_next_id(const std::map<Id, Value>& entries) {
+  return Id{entries.empty() ? 1 : std::to_underlying(entries.rbegin()->first) + 1};
+}
+
+}  // namespace
+
+Task<Result<>> DiskRegistry::load() {
+  CO_ASSIGN_OR_RETURN(auto clusters, co_await store_.load<stored::Cluster>(kClusterKey));
+  CO_ASSIGN_OR_RETURN(const auto machines, co_await store_.load<stored::Machine>(kMachinePrefix));
+  CO_ASSIGN_OR_RETURN(const auto disks, co_await store_.load<stored::Disk>(kDiskPrefix));
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await store_.load<stored::ProgressPage>(kProgressPrefix));
+  if (clusters.empty()) {
+    std::array<uint8_t, kClusterIdBytes> id{};
+    runtime_.fill_secure_random(id);
+    clusters.emplace_back().set_id(id.data(), id.size());
+    store_.stage_put(kClusterKey, clusters.front());
+  }
+  cluster_id_ = clusters.front().id();
+
+  for (const stored::Machine& record : machines) {
+    const MachineId id{record.id()};
+    machines_[id].record = record;
+    machines_by_name_[record.name()] = id;
+    table_.set_machine({id, record.name(), record.address()});
+  }
+  std::map<uint32_t, stored::ProgressPage::Entry> progress;
+  for (const stored::ProgressPage& page : pages) {
+    for (const stored::ProgressPage::Entry& entry : page.entries()) progress[entry.disk()] = entry;
+  }
+  for (const stored::Disk& record : disks) {
+    const auto machine = machines_.find(MachineId{record.machine()});
+    if (machine == machines_.end()) {
+      co_return make_error(ErrorCode::kCorrupt, "disk {} is on unknown machine {}", record.id(), record.machine());
+    }
+    Disk& disk = disks_[DiskId{record.id()}] = {record, progress[record.id()]};
+    if (machine->second.record.is_silent()) disk.suspicion = Suspicion::kSilent;
+    disk.progress.set_disk(record.id());
+    DiskReport recorded_progress;
+    recorded_progress.set_generation(record.min_generation());
+    recorded_progress.set_used_bytes(disk.progress.used_bytes());
+    update_progress(disk, recorded_progress);
+    disks_by_uuid_[record.uuid()] = disk.get_id();
+    if (!record.is_removed()) machine->second.disks.insert(disk.get_id());
+    publish_disk(disk);
+  }
+  dirty_pages_.clear();
+  co_return {};
+}
+
+const DiskRegistry::Disk* DiskRegistry::find_disk(const std::string& uuid) const {
+  const auto found = disks_by_uuid_.find(uuid);
+  return found == disks_by_uuid_.end() ? nullptr : &disks_.at(found->second);
+}
+
+const DiskRegistry::Machine* DiskRegistry::find_machine(const std::string& name) const {
+  const auto found = machines_by_name_.find(name);
+  return found == machines_by_name_.end() ? nullptr : &machines_.at(found->second);
+}
+
+bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) const {
+  const Machine* machine = find_machine(request.machine_name());
+  if (machine == nullptr || machine->record.start_id() != request.start_id()) return true;
+  return std::ranges::any_of(request.disks(), [&](const DiskReport& report) {
+    const Disk* disk = find_disk(report.uuid());
+    if (disk != nullptr && disk->record.is_removed()) return false;
+    return is_working(report) && (disk == nullptr || disk->record.start_id() != request.start_id());
+  });
+}
+
+void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response) {
+  Machine& machine = register_machine(request);
+  machine.unusable_devices.clear();
+  for (const DiskReport& report : request.disks()) {
+    if (const Disk* known = find_disk(report.uuid()); known != nullptr && known->record.is_removed()) {
+      response.add_removed_uuids(report.uuid());
+      continue;
+    }
+    const Disk* disk = apply_disk_report(machine, report);
+    if (disk == nullptr) continue;
+    wire::NodeHeartbeatResponse::Disk& assignment = *response.add_disks();
+    assignment.set_uuid(disk->record.uuid());
+    assignment.set_id(disk->record.id());
+    assignment.set_incarnation(disk->record.incarnation());
+    assignment.set_min_generation(disk->record.min_generation());
+  }
+  fail_missing_disks(machine, request);
+  response.set_cluster_id(cluster_id_);
+  response.set_machine(machine.record.id());
+  *response.mutable_added_devices() = machine.record.added_devices();
+}
+
+DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatRequest& request) {
+  const MachineId id = machines_by_name_.try_emplace(request.machine_name(), get_next_id(machines_)).first->second;
+  Machine& machine = machines_[id];
+  if (machine.record.id() != 0 && machine.record.start_id() == request.start_id()) return machine;
+  machine.record.set_id(std::to_underlying(id));
+  machine.record.set_name(request.machine_name());
+  machine.record.set_address(request.address());
+  machine.record.set_start_id(request.start_id());
+  machine.record.set_rack(request.rack());
+  // The observers of the disks come first, as in save_disk.
+  for (const DiskId disk : machine.disks) publish_disk(disks_.at(disk));
+  save_machine(machine);
+  runtime_.get_logger().info("node_registered machine={} address={}", request.machine_name(), request.address());
+  return machine;
+}
+
+// Returns the disk if it is registered to the machine's current start.
+DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const DiskReport& report) {
+  const auto known = disks_by_uuid_.find(report.uuid());
+  if (known == disks_by_uuid_.end() && !is_working(report)) {
+    if (!report.failure().empty()) machine.unusable_devices.push_back(report.path() + ": " + report.failure());
+    return nullptr;
+  }
+  Disk& disk = disks_[known == disks_by_uuid_.end() ? get_next_id(disks_) : known->second];
+  if (disk.record.id() == 0) {
+    disk.record.set_id(std::to_underlying(disks_.rbegin()->first));
+    disk.record.set_uuid(report.uuid());
+    disk.progress.set_disk(disk.record.id());
+    disks_by_uuid_[report.uuid()] = disk.get_id();
+  }
+  const auto is_registered = [&] {
+    return machine.disks.contains(disk.get_id()) && disk.record.start_id() == machine.record.start_id();
+  };
+  if (!is_registered() && is_working(report)) register_disk(disk, machine, report);
+  if (is_registered()) update_progress(disk, report);
+  if (!report.failure().empty() && machine.disks.contains(disk.get_id())) fail_disk(disk.get_id(), report.failure());
+  if (!is_registered()) return nullptr;
+
+  const bool has_recovered = is_working(report) && !report.is_slow() &&
+                             report.generation() >= disk.progress.generation() &&
+                             report.generation() > disk.record.failed_generation();
+  if (disk.is_failed() && has_recovered) {
+    runtime_.count_event("controller.disk_rejoined");
+    runtime_.get_logger().info("disk_rejoined disk={} machine={}", disk.get_id(), machine.record.name());
+    disk.record.clear_failure();
+    disk.suspicion = Suspicion::kNone;
+    save_disk(disk);
+  }
+  publish_disk(disk);
+  return &disk;
+}
+
+void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport& report) {
+  stored::Disk& record = disk.record;
+  const uint64_t found_generation = report.has_start_generation() ? report.start_generation() : report.generation();
+  if (found_generation < disk.progress.generation() || report.incarnation() < record.incarnation()) {
+    runtime_.count_event("controller.disk_rolled_back");
+    runtime_.get_logger().warn("disk_rolled_back disk={} generation={} recorded_generation={}", record.id(),
+                               found_generation, disk.progress.generation());
+    record.set_incarnation(record.incarnation() + 1);
+  }
+  if (record.machine() != 0 && record.machine() != machine.record.id()) {
+    runtime_.count_event("controller.disk_moved");
+    runtime_.get_logger().info("disk_moved disk={} machine={}", record.id(), machine.record.name());
+    machines_.at(disk.get_machine()).disks.erase(disk.get_id());
+  }
+  machine.disks.insert(disk.get_id());
+  record.set_machine(machine.record.id());
+  record.set_start_id(machine.record.start_id());
+  record.set_path(report.path());
+  record.set_capacity_bytes(report.capacity_bytes());
+  record.set_min_generation(std::max(found_generation, disk.progress.generation()));
+  record.set_earlier_repair_read_bytes(disk.progress.repair_read_bytes());
+  record.set_earlier_repair_written_bytes(disk.progress.repair_written_bytes());
+  disk.progress.set_generation(record.min_generation());
+  disk.progress.set_used_bytes(report.used_bytes());
+  disk.suspicion = report.is_slow() ? Suspicion::kSlow : Suspicion::kNone;
+  dirty_pages_.insert(record.id() / kDisksPerPage);
+  save_disk(disk);
+}
+
+void DiskRegistry::update_progress(Disk& disk, const DiskReport& report) {
+  stored::ProgressPage::Entry& progress = disk.progress;
+  const auto get_fields = [&] {
+    return std::tuple(progress.generation(), progress.used_bytes(), progress.repair_read_bytes(),
+                      progress.repair_written_bytes());
+  };
+  const auto previous_fields = get_fields();
+  progress.set_generation(std::max(progress.generation(), report.generation()));
+  if (report.failure().empty()) progress.set_used_bytes(report.used_bytes());
+  progress.set_repair_read_bytes(
+      std::max(progress.repair_read_bytes(), disk.record.earlier_repair_read_bytes() + report.repair_read_bytes()));
+  progress.set_repair_written_bytes(std::max(
+      progress.repair_written_bytes(), disk.record.earlier_repair_written_bytes() + report.repair_written_bytes()));
+  if (get_fields() != previous_fields) dirty_pages_.insert(progress.disk() / kDisksPerPage);
+}
+
+// A disk that registered at this start is exempt, because the heartbeat may be older than that registration.
+void DiskRegistry::fail_missing_disks(const Machine& machine, const wire::NodeHeartbeatRequest& request) {
+  const bool has_pending_device = std::ranges::any_of(request.disks(), is_opening);
+  // A node learns of its added devices only from the reply to its first heartbeat.
+  const auto is_added = [&](const std::string& path) {
+    return std::ranges::count(machine.record.added_devices(), path, &wire::AddedDevice::path) != 0;
+  };
+  for (const DiskId id : machine.disks) {
+    const Disk& disk = disks_.at(id);
+    if (disk.is_failed() || disk.record.start_id() == request.start_id()) continue;
+    const auto at_path = std::ranges::find(request.disks(), disk.record.path(), &DiskReport::path);
+    if (at_path == request.disks().end() && is_added(disk.record.path())) continue;
+    if (at_path != request.disks().end() && !at_path->failure().empty()) {
+      fail_disk(id, at_path->failure());
+    } else if (!has_pending_device) {  // Device names can change at a reboot, so any pending device may be this disk.
+      fail_disk(id, at_path == request.disks().end() ? "its node started without it" : "it was erased or replaced");
+    }
+  }
+}
+
+void DiskRegistry::fail_disk(DiskId id, const std::string& cause) {
+  Disk& disk = disks_.at(id);
+  if (disk.is_failed() && disk.record.failed_generation() >= disk.progress.generation()) return;
+  if (!disk.is_failed()) {
+    runtime_.count_event("controller.disk_failed");
+    runtime_.get_logger().warn("disk_failed disk={} machine={} path={} cause=\"{}\"", id,
+                               machines_.at(disk.get_machine()).record.name(), disk.record.path(), cause);
+  }
+  disk.record.set_failure(cause);
+  disk.record.set_failed_generation(disk.progress.generation());
+  save_disk(disk);
+}
+
+void DiskRegistry::set_suspicion(DiskId id, Suspicion suspicion) {
+  Disk& disk = disks_.at(id);
+  if (std::exchange(disk.suspicion, suspicion) == suspicion) return;
+  if (!disk.is_failed()) {
+    runtime_.count_event(suspicion == Suspicion::kNone ? "controller.disk_up" : "controller.disk_suspect");
+    runtime_.get_logger().info("disk_suspicion_changed disk={} is_slow={} is_silent={}", id,
+                               suspicion == Suspicion::kSlow, suspicion == Suspicion::kSilent);
+  }
+  publish_disk(disk);
+}
+
+void DiskRegistry::set_silence_long(DiskId id, bool is_long) {
+  Disk& disk = disks_.at(id);
+  if (std::exchange(disk.is_silence_long, is_long) != is_long) publish_disk(disk);
+}
+
+void DiskRegistry::set_machine_silent(MachineId id, bool is_silent) {
+  Machine& machine = machines_.at(id);
+  if (machine.record.is_silent() == is_silent) return;
+  machine.record.set_is_silent(is_silent);
+  save_machine(machine);
+}
+
+void DiskRegistry::set_draining(DiskId id, bool is_draining) {
+  Disk& disk = disks_.at(id);
+  runtime_.get_logger().info("disk_drain_changed disk={} is_draining={}", id, is_draining);
+  disk.record.set_is_draining(is_draining);
+  save_disk(disk);
+}
+
+void DiskRegistry::set_weight(DiskId id, uint64_t weight_bytes) {
+  Disk& disk = disks_.at(id);
+  runtime_.get_logger().info("disk_reweighted disk={} weight_bytes={}", id, weight_bytes);
+  disk.record.set_weight_bytes(weight_bytes);
+  save_disk(disk);
+}
+
+void DiskRegistry::remove_disk(DiskId id) {
+  Disk& disk = disks_.at(id);
+  Machine& machine = machines_.at(disk.get_machine());
+  runtime_.count_event("controller.disk_removed");
+  runtime_.get_logger().warn("disk_removed disk={} machine={}", id, machine.record.name());
+  disk.record.set_is_removed(true);
+  disk.record.set_failure("it was removed");
+  save_disk(disk);
+  machine.disks.erase(id);
+  const auto has_same_path = [&](DiskId other) { return disks_.at(other).record.path() == disk.record.path(); };
+  // The path may already belong to the disk's replacement.
+  if (std::ranges::none_of(machine.disks, has_same_path)) withdraw_device(disk.get_machine(), disk.record.path());
+}
+
+void DiskRegistry::set_maintenance(MachineId id, bool is_in_maintenance) {
+  Machine& machine = machines_.at(id);
+  runtime_.get_logger().info("maintenance_changed machine={} is_in_maintenance={}", machine.record.name(),
+                             is_in_maintenance);
+  machine.record.set_is_in_maintenance(is_in_maintenance);
+  save_machine(machine);
+}
+
+void DiskRegistry::add_device(MachineId id, const std::string& path, uint64_t request_id) {
+  Machine& machine = machines_.at(id);
+  auto& devices = *machine.record.mutable_added_devices();
+  const auto existing = std::ranges::find(devices, path, &wire::AddedDevice::path);
+  wire::AddedDevice& device = existing == devices.end() ? *devices.Add() : *existing;
+  device.set_path(path);
+  device.set_request_id(request_id);
+  save_machine(machine);
+}
+
+void DiskRegistry::withdraw_device(MachineId id, const std::string& path) {
+  Machine& machine = machines_.at(id);
+  auto& devices = *machine.record.mutable_added_devices();
+  const auto existing = std::ranges::find(devices, path, &wire::AddedDevice::path);
+  if (existing == devices.end()) return;
+  devices.erase(existing);
+  save_machine(machine);
+}
+
+void DiskRegistry::record_progress() {
+  for (const uint32_t page_index : std::exchange(dirty_pages_, {})) {
+    stored::ProgressPage page;
+    const auto end = disks_.lower_bound(DiskId{(page_index + 1) * kDisksPerPage});
+    for (auto entry = disks_.lower_bound(DiskId{page_index * kDisksPerPage}); entry != end; ++entry) {
+      *page.add_entries() = entry->second.progress;
+    }
+    store_.stage_put(make_numbered_key(kProgressPrefix, page_index), page);
+  }
+}
+
+void DiskRegistry::save_machine(const Machine& machine) {
+  const stored::Machine& record = machine.record;
+  store_.stage_put(make_numbered_key(kMachinePrefix, record.id()), record);
+  table_.set_machine({MachineId{record.id()}, record.name(), record.address()});
+}
+
+// Observers run first. If the term ends between their changes and the record, the next leader repeats both.
+void DiskRegistry::save_disk(const Disk& disk) {
+  const bool is_new = table_.find_disk(disk.get_id()) == nullptr;
+  const std::string key = make_numbered_key(kDiskPrefix, disk.record.id());
+  if (is_new) store_.stage_put(key, disk.record);
+  publish_disk(disk);
+  if (!is_new) store_.stage_put(key, disk.record);
+}
+
+void DiskRegistry::publish_disk(const Disk& disk) {
+  wire::DiskState state = disk.suspicion == Suspicion::kNone ? wire::DISK_UP : wire::DISK_SUSPECT;
+  if (disk.record.is_draining() && disk.suspicion != Suspicion::kSilent) state = wire::DISK_DRAINING;
+  if (disk.is_failed()) state = wire::DISK_FAILED;
+  const std::string& rack = machines_.at(disk.get_machine()).record.rack();
+  const RackId rack_id = rack_ids_.try_emplace(rack, RackId{static_cast<uint32_t>(rack_ids_.size())}).first->second;
+  const bool is_silent = state == wire::DISK_SUSPECT && disk.suspicion == Suspicion::kSilent;
+  table_.set_disk({.id = disk.get_id(),
+                   .machine = disk.get_machine(),
+                   .state = state,
+                   .capacity_bytes = disk.record.capacity_bytes(),
+                   .used_bytes = disk.progress.used_bytes(),
+                   .incarnation = disk.record.incarnation(),
+                   .is_silent = is_silent,
+                   .is_briefly_silent = is_silent && !disk.is_silence_long,
+                   .is_draining = disk.record.is_draining(),
+                   .is_removed = disk.record.is_removed(),
+                   .weight_bytes = disk.record.weight_bytes(),
+                   .rack = rack_id});
+}
+
+}  // namespace strew

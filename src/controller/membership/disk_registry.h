@@ -1,0 +1,98 @@
+// The durable identity of the cluster, its machines and its disks. This is the only writer of the DiskTable.
+//
+// Invariants:
+// - A disk is known by its UUID. It registers once per start of a node, and rollback is decided only then, so a
+//   repeated heartbeat gets the same answer.
+// - A removed disk stays failed. Its record is kept, so that its UUID and its ID are never accepted again.
+// - A disk's generation and repair counters never decrease.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/membership/disk_table.h"
+#include "controller/store/leader_store.h"
+
+namespace strew {
+
+enum class Suspicion : uint8_t { kNone, kSlow, kSilent };
+
+class DiskRegistry {
+ public:
+  using DiskReport = wire::NodeHeartbeatRequest::Disk;
+
+  struct Disk {
+    stored::Disk record;
+    stored::ProgressPage::Entry progress;
+    Suspicion suspicion = Suspicion::kNone;
+    bool is_silence_long = false;
+
+    DiskId get_id() const { return DiskId{record.id()}; }
+    MachineId get_machine() const { return MachineId{record.machine()}; }
+    bool is_failed() const { return !record.failure().empty(); }
+  };
+  struct Machine {
+    stored::Machine record;
+    std::set<DiskId> disks;                     // Without the removed ones.
+    std::vector<std::string> unusable_devices;  // Path and cause, for devices that are no known disk.
+  };
+
+  DiskRegistry(Runtime& runtime, LeaderStore& store, DiskTable& table)
+      : runtime_(runtime), store_(store), table_(table) {}
+
+  static bool is_opening(const DiskReport& report) { return report.uuid().empty() && report.failure().empty(); }
+
+  Task<Result<>> load();
+
+  const std::string& get_cluster_id() const { return cluster_id_; }
+  const std::map<DiskId, Disk>& get_disks() const { return disks_; }
+  const std::map<MachineId, Machine>& get_machines() const { return machines_; }
+  const Disk* find_disk(const std::string& uuid) const;
+  const Machine* find_machine(const std::string& name) const;
+
+  // True if the heartbeat would register a start or a disk.
+  bool is_registration(const wire::NodeHeartbeatRequest& request) const;
+  // Precondition: if is_registration(request), its sender is the node that runs now.
+  void apply_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
+
+  void fail_disk(DiskId id, const std::string& cause);
+  void set_suspicion(DiskId id, Suspicion suspicion);
+  void set_silence_long(DiskId id, bool is_long);
+  void set_machine_silent(MachineId id, bool is_silent);
+
+  // An operator's changes. Precondition: the disk or machine exists.
+  void set_draining(DiskId id, bool is_draining);
+  void set_weight(DiskId id, uint64_t weight_bytes);
+  void remove_disk(DiskId id);
+  void set_maintenance(MachineId id, bool is_in_maintenance);
+  void add_device(MachineId id, const std::string& path, uint64_t request_id);
+  void withdraw_device(MachineId id, const std::string& path);
+
+  // Stages the generations and counters that have changed.
+  void record_progress();
+
+ private:
+  Machine& register_machine(const wire::NodeHeartbeatRequest& request);
+  Disk* apply_disk_report(Machine& machine, const DiskReport& report);
+  void register_disk(Disk& disk, Machine& machine, const DiskReport& report);
+  void update_progress(Disk& disk, const DiskReport& report);
+  void fail_missing_disks(const Machine& machine, const wire::NodeHeartbeatRequest& request);
+  void save_machine(const Machine& machine);
+  void save_disk(const Disk& disk);
+  void publish_disk(const Disk& disk);
+
+  Runtime& runtime_;
+  LeaderStore& store_;
+  DiskTable& table_;
+  std::string cluster_id_;
+  std::map<DiskId, Disk> disks_;
+  std::map<MachineId, Machine> machines_;
+  std::map<std::string, DiskId> disks_by_uuid_;
+  std::map<std::string, MachineId> machines_by_name_;
+  std::map<std::string, RackId> rack_ids_ = {{"", RackId{}}};  // Valid for this term only.
+  std::set<uint32_t> dirty_pages_;
+};
+
+}  // namespace strew

@@ -1,0 +1,231 @@
+#include "controller/membership/failure_detector.h"
+
+#include <algorithm>
+
+#include "protocol/methods.h"
+
+namespace strew {
+namespace {
+
+// The time that nodes may need to find the leader again, during which their silence means nothing.
+constexpr Duration kReconnectPeriod = 3s;
+// A slow disk is silent when its generation, which advances every few seconds, has not advanced for this long.
+constexpr Duration kStallTimeout = 10s;
+// A shorter silence moves nothing, even in a range that is too degraded for the grace period.
+constexpr Duration kBriefSilenceLimit = 5s;
+// The first map waits this long for a device that is being opened or formatted.
+constexpr Duration kOpenTimeout = 30s;
+constexpr Duration kProbeTimeout = 700ms;
+constexpr Duration kSilentProbeInterval = 2s;
+constexpr size_t kMaxRefusalCount = 1000;
+constexpr size_t kRandomRelayCount = 2;
+constexpr size_t kMassSilenceMachineCount = 4;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Runtime& runtime, const ControllerSettings& settings, RpcClient& rpc,
+                                 DiskRegistry& registry, DiskTable& table)
+    : runtime_(runtime),
+      settings_(settings),
+      rpc_(rpc),
+      registry_(registry),
+      table_(table),
+      ticked_at_(runtime.now()),
+      probes_(runtime) {}
+
+void FailureDetector::tick(bool can_observe) {
+  const Duration elapsed = runtime_.now() - ticked_at_;
+  ticked_at_ += elapsed;
+  if (!can_observe || elapsed > 4 * kTickInterval) {
+    interrupted_at_ = observed_time_;
+    table_.set_silence_trusted(false);
+    return;
+  }
+  observed_time_ += elapsed;
+  std::erase_if(refusals_, [&](const auto& entry) { return !is_recent(entry.second.refused_at); });
+  start_probes();
+  update_mass_silence();
+  table_.set_silence_trusted(!is_mass_silence_ && observed_time_ - interrupted_at_ > kReconnectPeriod);
+  for (const auto& [id, machine] : registry_.get_machines()) evaluate_machine(id);
+  update_readiness();
+}
+
+void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration) {
+  const MachineId id{registry_.find_machine(request.machine_name())->record.id()};
+  record_answer(id);
+  machines_[id].heartbeat_at = last_heartbeat_at_ = observed_time_;
+  refusals_.erase(request.address());
+  if (is_registration) machines_[id].registered_at = observed_time_;
+  const bool is_opening_disks = std::ranges::any_of(request.disks(), DiskRegistry::is_opening) &&
+                                observed_time_ - machines_[id].registered_at < kOpenTimeout;
+  if (is_registration || is_opening_disks) last_registration_at_ = observed_time_;
+  for (const DiskRegistry::DiskReport& report : request.disks()) {
+    const DiskRegistry::Disk* disk = registry_.find_disk(report.uuid());
+    if (disk == nullptr || disk->get_machine() != id || !report.failure().empty()) continue;
+    DiskEvidence& evidence = disks_[disk->get_id()];
+    if (!report.is_slow() || report.generation() > evidence.generation) evidence.progressed_at = observed_time_;
+    evidence.generation = std::max(evidence.generation, report.generation());
+    evidence.present_at = observed_time_;
+    evidence.is_slow = report.is_slow();
+  }
+  evaluate_machine(id);
+}
+
+void FailureDetector::record_refusal(const std::string& address, const std::string& cause) {
+  if (refusals_.size() < kMaxRefusalCount) refusals_[address] = {cause, observed_time_};
+}
+
+// The time for which the whole machine was silent does not count against its disks' shorter grace period.
+void FailureDetector::record_answer(MachineId id) {
+  const Duration gap = observed_time_ - machines_[id].answered_at.value_or(Duration::zero());
+  machines_[id].answered_at = observed_time_;
+  if (gap < settings_.suspect_timeout) return;
+  for (const DiskId disk : registry_.get_machines().at(id).disks) {
+    disks_[disk].progressed_at = std::min(disks_[disk].progressed_at + gap, observed_time_);
+  }
+}
+
+bool FailureDetector::has_reported(MachineId id) const {
+  return machines_.contains(id) && machines_.at(id).heartbeat_at.has_value();
+}
+
+bool FailureDetector::is_heartbeat_recent(MachineId id) const {
+  return machines_.contains(id) && is_recent(machines_.at(id).heartbeat_at);
+}
+
+bool FailureDetector::is_disk_present(DiskId id) const {
+  return disks_.contains(id) && is_recent(disks_.at(id).present_at);
+}
+
+bool FailureDetector::is_recent(std::optional<Duration> time) const {
+  return time && observed_time_ - *time < settings_.suspect_timeout;
+}
+
+bool FailureDetector::is_machine_silent(MachineId id) {
+  if (is_recent(machines_[id].answered_at)) return false;
+  return observed_time_ - interrupted_at_ > kReconnectPeriod || registry_.get_machines().at(id).record.is_silent();
+}
+
+// Machines whose disks have all failed are no longer part of the cluster for this rule.
+void FailureDetector::update_mass_silence() {
+  size_t machine_count = 0;
+  size_t silent_count = 0;
+  for (const auto& [id, machine] : registry_.get_machines()) {
+    const auto is_failed = [&](DiskId disk) { return registry_.get_disks().at(disk).is_failed(); };
+    if (std::ranges::all_of(machine.disks, is_failed)) continue;
+    ++machine_count;
+    if (is_machine_silent(id)) ++silent_count;
+  }
+  const bool is_mass_silence = silent_count > kMassSilenceMachineCount && silent_count * 10 > machine_count;
+  if (is_mass_silence && !is_mass_silence_) {
+    runtime_.count_event("controller.mass_silence");
+    runtime_.get_logger().warn("mass_silence silent_count={} machine_count={}", silent_count, machine_count);
+  }
+  is_mass_silence_ = is_mass_silence;
+  if (is_mass_silence) mass_silence_at_ = observed_time_;
+}
+
+void FailureDetector::update_readiness() {
+  const auto has_up_disk = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.disks,
+                               [&](DiskId id) { return table_.find_disk(id)->state == wire::DISK_UP; });
+  };
+  table_.set_ready_for_initial_map(observed_time_ - last_registration_at_ >= settings_.registration_quiet_period &&
+                                   std::ranges::count_if(registry_.get_machines(), has_up_disk) >=
+                                       settings_.initial_machine_count);
+}
+
+void FailureDetector::evaluate_machine(MachineId id) {
+  const bool is_silent = is_machine_silent(id);
+  registry_.set_machine_silent(id, is_silent);
+  for (const DiskId disk : registry_.get_machines().at(id).disks) {
+    evaluate_disk(registry_.get_disks().at(disk), is_silent);
+  }
+}
+
+void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_machine_silent) {
+  DiskEvidence& evidence = disks_[disk.get_id()];
+  const std::optional<Duration> answered_at = machines_[disk.get_machine()].answered_at;
+  // A disk's own silence is the time for which its machine went on answering without progress of the disk.
+  const Duration stall_duration = answered_at.value_or(Duration::zero()) - evidence.progressed_at;
+  const bool is_absent = is_recent(answered_at) && !is_recent(evidence.present_at);
+
+  Suspicion suspicion = evidence.is_slow ? Suspicion::kSlow : Suspicion::kNone;
+  if (is_machine_silent || is_absent || stall_duration > kStallTimeout) suspicion = Suspicion::kSilent;
+  registry_.set_suspicion(disk.get_id(), suspicion);
+  if (suspicion != Suspicion::kSilent) evidence.responsive_at = observed_time_;
+  registry_.set_silence_long(disk.get_id(), observed_time_ - evidence.responsive_at > kBriefSilenceLimit);
+  if (registry_.get_machines().at(disk.get_machine()).record.is_in_maintenance()) {
+    machines_[disk.get_machine()].in_maintenance_at = observed_time_;
+  }
+  if (disk.is_failed() || !table_.is_silence_trusted()) return;
+
+  const Duration machine_silence = observed_time_ - std::max({answered_at.value_or(Duration::zero()), mass_silence_at_,
+                                                              machines_[disk.get_machine()].in_maintenance_at});
+  if (is_machine_silent && machine_silence > settings_.machine_grace_period) {
+    registry_.fail_disk(disk.get_id(),
+                        fmt::format("its machine was silent for {:.0f} s", to_seconds(settings_.machine_grace_period)));
+  } else if (suspicion != Suspicion::kNone && stall_duration > settings_.disk_grace_period) {
+    registry_.fail_disk(disk.get_id(),
+                        fmt::format("it was silent for {:.0f} s", to_seconds(settings_.disk_grace_period)));
+  }
+}
+
+void FailureDetector::start_probes() {
+  std::vector<MachineId> candidates;
+  std::vector<MachineId> targets;
+  for (const auto& [id, machine] : registry_.get_machines()) {
+    const MachineEvidence& evidence = machines_[id];
+    if (observed_time_ - evidence.heartbeat_at.value_or(Duration::zero()) < settings_.suspect_timeout / 2) {
+      if (evidence.heartbeat_at) candidates.push_back(id);
+    } else if (!evidence.is_probing && observed_time_ >= evidence.next_probe_at) {
+      targets.push_back(id);
+    }
+  }
+  for (const MachineId id : targets) {
+    std::vector<MachineId> relays = {MachineId{}};  // No relay: the direct probe.
+    if (machines_[id].last_relay != MachineId{}) relays.push_back(machines_[id].last_relay);
+    for (size_t index = 0; index < kRandomRelayCount && !candidates.empty(); ++index) {
+      relays.push_back(candidates[runtime_.generate_random() % candidates.size()]);
+    }
+    probes_.spawn(probe_machine(id, std::move(relays)));
+  }
+}
+
+Task<> FailureDetector::probe_machine(MachineId id, std::vector<MachineId> relays) {
+  machines_[id].is_probing = true;
+  Event answered;
+  TaskScope scope(runtime_);
+  for (const MachineId relay : relays) {
+    scope.spawn([&, relay]() -> Task<> {
+      if (co_await send_probe(id, relay)) answered.set();
+    });
+  }
+  co_await answered.wait(runtime_.now() + kProbeTimeout);
+  machines_[id].is_probing = false;
+  machines_[id].next_probe_at = observed_time_ + (is_machine_silent(id) ? kSilentProbeInterval : Duration::zero());
+}
+
+Task<bool> FailureDetector::send_probe(MachineId id, MachineId relay) {
+  wire::ProbeNodeRequest request;
+  if (relay != MachineId{}) request.set_address(table_.get_machine(id).address);
+  const std::string address = table_.get_machine(relay != MachineId{} ? relay : id).address;
+  const auto reply = co_await rpc_.call(kProbeNode, address, request, {.timeout = kProbeTimeout});
+  if (!reply) co_return false;
+  // The address may now belong to another node, so only the machine's own disks identify it.
+  bool is_answered = reply->body.start_id() == registry_.get_machines().at(id).record.start_id();
+  for (const uint32_t disk : reply->body.healthy_disks()) {
+    if (!registry_.get_machines().at(id).disks.contains(DiskId{disk})) continue;
+    DiskEvidence& evidence = disks_[DiskId{disk}];
+    evidence.present_at = evidence.progressed_at = observed_time_;
+    evidence.is_slow = false;
+    is_answered = true;
+  }
+  if (!is_answered) co_return false;
+  runtime_.count_event(relay == MachineId{} ? "controller.direct_probe_answered" : "controller.relayed_probe_answered");
+  record_answer(id);
+  machines_[id].last_relay = relay;
+  co_return true;
+}
+
+}  // namespace strew

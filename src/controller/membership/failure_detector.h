@@ -1,0 +1,105 @@
+// Turns heartbeats, probes and their absence into suspicion and failure.
+//
+// Invariants:
+// - Silence is measured in observed time, which does not advance while this controller is paused or has no lease, and
+//   starts at zero in each term. So the controller's own outage is never evidence against a disk.
+// - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
+// - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "controller/membership/disk_registry.h"
+#include "controller/settings.h"
+#include "rpc/client.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class FailureDetector {
+ public:
+  struct Refusal {
+    std::string cause;
+    Duration refused_at{};
+  };
+
+  static constexpr Duration kTickInterval = 250ms;
+
+  FailureDetector(Runtime& runtime, const ControllerSettings& settings, RpcClient& rpc, DiskRegistry& registry,
+                  DiskTable& table);
+
+  // Called every kTickInterval. can_observe is false while the leader refuses heartbeats.
+  void tick(bool can_observe);
+  // Called after the registry has applied the heartbeat.
+  void record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration);
+  void record_refusal(const std::string& address, const std::string& cause);
+
+  // The nodes whose last heartbeat was refused within suspect_timeout, by address.
+  const std::map<std::string, Refusal>& get_refusals() const { return refusals_; }
+  Duration get_observed_time() const { return observed_time_; }
+  // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
+  bool has_reported(MachineId id) const;
+  bool is_heartbeat_recent(MachineId id) const;
+  // Whether the disk's own machine has reported it as working within suspect_timeout.
+  bool is_disk_present(DiskId id) const;
+  // Whether it has done so at a later observed time than the given one.
+  bool is_disk_present_since(DiskId id, Duration time) const {
+    return disks_.contains(id) && disks_.at(id).present_at > time;
+  }
+  bool is_mass_silence() const { return is_mass_silence_; }
+  // The observed time since the last heartbeat of any node, or zero if none has ever registered.
+  Duration get_isolation_duration() const {
+    return machines_.empty() ? Duration::zero() : observed_time_ - last_heartbeat_at_;
+  }
+
+ private:
+  struct MachineEvidence {
+    std::optional<Duration> heartbeat_at;
+    std::optional<Duration> answered_at;  // By a heartbeat or a probe.
+    Duration registered_at{};
+    Duration in_maintenance_at{};
+    Duration next_probe_at{};
+    bool is_probing = false;
+    MachineId last_relay{};  // Relayed the last answered probe.
+  };
+  struct DiskEvidence {
+    std::optional<Duration> present_at;
+    Duration progressed_at{};  // It was not slow, or its generation advanced.
+    Duration responsive_at{};  // It was not silent.
+    uint64_t generation = 0;
+    bool is_slow = false;
+  };
+
+  void record_answer(MachineId id);
+  bool is_recent(std::optional<Duration> time) const;
+  bool is_machine_silent(MachineId id);
+  void update_mass_silence();
+  void update_readiness();
+  void evaluate_machine(MachineId id);
+  void evaluate_disk(const DiskRegistry::Disk& disk, bool is_machine_silent);
+  void start_probes();
+  Task<> probe_machine(MachineId id, std::vector<MachineId> relays);
+  Task<bool> send_probe(MachineId id, MachineId relay);
+
+  Runtime& runtime_;
+  const ControllerSettings& settings_;
+  RpcClient& rpc_;
+  DiskRegistry& registry_;
+  DiskTable& table_;
+  std::map<MachineId, MachineEvidence> machines_;
+  std::map<DiskId, DiskEvidence> disks_;
+  std::map<std::string, Refusal> refusals_;
+
+  TimePoint ticked_at_;
+  Duration observed_time_{};
+  Duration interrupted_at_{};
+  Duration mass_silence_at_{};
+  Duration last_heartbeat_at_{};
+  Duration last_registration_at_{};
+  bool is_mass_silence_ = false;
+  TaskScope probes_;
+};
+
+}  // namespace strew

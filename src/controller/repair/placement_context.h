@@ -1,0 +1,44 @@
+// What the parts of repair share.
+#pragma once
+
+#include <vector>
+
+#include "controller/membership/disk_table.h"
+#include "controller/repair/placement_store.h"
+#include "controller/repair/repair_assessment.h"
+#include "placement/repair_planner.h"
+#include "rpc/client.h"
+
+namespace strew {
+
+struct PlacementContext {
+  const std::string& get_address(DiskId disk) const {
+    return disk_table.get_machine(disks.get_disk(disk).machine).address;
+  }
+
+  Runtime& runtime;
+  LeaderStore& store;
+  const DiskTable& disk_table;
+  RpcClient& client;
+  const PlacementSettings& settings;
+  PlacementStore& placement;
+  const DiskIndex& disks;
+};
+
+struct Interval {
+  RingPosition first = 0;
+  RingPosition last = 0;
+};
+
+struct IntervalUsage {
+  uint64_t stored_bytes = 0;
+  double read_amplification = kReedSolomonReadAmplification;
+  std::vector<MeasuredFragment> chunks;
+};
+
+// Returns what a disk of the table holds in each interval. node.proto describes vacated_version.
+Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContext& context, DiskId disk,
+                                                           std::vector<Interval> intervals, bool includes_chunks,
+                                                           Duration timeout, uint64_t vacated_version = 0);
+
+}  // namespace strew

@@ -1,0 +1,98 @@
+#include "controller/repair/placement_service.h"
+
+#include <nlohmann/json.hpp>
+
+#include "controller/repair/repair_coordinator.h"
+#include "protocol/conversions.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kReadinessPollInterval = 100ms;
+
+// Returns the ring of the up disks, once the table is ready and they are on 12 machines.
+Task<Ring> wait_for_initial_disks(const DiskTable& table) {
+  for (;; co_await sleep_for(kReadinessPollInterval)) {
+    if (!table.is_ready_for_initial_map()) continue;
+    std::vector<RingDisk> disks;
+    for (const auto& [id, disk] : table.get_disks()) {
+      const bool is_usable = is_reachable(disk) && disk.state != wire::DISK_DRAINING && disk.capacity_bytes != 0;
+      if (is_usable) disks.push_back(disk.get_ring_disk());
+    }
+    Ring ring(std::move(disks));
+    if (ring.get_machine_count() >= kFragmentCount) co_return ring;
+  }
+}
+
+}  // namespace
+
+struct PlacementService::State {
+  State(Runtime& runtime, LeaderStore& store, DiskTable& disk_table, RpcClient& client,
+        const PlacementSettings& placement_settings)
+      : settings(placement_settings),
+        placement(runtime, store, settings),
+        context{runtime, store, disk_table, client, settings, placement, disks},
+        coordinator(context) {}
+
+  PlacementSettings settings;
+  DiskIndex disks;
+  PlacementStore placement;
+  PlacementContext context;
+  RepairCoordinator coordinator;
+};
+
+PlacementService::PlacementService(Runtime& runtime, LeaderStore& store, DiskTable& disks, RpcClient& client,
+                                   PlacementSettings settings)
+    : state_(std::make_unique<State>(runtime, store, disks, client, settings)) {
+  for (const auto& [id, disk] : disks.get_disks()) state_->disks.set_disk(disk);
+  disks.add_observer([state = state_.get()](const DiskEntry* previous, const DiskEntry& current) {
+    state->disks.set_disk(current);
+    state->coordinator.observe_disk(previous, current);
+  });
+}
+
+PlacementService::~PlacementService() = default;
+
+Task<Result<>> PlacementService::load() {
+  CO_RETURN_IF_ERROR(co_await state_->placement.load());
+  co_return co_await state_->coordinator.load();
+}
+
+Task<> PlacementService::run() {
+  if (!state_->placement.has_map()) {
+    const Ring ring = co_await wait_for_initial_disks(state_->context.disk_table);
+    if (!co_await state_->placement.create_map(ring)) co_return;
+  }
+  TaskScope scope(state_->context.runtime);
+  scope.spawn(state_->placement.run_checkpoints());
+  (void)co_await state_->coordinator.run();
+}
+
+void PlacementService::fill_view(uint64_t range_version, wire::GetClusterViewResponse& response) {
+  if (!state_->placement.has_map()) return;
+  state_->placement.flush();
+  const PlacementMap& map = state_->placement.get_map();
+  const std::vector<Range> ranges = map.list_ranges_since(range_version, state_->settings.ranges_per_page);
+  for (const Range& range : ranges) *response.add_ranges() = to_wire(range);
+  response.set_has_more(!ranges.empty() && ranges.back().version < map.get_version());
+}
+
+void PlacementService::report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports) {
+  // No chunk exists before the map.
+  if (state_->placement.has_map()) state_->coordinator.report_damage(reports);
+}
+
+void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
+
+PlacementSummary PlacementService::get_summary() const {
+  PlacementSummary summary = state_->coordinator.get_summary();
+  // A sync() does not cover a commit that is not staged yet.
+  summary.is_fully_redundant &= !state_->placement.has_unstaged_updates();
+  return summary;
+}
+
+bool PlacementService::holds_data(DiskId disk) const { return state_->placement.is_disk_referenced(disk); }
+
+nlohmann::json PlacementService::describe_repair() const { return state_->coordinator.describe_progress(); }
+
+}  // namespace strew

@@ -1,0 +1,57 @@
+// The leader's placement map and its repair, for one term.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+
+#include "controller/membership/disk_table.h"
+#include "controller/repair/placement_settings.h"
+#include "controller/store/leader_store.h"
+#include "rpc/client.h"
+
+namespace strew {
+
+struct PlacementSummary {
+  bool has_map = false;
+  // Every range has 12 complete fragments on 12 machines that answer. False from the moment that a disk fails.
+  bool is_fully_redundant = false;
+  // The most fragments that cannot be read in any range that may hold data. Above 4, that data is unavailable.
+  uint32_t max_unavailable_count = 0;
+  bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
+  uint64_t degraded_range_count = 0;
+  bool is_short_of_space = false;     // A repair waits because no eligible disk has enough free space.
+  bool is_short_of_machines = false;  // A repair waits because every machine with an up disk is in the layout.
+};
+
+class PlacementService {
+ public:
+  // Observes disks, which must not change after this object is destroyed.
+  PlacementService(Runtime& runtime, LeaderStore& store, DiskTable& disks, RpcClient& client,
+                   PlacementSettings settings);
+  ~PlacementService();
+
+  // Called once, after the disks are loaded and before any other method.
+  Task<Result<>> load();
+  // Builds the first map when the disk table is ready, and repairs. Returns only after the term has ended.
+  Task<> run();
+
+  // Adds one page of the ranges above range_version, and sets has_more. The reply must follow a sync().
+  void fill_view(uint64_t range_version, wire::GetClusterViewResponse& response);
+  // Stages what is new in the reports. The reply must follow a sync().
+  void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
+  // Brings all disks to their shares by weight, and all ranges within the rack limit.
+  void start_rebalance();
+
+  PlacementSummary get_summary() const;
+  // Whether any range has the disk in its layout or as a former home.
+  bool holds_data(DiskId disk) const;
+  // The body of GET /v1/repair (docs/repair.md).
+  nlohmann::json describe_repair() const;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace strew

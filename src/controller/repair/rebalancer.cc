@@ -1,0 +1,183 @@
+#include "controller/repair/rebalancer.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr size_t kRangesPerMeasurement = 8192;
+constexpr size_t kStepsPerYield = 256;
+// Enough to keep every node's task slots full between two polls.
+constexpr size_t kMaxQueuedRangeCount = 4096;
+
+// Below this, a machine that is emptier than the others is the only target for much of the next rebuild, which would
+// break P7. So a disk that returns in the middle of its rebuild is filled again.
+constexpr size_t kMinMachinesForUnevenFill = 16;
+
+bool accepts_data(const DiskEntry& disk) {
+  return disk.state != wire::DISK_FAILED && !disk.is_draining && disk.get_weight_bytes() != 0;
+}
+
+uint64_t count_moved_bytes(const MeasuredRange& range, const Layout& targets) {
+  return range.stored_bytes * (kFragmentCount - std::ranges::count(targets, DiskId{}));
+}
+
+}  // namespace
+
+Rebalancer::Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
+                       std::function<bool()> is_fully_redundant)
+    : context_(context),
+      queue_(queue),
+      planning_(planning),
+      is_fully_redundant_(std::move(is_fully_redundant)),
+      unsettled_disks_(context.store, "placement/unsettled/"),
+      changed_at_(context.runtime.now()) {}
+
+void Rebalancer::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
+  if (!context_.placement.has_map()) return;
+  const bool needs_refill = previous != nullptr && previous->state == wire::DISK_FAILED && accepts_data(current) &&
+                            context_.disk_table.get_machines().size() < kMinMachinesForUnevenFill;
+  if (previous == nullptr || needs_refill || previous->get_weight_bytes() != current.get_weight_bytes() ||
+      previous->rack != current.rack || (previous->is_draining && !current.is_draining)) {
+    mark_disk(current.id);
+  } else if (accepts_data(*previous) != accepts_data(current) || previous->machine != current.machine) {
+    note_change();
+  }
+}
+
+void Rebalancer::mark_all_disks() {
+  for (const auto& [id, disk] : context_.disk_table.get_disks()) {
+    if (accepts_data(disk)) mark_disk(id);
+  }
+}
+
+void Rebalancer::mark_disk(DiskId disk) {
+  unsettled_disks_.insert(disk);
+  note_change();
+}
+
+void Rebalancer::note_change() {
+  changed_at_ = context_.runtime.now();
+  may_have_unused_disk_ = is_plan_outdated_ = true;
+}
+
+// These have joined while the first map was being built, or have returned after all their fragments were rebuilt.
+void Rebalancer::mark_unused_disks() {
+  for (const auto& [id, disk] : context_.disk_table.get_disks()) {
+    if (accepts_data(disk) && !context_.placement.is_disk_referenced(id)) unsettled_disks_.insert(id);
+  }
+}
+
+std::string_view Rebalancer::get_state_name() const {
+  if (unsettled_disks_.get_disks().empty()) return "idle";
+  return is_moving_ && is_fully_redundant_() ? "moving" : "waiting";
+}
+
+Task<> Rebalancer::run() {
+  for (;; co_await sleep_for(kPollInterval)) {
+    if (std::exchange(may_have_unused_disk_, false)) mark_unused_disks();
+    const bool is_due = context_.runtime.now() >= changed_at_ + context_.settings.rebalance_delay;
+    if (unsettled_disks_.get_disks().empty() || !is_due || !is_fully_redundant_()) continue;
+    is_plan_outdated_ = false;
+    const bool is_complete = co_await run_round() && !is_plan_outdated_;
+    is_moving_ = false;
+    remaining_bytes_ = 0;
+    context_.runtime.count_event(is_complete ? "rebalance.finished" : "rebalance.interrupted");
+    if (!is_complete) {
+      changed_at_ = context_.runtime.now();
+      continue;
+    }
+    for (const DiskId disk : std::set(unsettled_disks_.get_disks())) unsettled_disks_.erase(disk);
+    context_.runtime.get_logger().info("rebalance_finished");
+  }
+}
+
+Ring Rebalancer::make_ring() const {
+  std::vector<RingDisk> disks;
+  for (const auto& [id, disk] : context_.disk_table.get_disks()) {
+    if (accepts_data(disk)) disks.push_back(disk.get_ring_disk());
+  }
+  return Ring(std::move(disks));
+}
+
+Task<bool> Rebalancer::run_round() {
+  // A drain changes the loads that the plan depends on, and a silent disk can take no move.
+  const auto is_unready = [&](const auto& entry) {
+    const DiskEntry& disk = entry.second;
+    if (disk.state == wire::DISK_FAILED) return false;
+    if (disk.is_draining) return context_.placement.is_disk_referenced(disk.id);
+    return disk.is_silent;
+  };
+  const Ring ring = make_ring();
+  if (ring.get_machine_count() < kFragmentCount || std::ranges::any_of(context_.disk_table.get_disks(), is_unready)) {
+    co_return false;
+  }
+  RebalancePlanner planner(ring, unsettled_disks_.get_disks(), context_.runtime.generate_random());
+  if (!co_await measure_map(planner)) co_return false;
+  for (size_t count = 1; planner.run_step(); ++count) {
+    if (count % kStepsPerYield == 0) co_await yield_to_io();
+  }
+  for (const auto& [index, targets] : planner.get_targets()) {
+    remaining_bytes_ += count_moved_bytes(planner.get_range(index), targets);
+  }
+  context_.runtime.get_logger().info("rebalance_planned range_count={} total_bytes={}", planner.get_targets().size(),
+                                     remaining_bytes_);
+  is_moving_ = true;
+  co_return co_await execute_plan(planner);
+}
+
+Task<bool> Rebalancer::measure_map(RebalancePlanner& planner) {
+  for (uint64_t position = 0; position < kRingPositionCount;) {
+    const std::vector<Range> ranges =
+        context_.placement.get_map().list_ranges(static_cast<RingPosition>(position), kRangesPerMeasurement);
+    position = uint64_t{ranges.back().last} + 1;
+    const std::vector<std::optional<IntervalUsage>> usages = co_await planning_.measure_ranges(ranges, false);
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      const Range& range = ranges[index];
+      const std::optional<IntervalUsage>& usage = usages[index];
+      if (!usage || is_plan_outdated_) co_return false;
+      planner.add_range(
+          {range.first, range.last, range.version, range.layout, usage->stored_bytes, range.former_homes.empty()});
+    }
+  }
+  co_return true;
+}
+
+Task<bool> Rebalancer::execute_plan(const RebalancePlanner& planner) {
+  bool is_complete = true;
+  std::deque<size_t> queued_indexes;
+  auto next = planner.get_targets().begin();
+  while (next != planner.get_targets().end() || !queued_indexes.empty()) {
+    if (is_plan_outdated_) co_return false;
+    const bool may_queue = is_fully_redundant_();
+    for (; may_queue && next != planner.get_targets().end() && queued_indexes.size() < kMaxQueuedRangeCount; ++next) {
+      const MeasuredRange& measured = planner.get_range(next->first);
+      const std::optional<Range> range = context_.placement.get_map().find_range(measured.first);
+      if (range && range->version == measured.version) queue_.add_copies(*range, next->second, measured.stored_bytes);
+      queued_indexes.push_back(next->first);
+    }
+    co_await sleep_for(kPollInterval);
+    is_complete &= collect_moves(planner, queued_indexes);
+  }
+  co_return is_complete;
+}
+
+bool Rebalancer::collect_moves(const RebalancePlanner& planner, std::deque<size_t>& range_indexes) {
+  bool has_all_moves = true;
+  std::erase_if(range_indexes, [&](size_t range_index) {
+    const MeasuredRange& measured = planner.get_range(range_index);
+    const RepairItem* item = queue_.find_item(measured.first);
+    if (item != nullptr && !item->is_held && (item->planned_copies | item->incoming).any()) return false;
+    const Layout& targets = planner.get_targets().at(range_index);
+    const std::optional<Range> range = context_.placement.get_map().find_range(measured.first);
+    for (size_t index = 0; range && index < kFragmentCount; ++index) {
+      has_all_moves &= targets[index] == DiskId{} || targets[index] == range->layout[index];
+    }
+    remaining_bytes_ -= count_moved_bytes(measured, targets);
+    return true;
+  });
+  return has_all_moves;
+}
+
+}  // namespace strew

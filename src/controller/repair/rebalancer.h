@@ -1,0 +1,57 @@
+// Fills new disks and applies changed weights and rack labels, by giving the repair queue copies to make.
+//
+// Invariants:
+// - Only a change of membership or an operator starts it. A disk is marked as unsettled durably, until a plan that
+//   covers it has been executed in full. Plans are in memory only, and are made again from what the disks hold.
+// - A move is queued only while every range has full redundancy.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "controller/repair/repair_disk_markers.h"
+#include "controller/repair/repair_planning.h"
+#include "placement/rebalance_planner.h"
+
+namespace strew {
+
+class Rebalancer {
+ public:
+  Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
+             std::function<bool()> is_fully_redundant);
+
+  Task<Result<>> load() { return unsettled_disks_.load(); }
+  Task<> run();
+
+  void observe_disk(const DiskEntry* previous, const DiskEntry& current);
+  void mark_all_disks();
+
+  // "idle", "waiting" or "moving".
+  std::string_view get_state_name() const;
+  uint64_t get_remaining_bytes() const { return remaining_bytes_; }
+
+ private:
+  void mark_disk(DiskId disk);
+  void note_change();
+  void mark_unused_disks();
+  Ring make_ring() const;
+  // Each returns false if it was interrupted, and has to be repeated.
+  Task<bool> run_round();
+  Task<bool> measure_map(RebalancePlanner& planner);
+  Task<bool> execute_plan(const RebalancePlanner& planner);
+  // Removes the moves that the queue has finished or dropped. Returns whether all of those took effect.
+  bool collect_moves(const RebalancePlanner& planner, std::deque<size_t>& range_indexes);
+
+  const PlacementContext& context_;
+  RepairQueue& queue_;
+  RepairPlanning& planning_;
+  std::function<bool()> is_fully_redundant_;
+  DiskMarkers unsettled_disks_;
+  TimePoint changed_at_;
+  bool may_have_unused_disk_ = true;
+  bool is_plan_outdated_ = false;
+  bool is_moving_ = false;
+  uint64_t remaining_bytes_ = 0;
+};
+
+}  // namespace strew

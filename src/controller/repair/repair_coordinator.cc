@@ -1,0 +1,216 @@
+#include "controller/repair/repair_coordinator.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "protocol/methods.h"
+
+namespace strew {
+namespace {
+
+constexpr std::string_view kScrubCursorKey = "placement/scrub";
+constexpr Duration kScrubCursorInterval = 60s;
+constexpr Duration kMinScrubInterval = 100ms;
+// The disk table does not announce changes of is_silence_trusted().
+constexpr Duration kTrustPollInterval = 250ms;
+
+int64_t count_phase(const RepairTotals& totals, RepairPhase phase) {
+  return totals.by_phase[std::to_underlying(phase)];
+}
+
+}  // namespace
+
+RepairCoordinator::RepairCoordinator(const PlacementContext& context)
+    : context_(context),
+      damage_log_(context.store),
+      cleaner_(context),
+      queue_(context, damage_log_, cleaner_),
+      scanner_(context, queue_, damage_log_),
+      planning_(context, queue_),
+      rebalancer_(context, queue_, planning_, [this] { return get_summary().is_fully_redundant; }) {}
+
+Task<Result<>> RepairCoordinator::load() {
+  CO_RETURN_IF_ERROR(co_await cleaner_.load());
+  CO_RETURN_IF_ERROR(co_await scanner_.load());
+  CO_RETURN_IF_ERROR(co_await rebalancer_.load());
+  CO_RETURN_IF_ERROR(co_await queue_.get_rebuilt_bytes().load());
+  CO_ASSIGN_OR_RETURN(const auto cursors,
+                      co_await context_.store.load<stored::ScrubCursor>(std::string(kScrubCursorKey)));
+  if (!cursors.empty()) scrub_cursor_ = cursors.front();
+  co_return {};
+}
+
+// One iteration stores all records and commits since the last, so the batches grow with the latency of etcd.
+Task<Result<>> RepairCoordinator::run() {
+  TaskScope scope(context_.runtime);
+  scope.spawn(run_planning());
+  scope.spawn(run_scrub());
+  scope.spawn(cleaner_.run());
+  scope.spawn(rebalancer_.run());
+  for (;;) {
+    co_await queue_.get_dispatch_event().wait(queue_.get_next_retry_time());
+    co_await yield_to_io();
+    queue_.get_dispatch_event().reset();
+    std::vector<RepairDispatch> tasks = queue_.start_tasks();
+    for (const RepairDispatch& task : tasks) scanner_.note_layout(queue_.find_item(task.first)->range);
+    update_repair_period();
+    queue_.get_rebuilt_bytes().flush();
+    context_.placement.flush();
+    CO_RETURN_IF_ERROR(co_await context_.store.sync());
+    for (RepairDispatch& task : tasks) scope.spawn(run_task(std::move(task)));
+  }
+}
+
+Task<> RepairCoordinator::run_task(RepairDispatch task) {
+  uint64_t counted_bytes = 0;
+  while (const std::optional<wire::TrafficClass> traffic_class = queue_.get_traffic_class(task)) {
+    task.request.set_traffic_class(*traffic_class);
+    const TimePoint next_poll_time = context_.runtime.now() + context_.settings.min_retry_delay;
+    auto reply = co_await context_.client.call(kReconcile, context_.get_address(task.executor_disk), task.request,
+                                               {.timeout = context_.settings.reconcile_timeout});
+    if (!reply) {
+      context_.runtime.get_logger().debug("repair_task_failed position={} disk={} error=\"{}\"", task.first,
+                                          task.executor_disk, reply.error().message);
+      queue_.finish_task(task, std::unexpected(reply.error()));
+      co_return;
+    }
+    const uint64_t written_bytes = std::max(counted_bytes, reply->body.written_bytes());
+    period_.written_bytes += written_bytes - std::exchange(counted_bytes, written_bytes);
+    if (!reply->body.is_running()) {
+      queue_.finish_task(task, std::move(reply->body));
+      co_return;
+    }
+    co_await sleep_until(next_poll_time);
+  }
+}
+
+// Scans and plans alternate, so that a plan sees all ranges of a failure and balances them together.
+Task<> RepairCoordinator::run_planning() {
+  planning_.update_ring();
+  for (;;) {
+    queue_.get_planning_event().reset();
+    if (scanner_.needs_scan()) co_await scanner_.scan();
+    if (scanner_.is_current() && queue_.get_totals().degraded_count == 0) queue_.get_rebuilt_bytes().clear();
+    queue_.get_rebuilt_bytes().flush();
+    if (context_.runtime.now() >= replan_time_) {
+      replan_time_ = context_.runtime.now() + context_.settings.replan_interval;
+      co_await planning_.retry_placements();
+    }
+    co_await planning_.plan_batch();
+    if (queue_.list_unplanned(1).empty()) {
+      co_await queue_.get_planning_event().wait(context_.runtime.now() + kTrustPollInterval);
+    }
+    co_await yield_to_io();
+  }
+}
+
+Task<> RepairCoordinator::run_scrub() {
+  const PlacementMap& map = context_.placement.get_map();
+  TimePoint stored_time = context_.runtime.now();
+  for (;;) {
+    const Duration range_interval = std::max<Duration>(1ns, context_.settings.scrub_period / map.get_range_count());
+    const Duration interval = std::max(range_interval, kMinScrubInterval);
+    co_await sleep_for(interval);
+    for (const Range& range : map.list_ranges(scrub_cursor_.position(), interval / range_interval)) {
+      if (std::cmp_greater_equal(queue_.get_totals().scrub_count, context_.disk_table.get_machines().size())) break;
+      if (queue_.find_item(range.first) == nullptr) queue_.add_scrub(range);
+      scrub_cursor_.set_position(range.last + 1);
+      if (range.last == UINT32_MAX) context_.runtime.count_event("repair.scrub_pass_finished");
+    }
+    if (context_.runtime.now() < stored_time + kScrubCursorInterval) continue;
+    stored_time = context_.runtime.now();
+    context_.store.stage_put(kScrubCursorKey, scrub_cursor_);
+  }
+}
+
+void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
+  scanner_.observe_disk(previous, current);
+  rebalancer_.observe_disk(previous, current);
+  // A rollback brings back the fragments that the disk has dropped since.
+  if (previous != nullptr && previous->incarnation != current.incarnation) cleaner_.mark_former_home(current.id);
+  if (current.state != wire::DISK_UP) return;
+  // It may be the target that a fragment waits for.
+  replan_time_ = std::min(replan_time_, context_.runtime.now() + kTrustPollInterval);
+}
+
+void RepairCoordinator::report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports) {
+  for (const wire::DamageReport& report : reports) {
+    queue_.add_damage(*context_.placement.get_map().find_range(report.position()),
+                      decode_damage(report.fragment_mask(), report.corrupt_chunks()));
+    context_.runtime.count_event("repair.damage_reported");
+  }
+  damage_log_.flush();
+}
+
+void RepairCoordinator::update_repair_period() {
+  const RepairTotals& totals = queue_.get_totals();
+  const int64_t busy_count = count_phase(totals, RepairPhase::kPlanning) + count_phase(totals, RepairPhase::kQueued) +
+                             count_phase(totals, RepairPhase::kRunning) + count_phase(totals, RepairPhase::kDelayed);
+  const int64_t waiting_count = totals.scrub_count + totals.held_count;
+  const TimePoint now = context_.runtime.now();
+  if (!period_.is_active && busy_count > count_phase(totals, RepairPhase::kPlanning) + waiting_count) {
+    period_ = {.is_active = true, .start_time = now};
+  } else if (period_.is_active && busy_count <= waiting_count) {
+    period_.is_active = false;
+    period_.end_time = now;
+    context_.runtime.get_logger().log(period_.written_bytes == 0 ? spdlog::level::debug : spdlog::level::info,
+                                      "repair_finished written_bytes={} seconds={:.3f}", period_.written_bytes,
+                                      to_seconds(now - period_.start_time));
+  }
+}
+
+PlacementSummary RepairCoordinator::get_summary() const {
+  const RepairTotals& totals = queue_.get_totals();
+  const ScanResult& scan = scanner_.get_result();
+  size_t max_unavailable_count = scan.max_silent_count;
+  for (size_t count = max_unavailable_count; count <= kFragmentCount; ++count) {
+    if (totals.by_unavailable_count[count] != 0) max_unavailable_count = count;
+  }
+  return {.has_map = context_.placement.has_map(),
+          .is_fully_redundant = scanner_.is_current() && totals.degraded_count == 0 && scan.max_silent_count == 0,
+          .max_unavailable_count = static_cast<uint32_t>(max_unavailable_count),
+          .has_writable_range = scan.has_writable_range,
+          .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
+          .is_short_of_space = totals.short_of_space_count != 0,
+          .is_short_of_machines = totals.short_of_machines_count != 0};
+}
+
+nlohmann::json RepairCoordinator::describe_progress() const {
+  const RepairTotals& totals = queue_.get_totals();
+  const double elapsed_seconds =
+      to_seconds((period_.is_active ? context_.runtime.now() : period_.end_time) - period_.start_time);
+  const auto written_bytes = static_cast<double>(period_.written_bytes);
+  const auto remaining_bytes = static_cast<double>(totals.remaining_bytes);
+  const double rate = elapsed_seconds > 0 ? written_bytes / elapsed_seconds : 0;
+  const double done_bytes = period_.is_active ? written_bytes : 0;
+
+  nlohmann::json by_lost_count = nlohmann::json::object();
+  for (size_t count = 1; count <= kFragmentCount; ++count) {
+    if (totals.by_lost_count[count] != 0) by_lost_count[std::to_string(count)] = totals.by_lost_count[count];
+  }
+  nlohmann::json eta_seconds;
+  if (period_.is_active && rate > 0) eta_seconds = remaining_bytes / rate;
+  const bool is_waiting = totals.degraded_count != 0 || totals.remaining_bytes != 0 || !scanner_.is_current();
+  return {{"state", period_.is_active ? "repairing" : (is_waiting ? "waiting" : "idle")},
+          {"progress", remaining_bytes == 0 ? 1.0 : done_bytes / (done_bytes + remaining_bytes)},
+          {"written_bytes", period_.written_bytes},
+          {"remaining_bytes", totals.remaining_bytes},
+          {"bytes_per_second", rate},
+          {"elapsed_seconds", elapsed_seconds},
+          {"eta_seconds", eta_seconds},
+          {"range_count", context_.placement.get_map().get_range_count()},
+          {"degraded_ranges", totals.degraded_count},
+          {"ranges_by_fragments_lost", by_lost_count},
+          {"running_ranges", count_phase(totals, RepairPhase::kRunning)},
+          {"queued_ranges", count_phase(totals, RepairPhase::kPlanning) + count_phase(totals, RepairPhase::kQueued)},
+          {"retrying_ranges", count_phase(totals, RepairPhase::kDelayed)},
+          {"blocked_ranges", count_phase(totals, RepairPhase::kBlocked)},
+          {"held_ranges", totals.held_count},
+          {"ranges_short_of_space", totals.short_of_space_count},
+          {"ranges_short_of_machines", totals.short_of_machines_count},
+          {"rebalance_state", rebalancer_.get_state_name()},
+          {"rebalance_remaining_bytes", rebalancer_.get_remaining_bytes()},
+          {"scrub_progress", static_cast<double>(scrub_cursor_.position()) / static_cast<double>(kRingPositionCount)}};
+}
+
+}  // namespace strew

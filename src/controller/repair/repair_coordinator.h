@@ -1,0 +1,54 @@
+// Drives the repair queue: scans, plans, sends tasks to nodes, and feeds the background scrub (docs/repair.md).
+#pragma once
+
+#include "controller/repair/placement_service.h"
+#include "controller/repair/rebalancer.h"
+#include "controller/repair/repair_planning.h"
+#include "controller/repair/repair_scanner.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class RepairCoordinator {
+ public:
+  explicit RepairCoordinator(const PlacementContext& context);
+
+  // Called after the map is loaded.
+  Task<Result<>> load();
+  // Called once the map exists. Returns when the term has ended.
+  Task<Result<>> run();
+
+  void observe_disk(const DiskEntry* previous, const DiskEntry& current);
+  void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
+  void start_rebalance() { rebalancer_.mark_all_disks(); }
+
+  PlacementSummary get_summary() const;
+  nlohmann::json describe_progress() const;
+
+ private:
+  // A period in which tasks are planned, queued or running.
+  struct RepairPeriod {
+    bool is_active = false;
+    TimePoint start_time;
+    TimePoint end_time;
+    uint64_t written_bytes = 0;
+  };
+
+  Task<> run_planning();
+  Task<> run_scrub();
+  Task<> run_task(RepairDispatch task);
+  void update_repair_period();
+
+  const PlacementContext& context_;
+  DamageLog damage_log_;
+  RepairCleaner cleaner_;
+  RepairQueue queue_;
+  RepairScanner scanner_;
+  RepairPlanning planning_;
+  Rebalancer rebalancer_;
+  stored::ScrubCursor scrub_cursor_;
+  TimePoint replan_time_;
+  RepairPeriod period_;
+};
+
+}  // namespace strew

@@ -1,0 +1,512 @@
+#include "controller/repair/repair_queue.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace strew {
+namespace {
+
+// A range that has lost n fragments has priority kRebalancePriority + n.
+constexpr uint8_t kScrubPriority = 0;
+constexpr uint8_t kRebalancePriority = 1;
+constexpr uint32_t kMaxTargetFailureCount = 3;
+
+wire::TrafficClass get_class_of_priority(uint8_t priority) {
+  constexpr std::array kClasses = {wire::TRAFFIC_SCRUB, wire::TRAFFIC_REBALANCE, wire::TRAFFIC_REPAIR_1_LOST,
+                                   wire::TRAFFIC_REPAIR_2_LOST, wire::TRAFFIC_REPAIR_3_LOST};
+  return kClasses[std::min<size_t>(priority, kClasses.size() - 1)];
+}
+
+FragmentSet get_planned_fragments(const Layout& targets) {
+  FragmentSet fragments;
+  for (size_t index = 0; index < kFragmentCount; ++index) fragments[index] = targets[index] != DiskId{};
+  return fragments;
+}
+
+// Returns the first member of a non-empty set at or after start, wrapping around.
+size_t find_fragment(FragmentSet fragments, size_t start) {
+  while (!fragments[start % kFragmentCount]) ++start;
+  return start % kFragmentCount;
+}
+
+// Its reply will be ignored. The node stops it when a newer version fences the range.
+void abandon_task(RepairItem& item) {
+  item.task_id = 0;
+  item.damage.merge(std::exchange(item.active_damage, {}));
+}
+
+void drop_planned_copies(RepairItem& item) {
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (item.planned_copies[index]) item.targets[index] = DiskId{};
+  }
+  item.planned_copies.reset();
+}
+
+template <typename Set>
+void set_membership(Set& set, const typename Set::key_type& key, bool is_member) {
+  if (is_member) {
+    set.insert(key);
+  } else {
+    set.erase(key);
+  }
+}
+
+}  // namespace
+
+RepairQueue::RepairQueue(const PlacementContext& context, DamageLog& damage_log, RepairCleaner& cleaner)
+    : context_(context), damage_log_(damage_log), cleaner_(cleaner) {}
+
+template <typename Change>
+void RepairQueue::update_item(const Range& range, Change change) {
+  const auto [entry, is_new] = items_.try_emplace(range.first);
+  RepairItem& item = entry->second;
+  if (is_new) {
+    item.range = range;
+  } else {
+    index_item(item, false);
+  }
+  change(item);
+  if (item.damage.is_empty() && item.active_damage.is_empty()) {
+    for (const uint64_t id : std::exchange(item.damage_records, {})) damage_log_.release(id);
+    item.recorded_damage = {};
+  }
+  if (derive_state(item)) {
+    index_item(item, true);
+  } else {
+    items_.erase(entry);
+  }
+  dispatch_event_.set();
+}
+
+void RepairQueue::index_item(const RepairItem& item, bool is_added) {
+  const RingPosition first = item.range.first;
+  const auto bytes = static_cast<int64_t>(item.stored_bytes.value_or(0));
+  const int64_t increment = is_added ? 1 : -1;
+  if (item.needs_plan) {
+    set_membership(unplanned_, {-item.priority, first}, is_added);
+    if (is_added) planning_event_.set();
+  }
+  if (item.phase == RepairPhase::kDelayed) set_membership(delayed_, {item.retry_time, first}, is_added);
+  if (item.phase == RepairPhase::kQueued) {
+    set_membership(queued_, {-item.priority, item.executor, -bytes, first}, is_added);
+    windows_[{item.executor, item.priority}].queued_bytes += increment * bytes;
+  }
+  if (item.phase == RepairPhase::kRunning) {
+    Window& window = windows_[{item.executor, item.priority}];
+    window.task_count += increment;
+    window.stored_bytes += increment * bytes;
+  }
+  count_item(item, increment);
+}
+
+void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
+  totals_.by_lost_count[item.lost.count()] += increment;
+  totals_.by_phase[std::to_underlying(item.phase)] += increment;
+  if (!item.is_known_empty) totals_.by_unavailable_count[item.unavailable.count()] += increment;
+  if (item.is_degraded) totals_.degraded_count += increment;
+  if (item.is_scrub_due) totals_.scrub_count += increment;
+  if (item.is_held) totals_.held_count += increment;
+  if (item.unplaceable.any()) {
+    (item.is_short_of_space ? totals_.short_of_space_count : totals_.short_of_machines_count) += increment;
+  }
+  const uint64_t remaining_bytes = item.stored_bytes.value_or(0) * (item.to_move | item.incoming).count();
+  totals_.remaining_bytes += increment * static_cast<int64_t>(remaining_bytes);
+}
+
+bool RepairQueue::needs_item(const RangeAssessment& assessment) const {
+  return (assessment.get_required_moves() | assessment.moving).any() ||
+         (assessment.silent.count() >= kUrgentLostCount && context_.disk_table.is_silence_trusted());
+}
+
+bool RepairQueue::derive_state(RepairItem& item) {
+  const RangeAssessment assessment = assess_range(item.range, context_.disks);
+  const bool is_repairable = assessment.sources.count() >= kDataFragmentCount;
+  const bool needs_check = (item.damage.needs_check || item.active_damage.needs_check) && !item.is_held;
+  if (!is_repairable) item.is_scrub_due = false;
+
+  item.incoming = assessment.moving & ~item.settled;
+  item.unavailable = ~assessment.sources | (assessment.rebuilding & ~item.settled);
+  item.lost = ~assessment.reachable | item.unavailable | item.damage.fragments | item.active_damage.fragments;
+  item.is_degraded = (item.lost | assessment.colocated | (item.incoming & ~assessment.copying)).any() || needs_check;
+
+  item.to_move = assessment.get_required_moves() | item.full;
+  if ((item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount && !item.is_known_empty &&
+      context_.disk_table.is_silence_trusted()) {
+    item.to_move |= assessment.silent & ~assessment.briefly_silent;
+  }
+  if (!is_repairable) item.to_move.reset();
+  item.unplaceable &= item.to_move;
+  if (item.is_degraded || item.to_move.any()) drop_planned_copies(item);
+  item.to_move |= item.planned_copies;
+  prune_targets(item);
+  item.to_move &= ~item.planned_copies | get_planned_fragments(item.targets);
+  item.planned_copies &= item.to_move;
+
+  if (!item.is_degraded) item.rebuilt.reset();
+  const size_t lost_count = std::max<size_t>((item.lost | item.rebuilt).count(), item.is_degraded ? 1 : 0);
+  const bool is_scrub_only = item.is_scrub_due && item.damage_records.empty() && !needs_item(assessment);
+  // A copy's reads keep their class while they wait, possibly behind a whole drain. So repair gets a new task.
+  if (item.task_id != 0 && item.priority == kRebalancePriority && lost_count > 0) {
+    context_.runtime.count_event("repair.copy_task_restarted");
+    abandon_task(item);
+  }
+  item.priority = is_scrub_only ? kScrubPriority : static_cast<uint8_t>(kRebalancePriority + lost_count);
+  derive_phase(item, assessment);
+  return needs_item(assessment) || !item.damage.is_empty() || item.is_scrub_due || item.task_id != 0 ||
+         item.planned_copies.any();
+}
+
+// Discards the targets whose reason has ended, or that can no longer take the fragment.
+void RepairQueue::prune_targets(RepairItem& item) {
+  for (bool has_pruned = item.targets != Layout{}; std::exchange(has_pruned, false);) {
+    std::array<MachineId, kFragmentCount> machines{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      const DiskId target = item.targets[index];
+      machines[index] = context_.disks.get_disk(target == DiskId{} ? item.range.layout[index] : target).machine;
+    }
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (item.targets[index] == DiskId{}) continue;
+      const DiskEntry& target = context_.disks.get_disk(item.targets[index]);
+      const bool is_usable = is_reachable(target) && target.state != wire::DISK_DRAINING &&
+                             std::ranges::count(machines, target.machine) == 1;
+      if (item.to_move[index] && is_usable) continue;
+      context_.runtime.count_event(item.to_move[index] ? "repair.target_lost" : "repair.move_cancelled");
+      item.targets[index] = DiskId{};
+      has_pruned = true;
+    }
+  }
+}
+
+void RepairQueue::derive_phase(RepairItem& item, const RangeAssessment& assessment) {
+  const FragmentSet planned = get_planned_fragments(item.targets);
+  const bool needs_size = (item.to_move | item.incoming).any() || item.unavailable.count() >= kUrgentLostCount;
+  item.needs_plan = (item.to_move & ~planned & ~item.unplaceable).any() || (needs_size && !item.stored_bytes);
+  if (item.task_id != 0 && planned.any()) {
+    context_.runtime.count_event("repair.task_superseded");
+    abandon_task(item);
+  }
+  const FragmentSet targets = planned | (assessment.moving & assessment.reachable);
+  const FragmentSet damaged = item.damage.fragments & assessment.reachable;
+  const bool has_work = (targets | damaged).any() || item.damage.needs_check || item.is_scrub_due;
+  if (item.task_id != 0) {
+    item.phase = RepairPhase::kRunning;
+  } else if (item.needs_plan) {
+    item.phase = RepairPhase::kPlanning;
+  } else if (!has_work || assessment.sources.count() < kDataFragmentCount || (planned | assessment.reachable).none()) {
+    item.phase = RepairPhase::kBlocked;
+  } else {
+    item.phase = item.retry_time > context_.runtime.now() ? RepairPhase::kDelayed : RepairPhase::kQueued;
+    choose_executor(item, assessment);
+  }
+}
+
+// A node that receives a fragment runs the task: at first the least loaded one, and after a failure the next one.
+void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& assessment) const {
+  const FragmentSet planned = get_planned_fragments(item.targets);
+  const FragmentSet targets = planned | (assessment.moving & assessment.reachable);
+  const FragmentSet damaged = item.damage.fragments & assessment.reachable;
+  FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
+  // The controller cannot see a partition between that node and the sources, so the other members run it in rotation.
+  if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
+  const auto get_disk = [&](size_t index) -> const DiskEntry& {
+    return context_.disks.get_disk(planned[index] ? item.targets[index] : item.range.layout[index]);
+  };
+  const auto get_backlog_bytes = [&](size_t index) {
+    return count_backlog_bytes(get_disk(index).machine, item.priority);
+  };
+  size_t chosen = find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
+  if (item.failure_count == 0 && targets.count() > 1) {
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (targets[index] && get_backlog_bytes(index) < get_backlog_bytes(chosen)) chosen = index;
+    }
+  }
+  item.executor_disk = get_disk(chosen).id;
+  item.executor = get_disk(chosen).machine;
+}
+
+int64_t RepairQueue::count_backlog_bytes(MachineId machine, uint8_t priority) const {
+  int64_t backlog_bytes = 0;
+  for (auto next = windows_.lower_bound({machine, priority}); next != windows_.end() && next->first.first == machine;
+       ++next) {
+    backlog_bytes += next->second.stored_bytes + next->second.queued_bytes;
+  }
+  return backlog_bytes;
+}
+
+void RepairQueue::reassess_range(const Range& range) {
+  update_item(range, [](RepairItem& item) {
+    item.unplaceable.reset();
+    item.retry_time = {};
+    item.failure_count = 0;
+    if (item.targets == Layout{} && item.task_id == 0) item.stored_bytes.reset();
+    item.is_known_empty = false;
+  });
+}
+
+void RepairQueue::add_damage(const Range& range, const RangeDamage& damage, uint64_t record_id) {
+  update_item(range, [&](RepairItem& item) {
+    item.damage.merge(damage);
+    item.is_known_empty = false;
+    if (item.is_held) item.retry_time = {};
+    const RangeDamage previous = item.recorded_damage;
+    item.recorded_damage.merge(damage);
+    if (record_id != 0) {
+      damage_log_.retain(record_id);
+      item.damage_records.push_back(record_id);
+    } else if (item.recorded_damage != previous) {
+      item.damage_records.push_back(damage_log_.append(range, damage));
+    }
+  });
+}
+
+void RepairQueue::add_scrub(const Range& range) {
+  update_item(range, [](RepairItem& item) { item.is_scrub_due = true; });
+}
+
+void RepairQueue::add_copies(const Range& range, const Layout& targets, uint64_t stored_bytes) {
+  update_item(range, [&](RepairItem& item) {
+    if (item.targets != Layout{} || !range.former_homes.empty()) return;
+    item.targets = targets;
+    item.planned_copies = get_planned_fragments(targets);
+    item.stored_bytes = stored_bytes;
+    item.is_scrub_due = false;  // A scrub would lower the priority, and read all 12 fragments.
+  });
+}
+
+const RepairItem* RepairQueue::find_item(RingPosition first) const {
+  const auto found = items_.find(first);
+  return found == items_.end() ? nullptr : &found->second;
+}
+
+std::vector<RingPosition> RepairQueue::list_unplanned(size_t max_count) const {
+  std::vector<RingPosition> positions;
+  for (auto next = unplanned_.begin(); next != unplanned_.end() && positions.size() < max_count; ++next) {
+    positions.push_back(next->second);
+  }
+  return positions;
+}
+
+void RepairQueue::set_measurement(const Range& range, const std::optional<IntervalUsage>& usage) {
+  const RepairItem* current = find_item(range.first);
+  if (current == nullptr || current->range.version != range.version) return;
+  update_item(range, [&](RepairItem& item) {
+    item.stored_bytes = usage ? usage->stored_bytes : 0;
+    if (usage) item.read_amplification = usage->read_amplification;
+    item.is_known_empty = usage && usage->stored_bytes == 0 && item.damage_records.empty();
+  });
+}
+
+void RepairQueue::apply_plan(const Range& range, FragmentSet fragments, const std::vector<PlannedPiece>& pieces) {
+  const RepairItem* current = find_item(range.first);
+  if (current == nullptr || current->range.version != range.version) return;
+  RepairItem parent = *current;
+  if (pieces.size() > 1) {
+    abandon_task(parent);
+    context_.runtime.count_event("repair.range_split");
+  }
+  for (size_t count = 1; count < pieces.size(); ++count) {
+    for (const uint64_t id : parent.damage_records) damage_log_.retain(id);
+  }
+  for (const PlannedPiece& piece : pieces) {
+    update_item({.first = piece.first}, [&](RepairItem& item) {
+      item = parent;
+      item.range.first = piece.first;
+      item.range.last = piece.last;
+      if (pieces.size() > 1) context_.placement.update_range(item.range);
+      std::erase_if(item.damage.corrupt_chunks,
+                    [&](const ChunkId& chunk) { return chunk.position < piece.first || chunk.position > piece.last; });
+      item.stored_bytes = piece.stored_bytes;
+      item.targets = piece.targets;
+      item.unplaceable = fragments & ~get_planned_fragments(piece.targets);
+      item.is_short_of_space = piece.is_short_of_space || (item.unplaceable & item.full).any();
+    });
+  }
+}
+
+void RepairQueue::retry_placement(RingPosition first) {
+  const RepairItem* current = find_item(first);
+  if (current == nullptr || current->unplaceable.none()) return;
+  // The flags stay until the new plan replaces them, so that status does not flap.
+  update_item(current->range, [](RepairItem& item) { item.stored_bytes.reset(); });
+}
+
+bool RepairQueue::has_task_slot(MachineId machine, uint8_t priority) const {
+  const auto found = windows_.find({machine, priority});
+  if (found == windows_.end()) return true;
+  const PlacementSettings& settings = context_.settings;
+  const Window& window = found->second;
+  const int64_t factor = priority > kRebalancePriority ? settings.repair_window_factor : 1;
+  return window.task_count < factor * settings.min_tasks_per_node ||
+         (window.task_count < settings.max_tasks_per_node &&
+          std::cmp_less(window.stored_bytes, factor * settings.task_window_bytes));
+}
+
+std::vector<RepairDispatch> RepairQueue::start_tasks() {
+  constexpr size_t kMaxBatchSize = 1024;
+  constexpr auto kNoChange = [](RepairItem&) {};
+  while (get_next_retry_time() <= context_.runtime.now()) {
+    update_item(items_.at(delayed_.begin()->second).range, kNoChange);
+  }
+  if (std::cmp_equal(items_.size(), totals_.scrub_count + totals_.held_count)) source_bytes_.clear();
+  std::vector<RepairDispatch> tasks;
+  // Each pass starts at most one task on each node, so that a full batch still keeps all nodes busy.
+  for (bool has_progress = true; std::exchange(has_progress, false) && !queued_.empty();) {
+    const int rank = std::get<0>(*queued_.begin());
+    for (auto next = queued_.begin(); next != queued_.end() && std::get<0>(*next) == rank;) {
+      if (tasks.size() == kMaxBatchSize) return tasks;
+      const QueueKey key = *next;
+      const MachineId machine = std::get<1>(key);
+      if (has_task_slot(machine, static_cast<uint8_t>(-rank))) {
+        has_progress = true;
+        // The disks may have changed since the item was queued.
+        update_item(items_.at(std::get<3>(key)).range, kNoChange);
+        if (queued_.contains(key)) {
+          update_item(items_.at(std::get<3>(key)).range, [&](RepairItem& item) { tasks.push_back(begin_task(item)); });
+        }
+      }
+      next = queued_.upper_bound({rank, machine, INT64_MAX, 0});
+    }
+  }
+  return tasks;
+}
+
+RepairDispatch RepairQueue::begin_task(RepairItem& item) {
+  const FragmentSet planned = get_planned_fragments(item.targets);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (!planned[index]) continue;
+    if (context_.disks.get_disk(item.range.layout[index]).is_silent && !item.full[index]) {
+      context_.runtime.count_event("repair.grace_skipped");
+    }
+    cleaner_.mark_former_home(item.range.layout[index]);
+    // A move back ends the target's role as a former home without a commit, and its cleanup waits for that end.
+    if (std::ranges::count(item.range.former_homes, item.targets[index], &FormerHome::disk) != 0) {
+      cleaner_.mark_former_home(item.targets[index]);
+    }
+    record_move(item.range, index, std::exchange(item.targets[index], DiskId{}), !item.is_degraded);
+    context_.runtime.count_event("repair.move_recorded");
+  }
+  // A former leader may have chosen another target as the executor. Only a new version stops that task's writes.
+  const bool may_have_other_executor = item.failure_count == 0 && item.incoming.count() > 1;
+  if (planned.any() || may_have_other_executor) context_.placement.update_range(item.range);
+  item.settled &= ~planned;
+  item.full &= ~planned;
+  item.active_damage = std::exchange(item.damage, {});
+  item.task_id = context_.runtime.generate_random() | 1;
+
+  RepairDispatch task{.first = item.range.first, .executor_disk = item.executor_disk};
+  task.request.set_task_id(item.task_id);
+  *task.request.mutable_range() = to_wire(item.range);
+  task.request.set_avoided_source_mask(choose_avoided_sources(item).to_ulong());
+  task.request.set_scrub(item.is_scrub_due || item.active_damage.needs_scrub);
+  for (const ChunkId& chunk : item.active_damage.corrupt_chunks) *task.request.add_scrub_chunks() = to_wire(chunk);
+  const auto add_disk = [&](DiskId disk) {
+    if (context_.disk_table.find_disk(disk) != nullptr) {
+      *task.request.add_disks() = context_.disk_table.get_disk_info(disk);
+    }
+  };
+  for (const DiskId disk : item.range.layout) add_disk(disk);
+  for (const FormerHome& home : item.range.former_homes) add_disk(home.disk);
+  return task;
+}
+
+// Layouts are random, so some machines share more ranges with a failed disk than others. Each task decodes from the 8
+// that have been asked for the least.
+FragmentSet RepairQueue::choose_avoided_sources(const RepairItem& item) {
+  const RangeAssessment assessment = assess_range(item.range, context_.disks);
+  if (assessment.rebuilding.none()) return {};
+  const auto get_source_bytes = [&](size_t index) -> uint64_t& {
+    return source_bytes_[context_.disks.get_disk(item.range.layout[index]).machine];
+  };
+  std::vector<std::pair<uint64_t, size_t>> sources;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (assessment.reachable[index] && !assessment.moving[index]) sources.emplace_back(get_source_bytes(index), index);
+  }
+  std::ranges::sort(sources);
+  // The Clay chunks of a range read a quarter of all 11 survivors, whatever the advice.
+  const double clay_share = sources.size() < kFragmentCount - 1
+                                ? 0
+                                : (kReedSolomonReadAmplification - item.read_amplification) /
+                                      (kReedSolomonReadAmplification - kClayReadAmplification);
+  const auto stored_bytes = static_cast<double>(item.stored_bytes.value_or(0));
+  FragmentSet avoided;
+  for (size_t rank = 0; rank < sources.size(); ++rank) {
+    avoided[sources[rank].second] = rank >= kDataFragmentCount;
+    const double read_share = clay_share / 4 + (rank < kDataFragmentCount ? 1 - clay_share : 0);
+    get_source_bytes(sources[rank].second) += static_cast<uint64_t>(read_share * stored_bytes);
+  }
+  return avoided;
+}
+
+std::optional<wire::TrafficClass> RepairQueue::get_traffic_class(const RepairDispatch& task) const {
+  const RepairItem* item = find_item(task.first);
+  if (item == nullptr || item->task_id != task.request.task_id()) return std::nullopt;
+  return get_class_of_priority(item->priority);
+}
+
+void RepairQueue::finish_task(const RepairDispatch& task, const Result<wire::ReconcileResponse>& response) {
+  if (!get_traffic_class(task)) return;
+  update_item(items_.at(task.first).range, [&](RepairItem& item) {
+    const bool is_finished = response && apply_response(item, *response);
+    abandon_task(item);
+    item.is_scrub_due = false;
+    if (is_finished) {
+      item.failure_count = 0;
+      return;
+    }
+    context_.runtime.count_event("repair.task_retried");
+    const Duration delay = std::min(context_.settings.min_retry_delay * (1 << std::min(item.failure_count++, 16U)),
+                                    context_.settings.max_retry_delay);
+    // Tasks that overloaded a node together would otherwise do so again at every retry.
+    const Duration jitter(context_.runtime.generate_random() % (delay.count() / 2 + 1));
+    item.retry_time = context_.runtime.now() + delay - jitter;
+  });
+}
+
+bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse& response) {
+  const FragmentSet complete(response.complete_mask());
+  // The node could not fence enough disks, which says nothing about their fragments.
+  if (complete.none() && response.full_disks().empty()) return false;
+  const RangeAssessment assessment = assess_range(item.range, context_.disks);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    const uint32_t disk = std::to_underlying(item.range.layout[index]);
+    item.full[index] = !complete[index] && std::ranges::count(response.full_disks(), disk) != 0;
+  }
+  RangeDamage& damage = item.active_damage;
+  // What a check could not reach may be damaged. So may any fragment of a held range: while a chunk could not be
+  // decoded, the tasks reported its missing fragments as complete.
+  if (damage.needs_check) damage.fragments.set();
+  damage.fragments = (damage.fragments | item.full) & ~complete;
+
+  item.is_held = !response.unrecoverable_chunks().empty() && !response.unreachable_disks().empty();
+  damage.needs_check = item.is_held;
+  if (damage.fragments.none()) damage = {.needs_check = item.is_held};
+  if (!response.unrecoverable_chunks().empty()) context_.runtime.count_event("repair.unrecoverable_chunk_found");
+  if (item.is_held) {
+    // An acknowledged chunk has 10 fragments. With at most 2 disks unreachable, one that lacks 8 is garbage.
+    const bool is_garbage = std::cmp_less_equal(response.unreachable_disks_size(), kWriteQuorum - kDataFragmentCount);
+    item.settled = is_garbage ? complete : item.settled & complete;
+    context_.runtime.count_event("repair.commit_held");
+    return false;
+  }
+  item.settled.reset();
+  item.rebuilt |= assessment.rebuilding & complete;
+  commit_moves(item, complete);
+  return ((assessment.moving | damage.fragments) & assessment.reachable & ~complete).none();
+}
+
+void RepairQueue::commit_moves(RepairItem& item, FragmentSet complete) {
+  const size_t committed_count = std::erase_if(item.range.former_homes, [&](const FormerHome& home) {
+    if (complete[home.fragment_index]) cleaner_.mark_former_home(home.disk);
+    return complete[home.fragment_index];
+  });
+  if (committed_count == 0) return;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (!item.is_degraded || !item.incoming[index] || !complete[index]) continue;
+    rebuilt_bytes_.add_bytes(item.range.layout[index], item.stored_bytes.value_or(0));
+  }
+  context_.placement.update_range(item.range);
+  context_.runtime.count_event("repair.move_committed", committed_count);
+}
+
+}  // namespace strew

@@ -1,0 +1,178 @@
+// The state machine of repair: one item for each range that needs attention, and the order of their tasks. It stages
+// changes to the control state, and does no other I/O.
+//
+// Invariants:
+// - After the first map, every change to a range goes through this class, so an item's range equals the map's.
+// - A planned target is in memory only, and is discarded when its reason ends. It is recorded when its task starts.
+// - A task starts only when no task of a higher priority waits for a node.
+// - A range keeps its priority until it is fully redundant, so its last fragment does not wait for less urgent ranges.
+// - A damage record stays until a task that started after its report has completed the fragments that it names.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "controller/repair/placement_context.h"
+#include "controller/repair/repair_cleaner.h"
+#include "controller/repair/repair_damage_log.h"
+#include "controller/repair/repair_rebuilt_bytes.h"
+#include "protocol/node.pb.h"
+
+namespace strew {
+
+enum class RepairPhase : uint8_t {
+  kBlocked,  // It waits for a disk to return, for a target, or for its grace period.
+  kPlanning,
+  kDelayed,  // It waits for its retry time.
+  kQueued,
+  kRunning,
+};
+
+struct RepairItem {
+  Range range;
+
+  RangeDamage damage;         // Not yet given to a task.
+  RangeDamage active_damage;  // Given to the running task.
+  RangeDamage recorded_damage;
+  std::vector<uint64_t> damage_records;
+  bool is_scrub_due = false;
+
+  std::optional<uint64_t> stored_bytes;                       // Of one fragment index.
+  double read_amplification = kReedSolomonReadAmplification;  // If only one fragment is lost.
+  bool is_known_empty = false;
+  Layout targets{};
+  FragmentSet planned_copies;  // The target is the rebalancer's. It is dropped as soon as the range needs repair.
+  FragmentSet full;            // The disk in the layout has no free space.
+  FragmentSet unplaceable;     // The last plan found no target.
+  bool is_short_of_space = false;
+  // The last task met a chunk with fewer than 8 fragments while a disk was unreachable, so nothing is committed.
+  bool is_held = false;
+  FragmentSet settled;  // Held, and complete for every chunk that can have been acknowledged.
+  // Lost and since rebuilt. They count for the priority while the range is degraded.
+  FragmentSet rebuilt;
+
+  uint64_t task_id = 0;
+  uint32_t failure_count = 0;
+  TimePoint retry_time;
+
+  // Derived from the above and from the disks.
+  RepairPhase phase = RepairPhase::kBlocked;
+  bool needs_plan = false;
+  bool is_degraded = false;
+  FragmentSet unavailable;
+  FragmentSet lost;      // Unavailable or damaged.
+  FragmentSet to_move;   // Should leave the disk in the layout.
+  FragmentSet incoming;  // Moving, and not complete.
+  uint8_t priority = 0;
+  DiskId executor_disk{};
+  MachineId executor{};
+};
+
+struct RepairDispatch {
+  RingPosition first = 0;
+  DiskId executor_disk{};
+  wire::ReconcileRequest request;
+};
+
+// Sums over all items.
+struct RepairTotals {
+  std::array<int64_t, kFragmentCount + 1> by_lost_count{};
+  std::array<int64_t, kFragmentCount + 1> by_unavailable_count{};  // Without the ranges known to be empty.
+  std::array<int64_t, std::to_underlying(RepairPhase::kRunning) + 1> by_phase{};
+  int64_t degraded_count = 0;
+  int64_t scrub_count = 0;
+  int64_t held_count = 0;
+  int64_t short_of_space_count = 0;
+  int64_t short_of_machines_count = 0;
+  int64_t remaining_bytes = 0;
+};
+
+class RepairQueue {
+ public:
+  RepairQueue(const PlacementContext& context, DamageLog& damage_log, RepairCleaner& cleaner);
+
+  // Whether a range without damage needs an item.
+  bool needs_item(const RangeAssessment& assessment) const;
+  // Evaluates the range again because the state of one of its disks has changed.
+  void reassess_range(const Range& range);
+  // With record_id 0, appends what is new to the damage log, which the caller flushes. Otherwise retains that record.
+  void add_damage(const Range& range, const RangeDamage& damage, uint64_t record_id = 0);
+  void add_scrub(const Range& range);
+  // Copies fragments to targets, which has DiskId{} where one stays. Does nothing if the range needs other work.
+  void add_copies(const Range& range, const Layout& targets, uint64_t stored_bytes);
+
+  // Returns the first positions of the most urgent items that need a measurement or a plan.
+  std::vector<RingPosition> list_unplanned(size_t max_count) const;
+  // Each of these two does nothing unless range is still current. No usage means that no disk answered.
+  void set_measurement(const Range& range, const std::optional<IntervalUsage>& usage);
+  void apply_plan(const Range& range, FragmentSet fragments, const std::vector<PlannedPiece>& pieces);
+  // Plans the item again if it has a fragment without a target.
+  void retry_placement(RingPosition first);
+
+  // Records the moves of the tasks that may start now. The caller flushes and syncs before it sends them.
+  std::vector<RepairDispatch> start_tasks();
+  // Returns nothing if the task was superseded.
+  std::optional<wire::TrafficClass> get_traffic_class(const RepairDispatch& task) const;
+  // Commits the moves that are complete, and schedules what remains.
+  void finish_task(const RepairDispatch& task, const Result<wire::ReconcileResponse>& response);
+  TimePoint get_next_retry_time() const { return delayed_.empty() ? kNoDeadline : delayed_.begin()->first; }
+
+  const RepairItem* find_item(RingPosition first) const;
+  const std::map<RingPosition, RepairItem>& get_items() const { return items_; }
+  const RepairTotals& get_totals() const { return totals_; }
+  // Counts the committed moves of degraded ranges. The caller loads, flushes and clears it.
+  RebuiltBytes& get_rebuilt_bytes() { return rebuilt_bytes_; }
+  // Set when there may be something to plan, or to start or flush. The consumer resets it.
+  Event& get_planning_event() { return planning_event_; }
+  Event& get_dispatch_event() { return dispatch_event_; }
+
+ private:
+  // Negated priority, executor, negated size and position. Large tasks go first, which keeps the tail short.
+  using QueueKey = std::tuple<int, MachineId, int64_t, RingPosition>;
+  struct Window {
+    int64_t task_count = 0;
+    int64_t stored_bytes = 0;
+    int64_t queued_bytes = 0;  // Of the items that wait for a slot.
+  };
+
+  // Applies change to the item of range, which it creates or erases as needed, and keeps all indexes current.
+  template <typename Change>
+  void update_item(const Range& range, Change change);
+  void index_item(const RepairItem& item, bool is_added);
+  void count_item(const RepairItem& item, int64_t increment);
+  // Returns whether the item is still needed.
+  bool derive_state(RepairItem& item);
+  void prune_targets(RepairItem& item);
+  void derive_phase(RepairItem& item, const RangeAssessment& assessment);
+  void choose_executor(RepairItem& item, const RangeAssessment& assessment) const;
+  // The bytes of the machine's queued and running tasks of at least this priority.
+  int64_t count_backlog_bytes(MachineId machine, uint8_t priority) const;
+
+  bool has_task_slot(MachineId machine, uint8_t priority) const;
+  RepairDispatch begin_task(RepairItem& item);
+  FragmentSet choose_avoided_sources(const RepairItem& item);
+  // Returns whether the task did all that can be done now.
+  bool apply_response(RepairItem& item, const wire::ReconcileResponse& response);
+  void commit_moves(RepairItem& item, FragmentSet complete);
+
+  const PlacementContext& context_;
+  DamageLog& damage_log_;
+  RepairCleaner& cleaner_;
+  std::map<RingPosition, RepairItem> items_;
+  absl::btree_set<std::pair<int, RingPosition>> unplanned_;  // By negated priority.
+  absl::btree_set<std::pair<TimePoint, RingPosition>> delayed_;
+  absl::btree_set<QueueKey> queued_;
+  std::map<std::pair<MachineId, uint8_t>, Window> windows_;
+  std::map<MachineId, uint64_t> source_bytes_;  // The reads asked of each machine since the queue was last empty.
+  RebuiltBytes rebuilt_bytes_{context_.runtime, context_.store};
+  RepairTotals totals_;
+  Event planning_event_;
+  Event dispatch_event_;
+};
+
+}  // namespace strew

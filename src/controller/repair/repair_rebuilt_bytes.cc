@@ -1,0 +1,56 @@
+#include "controller/repair/repair_rebuilt_bytes.h"
+
+#include "controller/control_state.pb.h"
+
+namespace strew {
+namespace {
+
+constexpr std::string_view kKey = "placement/rebuilt";
+// Limits the writes to the metadata store to about 100 KB/s.
+constexpr Duration kFlushIntervalPerDisk = 100us;
+// A disk takes at most 19 bytes of the stored page.
+constexpr int kMaxStoredDiskCount = ChangeGroup::kMaxBytes / 20;
+
+}  // namespace
+
+Task<Result<>> RebuiltBytes::load() {
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await store_.load<stored::ProgressPage>(std::string(kKey)));
+  for (const stored::ProgressPage& page : pages) {
+    for (const auto& entry : page.entries()) bytes_by_disk_[DiskId{entry.disk()}] = entry.repair_written_bytes();
+  }
+  co_return {};
+}
+
+uint64_t RebuiltBytes::get_bytes(DiskId disk) const {
+  const auto found = bytes_by_disk_.find(disk);
+  return found == bytes_by_disk_.end() ? 0 : found->second;
+}
+
+void RebuiltBytes::add_bytes(DiskId disk, uint64_t bytes) {
+  if (bytes == 0) return;
+  bytes_by_disk_[disk] += bytes;
+  has_unstaged_bytes_ = true;
+}
+
+void RebuiltBytes::clear() {
+  if (bytes_by_disk_.empty()) return;
+  bytes_by_disk_.clear();
+  has_unstaged_bytes_ = false;
+  store_.stage(std::move(ChangeGroup().erase(kKey)));
+}
+
+void RebuiltBytes::flush() {
+  if (!has_unstaged_bytes_ || runtime_.now() < next_flush_time_) return;
+  has_unstaged_bytes_ = false;
+  next_flush_time_ = runtime_.now() + kFlushIntervalPerDisk * std::ssize(bytes_by_disk_);
+  stored::ProgressPage page;
+  for (const auto& [disk, bytes] : bytes_by_disk_) {
+    if (page.entries_size() == kMaxStoredDiskCount) break;
+    stored::ProgressPage::Entry& entry = *page.add_entries();
+    entry.set_disk(std::to_underlying(disk));
+    entry.set_repair_written_bytes(bytes);
+  }
+  store_.stage_put(kKey, page);
+}
+
+}  // namespace strew

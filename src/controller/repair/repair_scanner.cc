@@ -1,0 +1,117 @@
+#include "controller/repair/repair_scanner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace strew {
+namespace {
+
+enum DiskFlag : uint8_t { kChanged = 1, kSilent = 2 };
+
+// A slow disk still holds its fragments, so it is the same as one that is up.
+auto get_relevant_state(const DiskEntry& disk) {
+  const wire::DiskState state = disk.state == wire::DISK_SUSPECT ? wire::DISK_UP : disk.state;
+  return std::tuple(state, disk.is_silent, disk.is_briefly_silent, disk.machine, disk.incarnation);
+}
+
+}  // namespace
+
+RepairScanner::RepairScanner(const PlacementContext& context, RepairQueue& queue, DamageLog& damage_log)
+    : context_(context),
+      queue_(queue),
+      damage_log_(damage_log),
+      rollback_markers_(context.store, "placement/rollback/") {}
+
+Task<Result<>> RepairScanner::load() {
+  CO_RETURN_IF_ERROR(co_await rollback_markers_.load());
+  CO_ASSIGN_OR_RETURN(const auto records, co_await damage_log_.load());
+  for (const stored::DamageRecord& record : records) {
+    for (const stored::DamageRecord::Interval& interval : record.intervals()) {
+      RangeDamage damage = decode_damage(interval.fragment_mask(), interval.corrupt_chunks());
+      damage.needs_scrub |= interval.needs_scrub();
+      // The range may have been split since.
+      for (uint64_t position = interval.first(); position <= interval.last();) {
+        const std::optional<Range> range = context_.placement.get_map().find_range(static_cast<RingPosition>(position));
+        if (!range) co_return make_error(ErrorCode::kCorrupt, "damage record {} has no placement map", record.id());
+        queue_.add_damage(*range, damage, record.id());
+        position = uint64_t{range->last} + 1;
+      }
+    }
+    co_await yield_to_io();
+  }
+  co_return {};
+}
+
+void RepairScanner::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
+  if (previous == nullptr || get_relevant_state(*previous) == get_relevant_state(current)) return;
+  // The result may count a silent disk whose fragments have all been moved since.
+  const bool may_be_counted = is_first_scan_ || is_scanning_ || result_.max_silent_count != 0;
+  if (!context_.placement.is_disk_referenced(current.id) && !may_be_counted) return;
+  if (previous->incarnation != current.incarnation) rollback_markers_.insert(current.id);
+  changed_disks_.insert(current.id);
+  queue_.get_planning_event().set();
+}
+
+bool RepairScanner::needs_scan() const {
+  return is_first_scan_ || !changed_disks_.empty() || was_silence_trusted_ != context_.disk_table.is_silence_trusted();
+}
+
+Task<> RepairScanner::scan() {
+  const bool has_trust_changed =
+      std::exchange(was_silence_trusted_, context_.disk_table.is_silence_trusted()) != was_silence_trusted_;
+  const std::set<DiskId> rolled_back_disks = rollback_markers_.get_disks();
+  const uint8_t default_flags = is_first_scan_ ? kChanged : 0;
+  std::vector<uint8_t> flags(context_.disks.get_id_limit(), default_flags);
+  for (const DiskId disk : std::exchange(changed_disks_, {})) flags[std::to_underlying(disk)] = kChanged;
+  for (const auto& [id, disk] : context_.disk_table.get_disks()) {
+    if (!is_reachable(disk)) flags[std::to_underlying(id)] |= has_trust_changed ? kSilent | kChanged : kSilent;
+  }
+  const auto get_flags = [&](DiskId disk) {
+    return std::to_underlying(disk) < flags.size() ? flags[std::to_underlying(disk)] : default_flags;
+  };
+
+  is_scanning_ = true;
+  ScanResult result;
+  co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
+    uint8_t range_flags = 0;
+    for (const DiskId disk : range.layout) range_flags |= get_flags(disk);
+    for (const FormerHome& home : range.former_homes) range_flags |= get_flags(home.disk);
+    if (range_flags == 0) {
+      result.has_writable_range = true;
+      return;
+    }
+    const RangeAssessment assessment = assess_range(range, context_.disks);
+    const bool needs_item = queue_.needs_item(assessment);
+    result.has_writable_range |= assessment.reachable.count() >= kWriteQuorum;
+    // The item of a range with 3 or more silent disks knows whether it holds data.
+    const size_t silent_limit = needs_item ? kUrgentLostCount - 1 : kFragmentCount;
+    result.max_silent_count = std::max(result.max_silent_count, std::min(assessment.silent.count(), silent_limit));
+    if ((range_flags & kChanged) == 0) return;
+    add_rollback_damage(range, rolled_back_disks);
+    if (needs_item || queue_.find_item(range.first) != nullptr) queue_.reassess_range(range);
+  });
+  damage_log_.flush();
+  for (const DiskId disk : rolled_back_disks) {
+    if (!changed_disks_.contains(disk)) rollback_markers_.erase(disk);
+  }
+  result_ = result;
+  is_scanning_ = false;
+  is_first_scan_ = false;
+}
+
+void RepairScanner::note_layout(const Range& range) {
+  result_.has_writable_range |= assess_range(range, context_.disks).reachable.count() >= kWriteQuorum;
+}
+
+void RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks) {
+  RangeDamage damage;
+  for (const DiskId disk : rolled_back_disks) {
+    const auto* const member = std::ranges::find(range.layout, disk);
+    if (member != range.layout.end()) damage.fragments.set(member - range.layout.begin());
+  }
+  if (damage.is_empty()) return;
+  context_.runtime.count_event("repair.rolled_back_range_queued");
+  queue_.add_damage(range, damage);
+}
+
+}  // namespace strew

@@ -1,0 +1,68 @@
+#include "controller/store/election.h"
+
+#include <algorithm>
+
+#include "controller/store/stored_value.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+}  // namespace
+
+Task<Result<Leadership>> read_leadership(MetadataStore& metadata) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await metadata.list(std::string(kLeaderKey)));
+  Leadership leadership;
+  if (entries.empty()) co_return leadership;
+  CO_RETURN_IF_ERROR(decode_stored_value(entries.front(), leadership.record));
+  leadership.revision = entries.front().revision;
+  co_return leadership;
+}
+
+MetadataTransaction make_leader_transaction(int64_t expected_revision, const stored::Leader& record) {
+  return {.preconditions = {{std::string(kLeaderKey), expected_revision}},
+          .changes = {{std::string(kLeaderKey), encode_stored_value(record)}}};
+}
+
+Election::Election(Runtime& runtime, MetadataStore& metadata, std::string name)
+    : runtime_(runtime), metadata_(metadata), name_(std::move(name)) {
+  runtime.fill_secure_random({reinterpret_cast<MutableBytes::value_type*>(&process_id_), sizeof(process_id_)});
+}
+
+Task<Result<Leadership>> Election::campaign() {
+  int64_t observed_revision = 0;
+  Duration unchanged_duration{};
+  for (TimePoint polled_at = runtime_.now();; co_await sleep_for(kPollInterval)) {
+    Result<Leadership> current = co_await read_leadership(metadata_);
+    if (has_error(current, ErrorCode::kCorrupt)) co_return current;
+    // The leader cannot renew while the metadata store is slow or down, so that time does not count against it.
+    const Duration elapsed = std::min(runtime_.now() - polled_at, 2 * kPollInterval);
+    polled_at = runtime_.now();
+    const int64_t revision = current ? current->revision : 0;
+    unchanged_duration = current && revision == observed_revision ? unchanged_duration + elapsed : Duration::zero();
+    observed_revision = revision;
+    if (!current) continue;
+    if (revision != 0 && !is_own_record(current->record) && unchanged_duration < kLeaderTimeout) continue;
+    if (Result<Leadership> claimed = co_await claim(std::move(*current))) co_return claimed;
+  }
+}
+
+// A restarted controller need not wait for its former process. It uses that shortcut once, so that two controllers
+// that were given the same name do not depose each other for ever.
+bool Election::is_own_record(const stored::Leader& record) const {
+  return record.process_id() == process_id_ || (!has_led_ && record.name() == name_);
+}
+
+Task<Result<Leadership>> Election::claim(Leadership current) {
+  current.record.set_name(name_);
+  current.record.set_process_id(process_id_);
+  current.record.set_term(current.record.term() + 1);
+  current.renewed_at = runtime_.now();
+  CO_ASSIGN_OR_RETURN(current.revision,
+                      co_await metadata_.commit(make_leader_transaction(current.revision, current.record)));
+  has_led_ = true;
+  co_return current;
+}
+
+}  // namespace strew

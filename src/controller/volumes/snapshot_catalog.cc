@@ -1,0 +1,122 @@
+#include "controller/volumes/snapshot_catalog.h"
+
+#include <algorithm>
+
+#include "controller/store/request_history.h"
+#include "protocol/volume_name.h"
+
+namespace strew {
+namespace {
+
+size_t count_root_bytes(const stored::Volume& volume) {
+  size_t size_bytes = 0;
+  for (const stored::Snapshot& snapshot : volume.snapshots()) size_bytes += snapshot.root().size();
+  return size_bytes;
+}
+
+}  // namespace
+
+Result<const stored::Snapshot*> SnapshotCatalog::find_snapshot(const VolumeCatalog::Volume& volume,
+                                                               const std::string& name) {
+  const auto found = std::ranges::find(volume.durable.snapshots(), name, &stored::Snapshot::name);
+  if (found != volume.durable.snapshots().end()) return &*found;
+  return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", volume.get_record().name(), quote_name(name));
+}
+
+Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume, const std::string& name) {
+  RETURN_IF_ERROR(validate_name("snapshot", name));
+  if (find_snapshot(volume, name)) {
+    return make_error(ErrorCode::kAlreadyExists, "volume {} already has a snapshot {}", volume.get_record().name(),
+                      quote_name(name));
+  }
+  if (volume.durable.snapshots_size() < kMaxSnapshotCount) return {};
+  return make_error(ErrorCode::kConflict, "volume {} has reached the limit of {} snapshots: delete one first",
+                    volume.get_record().name(), kMaxSnapshotCount);
+}
+
+Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot) {
+  RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
+  if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxCatalogRootBytes) {
+    return make_error(ErrorCode::kConflict,
+                      "the index roots of the snapshots of volume {} would exceed {} bytes: delete a snapshot first",
+                      volume.get_record().name(), kMaxCatalogRootBytes);
+  }
+  runtime_.get_logger().info("snapshot_created volume={} name={}", volume.get_id(), snapshot.name());
+  catalog_.change_snapshots(volume.get_id(),
+                            [&](stored::Volume& durable) { *durable.add_snapshots() = std::move(snapshot); });
+  return {};
+}
+
+Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name,
+                                          uint64_t request_id) {
+  if (is_repeated_request(volume.durable.snapshot_deletion_request_ids(), request_id)) {
+    return make_error(ErrorCode::kNotFound, "this request has already deleted snapshot {}", name);
+  }
+  RETURN_IF_ERROR(find_snapshot(volume, name));
+  RETURN_IF_ERROR(catalog_.check_no_clones(volume, name));
+  runtime_.get_logger().info("snapshot_deleted volume={} name={}", volume.get_id(), name);
+  catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
+    durable.mutable_snapshots()->erase(std::ranges::find(durable.snapshots(), name, &stored::Snapshot::name));
+    record_request(*durable.mutable_snapshot_deletion_request_ids(), request_id);
+  });
+  return {};
+}
+
+void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot,
+                                       uint64_t request_id) {
+  STREW_CHECK(volume.get_record().journal() == 0);
+  runtime_.get_logger().info("volume_rolled_back volume={} snapshot={}", volume.get_id(), snapshot.name());
+  runtime_.count_event("snapshot.rolled_back");
+  catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
+    durable.mutable_record()->set_root(snapshot.root());
+    durable.mutable_record()->set_rollback_count(durable.record().rollback_count() + 1);
+    record_request(*durable.mutable_rollback_request_ids(), request_id);
+  });
+}
+
+bool SnapshotCatalog::can_replace_roots(const VolumeCatalog::Volume& volume,
+                                        const wire::SyncSnapshotsRequest& request) const {
+  // The captured root would refer to the old copies of the blocks.
+  if (captures_.contains(volume.get_id())) return false;
+  size_t root_bytes = count_root_bytes(volume.durable);
+  int64_t previous_index = -1;
+  for (const wire::SyncSnapshotsRequest::Replacement& replacement : request.replacements()) {
+    const int index = replacement.index();
+    if (index <= std::exchange(previous_index, index) || index >= volume.durable.snapshots_size()) return false;
+    const stored::Snapshot& snapshot = volume.durable.snapshots(index);
+    if (!catalog_.get_clones(volume.get_id(), snapshot.name()).empty()) return false;
+    root_bytes += replacement.root().size() - snapshot.root().size();
+  }
+  return root_bytes <= kMaxCatalogRootBytes;
+}
+
+Result<wire::SyncSnapshotsResponse> SnapshotCatalog::sync_snapshots(const wire::SyncSnapshotsRequest& request) {
+  const VolumeId id{request.volume()};
+  const VolumeCatalog::Volume* volume = catalog_.find_volume(id);
+  if (volume == nullptr || volume->get_record().journal() != request.journal() ||
+      volume->get_record().epoch() != request.epoch()) {
+    return make_error(ErrorCode::kNotOwner, "volume {} is not in journal {} at epoch {}", id, request.journal(),
+                      request.epoch());
+  }
+  if (!request.replacements().empty() && request.revision() == volume->get_record().snapshot_revision()) {
+    const bool is_allowed = can_replace_roots(*volume, request);
+    // The revision advances after a refusal too, which makes the refusal final.
+    catalog_.change_snapshots(id, [&](stored::Volume& durable) {
+      if (!is_allowed) return;
+      for (const auto& replacement : request.replacements()) {
+        durable.mutable_snapshots(replacement.index())->set_root(replacement.root());
+      }
+    });
+  }
+  wire::SyncSnapshotsResponse response;
+  response.set_revision(volume->get_record().snapshot_revision());
+  response.set_is_capturing(captures_.contains(id));
+  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
+    wire::SnapshotRoot& listed = *response.add_snapshots();
+    listed.set_root(snapshot.root());
+    listed.set_is_cloned(!catalog_.get_clones(id, snapshot.name()).empty());
+  }
+  return response;
+}
+
+}  // namespace strew

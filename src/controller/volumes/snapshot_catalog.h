@@ -1,0 +1,49 @@
+// The snapshots of the volumes in the catalog, and the clones and rollbacks that are made from them.
+//
+// Invariants:
+// - A snapshot is stored only from the root of a detached volume, or from a capture by the volume's current owner
+//   that this term asked for and still awaits. So an owner that is told of no capture has seen every snapshot.
+// - The root of a snapshot that has clones never changes, and neither it nor its volume is deleted.
+// - A volume's snapshot_revision advances whenever its owner would get another listing.
+#pragma once
+
+#include "controller/volumes/volume_catalog.h"
+#include "protocol/volume_constants.h"
+
+namespace strew {
+
+inline constexpr int kMaxSnapshotCount = 100;
+// A volume is one value in etcd, with its own root and those of all of its snapshots. This is the rest of the
+// value: names, numbers and credentials.
+inline constexpr size_t kMaxVolumeMetadataBytes = 16 * kKiB;
+static_assert(2 * kMaxCatalogRootBytes + kMaxVolumeMetadataBytes <= ChangeGroup::kMaxBytes);
+
+class SnapshotCatalog {
+ public:
+  SnapshotCatalog(Runtime& runtime, VolumeCatalog& catalog) : runtime_(runtime), catalog_(catalog) {}
+
+  // The pointers are valid until the volume next changes.
+  static Result<const stored::Snapshot*> find_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
+  // Checks the name and the number of snapshots.
+  static Result<> check_new_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
+
+  // A volume has at most one capture at a time.
+  bool begin_capture(VolumeId id) { return captures_.insert(id).second; }
+  void end_capture(VolumeId id) { captures_.erase(id); }
+
+  Result<> add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot);
+  Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name, uint64_t request_id);
+  // Requires a detached volume.
+  void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot, uint64_t request_id);
+  // The caller checks that the journal is open.
+  Result<wire::SyncSnapshotsResponse> sync_snapshots(const wire::SyncSnapshotsRequest& request);
+
+ private:
+  bool can_replace_roots(const VolumeCatalog::Volume& volume, const wire::SyncSnapshotsRequest& request) const;
+
+  Runtime& runtime_;
+  VolumeCatalog& catalog_;
+  std::set<VolumeId> captures_;
+};
+
+}  // namespace strew

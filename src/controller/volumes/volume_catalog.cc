@@ -1,0 +1,273 @@
+#include "controller/volumes/volume_catalog.h"
+
+#include <absl/strings/escaping.h>
+
+#include "controller/store/request_history.h"
+#include "protocol/volume_name.h"
+
+namespace strew {
+namespace {
+
+constexpr char kVolumePrefix[] = "volume/";
+constexpr char kCounterKey[] = "counter/volume";
+constexpr int kMaxDeletionRequestCount = 256;
+constexpr size_t kExportClusterIdBytes = 4;
+constexpr size_t kListPageBytes = 256 * kKiB;
+
+std::pair<VolumeId, std::string> get_parent(const VolumeCatalog::Volume& volume) {
+  return {VolumeId{volume.durable.parent_volume()}, volume.durable.parent_snapshot()};
+}
+
+Result<> validate_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kVolumeSectorBytes == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "size_bytes {} is invalid: it must be a positive multiple of {}, and at most {} ({} TiB)",
+                    size_bytes, kVolumeSectorBytes, kMaxVolumeBytes, kMaxVolumeBytes / kTiB);
+}
+
+}  // namespace
+
+Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
+  export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
+  CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(kCounterKey));
+  CO_ASSIGN_OR_RETURN(auto records, co_await store_.load<stored::Volume>(kVolumePrefix));
+  if (!counters.empty()) counter_ = counters.front();
+  uint32_t previous_id = 0;
+  for (stored::Volume& record : records) {
+    const uint32_t id = record.record().id();
+    if (id <= previous_id || id > counter_.last_volume()) {
+      co_return make_error(ErrorCode::kCorrupt, "volume ID {} is not between {} and last_volume {}", id, previous_id,
+                           counter_.last_volume());
+    }
+    if (id > previous_id + 1) sweep_records_.add_deleted_volumes(previous_id + 1, id - 1);
+    previous_id = id;
+    add_to_indexes(volumes_[VolumeId{id}] = {std::move(record)});
+  }
+  if (previous_id < counter_.last_volume()) sweep_records_.add_deleted_volumes(previous_id + 1, counter_.last_volume());
+  co_return {};
+}
+
+const VolumeCatalog::Volume* VolumeCatalog::find_volume(VolumeId id) const {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name) const {
+  const auto found = ids_by_name_.find(strip_export_suffix(name));
+  if (found != ids_by_name_.end()) {
+    const Volume& volume = volumes_.at(found->second);
+    if (name == volume.get_record().name() || name == volume.get_record().export_name()) return &volume;
+  }
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::create_volume(const std::string& name, uint64_t size_bytes,
+                                                                  uint64_t request_id) {
+  stored::Volume durable;
+  durable.set_request_id(request_id);
+  durable.mutable_record()->set_name(name);
+  durable.mutable_record()->set_size_bytes(size_bytes);
+  return add_volume(std::move(durable));
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::string& name, const Volume& parent,
+                                                                 const stored::Snapshot& snapshot,
+                                                                 uint64_t request_id) {
+  stored::Volume durable;
+  durable.set_request_id(request_id);
+  durable.set_parent_volume(parent.get_record().id());
+  durable.set_parent_snapshot(snapshot.name());
+  wire::VolumeRecord& record = *durable.mutable_record();
+  record.set_name(name);
+  record.set_size_bytes(snapshot.size_bytes());
+  record.set_root(snapshot.root());
+  record.set_epoch(parent.get_record().epoch() + 1);
+  record.set_snapshot_revision(1);
+  if (get_clones(parent.get_id(), snapshot.name()).empty()) change_snapshots(parent.get_id(), [](stored::Volume&) {});
+  ASSIGN_OR_RETURN(const Volume* clone, add_volume(std::move(durable)));
+  volumes_.at(clone->get_id()).live_bytes = snapshot.live_bytes();
+  runtime_.count_event("snapshot.cloned");
+  return clone;
+}
+
+Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume durable) {
+  const std::string name = durable.record().name();
+  const uint64_t size_bytes = durable.record().size_bytes();
+  const uint64_t request_id = durable.request_id();
+  RETURN_IF_ERROR(validate_name("volume", name));
+  RETURN_IF_ERROR(validate_size(size_bytes));
+  if (const auto existing = find_volume(name)) {
+    if (request_id != 0 && (*existing)->durable.request_id() == request_id) return existing;
+    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
+  }
+  if (volumes_.size() >= kMaxVolumeCount || counter_.last_volume() == UINT32_MAX) {
+    return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes", kMaxVolumeCount);
+  }
+  const uint32_t id = counter_.last_volume() + 1;
+  counter_.set_last_volume(id);
+  Volume& volume = volumes_[VolumeId{id}] = {std::move(durable)};
+  wire::VolumeRecord& record = *volume.durable.mutable_record();
+  record.set_id(id);
+  record.set_export_name(fmt::format("{}{}{}-{}", name, kExportSeparator, id, export_suffix_));
+  add_to_indexes(volume);
+  // One group, because an allocated ID without a record counts as deleted.
+  store_.stage(
+      std::move(ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumePrefix, id), volume.durable)));
+  runtime_.get_logger().info("volume_created volume={} name={} size_bytes={}", id, name, size_bytes);
+  return &volume;
+}
+
+Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes) {
+  RETURN_IF_ERROR(validate_size(size_bytes));
+  ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
+  if (size_bytes < found->get_record().size_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
+                      found->get_record().size_bytes(), size_bytes);
+  }
+  change_volume(found->get_id(),
+                [&](stored::Volume& durable) { durable.mutable_record()->set_size_bytes(size_bytes); });
+  record_change(*found);
+  return {};
+}
+
+Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLimits& limits) {
+  ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
+  change_volume(found->get_id(),
+                [&](stored::Volume& durable) { *durable.mutable_record()->mutable_limits() = limits; });
+  record_change(*found);
+  return {};
+}
+
+Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_id) {
+  if (is_repeated_request(counter_.deletion_request_ids(), request_id)) {
+    return make_error(ErrorCode::kNotFound, "this request has already deleted its volume");
+  }
+  ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
+  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
+    RETURN_IF_ERROR(check_no_clones(*volume, snapshot.name()));
+  }
+  const VolumeId parent{volume->durable.parent_volume()};
+  if (get_clones(parent, volume->durable.parent_snapshot()).size() == 1)
+    change_snapshots(parent, [](stored::Volume&) {});
+  const uint32_t id = volume->get_record().id();
+  runtime_.get_logger().info("volume_deleted volume={} name={}", id, volume->get_record().name());
+  record_change(*volume);
+  remove_from_indexes(*volume);
+  volumes_.erase(VolumeId{id});
+  sweep_records_.add_deleted_volumes(id, id);
+  record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
+  store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumePrefix, id))));
+  return {};
+}
+
+void VolumeCatalog::change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  Volume& volume = volumes_.at(id);
+  change(volume.durable);
+  save_volume(volume);
+}
+
+void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  Volume& volume = volumes_.at(id);
+  remove_from_indexes(volume);
+  change(volume.durable);
+  volume.durable.mutable_record()->set_snapshot_revision(volume.get_record().snapshot_revision() + 1);
+  add_to_indexes(volume);
+  record_change(volume);
+  save_volume(volume);
+}
+
+const std::set<std::string>& VolumeCatalog::get_clones(VolumeId parent, const std::string& snapshot_name) const {
+  const auto found = clones_.find({parent, snapshot_name});
+  return found == clones_.end() ? no_clones_ : found->second;
+}
+
+Result<> VolumeCatalog::check_no_clones(const Volume& volume, const std::string& snapshot_name) const {
+  const std::set<std::string>& clones = get_clones(volume.get_id(), snapshot_name);
+  if (clones.empty()) return {};
+  return make_error(ErrorCode::kConflict, "snapshot {} of volume {} has clones ({}{}): delete them first",
+                    snapshot_name, volume.get_record().name(), *clones.begin(),
+                    clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
+}
+
+void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
+  const auto found = volumes_.find(VolumeId{move.volume()});
+  if (found == volumes_.end()) return;
+  Volume& volume = found->second;
+  wire::VolumeRecord& record = *volume.durable.mutable_record();
+  if (record.journal() != move.from_journal() || record.epoch() != move.from_epoch()) return;
+  remove_from_indexes(volume);
+  record.set_journal(move.to_journal());
+  record.set_epoch(move.from_epoch() + 1);
+  if (move.has_root()) {
+    record.set_root(move.root());
+    record.set_has_unchecked_chunks(move.has_unchecked_chunks());
+  }
+  add_to_indexes(volume);
+  save_volume(volume);
+}
+
+void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage) {
+  const auto found = volumes_.find(VolumeId{usage.volume()});
+  if (found == volumes_.end() || JournalId{found->second.get_record().journal()} != reporter) return;
+  found->second.live_bytes = usage.live_bytes();
+  found->second.stored_bytes = usage.stored_bytes();
+  found->second.snapshot_bytes = usage.snapshot_bytes();
+}
+
+wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {
+  wire::ListJournalVolumesResponse response;
+  if (!has_volumes(journal)) return response;
+  const std::set<VolumeId>& ids = ids_by_journal_.at(journal);
+  auto id = ids.upper_bound(after);
+  for (size_t page_bytes = 0; id != ids.end() && page_bytes < kListPageBytes; ++id) {
+    page_bytes += (*response.add_volumes() = volumes_.at(*id).get_record()).ByteSizeLong();
+  }
+  response.set_has_more(id != ids.end());
+  return response;
+}
+
+bool VolumeCatalog::has_changes(JournalId journal, uint64_t cursor) const {
+  const auto found = change_cursors_.find(journal);
+  return found != change_cursors_.end() && found->second > cursor;
+}
+
+void VolumeCatalog::transfer_changes(JournalId journal, JournalId recoverer) {
+  if (change_cursors_.erase(journal) > 0) change_cursors_[recoverer] = ++cursor_;
+}
+
+void VolumeCatalog::add_to_indexes(const Volume& volume) {
+  const wire::VolumeRecord& record = volume.get_record();
+  const VolumeId id{record.id()};
+  ids_by_name_[record.name()] = id;
+  if (volume.durable.parent_volume() != 0) clones_[get_parent(volume)].insert(record.name());
+  if (record.journal() != 0) {
+    ids_by_journal_[JournalId{record.journal()}].insert(id);
+  } else if (!record.root().empty()) {
+    detached_volumes_.add_volume(id, runtime_.now());
+  }
+}
+
+void VolumeCatalog::remove_from_indexes(const Volume& volume) {
+  const wire::VolumeRecord& record = volume.get_record();
+  const VolumeId id{record.id()};
+  ids_by_name_.erase(record.name());
+  if (const auto clones = clones_.find(get_parent(volume)); clones != clones_.end()) {
+    clones->second.erase(record.name());
+    if (clones->second.empty()) clones_.erase(clones);
+  }
+  detached_volumes_.remove_volume(id);
+  const auto siblings = ids_by_journal_.find(JournalId{record.journal()});
+  if (siblings == ids_by_journal_.end()) return;
+  siblings->second.erase(id);
+  if (siblings->second.empty()) ids_by_journal_.erase(siblings);
+}
+
+void VolumeCatalog::record_change(const Volume& volume) {
+  change_cursors_[JournalId{volume.get_record().journal()}] = ++cursor_;
+}
+
+void VolumeCatalog::save_volume(const Volume& volume) {
+  store_.stage_put(make_numbered_key(kVolumePrefix, volume.get_record().id()), volume.durable);
+}
+
+}  // namespace strew

@@ -1,0 +1,107 @@
+// The volumes: their names, sizes, owners, roots and parents.
+//
+// Invariants:
+// - A volume ID is never reused, and an export name contains it. An export name is never a valid volume name.
+// - Each change of a volume's journal advances its epoch.
+// - A clone's epochs are above those of all chunks that it inherits, so the serials in one index are distinct.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/settings.h"
+#include "controller/store/leader_store.h"
+#include "controller/volumes/detached_volume_queue.h"
+#include "controller/volumes/sweep_record_table.h"
+
+namespace strew {
+
+inline constexpr uint64_t kVolumeSectorBytes = 512;
+inline constexpr uint64_t kMaxVolumeBytes = 16 * kTiB;
+inline constexpr size_t kMaxVolumeCount = 1'000'000;
+
+class VolumeCatalog {
+ public:
+  struct Volume {
+    stored::Volume durable;
+    uint64_t live_bytes = 0;  // These three as last reported in this term.
+    uint64_t stored_bytes = 0;
+    uint64_t snapshot_bytes = 0;
+
+    VolumeId get_id() const { return VolumeId{get_record().id()}; }
+    const wire::VolumeRecord& get_record() const { return durable.record(); }
+  };
+
+  VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
+                SweepRecordTable& sweep_records)
+      : runtime_(runtime),
+        store_(store),
+        sweep_records_(sweep_records),
+        detached_volumes_(settings.detached_volume_timeout) {}
+
+  Task<Result<>> load(std::string cluster_id);
+
+  // The pointers are valid until the volume is deleted.
+  const Volume* find_volume(VolumeId id) const;
+  // name is a volume name or an export name.
+  Result<const Volume*> find_volume(const std::string& name) const;
+  const std::map<std::string, VolumeId>& get_ids_by_name() const { return ids_by_name_; }
+
+  // Repeating it with the same non-zero request_id returns the volume.
+  Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
+  Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
+                                     uint64_t request_id);
+  Result<> grow_volume(const std::string& name, uint64_t size_bytes);
+  Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
+  // Deletes its snapshots too.
+  // Returns kNotFound for a repetition, also if another volume has the name by then.
+  Result<> delete_volume(const std::string& name, uint64_t request_id);
+  // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
+  void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
+  void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // Returns the names of the snapshot's clones.
+  const std::set<std::string>& get_clones(VolumeId parent, const std::string& snapshot_name) const;
+  Result<> check_no_clones(const Volume& volume, const std::string& snapshot_name) const;
+  // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
+  void move_volume(const wire::MoveVolumesRequest::Move& move);
+  void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
+
+  bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
+  wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;
+
+  DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
+
+  uint64_t get_cursor() const { return cursor_; }
+  // Whether a volume of the journal was deleted or changed after the cursor.
+  bool has_changes(JournalId journal, uint64_t cursor) const;
+  // The journal's recoverer inherits its changes, which it may not have been notified of yet.
+  void transfer_changes(JournalId journal, JournalId recoverer);
+
+ private:
+  Result<const Volume*> add_volume(stored::Volume durable);
+  void add_to_indexes(const Volume& volume);
+  void remove_from_indexes(const Volume& volume);
+  void record_change(const Volume& volume);
+  void save_volume(const Volume& volume);
+
+  Runtime& runtime_;
+  LeaderStore& store_;
+  SweepRecordTable& sweep_records_;
+  std::string export_suffix_;
+  stored::VolumeCounter counter_;
+  std::map<VolumeId, Volume> volumes_;
+  std::map<std::string, VolumeId> ids_by_name_;
+  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
+  std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
+  const std::set<std::string> no_clones_;
+  DetachedVolumeQueue detached_volumes_;
+  uint64_t cursor_ = 0;
+  std::map<JournalId, uint64_t> change_cursors_;
+};
+
+}  // namespace strew

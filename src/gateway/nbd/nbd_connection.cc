@@ -1,0 +1,303 @@
+#include "gateway/nbd/nbd_connection.h"
+
+#include <algorithm>
+
+#include "base/scope_exit.h"
+#include "gateway/nbd/nbd_stream.h"
+
+namespace strew::nbd {
+namespace {
+
+constexpr size_t kMaxDescriptorCount = 8192;
+// A connection whose requests are this far apart waits with a small buffer, since most connections are idle.
+constexpr Duration kSlowClientInterval = 5ms;
+constexpr Duration kIdleInterval = 1s;
+constexpr Duration kFailureLogInterval = 1s;
+
+uint64_t get_transfer_bytes(const Request& request) {
+  const Command command = request.get_command();
+  return command == Command::kRead || command == Command::kWrite ? request.size_bytes.value() : 0;
+}
+
+bool is_write_command(Command command) {
+  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
+}
+
+ChunkHeader make_final_chunk(const Request& request, ChunkType type, size_t size_bytes) {
+  return {.type = std::to_underlying(type), .cookie = request.cookie, .size_bytes = size_bytes};
+}
+
+// Merges equal neighbors, and describes no more than the request asks for.
+std::vector<BlockDescriptor> make_descriptors(const Request& request, const std::vector<AllocationExtent>& extents) {
+  const size_t max_count = (request.flags & kRequestOne) != 0 ? 1 : kMaxDescriptorCount;
+  std::vector<BlockDescriptor> descriptors;
+  uint64_t remaining_bytes = request.size_bytes;
+  for (const AllocationExtent& extent : extents) {
+    const auto size_bytes = static_cast<uint32_t>(std::min(extent.size_bytes, remaining_bytes));
+    if (size_bytes == 0) continue;
+    const uint32_t flags = extent.is_allocated ? 0 : kStateHoleAndZero;
+    if (descriptors.empty() || descriptors.back().flags != flags) {
+      if (descriptors.size() == max_count) break;
+      descriptors.push_back({.flags = flags});
+    }
+    descriptors.back().size_bytes += size_bytes;
+    remaining_bytes -= size_bytes;
+  }
+  return descriptors;
+}
+
+}  // namespace
+
+Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
+                       const NbdSettings& settings, std::optional<NbdNegotiation> negotiation)
+    : runtime_(runtime),
+      sessions_(sessions),
+      admission_(admission),
+      settings_(settings),
+      negotiation_(std::move(negotiation)),
+      reader_(socket, negotiation_ ? Buffer::copy_from(to_bytes(negotiation_->unread_input)) : Buffer()),
+      writer_(socket),
+      requests_(runtime),
+      loops_(runtime) {}
+
+Task<> Connection::run(Event& is_stopping) {
+  loops_.spawn([this, &is_stopping]() -> Task<> {
+    co_await is_stopping.wait();
+    is_closing_.set();
+  });
+  loops_.spawn(send_replies());
+  loops_.spawn(receive_input());
+  co_await is_closing_.wait();
+  if (!is_finished_.is_set()) loops_.spawn(finish_requests());
+  if (!co_await is_finished_.wait(runtime_.now() + settings_.close_timeout)) runtime_.count_event("nbd.close_timeout");
+  runtime_.count_event("nbd.dropped_requests", requests_.get_task_count());
+}
+
+Task<> Connection::send_replies() {
+  (void)co_await writer_.run();
+  has_send_failed_ = true;
+  // A client may close its socket right after NBD_CMD_DISC, and its requests must still complete.
+  if (has_disconnect_request_) co_await requests_.join();
+  drop_requests();
+}
+
+Task<> Connection::receive_input() {
+  Result<Export> negotiated =
+      co_await await_with_deadline(negotiate_export(reader_, writer_, sessions_, settings_, negotiation_),
+                                   runtime_.now() + settings_.handshake_timeout);
+  if (!negotiated) {
+    if (negotiated.error().code != ErrorCode::kClosed) {
+      runtime_.count_event("nbd.handshake_failed");
+      runtime_.get_logger().info("nbd_handshake_failed error={:?}", sanitize_message(negotiated.error().message));
+    }
+    co_return drop_requests();
+  }
+  export_ = std::move(*negotiated);
+  runtime_.count_event("nbd.session_opened");
+  loops_.spawn(watch_session());
+
+  const Result<> result = co_await receive_requests();
+  if (result) {
+    has_disconnect_request_ = true;
+    co_return is_closing_.set();
+  }
+  runtime_.count_event(result.error().code == ErrorCode::kInvalidArgument ? "nbd.malformed_request"
+                                                                          : "nbd.connection_lost");
+  runtime_.get_logger().info("nbd_connection_lost export={:?} error={:?}", export_.name, result.error().message);
+  drop_requests();
+}
+
+Task<> Connection::watch_session() {
+  co_await export_.session->get_end_event().wait();
+  runtime_.count_event("nbd.session_ended");
+  drop_requests();
+}
+
+Task<> Connection::finish_requests() {
+  co_await requests_.join();
+  if (!has_send_failed_) co_await writer_.drain();
+  is_finished_.set();
+}
+
+void Connection::drop_requests() {
+  is_closing_.set();
+  is_finished_.set();
+}
+
+// Returns success on NBD_CMD_DISC. While the connection is closing it reads on and ignores the requests, because
+// closing a TCP socket that has unread input resets it, which may discard replies.
+Task<Result<>> Connection::receive_requests() {
+  Session& session = *export_.session;
+  while (true) {
+    if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await receive_header());
+    const auto request = consume_structure<Request>(reader_);
+    if (request.magic != kRequestMagic) {
+      co_return make_error(ErrorCode::kInvalidArgument, "invalid request magic {:#x}", request.magic.value());
+    }
+    if (request.get_command() == Command::kDisconnect) co_return {};
+
+    const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
+    const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
+    if (!has_capacity(transfer_bytes)) co_await wait_for_capacity(transfer_bytes);
+
+    const bool has_payload = request.get_command() == Command::kWrite;
+    if (error) {
+      if (has_payload) CO_RETURN_IF_ERROR(co_await discard_input(request.size_bytes));
+      runtime_.count_event("nbd.invalid_request");
+      if (!is_closing_.is_set()) send_error(request, *error);
+      continue;
+    }
+    // A rate limit bounds the load already, and the requests that it delays must not hold permits.
+    std::unique_ptr<AdmissionQueue::Grant> grant;
+    if (!session.is_throttled()) {
+      AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
+      grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, transfer_bytes));
+    }
+    Buffer payload;
+    if (has_payload) {
+      large_writes_.set_incoming_bytes(request.size_bytes);
+      CO_ASSIGN_OR_RETURN(payload, co_await reader_.read(request.size_bytes));
+      large_writes_.set_incoming_bytes(0);
+    }
+    if (is_closing_.is_set() || session.get_end_event().is_set()) continue;
+    requests_.spawn(execute_request(request, std::move(payload), std::move(grant)));
+  }
+}
+
+Task<Result<>> Connection::receive_header() {
+  while (true) {
+    if (reader_.get_buffered().empty()) {
+      const TimePoint previous_wait_time = std::exchange(wait_time_, runtime_.now());
+      if (wait_time_ - previous_wait_time > kSlowClientInterval) reader_.release_buffer();
+    }
+    if (reader_.has_large_buffer() && !std::exchange(is_buffer_watched_, true)) {
+      loops_.spawn(release_buffer_when_idle());
+    }
+    is_awaiting_header_ = true;
+    Result<> filled = co_await reader_.fill(sizeof(Request));
+    is_awaiting_header_ = false;
+    if (!has_error(filled, ErrorCode::kTimeout)) co_return filled;
+  }
+}
+
+// The last receive of a burst waits with the burst's buffer. receive_header repeats it with a small one.
+Task<> Connection::release_buffer_when_idle() {
+  while (reader_.has_large_buffer()) {
+    co_await sleep_for(kIdleInterval);
+    if (is_awaiting_header_ && runtime_.now() - wait_time_ >= kIdleInterval) reader_.get_socket().interrupt_receive();
+  }
+  is_buffer_watched_ = false;
+}
+
+// A request above the byte limit runs alone.
+bool Connection::has_capacity(uint64_t size_bytes) const {
+  const uint64_t used_bytes = request_bytes_ + writer_.get_unsent_bytes();
+  return requests_.get_task_count() < settings_.max_request_count &&
+         (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes);
+}
+
+Task<> Connection::wait_for_capacity(uint64_t size_bytes) {
+  runtime_.count_event("nbd.back_pressure");
+  while (!has_capacity(size_bytes)) {
+    if (writer_.get_unsent_bytes() > 0) {
+      co_await writer_.drain(writer_.get_unsent_bytes() - 1);
+    } else {
+      co_await requests_.join(requests_.get_task_count() - 1);
+    }
+  }
+}
+
+Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
+  while (size_bytes > 0) {
+    CO_RETURN_IF_ERROR(co_await reader_.fill(1));
+    const size_t piece_bytes = std::min<uint64_t>(size_bytes, reader_.get_buffered().size());
+    reader_.consume(piece_bytes);
+    size_bytes -= piece_bytes;
+  }
+  co_return {};
+}
+
+Task<> Connection::execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant) {
+  const Command command = request.get_command();
+  // Every acknowledged write is durable, so there is nothing to flush. Cache is only a hint.
+  if (command == Command::kFlush || command == Command::kCache || request.size_bytes == 0) {
+    co_return send_success(request);
+  }
+  request_bytes_ += get_transfer_bytes(request);
+  const ScopeExit release_bytes([&] { request_bytes_ -= get_transfer_bytes(request); });
+
+  Session& session = *export_.session;
+  if (command == Command::kRead) {
+    Result<BufferChain> data = co_await session.read(request.offset, request.size_bytes);
+    if (data && grant != nullptr) grant->record_success();
+    co_return data ? send_data(request, std::move(*data)) : handle_failure(request, data.error());
+  }
+  if (command == Command::kBlockStatus) {
+    const auto extents = co_await session.get_allocation(request.offset, request.size_bytes);
+    co_return extents ? send_allocation(request, *extents) : handle_failure(request, extents.error());
+  }
+  if (payload.size() >= LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(payload.size());
+  const Result<> result =
+      co_await (command == Command::kWrite ? session.write(request.offset, std::move(payload))
+                                           : session.write_zeros(request.offset, request.size_bytes));
+  if (result && grant != nullptr) grant->record_success();
+  co_return result ? send_success(request) : handle_failure(request, result.error());
+}
+
+void Connection::send_success(const Request& request) {
+  if (export_.features.has_structured_replies && request.get_command() == Command::kRead) {
+    append_structures(writer_, make_final_chunk(request, ChunkType::kNone, 0));
+  } else {
+    append_structures(writer_, SimpleReply{.cookie = request.cookie});
+  }
+}
+
+void Connection::send_data(const Request& request, BufferChain data) {
+  if (const size_t size_bytes = get_total_size(data); size_bytes != request.size_bytes) {
+    return handle_failure(request, {ErrorCode::kIo, fmt::format("the volume returned {} bytes for a read of {}",
+                                                                size_bytes, request.size_bytes.value())});
+  }
+  if (export_.features.has_structured_replies) {
+    const size_t chunk_bytes = sizeof(request.offset) + request.size_bytes;
+    append_structures(writer_, make_final_chunk(request, ChunkType::kOffsetData, chunk_bytes), request.offset);
+  } else {
+    append_structures(writer_, SimpleReply{.cookie = request.cookie});
+  }
+  for (Buffer& piece : data) writer_.append(std::move(piece));
+}
+
+void Connection::send_allocation(const Request& request, const std::vector<AllocationExtent>& extents) {
+  const std::vector<BlockDescriptor> descriptors = make_descriptors(request, extents);
+  if (descriptors.empty()) return handle_failure(request, {ErrorCode::kIo, "the volume returned no extent"});
+  const size_t chunk_bytes = sizeof(Uint32) + descriptors.size() * sizeof(BlockDescriptor);
+  append_structures(writer_, make_final_chunk(request, ChunkType::kBlockStatus, chunk_bytes),
+                    Uint32{kAllocationContextId});
+  for (const BlockDescriptor& descriptor : descriptors) append_structures(writer_, descriptor);
+}
+
+void Connection::send_error(const Request& request, const RequestError& error) {
+  const uint32_t number = std::to_underlying(error.number);
+  if (!export_.features.has_structured_replies) {
+    return append_structures(writer_, SimpleReply{.error = number, .cookie = request.cookie});
+  }
+  const std::string message = sanitize_message(error.message);
+  append_structures(writer_, make_final_chunk(request, ChunkType::kError, sizeof(ErrorChunk) + message.size()),
+                    ErrorChunk{number, static_cast<uint16_t>(message.size())});
+  append_text(writer_, message);
+}
+
+void Connection::handle_failure(const Request& request, const Error& error) {
+  // After the session's end any error may stem from that end. The client resends the request when it reconnects.
+  if (error.code == ErrorCode::kSessionEnded || export_.session->get_end_event().is_set()) return drop_requests();
+  const RequestError request_error = to_request_error(error);
+  runtime_.count_event(request_error.number == ErrorNumber::kNoSpace ? "nbd.retryable_error" : "nbd.io_error");
+  if (const TimePoint now = runtime_.now(); now >= next_log_time_) {
+    next_log_time_ = now + kFailureLogInterval;
+    runtime_.get_logger().warn("nbd_request_failed export={:?} command={} offset={} size_bytes={} error={:?}",
+                               export_.name, request.command.value(), request.offset.value(),
+                               request.size_bytes.value(), error.message);
+  }
+  send_error(request, request_error);
+}
+
+}  // namespace strew::nbd

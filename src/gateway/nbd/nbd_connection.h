@@ -1,0 +1,66 @@
+// One NBD connection: the handshake, then concurrent requests on its session.
+//
+// Invariants:
+// - Requests start in the order of their arrival, and none starts once the connection is closing.
+// - NBD_CMD_DISC and a shutdown finish the started requests. Every other end drops them without a reply.
+// - Memory is bounded by the limits of NbdSettings, unsent replies included.
+#pragma once
+
+#include "gateway/nbd/large_write_batcher.h"
+#include "gateway/nbd/nbd_handshake.h"
+
+namespace strew::nbd {
+
+class Connection {
+ public:
+  Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
+             const NbdSettings& settings, std::optional<NbdNegotiation> negotiation = {});
+
+  // Returns when the socket can be closed. Setting is_stopping asks for an orderly close.
+  Task<> run(Event& is_stopping);
+
+ private:
+  Task<> send_replies();
+  Task<> receive_input();
+  Task<> watch_session();
+  Task<> finish_requests();
+  void drop_requests();
+
+  Task<Result<>> receive_requests();
+  Task<Result<>> receive_header();
+  Task<> release_buffer_when_idle();
+  bool has_capacity(uint64_t size_bytes) const;
+  Task<> wait_for_capacity(uint64_t size_bytes);
+  Task<Result<>> discard_input(uint64_t size_bytes);
+  Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
+
+  void send_success(const Request& request);
+  void send_data(const Request& request, BufferChain data);
+  void send_allocation(const Request& request, const std::vector<AllocationExtent>& extents);
+  void send_error(const Request& request, const RequestError& error);
+  void handle_failure(const Request& request, const Error& error);
+
+  Runtime& runtime_;
+  SessionProvider& sessions_;
+  RequestAdmission& admission_;
+  const NbdSettings& settings_;
+  std::optional<NbdNegotiation> negotiation_;  // If another server began it.
+  StreamReader reader_;
+  StreamWriter writer_;
+  Export export_;
+  LargeWriteBatcher large_writes_;
+
+  uint64_t request_bytes_ = 0;  // The payloads of the requests in progress, in both directions.
+  TimePoint wait_time_;         // When the connection last had no buffered input.
+  bool is_awaiting_header_ = false;
+  bool is_buffer_watched_ = false;  // release_buffer_when_idle is running.
+  bool has_disconnect_request_ = false;
+  bool has_send_failed_ = false;
+  TimePoint next_log_time_ = TimePoint::min();
+  Event is_closing_;
+  Event is_finished_;
+  TaskScope requests_;
+  TaskScope loops_;
+};
+
+}  // namespace strew::nbd

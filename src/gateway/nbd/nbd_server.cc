@@ -1,0 +1,63 @@
+#include "gateway/nbd/nbd_server.h"
+
+#include "gateway/nbd/nbd_connection.h"
+#include "gateway/nbd/nbd_tls_connection.h"
+
+namespace strew {
+namespace {
+
+// accept fails at once, again and again, while the process has no file descriptors left.
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+}  // namespace
+
+NbdServer::NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings, VolumeAccess* access)
+    : runtime_(runtime),
+      sessions_(sessions),
+      settings_(std::move(settings)),
+      access_(access),
+      admission_(runtime, settings_.admission),
+      connections_(runtime),
+      listeners_(runtime) {}
+
+Result<> NbdServer::listen(const std::string& address) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, runtime_.listen(address));
+  listeners_.spawn(accept_connections(std::move(listener)));
+  return {};
+}
+
+void NbdServer::serve_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation) {
+  if (is_stopping_.is_set() || get_connection_count() >= settings_.max_connection_count) {
+    return runtime_.count_event("nbd.connection_refused");
+  }
+  connections_.spawn(run_connection(std::move(socket), std::move(negotiation)));
+}
+
+Task<> NbdServer::shut_down() {
+  listeners_.cancel_all();
+  is_stopping_.set();
+  co_await connections_.join();
+}
+
+Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
+  while (true) {
+    Result<std::unique_ptr<Socket>> socket = co_await listener->accept();
+    if (socket) {
+      serve_connection(std::move(*socket));
+      continue;
+    }
+    runtime_.get_logger().warn("nbd_accept_failed error={:?}", socket.error().message);
+    co_await sleep_for(kAcceptRetryDelay);
+  }
+}
+
+Task<> NbdServer::run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation) {
+  if (settings_.tls_context) {
+    nbd::TlsConnection connection(runtime_, sessions_, *access_, admission_, settings_);
+    co_return co_await connection.run(std::move(socket), std::move(negotiation), is_stopping_);
+  }
+  nbd::Connection connection(runtime_, *socket, sessions_, admission_, settings_, std::move(negotiation));
+  co_await connection.run(is_stopping_);
+}
+
+}  // namespace strew

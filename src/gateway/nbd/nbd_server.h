@@ -1,0 +1,75 @@
+// Accepts NBD connections and serves each through a Session (docs/nbd.md).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "gateway/nbd/request_admission.h"
+#include "gateway/session.h"
+#include "runtime/runtime.h"
+#include "runtime/task_scope.h"
+#include "runtime/tls/tls_socket.h"
+
+namespace strew {
+
+class VolumeAccess;
+
+// A negotiation up to an option that names an export. Another server continues from there.
+struct NbdNegotiation {
+  uint32_t client_flags = 0;
+  bool has_structured_replies = false;
+  std::optional<std::string> context_export_name;  // The export for which base:allocation is selected.
+  std::string unread_input;                        // From the header of that option on.
+  std::optional<DetachedTlsSession> tls_session;
+};
+
+struct NbdSettings {
+  // If set, every client must start TLS, and can open only the volume of its credentials.
+  std::optional<TlsContext> tls_context;
+  // From the start of a connection until its TLS handshake has authenticated the client.
+  Duration tls_timeout = 10s;
+  // Covers the whole negotiation, which includes waiting for a takeover of the volume.
+  Duration handshake_timeout = 60s;
+  // How long a closing connection may take to finish its requests and send their replies.
+  Duration close_timeout = 30s;
+  // A connection stops reading requests at either limit.
+  size_t max_request_count = 512;
+  uint64_t max_request_bytes = 64 * kMiB;  // Payloads in both directions, unsent replies included.
+  // A connection also stops reading while all connections together are at these limits.
+  nbd::AdmissionSettings admission;
+  size_t max_connection_count = 16384;
+  // If set, it is asked before an export is opened, and returns true if another server has taken the connection. The
+  // socket has no operation in progress.
+  std::function<Task<bool>(std::string export_name, Socket&, NbdNegotiation)> move_connection;
+};
+
+class NbdServer {
+ public:
+  // access is required with settings.tls_context.
+  NbdServer(Runtime& runtime, SessionProvider& sessions, NbdSettings settings = {}, VolumeAccess* access = nullptr);
+
+  // Starts accepting connections. It may be called for several addresses.
+  Result<> listen(const std::string& address);
+  // Serves a connection that was accepted elsewhere.
+  void serve_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation = {});
+  // Stops listening and reading requests, sends the replies to those in progress, and closes every connection.
+  Task<> shut_down();
+
+  size_t get_connection_count() const { return connections_.get_task_count(); }
+
+ private:
+  Task<> accept_connections(std::unique_ptr<Listener> listener);
+  Task<> run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation);
+
+  Runtime& runtime_;
+  SessionProvider& sessions_;
+  const NbdSettings settings_;
+  VolumeAccess* access_;
+  nbd::RequestAdmission admission_;
+  Event is_stopping_;
+  TaskScope connections_;
+  TaskScope listeners_;
+};
+
+}  // namespace strew

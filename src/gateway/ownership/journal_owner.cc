@@ -1,0 +1,303 @@
+#include "gateway/ownership/journal_owner.h"
+
+#include "gateway/ownership/volume_moves.h"
+#include "volume/index/checkpoint.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kMinHeartbeatInterval = 25ms;
+constexpr Duration kHeartbeatTimeout = 1s;
+constexpr Duration kCatalogInterval = 500ms;
+constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kMaxUsagesPerHeartbeat = 1024;
+
+}  // namespace
+
+JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
+                           const wire::JournalRecord& record)
+    : services_(services),
+      meter_(meter),
+      settings_(settings),
+      engine_(services, record, settings.volume),
+      tasks_(services.runtime) {}
+
+Task<> JournalOwner::run() {
+  tasks_.spawn(send_heartbeats());
+  tasks_.spawn(follow_catalog());
+  co_await engine_.run();
+}
+
+std::shared_ptr<OwnedVolume> JournalOwner::find_volume(VolumeId id) const {
+  const auto entry = volumes_.find(id);
+  return entry == volumes_.end() ? nullptr : entry->second;
+}
+
+std::shared_ptr<OwnedVolume> JournalOwner::find_volume(const std::string& name) const {
+  for (const auto& [id, owned] : volumes_) {
+    if (has_name(owned->get_record(), name)) return owned;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& record, uint32_t epoch) {
+  const VolumeId id{record.id()};
+  used_epochs_[id] = epoch;
+  const auto owned = volumes_[id] = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  if (record.snapshot_revision() != 0) {
+    owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
+    watch_snapshots(*owned, record.snapshot_revision());
+  }
+  return owned;
+}
+
+void JournalOwner::watch_snapshots(const OwnedVolume& owned, uint64_t revision) {
+  if (owned.is_closed()) return;
+  engine_.get_snapshot_maintainer().watch_volume(engine_.get_volumes().at(owned.get_volume().get_id()), revision);
+}
+
+void JournalOwner::remove_volume(const OwnedVolume& owned) {
+  const VolumeId id = owned.get_volume().get_id();
+  engine_.remove_volume(owned.get_volume());
+  if (find_volume(id).get() != &owned) return;
+  reported_usages_.erase(id);
+  volumes_.erase(id);
+}
+
+void JournalOwner::install_volume(const wire::VolumeRecord& record) {
+  if (JournalId{record.journal()} != get_journal_id() || record.epoch() <= used_epochs_[VolumeId{record.id()}]) return;
+  tasks_.spawn(load_attached_volume(record));
+  catalog_changed_.set();  // The volume may have been deleted since the record was read.
+}
+
+// A volume that cannot be decoded stays in the loading phase, and keeps its journal and its chunks.
+Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::string root,
+                                       std::vector<Record> records) {
+  const Semaphore::Permit permit = co_await load_slots_.acquire();
+  Result<> loaded = co_await load_volume(owned->get_volume(), Buffer::copy_from(to_bytes(root)), std::move(records));
+  if (!loaded && !owned->is_closed()) {
+    services_.runtime.get_logger().error("volume_load_failed volume={} cause=\"{}\"", owned->get_record().name(),
+                                         loaded.error().message);
+  }
+  co_return loaded;
+}
+
+Task<> JournalOwner::load_attached_volume(wire::VolumeRecord record) {
+  const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch());
+  if (!co_await load_root(owned, record.root(), {})) co_return;
+  if (!record.has_unchecked_chunks()) owned->get_volume().set_inherited_chunks_checked();
+  owned->get_volume().set_phase(Volume::Phase::kServing);
+  services_.runtime.get_logger().info("volume_attached volume={} epoch={}", record.name(), record.epoch());
+}
+
+Task<> JournalOwner::attach_detached_volume(uint32_t id) {
+  wire::LocateVolumeRequest request;
+  request.set_volume(id);
+  const Result<wire::LocateVolumeResponse> location = co_await services_.controller.call(kLocateVolume, request);
+  if (!location || location->volume().journal() != 0) co_return;
+  const Result<wire::VolumeRecord> record =
+      co_await attach_volume(services_.controller, get_journal_id(), location->volume());
+  if (record) install_volume(*record);
+  catalog_changed_.set();
+}
+
+void JournalOwner::offer_handoff(const std::shared_ptr<OwnedVolume>& owned) {
+  const TimePoint now = services_.runtime.now();
+  if (owned->is_handoff_allowed(now) && now - last_heartbeat_time_ < 2 * kHeartbeatInterval) {
+    tasks_.spawn(hand_off_volume(owned));
+  }
+}
+
+void JournalOwner::release_all() {
+  is_stopping_ = true;
+  for (const auto& [id, owned] : std::map(volumes_)) tasks_.spawn(hand_off_volume(owned));
+}
+
+Task<> JournalOwner::hand_off_volume(std::shared_ptr<OwnedVolume> owned) {
+  const VolumeId id = owned->get_volume().get_id();
+  if (!handoffs_.insert(id).second) co_return;
+  const Semaphore::Permit permit = co_await move_slots_.acquire();
+  const Result<> released = co_await release_volume(owned->get_volume());
+  handoffs_.erase(id);
+  if (released) {
+    services_.runtime.get_logger().info("volume_released volume={}", owned->get_record().name());
+    remove_volume(*owned);
+  } else {
+    services_.runtime.count_event("volume.handoff_abandoned");
+    owned->defer_handoff(services_.runtime.now() + 5s);
+  }
+}
+
+Task<std::vector<wire::VolumeRecord>> JournalOwner::list_volumes(uint64_t journal) {
+  std::vector<wire::VolumeRecord> records;
+  wire::ListJournalVolumesRequest request;
+  request.set_journal(journal);
+  while (true) {
+    const Result<wire::ListJournalVolumesResponse> page =
+        co_await services_.controller.call(kListJournalVolumes, request);
+    if (has_error(page, ErrorCode::kNotFound)) co_return records;
+    if (!page) {
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    records.insert(records.end(), page->volumes().begin(), page->volumes().end());
+    if (!page->has_more() || records.empty()) co_return records;
+    request.set_after_volume(records.back().id());
+  }
+}
+
+Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
+  spdlog::logger& logger = services_.runtime.get_logger();
+  logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
+  auto recovery = std::make_unique<JournalRecovery>(services_, record, get_journal_id());
+  const std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
+  RecoveredJournal journal;
+  TaskScope loads(services_.runtime);
+  while (!journal.is_decided) {
+    Result<RecoveredJournal> recovered = co_await recovery->recover();
+    if (!recovered) {
+      logger.warn("takeover_ended journal={} cause=\"{}\"", record.id(), recovered.error().message);
+      // Only a journal that is no longer open loses its role as recoverer.
+      if (recovered.error().code == ErrorCode::kFenced) engine_.get_journal().get_lanes().fence();
+      co_return;
+    }
+    loads.cancel_all();
+    journal = std::move(*recovered);
+    logger.info("journal_recovered journal={} decided={} volumes={}", record.id(), journal.is_decided, volumes.size());
+    for (const wire::VolumeRecord& volume : volumes) loads.spawn(recover_volume(volume, journal));
+  }
+  recovery.reset();
+  journal.records.clear();
+  co_await loads.join();
+  logger.info("takeover_finished journal={}", record.id());
+}
+
+// journal is not used after the first suspension.
+Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal& journal) {
+  const VolumeId id{record.id()};
+  const bool is_decided = journal.is_decided;
+  const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
+  Volume& volume = owned->get_volume();
+  catalog_changed_.set();  // The volume may have been deleted since it was listed.
+  if (journal.is_all_undecided) co_return;
+  volume.set_undecided_blocks(std::move(journal.undecided_blocks[id]));
+  std::vector<Record> records = std::move(journal.records[id]);
+  std::erase_if(records, [&](const Record& entry) { return entry.epoch != record.epoch(); });
+  const bool has_records = !records.empty();
+  if (!co_await load_root(owned, record.root(), std::move(records))) co_return;
+  volume.set_phase(Volume::Phase::kRecovered);
+  if (!is_decided) co_return;
+  const Semaphore::Permit permit = co_await move_slots_.acquire();
+  const Result<> adopted = co_await adopt_volume(volume, record, has_records);
+  if (adopted) {
+    volume.set_phase(Volume::Phase::kServing);
+    catalog_changed_.set();
+  } else if (!engine_.get_journal().get_lanes().get_fenced_event().is_set()) {
+    remove_volume(*owned);
+  }
+}
+
+wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
+  Journal& journal = engine_.get_journal();
+  LaneSet& lanes = journal.get_lanes();
+  wire::GatewayHeartbeatRequest request;
+  request.set_journal(std::to_underlying(journal.get_id()));
+  request.set_nbd_address(settings_.nbd_advertised_address);
+  const auto has_unchecked_chunks = [](const auto& entry) { return entry.second->has_unchecked_chunks(); };
+  request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
+                          std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
+  for (const DiskId disk : lanes.get_needed_disks()) request.add_journal_disks(std::to_underlying(disk));
+  request.set_is_writable(lanes.has_lease() && !journal.is_stalled() &&
+                          lanes.count_healthy(*lanes.get_active()) >= kWriteQuorum);
+  request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
+  request.set_term(term_);
+  request.set_catalog_cursor(catalog_cursor_);
+  meter_.fill_heartbeat(request);
+  // The volumes are reported round-robin, so that a heartbeat does not block the event loop.
+  const VolumeMap& volumes = engine_.get_volumes();
+  auto next = volumes.upper_bound(last_usage_volume_);
+  for (size_t count = 0; count < std::min(volumes.size(), kMaxUsagesPerHeartbeat); ++count) {
+    if (next == volumes.end()) next = volumes.begin();
+    const auto& [id, volume] = *next++;
+    last_usage_volume_ = id;
+    if (volume->get_phase() != Volume::Phase::kServing) continue;
+    const VolumeUsage usage = get_usage(*volume);
+    const auto [reported, is_new] = reported_usages_.try_emplace(id, usage);
+    if (std::exchange(reported->second, usage) == usage && !is_new) continue;
+    wire::GatewayHeartbeatRequest::VolumeUsage& entry = *request.add_usages();
+    entry.set_volume(std::to_underlying(id));
+    entry.set_live_bytes(usage.live_bytes);
+    entry.set_stored_bytes(usage.stored_bytes);
+    entry.set_snapshot_bytes(usage.snapshot_bytes);
+  }
+  return request;
+}
+
+void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& response) {
+  last_heartbeat_time_ = services_.runtime.now();
+  if (std::exchange(term_, response.term()) != response.term()) {
+    reported_usages_.clear();
+    engine_.get_sweep_publisher().republish_all();
+  }
+  catalog_cursor_ = response.catalog_cursor();
+  if (response.needs_all_clients()) meter_.request_all_clients();
+  if (response.has_catalog_changes()) catalog_changed_.set();
+  if (is_stopping_) return;
+  for (const wire::JournalRecord& record : response.journals_to_recover()) {
+    if (started_takeovers_.insert(record.id()).second) tasks_.spawn(take_over_journal(record));
+  }
+  for (const uint32_t id : response.volumes_to_attach()) tasks_.spawn(attach_detached_volume(id));
+}
+
+Task<> JournalOwner::send_heartbeats() {
+  LaneSet& lanes = engine_.get_journal().get_lanes();
+  while (true) {
+    // A gateway that only the controller can reach falls silent, so that another one takes its volumes.
+    if (!lanes.is_isolated()) {
+      const Result<wire::GatewayHeartbeatResponse> response =
+          co_await services_.controller.call(kGatewayHeartbeat, make_heartbeat(), kHeartbeatTimeout);
+      if (response) apply_heartbeat(*response);
+      if (!response) reported_usages_.clear();
+      if (has_error(response, ErrorCode::kFenced)) lanes.fence();
+    }
+    const TimePoint next_time = services_.runtime.now() + kHeartbeatInterval;
+    co_await sleep_for(kMinHeartbeatInterval);
+    co_await meter_.get_change_event().wait(next_time);
+  }
+}
+
+Task<> JournalOwner::follow_catalog() {
+  while (true) {
+    co_await catalog_changed_.wait();
+    catalog_changed_.reset();
+    std::map<VolumeId, std::shared_ptr<OwnedVolume>> unlisted = volumes_;
+    const std::vector<wire::VolumeRecord> records = co_await list_volumes(std::to_underlying(get_journal_id()));
+    for (const wire::VolumeRecord& record : records) {
+      install_volume(record);  // Its attach may have had an unknown outcome.
+      auto entry = unlisted.extract(VolumeId{record.id()});
+      if (!entry) continue;
+      entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
+      entry.mapped()->get_record().set_size_bytes(record.size_bytes());
+      if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
+    }
+    for (const auto& [id, owned] : unlisted) {
+      // A volume of a journal in recovery is not listed. If it is deleted, its load would wait for its chunks for ever.
+      const bool is_loading = owned->get_volume().get_phase() == Volume::Phase::kLoading;
+      if (owned->get_volume().get_phase() != Volume::Phase::kServing && !is_loading) continue;
+      // Dropping a volume lets the journal discard its records, so absence from a listing is not enough.
+      wire::LocateVolumeRequest request;
+      request.set_volume(std::to_underlying(id));
+      const Result<wire::LocateVolumeResponse> location = co_await services_.controller.call(kLocateVolume, request);
+      if (has_error(location, ErrorCode::kNotFound)) {
+        remove_volume(*owned);
+      } else if (!location || !is_loading) {
+        catalog_changed_.set();
+      }
+    }
+    unlisted.clear();
+    co_await sleep_for(kCatalogInterval);
+  }
+}
+
+}  // namespace strew

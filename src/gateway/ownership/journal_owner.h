@@ -1,0 +1,83 @@
+// The life of one journal in a gateway: its volumes, its heartbeats, and the takeovers that it is given.
+//
+// Invariant: an epoch of a volume is loaded from the controller's root at most once. A late reply therefore cannot
+// bring back a volume that has been released since.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/io_meter.h"
+#include "gateway/ownership/owned_volume.h"
+#include "gateway/settings.h"
+#include "journal/recovery/journal_recovery.h"
+#include "volume/volume_engine.h"
+#include "volume/volume_usage.h"
+
+namespace strew {
+
+class JournalOwner {
+ public:
+  JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
+               const wire::JournalRecord& record);
+
+  // Returns when the journal is fenced.
+  Task<> run();
+
+  JournalId get_journal_id() { return engine_.get_journal().get_id(); }
+  // Returns null unless the volume is served here.
+  std::shared_ptr<OwnedVolume> find_volume(VolumeId id) const;
+  std::shared_ptr<OwnedVolume> find_volume(const std::string& name) const;
+
+  // Starts to serve the volume if the record shows it newly attached to this journal.
+  void install_volume(const wire::VolumeRecord& record);
+  // Compares the volumes with the catalog soon. Called after an attach whose outcome may be unknown.
+  void check_catalog() { catalog_changed_.set(); }
+  // Starts to release the volume, unless it is in local use or no controller is reachable.
+  void offer_handoff(const std::shared_ptr<OwnedVolume>& owned);
+  // Called before a capture.
+  void watch_snapshots(const OwnedVolume& owned) { watch_snapshots(owned, 0); }
+  // Starts to release every volume. is_empty tells when that is done.
+  void release_all();
+  bool is_empty() const { return volumes_.empty(); }
+
+ private:
+  std::shared_ptr<OwnedVolume> add_volume(const wire::VolumeRecord& record, uint32_t epoch);
+  void watch_snapshots(const OwnedVolume& owned, uint64_t revision);
+  void remove_volume(const OwnedVolume& owned);
+  Task<Result<>> load_root(std::shared_ptr<OwnedVolume> owned, std::string root, std::vector<Record> records);
+  Task<> load_attached_volume(wire::VolumeRecord record);
+  Task<> attach_detached_volume(uint32_t id);
+  Task<> hand_off_volume(std::shared_ptr<OwnedVolume> owned);
+
+  Task<> take_over_journal(wire::JournalRecord record);
+  Task<> recover_volume(wire::VolumeRecord record, RecoveredJournal& journal);
+  Task<std::vector<wire::VolumeRecord>> list_volumes(uint64_t journal);
+
+  Task<> send_heartbeats();
+  wire::GatewayHeartbeatRequest make_heartbeat();
+  void apply_heartbeat(const wire::GatewayHeartbeatResponse& response);
+  Task<> follow_catalog();
+
+  ClusterServices services_;
+  IoMeter& meter_;
+  const GatewaySettings& settings_;
+  VolumeEngine engine_;
+  std::map<VolumeId, std::shared_ptr<OwnedVolume>> volumes_;
+  std::map<VolumeId, uint32_t> used_epochs_;
+  std::set<uint64_t> started_takeovers_;
+  std::set<VolumeId> handoffs_;
+  Semaphore load_slots_{32};
+  Semaphore move_slots_{64};
+  bool is_stopping_ = false;
+
+  uint64_t term_ = 0;
+  uint64_t catalog_cursor_ = 0;
+  TimePoint last_heartbeat_time_;
+  std::map<VolumeId, VolumeUsage> reported_usages_;
+  VolumeId last_usage_volume_{};
+  Event catalog_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

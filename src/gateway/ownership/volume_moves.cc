@@ -1,0 +1,136 @@
+#include "gateway/ownership/volume_moves.h"
+
+#include "volume/flush.h"
+#include "volume/index/checkpoint.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kDrainTimeout = 2s;
+
+using Move = wire::MoveVolumesRequest::Move;
+
+Move make_move(uint32_t volume, uint64_t from_journal, uint32_t from_epoch, JournalId to_journal) {
+  Move move;
+  move.set_volume(volume);
+  move.set_from_journal(from_journal);
+  move.set_from_epoch(from_epoch);
+  move.set_to_journal(std::to_underlying(to_journal));
+  return move;
+}
+
+Task<Result<wire::VolumeRecord>> request_move(ControllerClient& controller, JournalId caller, const Move& move) {
+  wire::MoveVolumesRequest request;
+  request.set_caller_journal(std::to_underlying(caller));
+  *request.add_moves() = move;
+  CO_ASSIGN_OR_RETURN(const wire::MoveVolumesResponse response, co_await controller.call(kMoveVolumes, request));
+  if (response.volumes_size() != 1 || response.volumes(0).id() != move.volume()) {
+    co_return make_error(ErrorCode::kNotFound, "volume {} was deleted", move.volume());
+  }
+  co_return response.volumes(0);
+}
+
+// Repeats the move until its outcome is known. Returns kNotFound for a deleted volume.
+Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context, const Move& move) {
+  while (true) {
+    Result<wire::VolumeRecord> record =
+        co_await request_move(context.services.controller, context.journal.get_id(), move);
+    if (record || record.error().code == ErrorCode::kNotFound) co_return record;
+    if (record.error().code == ErrorCode::kFenced) context.journal.get_lanes().fence();
+    context.services.runtime.count_event("volume.move_retried");
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Result<>> store_in_chunks(Volume& volume) {
+  VolumeState& state = volume.get_state();
+  Journal& journal = volume.get_context().journal;
+  const TimePoint deadline = volume.get_runtime().now() + kDrainTimeout;
+  while (volume.get_write_count() > 0) {
+    if (!co_await volume.get_progress().wait(deadline)) co_return make_error(ErrorCode::kTimeout, "writes did not end");
+  }
+  // A write that was dropped or refused may still be in the journal.
+  CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline));
+  while (!state.get_memtable().empty()) {
+    // A flush that cannot reach its quorum must not hold the volume's writes beyond the deadline for long.
+    if (volume.get_runtime().now() > deadline + kDrainTimeout)
+      co_return make_error(ErrorCode::kTimeout, "the flush did not end");
+    CO_RETURN_IF_ERROR(co_await flush_memtable(volume, kNoSequence));
+    if (!state.get_memtable().empty()) co_await volume.get_progress().wait(volume.get_runtime().now() + 10ms);
+  }
+  // A checkpoint that is in progress has taken the changes, but has not committed them.
+  // A merge does not commit once the volume is draining.
+  (void)co_await volume.get_checkpoint_lock().acquire();
+  if (!state.get_index_changes().blocks.get_intervals().empty()) CO_RETURN_IF_ERROR(co_await write_checkpoint(volume));
+  co_return {};
+}
+
+// The size is checked here, because a release cannot be abandoned once it has been requested.
+Task<Result<Buffer>> prepare_released_root(Volume& volume) {
+  CO_RETURN_IF_ERROR(co_await store_in_chunks(volume));
+  wire::VolumeRoot root = volume.get_state().get_root();
+  root.set_settled_serial(volume.get_settled_serial());
+  Buffer encoded = encode_root(std::move(root));
+  CO_RETURN_IF_ERROR(check_released_root_size(volume, encoded.size()));
+  co_return encoded;
+}
+
+}  // namespace
+
+Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
+                                               wire::VolumeRecord record) {
+  co_return co_await request_move(controller, journal, make_move(record.id(), 0, record.epoch(), journal));
+}
+
+Result<> check_released_root_size(const Volume& volume, size_t root_bytes) {
+  const size_t max_bytes = volume.get_context().settings.max_released_root_bytes;
+  if (root_bytes <= max_bytes) return {};
+  volume.get_runtime().count_event("volume.root_too_large");
+  return make_error(ErrorCode::kConflict, "its index root has {} bytes, and the limit for a handoff is {}", root_bytes,
+                    max_bytes);
+}
+
+Task<Result<>> release_volume(Volume& volume) {
+  VolumeContext& context = volume.get_context();
+  if (volume.get_phase() != Volume::Phase::kServing)
+    co_return make_error(ErrorCode::kBusy, "the volume is not serving");
+  // Most of the memtable is flushed before writes are stopped.
+  CO_RETURN_IF_ERROR(co_await flush_memtable(volume, kNoSequence));
+  if (volume.get_phase() != Volume::Phase::kServing)
+    co_return make_error(ErrorCode::kBusy, "the volume is not serving");
+  volume.set_phase(Volume::Phase::kDraining);
+  const Result<Buffer> root = co_await prepare_released_root(volume);
+  if (!root) {
+    volume.set_phase(Volume::Phase::kServing);
+    co_return std::unexpected(root.error());
+  }
+  volume.set_phase(Volume::Phase::kReleasing);
+  Move move = make_move(std::to_underlying(volume.get_id()), std::to_underlying(context.journal.get_id()),
+                        volume.get_epoch(), JournalId{});
+  move.set_root(std::string(to_string_view(root->span())));
+  move.set_has_unchecked_chunks(volume.get_settled_serial() < volume.get_next_serial());
+  (void)co_await complete_move(context, move);
+  context.services.runtime.count_event("volume.released");
+  co_return {};
+}
+
+Task<Result<>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records) {
+  VolumeContext& context = volume.get_context();
+  if (has_records) {
+    CO_RETURN_IF_ERROR(co_await carry_memtable_forward(volume, kNoSequence));
+    CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));
+  }
+  const JournalId journal = context.journal.get_id();
+  CO_ASSIGN_OR_RETURN(
+      const wire::VolumeRecord current,
+      co_await complete_move(context, make_move(record.id(), record.journal(), record.epoch(), journal)));
+  if (JournalId{current.journal()} != journal || current.epoch() != volume.get_epoch()) {
+    co_return make_error(ErrorCode::kConflict, "volume {} is in journal {} at epoch {}", record.id(), current.journal(),
+                         current.epoch());
+  }
+  context.services.runtime.count_event("volume.adopted");
+  co_return {};
+}
+
+}  // namespace strew

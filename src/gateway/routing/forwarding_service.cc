@@ -1,0 +1,153 @@
+#include "gateway/routing/forwarding_service.h"
+
+#include "gateway/ownership/volume_moves.h"
+#include "protocol/conversions.h"
+#include "volume/index/index_scan.h"
+#include "volume/snapshot/snapshot_capture.h"
+#include "volume/volume_reader.h"
+
+namespace strew {
+namespace {
+
+constexpr int kChunksPerPage = 262144;
+constexpr Duration kCaptureStartTimeout = 1s;
+constexpr uint64_t kMaxReadBytes = 32 * kMiB;
+constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
+
+using ForwardReply = Message<wire::ForwardResponse>;
+
+Result<std::shared_ptr<OwnedVolume>> find_owned_volume(JournalOwner* owner, uint32_t id) {
+  std::shared_ptr<OwnedVolume> owned = owner == nullptr ? nullptr : owner->find_volume(VolumeId{id});
+  if (owned != nullptr) return owned;
+  // The caller's lookup may be right: an attach can commit long after it has timed out here.
+  if (owner != nullptr) owner->check_catalog();
+  return make_error(ErrorCode::kNotOwner, "volume {} is not attached to this gateway", id);
+}
+
+Result<> validate_request(const Message<wire::ForwardRequest>& request) {
+  const wire::ForwardRequest& body = request.body;
+  if (!wire::ForwardRequest::Operation_IsValid(body.operation())) {
+    return make_error(ErrorCode::kInvalidArgument, "forwarded operation {} is unknown", int{body.operation()});
+  }
+  const uint64_t payload_bytes = get_total_size(request.payload);
+  if (body.size_bytes() == 0 || body.offset() > kByteAddressLimit ||
+      body.size_bytes() > kByteAddressLimit - body.offset() ||
+      (payload_bytes != 0 && payload_bytes != body.size_bytes()) ||
+      (body.operation() == wire::ForwardRequest::READ && body.size_bytes() > kMaxReadBytes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a forwarded request of {} bytes at offset {} with {} payload bytes is invalid",
+                      body.size_bytes(), body.offset(), payload_bytes);
+  }
+  return {};
+}
+
+Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::ForwardRequest> request) {
+  const wire::ForwardRequest& body = request.body;
+  const Result<> written = co_await owned.write_forwarded({body.offset(), body.size_bytes(), flatten(request.payload)},
+                                                          body.token(), TimePoint(Duration(body.deadline_ns())));
+  if (has_error(written, ErrorCode::kConflict) || has_error(written, ErrorCode::kNotOwner) ||
+      has_error(written, ErrorCode::kSessionEnded)) {
+    co_return std::unexpected(written.error());
+  }
+  ForwardReply reply;
+  if (!written) {
+    reply.body.set_error_code(std::to_underlying(written.error().code));
+    reply.body.set_error_message(written.error().message);
+  }
+  co_return reply;
+}
+
+Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySettings& settings,
+                                           Message<wire::ForwardRequest> request) {
+  const wire::ForwardRequest& body = request.body;
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
+  Volume& volume = owned->get_volume();
+  const TimePoint now = volume.get_runtime().now();
+  ForwardReply reply;
+  reply.body.set_has_limits(owned->get_limiter().has_limits());
+  if (body.operation() == wire::ForwardRequest::RESERVE) {
+    reply.body.set_delay_ns(
+        owned->get_limiter().reserve_request(std::min(body.size_bytes(), kMaxReadBytes), now).count());
+    co_return reply;
+  }
+  if (body.operation() == wire::ForwardRequest::HAND_OFF) {
+    owner->offer_handoff(owned);
+    CO_RETURN_IF_ERROR(check_released_root_size(volume, volume.get_state().get_root().ByteSizeLong()));
+    co_return reply;
+  }
+  if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
+    owned->open_session();
+    co_return reply;
+  }
+  if (owned->is_rolled_back_since(body.rollback_count())) {
+    co_return make_error(ErrorCode::kSessionEnded, "volume {} was rolled back", body.volume());
+  }
+  CO_RETURN_IF_ERROR(validate_request(request));
+  if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
+    reply.body.set_token(owned->issue_token(body.offset(), body.size_bytes()));
+    reply.body.set_clock_ns(now.time_since_epoch().count());
+    co_return reply;
+  }
+  volume.get_runtime().count_event("forward.request_served");
+  owner->offer_handoff(owned);
+  if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
+  const TimePoint deadline = now + settings.read_timeout;
+  if (body.operation() == wire::ForwardRequest::READ) {
+    CO_ASSIGN_OR_RETURN(reply.payload, co_await read_volume(volume, body.offset(), body.size_bytes(), deadline));
+    co_return reply;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<AllocationExtent> extents,
+                      co_await get_volume_allocation(volume, body.offset(), body.size_bytes(), deadline));
+  for (const AllocationExtent& extent : extents) reply.body.add_allocation(2 * extent.size_bytes + extent.is_allocated);
+  co_return reply;
+}
+
+Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* owner, wire::ListChunksRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  Volume& volume = owned->get_volume();
+  if (!volume.is_readable(kAllBlocks) || !volume.get_context().journal.get_lanes().has_lease()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is not being served at present", request.volume());
+  }
+  Message<wire::ListChunksResponse> reply;
+  CO_ASSIGN_OR_RETURN(const std::vector<Chunk> chunks, co_await list_chunks(volume));
+  for (const Chunk& chunk : chunks) {
+    if (chunk.id.get_serial() < request.first_serial()) continue;
+    reply.body.set_has_more(reply.body.chunks_size() == kChunksPerPage);
+    if (reply.body.has_more()) break;
+    *reply.body.add_chunks() = to_wire(chunk);
+  }
+  co_return reply;
+}
+
+Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner* owner,
+                                                                   wire::CaptureSnapshotRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  Volume& volume = owned->get_volume();
+  if (volume.get_epoch() != request.epoch()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), volume.get_epoch());
+  }
+  owner->watch_snapshots(*owned);
+  CO_ASSIGN_OR_RETURN(const Buffer root,
+                      co_await capture_snapshot(volume, volume.get_runtime().now() + kCaptureStartTimeout));
+  Message<wire::CaptureSnapshotResponse> reply;
+  reply.body.set_root(std::string(to_string_view(root.span())));
+  reply.body.set_live_bytes(get_usage(volume).live_bytes);
+  co_return reply;
+}
+
+}  // namespace
+
+void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner,
+                          const GatewaySettings& settings) {
+  server.add_handler(kForward, [&](Message<wire::ForwardRequest> request) {
+    return serve_forwarded(owner.get(), settings, std::move(request));
+  });
+  server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
+    return serve_capture(owner.get(), std::move(request.body));
+  });
+  server.add_handler(kListChunks, [&](Message<wire::ListChunksRequest> request) {
+    return serve_chunk_list(owner.get(), std::move(request.body));
+  });
+}
+
+}  // namespace strew

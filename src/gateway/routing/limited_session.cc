@@ -1,0 +1,51 @@
+#include "gateway/routing/limited_session.h"
+
+namespace strew {
+namespace {
+
+class LimitedSession final : public Session {
+ public:
+  LimitedSession(std::unique_ptr<Session> session, RoutedSession& routed)
+      : session_(std::move(session)), routed_(routed) {}
+
+  uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
+  Event& get_end_event() override { return session_->get_end_event(); }
+  bool is_throttled() const override { return routed_.is_throttled(); }
+
+  Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
+    return apply_limits(session_->read(offset, size_bytes), size_bytes);
+  }
+  Task<Result<>> write(uint64_t offset, Buffer data) override {
+    const uint64_t size_bytes = data.size();
+    return apply_limits(session_->write(offset, std::move(data)), size_bytes);
+  }
+  Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override {
+    return apply_limits(session_->write_zeros(offset, size_bytes), 0);
+  }
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
+    return apply_limits(session_->get_allocation(offset, size_bytes), 0);
+  }
+
+ private:
+  template <typename T>
+  Task<T> apply_limits(Task<T> request, uint64_t size_bytes) {
+    return routed_.has_limits() ? run_after_admission(std::move(request), size_bytes) : std::move(request);
+  }
+
+  template <typename T>
+  Task<T> run_after_admission(Task<T> request, uint64_t size_bytes) {
+    co_await routed_.wait_for_admission(size_bytes);
+    co_return co_await request;
+  }
+
+  std::unique_ptr<Session> session_;
+  RoutedSession& routed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Session> limit_session(std::unique_ptr<Session> session, RoutedSession& routed) {
+  return std::make_unique<LimitedSession>(std::move(session), routed);
+}
+
+}  // namespace strew

@@ -1,0 +1,56 @@
+// A session that runs each request at the volume's owner: in this gateway, or by forwarding.
+//
+// A write is repeated only when it is known not to have started. If its outcome is unknown, the session ends, because a
+// repeat could take effect twice, around another client's write.
+#pragma once
+
+#include "gateway/routing/volume_router.h"
+
+namespace strew {
+
+class RoutedSession final : public Session {
+ public:
+  RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route);
+
+  uint64_t get_size_bytes() const override { return size_bytes_; }
+  Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override;
+  Task<Result<>> write(uint64_t offset, Buffer data) override;
+  Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override;
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override;
+  Event& get_end_event() override { return end_.event; }
+
+  bool has_limits() const {
+    return route_->local != nullptr ? route_->local->get_limiter().has_limits() : route_->has_limits;
+  }
+  bool is_throttled() const override { return has_limits() && runtime_.now() < throttled_until_; }
+  // Waits until the volume's limits admit a request of size_bytes.
+  Task<> wait_for_admission(uint64_t size_bytes);
+
+ private:
+  // Runs attempt(destination, deadline) until it returns anything but kNotOwner.
+  template <typename T, typename Attempt>
+  Task<Result<T>> route_request(Duration timeout, Attempt attempt);
+  bool has_ended(TimePoint now);
+  Task<Result<>> route_write(WriteRequest request);
+  Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
+
+  wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
+                                    uint64_t size_bytes) const;
+  // For requests without side effects. A failure to reach the owner becomes kNotOwner.
+  Task<Result<Message<wire::ForwardResponse>>> forward_query(const std::string& address, wire::ForwardRequest request,
+                                                             TimePoint deadline);
+  Task<Result<BufferChain>> forward_read(std::string address, uint64_t offset, uint64_t size_bytes, TimePoint deadline);
+  Task<Result<std::vector<AllocationExtent>>> forward_allocation(std::string address, uint64_t offset,
+                                                                 uint64_t size_bytes, TimePoint deadline);
+  Task<Result<>> forward_write(std::string address, WriteRequest request, TimePoint deadline);
+
+  VolumeRouter& router_;
+  Runtime& runtime_;
+  std::shared_ptr<Route> route_;
+  uint64_t size_bytes_;
+  uint32_t rollback_count_;
+  TimePoint throttled_until_;
+  SessionEnd end_;
+};
+
+}  // namespace strew

@@ -1,0 +1,174 @@
+#include "gateway/routing/volume_router.h"
+
+#include <ranges>
+
+#include "gateway/ownership/volume_moves.h"
+#include "gateway/routing/limited_session.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kOpenTimeout = 45s;
+constexpr Duration kLookupTimeout = 1s;
+constexpr Duration kLookupInterval = 50ms;
+constexpr Duration kRouteRetention = 10min;
+constexpr Duration kMaxPause = 4s;
+constexpr Duration kPauseCheckInterval = 500ms;
+
+}  // namespace
+
+VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& settings,
+                           const std::unique_ptr<JournalOwner>& owner, IoMeter& meter)
+    : services_(services),
+      settings_(settings),
+      owner_(owner),
+      meter_(meter),
+      last_running_time_(services.runtime.now()),
+      tasks_(services.runtime) {
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kPauseCheckInterval);
+      check_for_pause(services_.runtime.now());
+      expire_routes(services_.runtime.now());
+    }
+  });
+}
+
+void VolumeRouter::expire_routes(TimePoint now) {
+  for (auto entry = routes_.begin(); entry != routes_.end();) {
+    Route& route = *entry->second;
+    const bool is_in_use = entry->second.use_count() > 1;
+    if (is_in_use) route.last_use_time = now;
+    const bool is_kept = is_in_use || (!route.remote_address.empty() && now - route.last_use_time < kRouteRetention);
+    entry = is_kept ? std::next(entry) : routes_.erase(entry);
+  }
+}
+
+void VolumeRouter::check_for_pause(TimePoint now) {
+  if (now - std::exchange(last_running_time_, now) <= kMaxPause) return;
+  services_.runtime.count_event("gateway.pause_detected");
+  // A volume that is being released may have had another owner during the pause.
+  end_sessions([](const OwnedVolume* owned) {
+    return owned == nullptr || owned->get_volume().get_phase() != Volume::Phase::kServing;
+  });
+}
+
+void VolumeRouter::end_local_sessions() {
+  end_sessions([](const OwnedVolume* owned) { return owned != nullptr; });
+}
+
+void VolumeRouter::end_sessions(bool (*should_end)(const OwnedVolume* owned)) {
+  for (const auto& [id, route] : routes_) {
+    if (!should_end(owner_ == nullptr ? nullptr : owner_->find_volume(id).get())) continue;
+    for (SessionEnd& session : route->sessions) session.event.set();
+  }
+}
+
+Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& name, TimePoint deadline) {
+  wire::LocateVolumeRequest request;
+  request.set_name(name);
+  while (true) {
+    const Result<wire::LocateVolumeResponse> location =
+        co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+    if (location) co_return location->volume();
+    if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
+    // An attached volume accepts connections while no controller answers.
+    if (const auto owned = owner_ == nullptr ? nullptr : owner_->find_volume(name)) co_return owned->get_record();
+    // The newest comes first, because a deleted volume of the same name may still have a route.
+    for (const auto& [id, route] : std::views::reverse(routes_)) {
+      if (has_name(route->record, name)) co_return route->record;
+    }
+    if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
+    co_await sleep_for(4 * kLookupInterval);
+  }
+}
+
+Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string export_name) {
+  const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
+  CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
+  std::shared_ptr<Route> route = routes_[VolumeId{record.id()}];
+  if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
+  if (route->sessions.empty()) route->needs_lookup = true;
+  route->last_use_time = services_.runtime.now();
+  record.clear_root();
+  record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
+  route->record = std::move(record);
+  CO_RETURN_IF_ERROR(co_await fence_forwarded_writes(*route, deadline));
+  check_for_pause(services_.runtime.now());
+  auto session = std::make_unique<RoutedSession>(*this, route);
+  RoutedSession& routed = *session;
+  co_return limit_session(meter_.meter_session(VolumeId{route->record.id()}, std::move(session)), routed);
+}
+
+Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
+  wire::LocateVolumeRequest request;
+  request.set_volume(route.record.id());
+  CO_ASSIGN_OR_RETURN(wire::LocateVolumeResponse location,
+                      co_await services_.controller.call(kLocateVolume, request, kLookupTimeout));
+  route.remote_address.clear();
+  // The address may be this gateway's own, under an earlier journal.
+  if (location.volume().journal() != 0 && location.serving_address() != settings_.advertised_address) {
+    route.remote_address = location.serving_address();
+    route.needs_lookup = route.remote_address.empty();
+    co_return {};
+  }
+  if (owner_ != nullptr && location.volume().journal() == 0) {
+    const Result<wire::VolumeRecord> attached =
+        co_await attach_volume(services_.controller, owner_->get_journal_id(), location.volume());
+    if (owner_ != nullptr) owner_->check_catalog();
+    CO_ASSIGN_OR_RETURN(*location.mutable_volume(), attached);
+  }
+  if (owner_ != nullptr) owner_->install_volume(location.volume());
+  co_return {};
+}
+
+Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint deadline) {
+  const VolumeId id{route.record.id()};
+  Result<> lookup = make_error(ErrorCode::kUnavailable, "volume {} is being taken over", route.record.name());
+  while (true) {
+    if (route.local != nullptr) route.has_limits = route.local->get_limiter().has_limits();
+    route.local = owner_ == nullptr ? nullptr : owner_->find_volume(id);
+    if (route.local != nullptr) {
+      route.needs_lookup = true;
+      route.remote_address.clear();
+      co_return Destination{.local = route.local};
+    }
+    if (!route.needs_lookup) co_return Destination{.remote_address = route.remote_address};
+    if (services_.runtime.now() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "no gateway serves volume {}{}", route.record.name(),
+                           lookup ? "" : ": " + lookup.error().message);
+    }
+    // One request at a time does the lookup, and the others use its result.
+    const TimePoint previous_lookup_time = route.locate_time;
+    const Semaphore::Permit lock = co_await route.lookup_lock.acquire();
+    if (route.locate_time != previous_lookup_time) continue;
+    co_await sleep_until(route.locate_time + kLookupInterval);
+    lookup = co_await look_up_owner(route);
+    route.locate_time = services_.runtime.now();
+    if (has_error(lookup, ErrorCode::kNotFound)) co_return std::unexpected(lookup.error());
+    // Without a controller, the request goes to the last known owner.
+    if (!lookup && !route.remote_address.empty()) route.needs_lookup = false;
+  }
+}
+
+Task<Result<>> VolumeRouter::fence_forwarded_writes(Route& route, TimePoint deadline) {
+  wire::ForwardRequest request;
+  request.set_volume(route.record.id());
+  request.set_operation(wire::ForwardRequest::OPEN_SESSION);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Destination destination, co_await find_destination(route, deadline));
+    if (destination.local != nullptr) {
+      destination.local->open_session();
+      co_return {};
+    }
+    const auto reply =
+        co_await services_.rpc.call(kForward, destination.remote_address, request, {.timeout = kLookupTimeout});
+    if (reply) {
+      route.has_limits = reply->body.has_limits();
+      co_return {};
+    }
+    route.needs_lookup = true;
+  }
+}
+
+}  // namespace strew

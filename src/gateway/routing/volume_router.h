@@ -1,0 +1,77 @@
+// Finds where each volume that has a client here is served, attaches it if it is detached, and opens and ends sessions.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "gateway/ownership/journal_owner.h"
+#include "gateway/session.h"
+
+namespace strew {
+
+// Ends a session. It is on its route's list.
+struct SessionEnd : ListHook {
+  Event event;
+};
+
+// Shared by the sessions of one volume. A route to another gateway outlives them, for a reconnect without a controller.
+struct Route {
+  wire::VolumeRecord record;
+  std::shared_ptr<OwnedVolume> local;  // May be closed.
+  std::string remote_address;          // The last known one.
+  TimePoint locate_time;               // When the last lookup ended.
+  bool needs_lookup = true;
+  Semaphore lookup_lock{1};
+  bool has_limits = false;  // As last known. It is not used while local is set.
+  // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
+  Semaphore reservation_slots{16};
+  TimePoint reservation_failure_time;
+  IntrusiveList<SessionEnd> sessions;
+  TimePoint last_use_time;
+};
+
+// Exactly one is set.
+struct Destination {
+  std::shared_ptr<OwnedVolume> local;
+  std::string remote_address;
+};
+
+class VolumeRouter final : public SessionProvider {
+ public:
+  // owner is null between two journals.
+  VolumeRouter(ClusterServices services, const GatewaySettings& settings, const std::unique_ptr<JournalOwner>& owner,
+               IoMeter& meter);
+
+  Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
+
+  // Returns kNotFound if the volume was deleted, and kUnavailable at the deadline.
+  Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
+  // Orders all later writes to the volume after those that have been forwarded so far.
+  Task<Result<>> fence_forwarded_writes(Route& route, TimePoint deadline);
+
+  // Called when the journal is fenced, before its owner is destroyed.
+  void end_local_sessions();
+  // Ends the sessions of volumes that are not served here if this process has been paused. Their clients may have moved
+  // on, and requests that are still buffered must not replace newer data.
+  void check_for_pause(TimePoint now);
+
+  ClusterServices& get_services() { return services_; }
+  const GatewaySettings& get_settings() const { return settings_; }
+
+ private:
+  Task<Result<wire::VolumeRecord>> find_record(const std::string& name, TimePoint deadline);
+  Task<Result<>> look_up_owner(Route& route);
+  void expire_routes(TimePoint now);
+  // owned is null for a volume that is not attached here.
+  void end_sessions(bool (*should_end)(const OwnedVolume* owned));
+
+  ClusterServices services_;
+  const GatewaySettings& settings_;
+  const std::unique_ptr<JournalOwner>& owner_;
+  IoMeter& meter_;
+  std::map<VolumeId, std::shared_ptr<Route>> routes_;
+  TimePoint last_running_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

@@ -1,0 +1,2 @@
+strew_add_messages(journal strew_protocol_messages)
+strew_add_library(journal strew_journal_messages strew_chunk)

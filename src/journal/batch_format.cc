@@ -1,0 +1,165 @@
+#include "journal/batch_format.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "erasure/checksum.h"
+#include "erasure/reed_solomon.h"
+#include "journal/serialization.h"
+
+namespace strew {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kPrefixBytes = 8;  // The checksum and the size of the header.
+constexpr int kValuesPerRecord = 6;
+constexpr uint64_t kMaxPayloadBytes = 8 * kMiB;
+
+// ISA-L uses its vector kernels from 64 bytes up.
+size_t get_body_bytes(uint64_t payload_bytes) {
+  return round_up(divide_rounding_up(payload_bytes + (payload_bytes == 0), kDataFragmentCount), 64);
+}
+
+uint32_t compute_slice_checksum(uint32_t header_checksum, size_t index, Bytes body) {
+  return compute_checksum(body, header_checksum + index);
+}
+
+StripePointers split_into_bodies(const Buffer& stripe) {
+  StripePointers pointers;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    pointers[index] = stripe.data() + index * (stripe.size() / kFragmentCount);
+  }
+  return pointers;
+}
+
+Buffer encode_header(const BatchHeader& header, std::span<const Record> records) {
+  wire::BatchHeader message;
+  message.set_format_version(kFormatVersion);
+  message.set_journal(std::to_underlying(header.journal));
+  message.set_sequence(header.sequence);
+  message.set_commit(header.commit);
+  message.set_truncation(header.truncation);
+  for (const Record& record : records) {
+    const std::array<uint64_t, kValuesPerRecord> values{std::to_underlying(record.type),
+                                                        std::to_underlying(record.volume),
+                                                        record.epoch,
+                                                        record.blocks.first,
+                                                        record.blocks.get_count(),
+                                                        record.payload.size()};
+    message.mutable_records()->Add(values.begin(), values.end());
+  }
+  return serialize_message(message);
+}
+
+bool is_valid_record(std::span<const uint64_t, kValuesPerRecord> values) {
+  const uint64_t type = values[0];
+  const uint64_t first_block = values[3];
+  const uint64_t block_count = values[4];
+  const uint64_t payload_bytes = values[5];
+  return type <= std::to_underlying(RecordType::kRoot) && first_block < kBlockAddressLimit && block_count > 0 &&
+         block_count <= kBlockAddressLimit - first_block && payload_bytes <= kMaxPayloadBytes &&
+         (type != std::to_underlying(RecordType::kData) || payload_bytes == block_count * kBlockBytes);
+}
+
+}  // namespace
+
+EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records) {
+  uint64_t payload_bytes = 0;
+  for (const Record& record : records) payload_bytes += record.payload.size();
+  const size_t body_bytes = get_body_bytes(payload_bytes);
+  const Buffer stripe = Buffer::allocate(kFragmentCount * body_bytes);
+  uint8_t* cursor = stripe.data();
+  for (const Record& record : records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
+  std::fill(cursor, stripe.data() + kDataFragmentCount * body_bytes, 0);
+  encode_reed_solomon(split_into_bodies(stripe), body_bytes);
+
+  const Buffer encoded_header = encode_header(header, records);
+  const uint32_t header_checksum = compute_checksum(encoded_header.span());
+  const Buffer prefixes = Buffer::allocate(kFragmentCount * kPrefixBytes);
+  EncodedBatch slices;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    const Buffer prefix = prefixes.slice(index * kPrefixBytes, kPrefixBytes);
+    const Buffer body = stripe.slice(index * body_bytes, body_bytes);
+    boost::endian::store_little_u32(prefix.data(), compute_slice_checksum(header_checksum, index, body.span()));
+    boost::endian::store_little_u32(prefix.data() + 4, encoded_header.size());
+    slices[index] = {prefix, encoded_header, body};
+  }
+  return slices;
+}
+
+Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice) {
+  const auto make_corruption = [&](std::string_view cause) {
+    return make_error(ErrorCode::kCorrupt, "slice {} of batch {} of journal {} {}", index, sequence, journal, cause);
+  };
+  if (slice.size() < kPrefixBytes) return make_corruption("is too short");
+  const size_t header_bytes = boost::endian::load_little_u32(slice.data() + 4);
+  if (header_bytes > slice.size() - kPrefixBytes) return make_corruption("is too short");
+  const Bytes header = slice.span().subspan(kPrefixBytes, header_bytes);
+  Buffer body = slice.slice(kPrefixBytes + header_bytes, slice.size() - kPrefixBytes - header_bytes);
+  if (boost::endian::load_little_u32(slice.data()) !=
+      compute_slice_checksum(compute_checksum(header), index, body.span())) {
+    return make_corruption("fails its checksum");
+  }
+  wire::BatchHeader message;
+  const bool is_parsed = parse_message(header, message);
+  if (message.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "batch {} of journal {} has format version {}, and this program reads version {}: upgrade it",
+                      sequence, journal, message.format_version(), kFormatVersion);
+  }
+  if (!is_parsed || message.format_version() != kFormatVersion || message.records_size() % kValuesPerRecord != 0) {
+    return make_corruption("has a malformed header");
+  }
+
+  if (JournalId{message.journal()} != journal || message.sequence() != sequence || message.commit() > sequence ||
+      message.truncation() > message.commit()) {
+    return make_corruption("belongs to another batch");
+  }
+  std::vector<Record> records;
+  std::vector<uint32_t> payload_sizes;
+  uint64_t payload_bytes = 0;
+  for (int offset = 0; offset < message.records_size(); offset += kValuesPerRecord) {
+    const std::span<const uint64_t, kValuesPerRecord> values(message.records().data() + offset, kValuesPerRecord);
+    if (!is_valid_record(values)) return make_corruption("has a malformed record");
+    records.push_back({static_cast<RecordType>(values[0]),
+                       static_cast<VolumeId>(values[1]),
+                       static_cast<uint32_t>(values[2]),
+                       {values[3], values[3] + values[4]}});
+    payload_sizes.push_back(values[5]);
+    payload_bytes += values[5];
+  }
+  if (body.size() != get_body_bytes(payload_bytes) || (indexes_.any() && payload_sizes != payload_sizes_)) {
+    return make_corruption("has the wrong size");
+  }
+  header_ = {journal, sequence, message.commit(), message.truncation()};
+  records_ = std::move(records);
+  payload_sizes_ = std::move(payload_sizes);
+  bodies_[index] = std::move(body);
+  indexes_.set(index);
+  return {};
+}
+
+std::vector<Record> BatchSlices::decode_records() const {
+  STREW_CHECK(is_decodable());
+  const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
+  const Buffer data = Buffer::allocate(kDataFragmentCount * body_bytes);
+  StripePointers pointers;
+  FragmentSet missing;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    pointers[index] = bodies_[index].data();
+    if (index >= kDataFragmentCount) continue;
+    pointers[index] = data.data() + index * body_bytes;
+    std::copy_n(bodies_[index].data(), bodies_[index].size(), pointers[index]);
+    missing[index] = !indexes_[index];
+  }
+  if (missing.any()) decode_reed_solomon(pointers, body_bytes, indexes_, missing);
+  std::vector<Record> records = records_;
+  size_t offset = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    records[index].payload = data.slice(offset, payload_sizes_[index]);
+    records[index].sequence = header_.sequence;
+    offset += payload_sizes_[index];
+  }
+  return records;
+}
+
+}  // namespace strew

@@ -1,0 +1,46 @@
+// Codes a journal batch into 12 slices and back. See docs/formats/volume.md.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "erasure/geometry.h"
+#include "journal/record.h"
+
+namespace strew {
+
+struct BatchHeader {
+  JournalId journal{};
+  uint64_t sequence = 0;
+  uint64_t commit = 0;      // Every batch below it was acknowledged.
+  uint64_t truncation = 0;  // No batch below it is needed.
+};
+
+using EncodedBatch = std::array<BufferChain, kFragmentCount>;
+
+EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records);
+
+// The valid slices of one batch that have been found so far.
+class BatchSlices {
+ public:
+  // Verifies the slice against the journal, sequence and index that it was stored under. Returns kCorrupt otherwise,
+  // and kInvalidArgument for an intact slice of a newer format.
+  Result<> add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice);
+
+  FragmentSet get_indexes() const { return indexes_; }
+  bool is_decodable() const { return indexes_.count() >= kDataFragmentCount; }
+  // These two need one slice. The records have no payload.
+  const BatchHeader& get_header() const { return header_; }
+  const std::vector<Record>& get_record_headers() const { return records_; }
+  // Requires is_decodable().
+  std::vector<Record> decode_records() const;
+
+ private:
+  FragmentSet indexes_;
+  BatchHeader header_;
+  std::vector<Record> records_;
+  std::vector<uint32_t> payload_sizes_;
+  std::array<Buffer, kFragmentCount> bodies_;
+};
+
+}  // namespace strew

@@ -1,0 +1,226 @@
+#include "journal/journal.h"
+
+#include <algorithm>
+
+#include "base/scope_exit.h"
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kRecordOverheadBytes = 24 * kDataFragmentCount;  // Its header is repeated in each slice.
+constexpr uint64_t kMaxOutstandingBytesPerMember = 8 * kMiB;
+constexpr Duration kAppendTimeout = 2s;
+constexpr Duration kMinResendDelay = 30ms;
+constexpr Duration kMaxResendDelay = 500ms;
+constexpr Duration kStragglerThreshold = 250ms;
+constexpr Duration kStallThreshold = 1s;
+
+}  // namespace
+
+Journal::Journal(ClusterServices services, const wire::JournalRecord& record, JournalSettings settings)
+    : services_(services),
+      settings_(settings),
+      id_(JournalId{record.id()}),
+      lanes_(services, record),
+      tasks_(services.runtime) {
+  lanes_.set_truncation(kFirstSequence);
+  // A slice is an eighth of its batch, so this takes at most 1/64 of each disk.
+  length_limit_ = std::min(settings.max_length_bytes, lanes_.get_min_disk_capacity() / 8);
+}
+
+Task<> Journal::run(Observer observer) {
+  observer_ = std::move(observer);
+  const ScopeExit stop([&] {
+    lanes_.fence();
+    tasks_.cancel_all();
+    for (const std::shared_ptr<Batch>& batch : batches_) batch->acknowledged.notify_all();
+  });
+  tasks_.spawn(lanes_.run());
+  tasks_.spawn(seal_batches());
+  co_await lanes_.get_fenced_event().wait();
+}
+
+uint64_t Journal::append(Record record) {
+  const uint64_t size_bytes = record.payload.size() + kRecordOverheadBytes;
+  if (batches_.size() == sealed_count_ || batches_.back()->size_bytes + size_bytes > settings_.max_batch_bytes) {
+    batches_.push_back(std::make_shared<Batch>());
+    batches_.back()->sequence = first_unacknowledged_ + batches_.size() - 1;
+  }
+  Batch& batch = *batches_.back();
+  batch.records.push_back(std::move(record));
+  batch.size_bytes += size_bytes;
+  end_offset_ += size_bytes;
+  if (can_seal_batch()) can_seal_.notify_all();
+  return batch.sequence;
+}
+
+Task<Result<>> Journal::wait_until_acknowledged(uint64_t sequence, TimePoint deadline) {
+  while (sequence >= first_unacknowledged_) {
+    if (lanes_.get_fenced_event().is_set()) {
+      co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", id_);
+    }
+    if (!co_await batches_[sequence - first_unacknowledged_]->acknowledged.wait(deadline)) {
+      co_return make_error(ErrorCode::kTooFewHomes, "the write reached fewer than {} of {} machines", kWriteQuorum,
+                           kFragmentCount);
+    }
+  }
+  co_return {};
+}
+
+bool Journal::is_stalled() const {
+  return sealed_count_ > 0 && services_.runtime.now() - batches_.front()->seal_time > kStallThreshold;
+}
+
+bool Journal::can_seal_batch() const {
+  if (sealed_count_ >= std::min(batches_.size(), settings_.max_batches_in_flight)) return false;
+  return sealed_count_ == 0 || sealed_count_ + 1 < batches_.size() ||
+         batches_.back()->size_bytes >= settings_.min_pipelined_batch_bytes;
+}
+
+Task<> Journal::seal_batches() {
+  while (true) {
+    while (!can_seal_batch()) co_await can_seal_.wait();
+    co_await defer_until_idle();
+    const std::shared_ptr<Batch> batch = batches_[sealed_count_++];
+    seal_batch(*batch);
+    tasks_.spawn(replicate_batch(batch));
+  }
+}
+
+void Journal::seal_batch(Batch& batch) {
+  batch.slices = encode_batch({id_, batch.sequence, first_unacknowledged_, lanes_.get_truncation()}, batch.records);
+  batch.seal_time = services_.runtime.now();
+  const uint64_t padded_bytes = round_up(batch.size_bytes, kDataFragmentCount * kBlockBytes);
+  end_offset_ += padded_bytes - batch.size_bytes;
+  offsets_.push_back(offsets_.back() + padded_bytes);
+  services_.runtime.count_event("journal.batch_sealed");
+}
+
+Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
+  Duration delay = std::clamp(8 * mean_quorum_latency_, kMinResendDelay, kMaxResendDelay);
+  while (true) {
+    const size_t attempt_index = send_missing_slices(batch);
+    const std::shared_ptr<Lane> lane = batch->attempts[attempt_index].lane;
+    const TimePoint deadline = services_.runtime.now() + delay;
+    const auto should_move = [&] {
+      const Attempt& attempt = batch->attempts[attempt_index];
+      return (attempt.durable | attempt.outstanding).count() < kWriteQuorum && lanes_.get_active() != lane;
+    };
+    while (!batch->quorum_time && !should_move() && co_await batch->attempt_ended.wait(deadline)) {
+    }
+    if (batch->quorum_time) co_return;
+    // When no member has answered, the delay is more likely in this process than in the lane.
+    const Attempt& attempt = batch->attempts[attempt_index];
+    for (size_t index = 0; index < kFragmentCount && attempt.durable.any(); ++index) {
+      if (attempt.outstanding[index]) lanes_.report_failure(*lane, index, ErrorCode::kTimeout);
+    }
+    delay = std::min(2 * delay, kMaxResendDelay);
+    services_.runtime.count_event("journal.batch_resent");
+  }
+}
+
+// Sends on the active lane, and returns the index of the batch's attempt on it.
+size_t Journal::send_missing_slices(const std::shared_ptr<Batch>& batch) {
+  const std::shared_ptr<Lane> lane = lanes_.get_active();
+  const size_t attempt_index = std::ranges::find(batch->attempts, lane, &Attempt::lane) - batch->attempts.begin();
+  if (attempt_index == batch->attempts.size()) batch->attempts.push_back({.lane = lane});
+  lane->end_sequence = std::max(lane->end_sequence, batch->sequence + 1);
+  const FragmentSet missing = ~(batch->attempts[attempt_index].durable | batch->attempts[attempt_index].outstanding);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (missing[index]) tasks_.spawn(send_slice(batch, attempt_index, index));
+  }
+  return attempt_index;
+}
+
+Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index) {
+  Lane& lane = *batch->attempts[attempt_index].lane;
+  Lane::Member& member = lane.members[index];
+  const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+  if (disk == nullptr || member.outstanding_bytes > kMaxOutstandingBytesPerMember) {
+    lanes_.report_failure(lane, index, ErrorCode::kBusy);
+    co_return;
+  }
+  wire::AppendSliceRequest request;
+  *request.mutable_target() = member.target;
+  request.set_sequence(batch->sequence);
+  request.set_truncation(lanes_.get_truncation());
+  // The whole batch stays in memory while any slice is outstanding.
+  member.outstanding_bytes += batch->size_bytes;
+  batch->attempts[attempt_index].outstanding.set(index);
+  const auto reply = co_await services_.rpc.call(kAppendSlice, disk->address(), request,
+                                                 {.timeout = kAppendTimeout, .payload = batch->slices[index]});
+  member.outstanding_bytes -= batch->size_bytes;
+  Attempt& attempt = batch->attempts[attempt_index];
+  attempt.outstanding.reset(index);
+  if (reply) {
+    record_durable_slice(*batch, attempt, index, reply->body.machine());
+  } else {
+    lanes_.report_failure(lane, index, reply.error().code);
+    batch->attempt_ended.notify_all();
+  }
+}
+
+void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine) {
+  attempt.durable.set(index);
+  if (std::ranges::find(attempt.machines, machine) == attempt.machines.end()) attempt.machines.push_back(machine);
+  if (attempt.machines.size() == kFragmentCount) {
+    batch.is_complete = true;
+    incomplete_batches_.erase(batch.sequence);
+  }
+  if (attempt.machines.size() < kWriteQuorum) return;
+  const TimePoint now = services_.runtime.now();
+  if (batch.quorum_time) {
+    if (now - *batch.quorum_time > kStragglerThreshold)
+      lanes_.report_failure(*attempt.lane, index, ErrorCode::kTimeout);
+    return;
+  }
+  batch.quorum_time = now;
+  mean_quorum_latency_ += (std::min(now - batch.seal_time, kMaxResendDelay) - mean_quorum_latency_) / 16;
+  batch.attempt_ended.notify_all();
+  acknowledge_batches();
+}
+
+void Journal::acknowledge_batches() {
+  while (sealed_count_ > 0 && batches_.front()->quorum_time) {
+    const std::shared_ptr<Batch> batch = std::move(batches_.front());
+    batches_.pop_front();
+    --sealed_count_;
+    ++first_unacknowledged_;
+    if (!batch->is_complete) incomplete_batches_.emplace(batch->sequence, services_.runtime.now());
+    for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
+    batch->acknowledged.notify_all();
+    can_seal_.notify_all();
+  }
+}
+
+uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {
+  const uint64_t min_offset = end_offset_ - std::min(end_offset_, length_bytes);
+  const uint64_t count = std::ranges::lower_bound(offsets_, min_offset) - offsets_.begin();
+  return std::min(lanes_.get_truncation() + count, first_unacknowledged_);
+}
+
+uint64_t Journal::get_redundancy_target() const {
+  uint64_t target = lanes_.get_evacuation_target();
+  if (!incomplete_batches_.empty() && lanes_.count_healthy(*lanes_.get_active()) == kFragmentCount) {
+    const TimePoint now = services_.runtime.now();
+    if (target > 0 || now - incomplete_batches_.begin()->second > settings_.incomplete_batch_timeout) {
+      target = std::max(target, incomplete_batches_.rbegin()->first + 1);
+    }
+  }
+  return std::min(target, first_unacknowledged_);
+}
+
+void Journal::truncate(uint64_t watermark) {
+  STREW_CHECK(watermark <= first_unacknowledged_);
+  if (watermark <= lanes_.get_truncation()) return;
+  offsets_.erase(offsets_.begin(), offsets_.begin() + static_cast<ptrdiff_t>(watermark - lanes_.get_truncation()));
+  incomplete_batches_.erase(incomplete_batches_.begin(), incomplete_batches_.lower_bound(watermark));
+  lanes_.set_truncation(watermark);
+}
+
+bool Journal::is_degraded() const {
+  return !incomplete_batches_.empty() &&
+         services_.runtime.now() - incomplete_batches_.begin()->second > kStragglerThreshold;
+}
+
+}  // namespace strew

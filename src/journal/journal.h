@@ -1,0 +1,102 @@
+// The writer of one journal: batches records, codes each batch 8+4, and appends it on a lane.
+//
+// Invariants:
+// - A batch's sequence and content never change, and it is resent until it is acknowledged or the journal is fenced.
+// - A batch is acknowledged when 10 slices are durable within one lane on distinct machines, and all earlier batches
+//   are acknowledged. Only then are its records passed to the observer.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+
+#include "journal/batch_format.h"
+#include "journal/lane_set.h"
+#include "journal/settings.h"
+
+namespace strew {
+
+class Journal {
+ public:
+  using Observer = std::function<void(const Record& record, uint64_t sequence)>;
+  static constexpr uint64_t kFirstSequence = 1;
+
+  Journal(ClusterServices services, const wire::JournalRecord& record, JournalSettings settings);
+
+  // Returns when the journal is fenced. Whether it returns or is cancelled, the journal then stays fenced.
+  Task<> run(Observer observer);
+
+  JournalId get_id() const { return id_; }
+  LaneSet& get_lanes() { return lanes_; }
+
+  // Fixes the record's position and returns the sequence of its batch. It never refuses: callers check the length.
+  uint64_t append(Record record);
+  // Returns kTooFewHomes at the deadline, and kSessionEnded once the journal is fenced. The outcome is then unknown.
+  Task<Result<>> wait_until_acknowledged(uint64_t sequence, TimePoint deadline = kNoDeadline);
+  uint64_t get_first_unacknowledged() const { return first_unacknowledged_; }
+  uint64_t get_last_sequence() const { return first_unacknowledged_ + batches_.size() - 1; }
+  // True while a batch has been waiting for its quorum for over a second.
+  bool is_stalled() const;
+
+  // Lengths count whole sectors of the data slices.
+  uint64_t get_length_bytes() const { return end_offset_ - offsets_.front(); }
+  uint64_t get_length_limit() const { return length_limit_; }
+  // The lowest truncation that leaves at most length_bytes of acknowledged batches.
+  uint64_t find_truncation_for_length(uint64_t length_bytes) const;
+  // The truncation that restores full redundancy, or 0 if none is due or possible.
+  uint64_t get_redundancy_target() const;
+  // Requires that all that is still needed is acknowledged at or above the watermark.
+  void truncate(uint64_t watermark);
+
+  // True if a needed batch lacks slices.
+  bool is_degraded() const;
+
+ private:
+  struct Attempt {
+    std::shared_ptr<Lane> lane;
+    FragmentSet outstanding;
+    FragmentSet durable;
+    absl::InlinedVector<uint32_t, kFragmentCount> machines;  // Distinct.
+  };
+  struct Batch {
+    uint64_t sequence = 0;
+    std::vector<Record> records;
+    uint64_t size_bytes = 0;
+    EncodedBatch slices;
+    std::vector<Attempt> attempts;
+    TimePoint seal_time;
+    std::optional<TimePoint> quorum_time;
+    bool is_complete = false;
+    Condition attempt_ended;
+    Condition acknowledged;
+  };
+
+  bool can_seal_batch() const;
+  Task<> seal_batches();
+  void seal_batch(Batch& batch);
+  Task<> replicate_batch(std::shared_ptr<Batch> batch);
+  size_t send_missing_slices(const std::shared_ptr<Batch>& batch);
+  Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
+  void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
+  void acknowledge_batches();
+
+  ClusterServices services_;
+  JournalSettings settings_;
+  JournalId id_;
+  LaneSet lanes_;
+  Observer observer_;
+  uint64_t length_limit_ = 0;
+  uint64_t first_unacknowledged_ = kFirstSequence;
+  std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The first sealed_count_ are sealed.
+  size_t sealed_count_ = 0;
+  Condition can_seal_;
+  // The cumulative length before each batch from the truncation watermark to the first unsealed one.
+  std::deque<uint64_t> offsets_{0};
+  uint64_t end_offset_ = 0;                                  // Also counts the records that are not sealed.
+  absl::btree_map<uint64_t, TimePoint> incomplete_batches_;  // Acknowledged, with the time of that.
+  Duration mean_quorum_latency_ = 5ms;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

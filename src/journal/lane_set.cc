@@ -1,0 +1,246 @@
+#include "journal/lane_set.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr size_t kPreferredLaneCount = 3;
+constexpr size_t kMaxLaneCount = 8;
+constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kUnleasedRenewalInterval = 100ms;
+constexpr Duration kRenewalTimeout = 1500ms;
+constexpr Duration kUnhealthyPeriod = 1s;
+constexpr Duration kUpdateInterval = 100ms;
+constexpr Duration kReplacementDelay = 2s;
+// An update that timed out may add a lane at any later time. Only a lane that the owner knows is ever retired.
+constexpr Duration kRecordRefreshInterval = 20s;
+
+}  // namespace
+
+wire::LaneTarget make_lane_target(uint64_t journal, const wire::Lane& lane, size_t index) {
+  const wire::Lane::Member& member = lane.members(static_cast<int>(index));
+  wire::LaneTarget target;
+  target.set_disk(member.disk());
+  target.set_incarnation(member.incarnation());
+  target.set_lane(lane.id());
+  target.set_journal(journal);
+  return target;
+}
+
+LaneSet::LaneSet(ClusterServices services, const wire::JournalRecord& record)
+    : services_(services),
+      journal_(JournalId{record.id()}),
+      last_healthy_time_(services.runtime.now()),
+      lease_expiry_(last_healthy_time_) {
+  adopt_record(record);
+  active_ = lanes_.front();
+  select_active();
+}
+
+void LaneSet::adopt_record(const wire::JournalRecord& record) {
+  revision_ = record.revision();
+  std::set<LaneId> still_retiring;
+  for (const wire::Lane& recorded : record.lanes()) {
+    const LaneId id{recorded.id()};
+    if (retiring_.contains(id)) {
+      still_retiring.insert(id);
+    } else if (std::ranges::none_of(lanes_, [&](const auto& lane) { return lane->id == id; })) {
+      Lane& lane = *lanes_.emplace_back(std::make_shared<Lane>(id));
+      for (size_t index = 0; index < kFragmentCount; ++index) {
+        lane.members[index].target = make_lane_target(record.id(), recorded, index);
+      }
+    }
+  }
+  retiring_ = std::move(still_retiring);
+}
+
+bool LaneSet::is_healthy(const Lane::Member& member, TimePoint now) const {
+  const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+  return now >= member.unhealthy_until && disk != nullptr && disk->state() == wire::DISK_UP &&
+         disk->incarnation() == member.target.incarnation();
+}
+
+size_t LaneSet::count_healthy(const Lane& lane) const {
+  const TimePoint now = services_.runtime.now();
+  std::array<uint32_t, kFragmentCount> machines{};
+  auto end = machines.begin();
+  for (const Lane::Member& member : lane.members) {
+    if (!is_healthy(member, now)) continue;
+    const uint32_t machine = services_.view.find_disk(DiskId{member.target.disk()})->machine();
+    if (std::find(machines.begin(), end, machine) == end) *end++ = machine;
+  }
+  return end - machines.begin();
+}
+
+// Counts the members that must not be depended on: failed, draining or rolled back, or sharing a machine.
+size_t LaneSet::count_failed(const Lane& lane) const {
+  std::set<uint32_t> machines;
+  return std::ranges::count_if(lane.members, [&](const Lane::Member& member) {
+    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+    return disk != nullptr &&
+           (disk->state() == wire::DISK_FAILED || disk->state() == wire::DISK_DRAINING ||
+            disk->incarnation() > member.target.incarnation() || !machines.insert(disk->machine()).second);
+  });
+}
+
+void LaneSet::select_active() {
+  size_t best_count = count_healthy(*active_);
+  if (best_count == kFragmentCount) return;
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    const size_t count = count_healthy(*lane);
+    if (count <= best_count) continue;
+    best_count = count;
+    active_ = lane;
+    services_.runtime.count_event("journal.lane_switched");
+  }
+}
+
+void LaneSet::report_failure(Lane& lane, size_t index, ErrorCode code) {
+  lane.members[index].unhealthy_until = services_.runtime.now() + kUnhealthyPeriod;
+  const bool is_in_use = std::ranges::any_of(lanes_, [&](const auto& used) { return used->id == lane.id; });
+  if (code == ErrorCode::kFenced && is_in_use) fence();
+  select_active();
+}
+
+bool LaneSet::is_isolated() const {
+  const auto is_up = [&](const Lane::Member& member) {
+    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+    return disk != nullptr && disk->state() == wire::DISK_UP;
+  };
+  return services_.runtime.now() > lease_expiry_ + kLeaseDuration &&
+         static_cast<size_t>(std::ranges::count_if(active_->members, is_up)) >= kLeaseQuorum;
+}
+
+void LaneSet::fence() {
+  fenced_.set();
+  lease_changed_.notify_all();
+}
+
+Task<Result<>> LaneSet::wait_for_lease(TimePoint deadline) {
+  while (!has_lease()) {
+    if (fenced_.is_set()) co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", journal_);
+    services_.runtime.count_event("journal.lease_awaited");
+    if (!co_await lease_changed_.wait(deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the read lease has expired: fewer than {} disks of any lane of journal {} answer",
+                           kLeaseQuorum, journal_);
+    }
+  }
+  co_return {};
+}
+
+uint64_t LaneSet::get_evacuation_target() const {
+  const size_t active_failed_count = count_failed(*active_);
+  uint64_t target = 0;
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    if (lane->end_sequence > truncation_ && count_failed(*lane) > active_failed_count) {
+      target = std::max(target, lane->end_sequence);
+    }
+  }
+  return target;
+}
+
+std::set<DiskId> LaneSet::get_needed_disks() const {
+  std::set<DiskId> disks;
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    if (lane->end_sequence <= truncation_) continue;
+    for (const Lane::Member& member : lane->members) disks.insert(DiskId{member.target.disk()});
+  }
+  return disks;
+}
+
+uint64_t LaneSet::get_min_disk_capacity() const {
+  uint64_t capacity_bytes = UINT64_MAX;
+  for (const Lane::Member& member : active_->members) {
+    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+    if (disk != nullptr && disk->capacity_bytes() > 0)
+      capacity_bytes = std::min(capacity_bytes, disk->capacity_bytes());
+  }
+  return capacity_bytes;
+}
+
+Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
+  const TimePoint start_time = services_.runtime.now();
+  size_t success_count = 0;
+  TaskScope calls(services_.runtime);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    calls.spawn([&, index]() -> Task<> {
+      wire::RenewLeaseRequest request;
+      *request.mutable_target() = lane->members[index].target;
+      request.set_truncation(truncation_);
+      const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
+      if (disk == nullptr) co_return;
+      const auto reply =
+          co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
+      if (!reply) {
+        report_failure(*lane, index, reply.error().code);
+      } else if (++success_count == kLeaseQuorum) {
+        lease_expiry_ = std::max(lease_expiry_, start_time + kLeaseDuration);
+        lease_changed_.notify_all();
+      }
+    });
+  }
+  co_await calls.join();
+}
+
+Task<> LaneSet::renew_periodically() {
+  TaskScope renewals(services_.runtime);
+  while (true) {
+    for (const std::shared_ptr<Lane>& lane : lanes_) renewals.spawn(renew_lease(lane));
+    co_await sleep_for(has_lease() ? kRenewalInterval : kUnleasedRenewalInterval);
+  }
+}
+
+wire::UpdateLanesRequest LaneSet::plan_update() {
+  const TimePoint now = services_.runtime.now();
+  std::ranges::stable_sort(lanes_, std::greater(), [&](const auto& lane) { return count_healthy(*lane); });
+  for (size_t index = lanes_.size(); index-- > kPreferredLaneCount;) {
+    if (lanes_[index] == active_ || lanes_[index]->end_sequence > truncation_) continue;
+    retiring_.insert(lanes_[index]->id);
+    lanes_.erase(lanes_.begin() + static_cast<ptrdiff_t>(index));
+    services_.runtime.count_event("journal.lane_retired");
+  }
+  wire::UpdateLanesRequest request;
+  request.set_journal(std::to_underlying(journal_));
+  request.set_revision(revision_);
+  request.set_truncation(truncation_);
+  for (const LaneId id : retiring_) request.add_retired_lanes(std::to_underlying(id));
+
+  const size_t weakest_count = count_healthy(*lanes_[std::min(kPreferredLaneCount, lanes_.size()) - 1]);
+  if (weakest_count == kFragmentCount) last_healthy_time_ = now;
+  const bool is_urgent = count_failed(*active_) > 0 || count_healthy(*active_) < kWriteQuorum;
+  if (lanes_.size() >= kMaxLaneCount || now - last_healthy_time_ < (is_urgent ? kUpdateInterval : kReplacementDelay)) {
+    return request;
+  }
+  last_healthy_time_ = now;
+  request.set_min_up_count(std::max(weakest_count + 1, kLeaseQuorum));
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    for (const Lane::Member& member : lane->members) {
+      const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+      const bool is_outdated = disk != nullptr && disk->incarnation() > member.target.incarnation();
+      if (now < member.unhealthy_until && !is_outdated) request.add_avoided_disks(member.target.disk());
+    }
+  }
+  return request;
+}
+
+Task<> LaneSet::run() {
+  TaskScope tasks(services_.runtime);
+  tasks.spawn(renew_periodically());
+  TimePoint refresh_time = services_.runtime.now() + kRecordRefreshInterval;
+  while (true) {
+    co_await sleep_for(kUpdateInterval);
+    select_active();
+    const wire::UpdateLanesRequest request = plan_update();
+    if (request.retired_lanes().empty() && request.min_up_count() == 0 && services_.runtime.now() < refresh_time)
+      continue;
+    refresh_time = services_.runtime.now() + kRecordRefreshInterval;
+    const Result<wire::JournalRecord> record = co_await services_.controller.call(kUpdateLanes, request);
+    if (record && record->revision() >= revision_) adopt_record(*record);
+    if (has_error(record, ErrorCode::kFenced)) fence();
+    select_active();
+  }
+}
+
+}  // namespace strew

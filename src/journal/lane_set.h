@@ -1,0 +1,88 @@
+// The lanes of an open journal: their health, the choice of the active one, their replacement, and the read lease.
+//
+// Invariants:
+// - A lane is used only after the controller has recorded it, and never after its retirement was requested.
+// - A lane is retired only when the truncation watermark is past every batch that was sent on it.
+// - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "journal/cluster_services.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+// A constant of the protocol: a takeover waits this long for the lease of another process.
+inline constexpr Duration kLeaseDuration = 3s;
+inline constexpr size_t kLeaseQuorum = 8;
+
+struct Lane {
+  struct Member {
+    wire::LaneTarget target;
+    TimePoint unhealthy_until;
+    uint64_t outstanding_bytes = 0;
+  };
+
+  LaneId id{};
+  std::array<Member, kFragmentCount> members;
+  uint64_t end_sequence = 0;  // Above every batch that was sent on the lane.
+};
+
+// Requires a lane with 12 members.
+wire::LaneTarget make_lane_target(uint64_t journal, const wire::Lane& lane, size_t index);
+
+class LaneSet {
+ public:
+  LaneSet(ClusterServices services, const wire::JournalRecord& record);
+
+  // Renews the lease and replaces lanes.
+  Task<> run();
+
+  const std::shared_ptr<Lane>& get_active() const { return active_; }
+  // Moves to a strictly healthier lane, if there is one.
+  void select_active();
+  size_t count_healthy(const Lane& lane) const;
+  // Counts the member as unhealthy for a while. kFenced fences the journal.
+  void report_failure(Lane& lane, size_t index, ErrorCode code);
+
+  bool has_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
+  Task<Result<>> wait_for_lease(TimePoint deadline);
+  // True if the lease has long expired although the controller shows enough of the active lane's disks as up.
+  bool is_isolated() const;
+  Event& get_fenced_event() { return fenced_; }
+  void fence();
+
+  uint64_t get_truncation() const { return truncation_; }
+  void set_truncation(uint64_t truncation) { truncation_ = truncation; }
+  // The truncation that would end the dependence on failed disks, or 0 if there is none or no better lane.
+  uint64_t get_evacuation_target() const;
+  // The disks of the lanes that hold needed batches.
+  std::set<DiskId> get_needed_disks() const;
+  uint64_t get_min_disk_capacity() const;
+
+ private:
+  bool is_healthy(const Lane::Member& member, TimePoint now) const;
+  size_t count_failed(const Lane& lane) const;
+  void adopt_record(const wire::JournalRecord& record);
+  Task<> renew_periodically();
+  Task<> renew_lease(std::shared_ptr<Lane> lane);
+  wire::UpdateLanesRequest plan_update();
+
+  ClusterServices services_;
+  JournalId journal_;
+  uint64_t revision_ = 0;
+  std::vector<std::shared_ptr<Lane>> lanes_;
+  std::shared_ptr<Lane> active_;
+  std::set<LaneId> retiring_;    // No longer used, but still in the controller's record.
+  TimePoint last_healthy_time_;  // When three lanes were last fully healthy, or an addition was last requested.
+  uint64_t truncation_ = 0;
+  TimePoint lease_expiry_;
+  Condition lease_changed_;
+  Event fenced_;
+};
+
+}  // namespace strew

@@ -1,0 +1,39 @@
+// One change to a volume, as the journal stores it.
+//
+// Every record is unconditional, and records take effect in journal order, both live and in replay.
+#pragma once
+
+#include <span>
+
+#include "base/buffer.h"
+#include "journal/block_set.h"
+#include "journal/extent.h"
+#include "placement/ids.h"
+
+namespace strew {
+
+// The values are part of the journal format.
+enum class RecordType : uint8_t {
+  kData = 0,        // Puts the payload's blocks into the memtable.
+  kMapping = 1,     // Assigns the payload's extents in the index, and removes their blocks from the memtable.
+  kRelocation = 2,  // Assigns the payload's extents in the index only.
+  kRoot = 3,        // Replaces the checkpoint with the payload.
+};
+
+struct Record {
+  RecordType type = RecordType::kData;
+  VolumeId volume{};
+  uint32_t epoch = 0;
+  BlockRange blocks;  // Contains every address whose content depends on this record.
+  Buffer payload;
+  uint64_t sequence = 0;  // Of its batch. Set only by recovery.
+};
+
+// Requires one or more ascending extents. The volume and epoch are left unset.
+inline Record make_extent_record(RecordType type, std::span<const Extent> extents) {
+  return {.type = type,
+          .blocks = {extents.front().blocks.first, extents.back().blocks.end},
+          .payload = encode_extents(extents)};
+}
+
+}  // namespace strew

@@ -1,0 +1,213 @@
+#include "journal/recovery/journal_recovery.h"
+
+#include "journal/lane_set.h"
+
+namespace strew {
+namespace {
+
+// Tolerates clocks whose rates differ by up to 5%.
+constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
+constexpr Duration kPageTimeout = 20s;
+constexpr Duration kSpareTimeout = 2s;
+constexpr Duration kRetryDelay = 200ms;
+// How long an undecided journal waits for more disks before it is served read-only.
+constexpr Duration kUndecidedDelay = 2s;
+// How long the node of a failed disk must deny having it before its slices count as destroyed.
+constexpr Duration kDestroyedDelay = 60s;
+constexpr uint64_t kBatchesPerYield = 64;
+
+// Counts in steps, so that a forward jump of this machine's clock shortens the wait by at most kMaxStep.
+Task<> wait_for_lease_expiry(Runtime& runtime) {
+  constexpr Duration kMaxStep = 20ms;
+  for (Duration elapsed{}; elapsed < kLeaseWait;) {
+    const TimePoint start_time = runtime.now();
+    co_await sleep_for(kMaxStep / 2);
+    elapsed += std::min(runtime.now() - start_time, kMaxStep);
+  }
+}
+
+}  // namespace
+
+JournalRecovery::JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer)
+    : services_(services), record_(std::move(record)), recoverer_(recoverer), readers_(services.runtime) {
+  evidence_.recorded_truncation = record_.truncation();
+  if (record_.state() == wire::JOURNAL_DECIDED) evidence_.recorded_end = record_.end_sequence();
+  evidence_.lanes.resize(record_.lanes_size());
+  for (size_t lane_index = 0; lane_index < evidence_.lanes.size(); ++lane_index) {
+    for (size_t index = 0; index < kFragmentCount; ++index) readers_.spawn(read_member(lane_index, index));
+  }
+}
+
+Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
+  MemberEvidence& member = evidence_.lanes[lane_index][index];
+  wire::RecoverLaneRequest request;
+  *request.mutable_target() = make_lane_target(record_.id(), record_.lanes(static_cast<int>(lane_index)), index);
+  request.set_first_sequence(record_.truncation());
+  bool is_complete = true;
+  TimePoint denial_start_time = services_.runtime.now();
+  while (true) {
+    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
+    Result<Message<wire::RecoverLaneResponse>> page = make_error(ErrorCode::kUnavailable, "the disk is unknown");
+    if (disk != nullptr) {
+      page = co_await services_.rpc.call(kRecoverLane, disk->address(), request,
+                                         {.timeout = kPageTimeout, .channel = Channel::kBulk});
+    }
+    const Result<> added = page ? add_page(member, index, *page) : Result<>();
+    if (has_error(added, ErrorCode::kInvalidArgument)) {
+      // The disk is no evidence from here on, because a decision without these slices would discard their writes.
+      services_.runtime.count_event("recovery.newer_format");
+      services_.runtime.get_logger().error("journal_format_unsupported cause=\"{}\"", added.error().message);
+      member.is_final = false;
+      co_return;
+    }
+    if (!page || !added) {
+      const TimePoint now = services_.runtime.now();
+      if (!has_error(page, ErrorCode::kIo) || disk->state() != wire::DISK_FAILED) denial_start_time = now;
+      const bool is_destroyed = now - denial_start_time > kDestroyedDelay || (disk != nullptr && disk->is_removed());
+      if (std::exchange(member.is_final, is_destroyed) != is_destroyed) evidence_changed_.notify_all();
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    is_complete = is_complete && page->body.is_complete();
+    member.is_fenced = true;
+    member.machine = disk->machine();
+    member.is_final = !page->body.has_more();
+    member.is_complete = member.is_final && is_complete;
+    evidence_changed_.notify_all();
+    if (member.is_final) co_return;
+    if (!page->body.sequences().empty()) request.set_first_sequence(*page->body.sequences().rbegin() + 1);
+  }
+}
+
+Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
+                                   const Message<wire::RecoverLaneResponse>& page) {
+  const Buffer payload = flatten(page.payload);
+  uint64_t total_bytes = 0;
+  for (const uint32_t size : page.body.slice_sizes()) total_bytes += size;
+  if (page.body.sequences_size() != page.body.slice_sizes_size() || total_bytes != payload.size()) {
+    return make_error(ErrorCode::kCorrupt, "a page of journal {} is malformed", record_.id());
+  }
+  member.truncation = std::max(member.truncation, page.body.truncation());
+  size_t offset = 0;
+  for (int position = 0; position < page.body.sequences_size(); ++position) {
+    const uint64_t key = page.body.sequences(position);
+    const bool is_spare = key >= SpareSlice::kKeyFlag;
+    const auto [sequence, slice_index] = is_spare ? SpareSlice::decode_key(key) : SpareSlice{key, index};
+    const Buffer slice = payload.slice(offset, page.body.slice_sizes(position));
+    offset += slice.size();
+    if (is_spare) {
+      member.spare_indexes[sequence].set(slice_index);
+    } else {
+      member.sequences.insert(sequence);
+    }
+    BatchSlices& batch = evidence_.batches[sequence];
+    if (batch.is_decodable()) continue;
+    Result<> added = batch.add_slice(JournalId{record_.id()}, sequence, slice_index, slice);
+    if (added) continue;
+    if (batch.get_indexes().none()) evidence_.batches.erase(sequence);
+    if (added.error().code != ErrorCode::kCorrupt) return added;
+    services_.runtime.count_event("recovery.corrupt_slice");
+    services_.runtime.get_logger().warn("corrupt_slice cause=\"{}\"", added.error().message);
+  }
+  return {};
+}
+
+Task<Result<RecoveredJournal>> JournalRecovery::recover() {
+  while (!evidence_.is_fenced()) co_await evidence_changed_.wait();
+  // The wait also gives slow disks time to answer, so that a batch is kept where possible.
+  if (!evidence_.recorded_end && !has_returned_undecided_) co_await wait_for_lease_expiry(services_.runtime);
+  const TimePoint undecided_deadline =
+      has_returned_undecided_ ? kNoDeadline : services_.runtime.now() + kUndecidedDelay;
+  while (true) {
+    const RecoveryDecision decision = decide_recovery(evidence_);
+    if (decision.is_decided && evidence_.recorded_end) co_return co_await collect_records(decision);
+    if (decision.is_decided) {
+      if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
+        co_await store_spare_slice(*write);
+      } else {
+        CO_RETURN_IF_ERROR(co_await record_decision(decision));
+      }
+    } else if (!co_await evidence_changed_.wait(undecided_deadline)) {
+      has_returned_undecided_ = true;
+      services_.runtime.count_event("recovery.undecided");
+      co_return co_await collect_records(decide_recovery(evidence_));
+    }
+  }
+}
+
+Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision) {
+  wire::DecideJournalRequest request;
+  request.set_journal(record_.id());
+  request.set_caller_journal(std::to_underlying(recoverer_));
+  request.set_end_sequence(decision.end_sequence);
+  if (decision.lost_batch_count > 0) {
+    request.set_possible_loss(
+        fmt::format("{} acknowledged batches of journal {} have fewer than 8 slices; their addresses return EIO",
+                    decision.lost_batch_count, record_.id()));
+  } else if (decision.has_possible_loss) {
+    request.set_possible_loss(
+        fmt::format("batch {} of journal {} has fewer than 8 slices and may have been acknowledged",
+                    decision.end_sequence, record_.id()));
+  }
+  while (true) {
+    const Result<wire::JournalRecord> decided = co_await services_.controller.call(kDecideJournal, request);
+    if (decided) {
+      // Counted only now, because a replaced recoverer finds the lanes retired and empty.
+      if (decision.lost_batch_count > 0) services_.runtime.count_event("recovery.batch_lost");
+      if (decision.has_possible_loss) services_.runtime.count_event("recovery.possible_loss");
+      evidence_.recorded_end = decided->end_sequence();
+      co_return {};
+    }
+    if (decided.error().code == ErrorCode::kFenced) co_return std::unexpected(decided.error());
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
+  const BatchSlices& batch = evidence_.batches.at(write.slice.sequence);
+  BufferChain slice = encode_batch(batch.get_header(), batch.decode_records())[write.slice.index];
+  wire::AppendSliceRequest request;
+  *request.mutable_target() =
+      make_lane_target(record_.id(), record_.lanes(static_cast<int>(write.lane_index)), write.member_index);
+  request.set_sequence(write.slice.encode_key());
+  request.set_is_spare(true);
+  // The disk is known, because it has answered.
+  const std::string address = services_.view.find_disk(DiskId{request.target().disk()})->address();
+  const auto reply = co_await services_.rpc.call(kAppendSlice, address, request,
+                                                 {.timeout = kSpareTimeout, .payload = std::move(slice)});
+  services_.runtime.count_event(reply ? "recovery.spare_stored" : "recovery.spare_failed");
+  MemberEvidence& member = evidence_.lanes[write.lane_index][write.member_index];
+  if (reply) {
+    member.spare_indexes[write.slice.sequence].set(write.slice.index);
+    co_return;
+  }
+  member.is_full = has_error(reply, ErrorCode::kNoSpace);
+  if (++member.failed_spare_count > 1) co_await sleep_for(kRetryDelay);
+}
+
+Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
+  // An undecided result is served as undecided even if evidence arrived meanwhile, because nothing is recorded yet.
+  RecoveredJournal journal{.is_decided = decision.is_decided && evidence_.recorded_end};
+  for (uint64_t sequence = decision.first_sequence; sequence < decision.end_sequence; ++sequence) {
+    const BatchSlices& batch = evidence_.batches.at(sequence);
+    if (batch.is_decodable()) {
+      for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
+    } else {
+      for (const Record& header : batch.get_record_headers()) {
+        const Extent lost{.blocks = header.blocks, .kind = Extent::Kind::kLost};
+        journal.records[header.volume].push_back(
+            {RecordType::kMapping, header.volume, header.epoch, header.blocks, encode_extents({&lost, 1}), sequence});
+      }
+    }
+    if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
+  }
+  journal.is_all_undecided = !journal.is_decided && !decision.undecided_end;
+  for (uint64_t sequence = decision.end_sequence; sequence < decision.undecided_end.value_or(0); ++sequence) {
+    for (const Record& header : evidence_.batches.at(sequence).get_record_headers()) {
+      journal.undecided_blocks[header.volume].add(header.blocks);
+    }
+  }
+  co_return journal;
+}
+
+}  // namespace strew

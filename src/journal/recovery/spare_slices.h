@@ -1,0 +1,36 @@
+// Chooses the spare slices that a recoverer stores before it records a journal's end. No I/O.
+//
+// A takeover has to keep a batch with 8 slices that may have been acknowledged, and every later takeover has to keep
+// it too. Spare slices give it what an acknowledgement at 10 of 12 would have: it survives the loss of any 2 machines.
+// A lane stores them under keys of their own, so a disk can hold several, and its "absent" answer remains evidence.
+#pragma once
+
+#include <optional>
+
+#include "journal/recovery/recovery_decision.h"
+
+namespace strew {
+
+struct SpareSlice {
+  static constexpr uint64_t kKeyFlag = uint64_t{1} << 63U;
+
+  static SpareSlice decode_key(uint64_t key) {
+    return {(key - kKeyFlag) / kFragmentCount, (key - kKeyFlag) % kFragmentCount};
+  }
+  // The key takes the role of the sequence in the node's protocol.
+  uint64_t encode_key() const { return kKeyFlag + (sequence * kFragmentCount) + index; }
+
+  uint64_t sequence = 0;
+  size_t index = 0;
+};
+
+struct SpareWrite {
+  SpareSlice slice;
+  size_t lane_index = 0;
+  size_t member_index = 0;
+};
+
+// Returns nothing when every kept batch survives the loss of any 2 machines, or when all disks are full.
+std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision);
+
+}  // namespace strew

@@ -1,0 +1,220 @@
+#include "node/catalog/catalog.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kMaxLogCommitSectors = 8;
+constexpr uint64_t kMaxCheckpointCommitSectors = 64;
+// A log's records are in random order, so each takes about this much longer to load than a checkpoint's.
+constexpr uint64_t kLogToCheckpointCostRatio = 32;
+constexpr size_t kFragmentsPerStep = 65'536;  // Between two yields.
+
+// Appends the record to a commit's payload unless it would exceed max_sector_count.
+bool try_encode_record(const CatalogRecord& record, std::vector<uint8_t>& payload, uint64_t max_sector_count) {
+  const size_t previous_size = payload.size();
+  encode_record(record, payload);
+  if (count_commit_sectors(payload.size()) <= max_sector_count) return true;
+  payload.resize(previous_size);
+  return false;
+}
+
+// Collects used extents by address, so that they can be sorted a bucket at a time.
+class ExtentSorter {
+ public:
+  explicit ExtentSorter(uint64_t end_sector) : buckets_(divide_rounding_up(end_sector, uint64_t{1} << kBucketBits)) {}
+
+  void add(const DiskExtents& extents) {
+    for (const DiskExtent& extent : extents) {
+      buckets_[extent.first_sector >> kBucketBits].push_back(pack_extent(extent));
+    }
+  }
+
+  // Releases the sectors of area that no added extent covers.
+  Task<Result<>> release_gaps(DiskExtent area, ExtentAllocator& allocator) {
+    uint64_t next_sector = area.first_sector;
+    for (std::vector<uint64_t>& bucket : buckets_) {
+      if (bucket.empty()) continue;
+      std::ranges::sort(bucket);
+      for (const uint64_t packed : std::exchange(bucket, {})) {
+        const auto [first_sector, sector_count] = unpack_extent(packed);
+        if (first_sector < next_sector) {
+          co_return make_error(ErrorCode::kCorrupt, "the catalog allocates sector {} twice", first_sector);
+        }
+        if (first_sector > next_sector) allocator.release({{next_sector, first_sector - next_sector}});
+        next_sector = first_sector + sector_count;
+      }
+      co_await yield_to_io();
+    }
+    if (next_sector < area.get_end_sector()) allocator.release({{next_sector, area.get_end_sector() - next_sector}});
+    co_return {};
+  }
+
+ private:
+  static constexpr unsigned kBucketBits = 20;
+
+  std::vector<std::vector<uint64_t>> buckets_;
+};
+
+}  // namespace
+
+Task<Result<>> Catalog::open() {
+  const Superblock superblock = superblock_.get();
+  areas_ = compute_disk_areas(superblock.sector_count);
+  log_slot_ = superblock.checkpoint_slot;
+  DiskExtent checkpoint_area = areas_.checkpoints[log_slot_];
+  checkpoint_area.sector_count = std::min(checkpoint_area.sector_count, superblock.checkpoint.sector_count);
+  CO_RETURN_IF_ERROR(co_await replay_region(checkpoint_area, superblock.checkpoint, kMaxCheckpointCommitSectors));
+  for (uint32_t index = 0; index <= superblock.is_other_log_in_use; ++index) {
+    log_slot_ = superblock.checkpoint_slot ^ index;
+    log_record_bytes_ = 0;
+    CO_ASSIGN_OR_RETURN(
+        log_, co_await replay_region(areas_.logs[log_slot_], superblock.logs[log_slot_], kMaxLogCommitSectors));
+  }
+  CO_RETURN_IF_ERROR(co_await rebuild_allocator());
+
+  scope_.spawn(io_.fail_on_error(write_log(), progress_made_));
+  if (superblock.is_other_log_in_use != 0) {
+    io_.get_runtime().count_event("catalog.checkpoint_restarted");
+    scope_.spawn(io_.fail_on_error(write_checkpoint(), progress_made_));
+  }
+  co_return {};
+}
+
+Task<Result<CommitRegion>> Catalog::replay_region(DiskExtent area, Superblock::Region stored,
+                                                  uint64_t max_commit_sectors) {
+  CommitRegion region{.extents = {area}, .nonce = stored.nonce};
+  const Result<> replayed =
+      co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, [this](const Commit& commit) {
+        log_record_bytes_ += commit.payload.size();
+        return state_.replay(commit.payload, areas_.data);
+      });
+  if (!replayed) co_return make_error(replayed.error().code, "cannot load the catalog: {}", replayed.error().message);
+  co_return region;
+}
+
+Task<Result<>> Catalog::rebuild_allocator() {
+  ExtentSorter sorter(areas_.data.get_end_sector());
+  for (const auto& [nonce, segment] : state_.segments) sorter.add(segment.extents);
+  for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor; co_await yield_to_io()) {
+    size_t count = 0;
+    cursor = state_.fragments.visit_from(*cursor, [&](const FragmentEntry& entry) {
+      if (++count > kFragmentsPerStep) return false;
+      sorter.add(state_.fragments.make_record(entry).extents);
+      return true;
+    });
+  }
+  co_return co_await sorter.release_gaps(areas_.data, allocator_);
+}
+
+uint64_t Catalog::append(const CatalogRecord& record) {
+  if (batches_.empty() || !try_encode_record(record, batches_.back().records, kMaxLogCommitSectors)) {
+    STREW_CHECK(try_encode_record(record, batches_.emplace_back().records, kMaxLogCommitSectors));
+    ++batch_count_;
+    batch_added_.notify_all();
+  }
+  for (const DiskExtent& extent : state_.apply(record)) {
+    batches_.back().freed_extents.push_back(extent);
+    releasing_sector_count_ += extent.sector_count;
+  }
+  return batch_count_;
+}
+
+Task<Result<>> Catalog::sync(uint64_t ticket) {
+  while (durable_batch_count_ < ticket) {
+    CO_RETURN_IF_ERROR(io_.get_status());
+    co_await progress_made_.wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::write_log() {
+  while (true) {
+    while (batches_.empty()) co_await batch_added_.wait();
+    co_await defer_until_idle();
+    CO_RETURN_IF_ERROR(co_await switch_log_if_needed());
+    const Batch batch = std::move(batches_.front());
+    batches_.pop_front();
+    const Bytes payload = batch.records;
+    CO_RETURN_IF_ERROR(co_await append_commit(io_, log_, {&payload, 1}, wire::TRAFFIC_CLIENT));
+    log_record_bytes_ += payload.size();
+    allocator_.release(batch.freed_extents);
+    releasing_sector_count_ -= count_sectors(batch.freed_extents);
+    ++durable_batch_count_;
+    progress_made_.notify_all();
+  }
+}
+
+// Switches to the other log and starts a checkpoint when this log would take longer to load than a checkpoint.
+Task<Result<>> Catalog::switch_log_if_needed() {
+  const bool is_full = log_.get_free_sector_count() < kMaxLogCommitSectors;
+  while (superblock_.get().is_other_log_in_use != 0) {
+    if (!is_full) co_return {};
+    io_.get_runtime().count_event("catalog.waited_for_checkpoint");
+    CO_RETURN_IF_ERROR(io_.get_status());
+    co_await progress_made_.wait();
+  }
+  const uint64_t log_cost = std::max(log_.end_sector * kSectorBytes, log_record_bytes_ * kLogToCheckpointCostRatio);
+  const uint64_t checkpoint_bytes = superblock_.get().checkpoint.sector_count * kSectorBytes;
+  if (!is_full && log_cost < std::max(settings_.min_checkpoint_interval_bytes, checkpoint_bytes)) co_return {};
+
+  const uint64_t nonce = io_.generate_nonce();
+  CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
+    record_log_length(superblock);
+    superblock.logs[log_slot_ ^ 1] = {.nonce = nonce};
+    superblock.is_other_log_in_use = 1;
+  }));
+  log_slot_ ^= 1;
+  log_record_bytes_ = 0;
+  log_ = {.extents = {areas_.logs[log_slot_]}, .nonce = nonce};
+  scope_.spawn(io_.fail_on_error(write_checkpoint(), progress_made_));
+  co_return {};
+}
+
+Task<Result<>> Catalog::write_checkpoint() {
+  CommitRegion region{.extents = {areas_.checkpoints[log_slot_]}, .nonce = io_.generate_nonce()};
+  const std::vector<CatalogRecord> snapshot = state_.make_snapshot_without_fragments();
+  auto next_record = snapshot.begin();
+  for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
+    std::vector<uint8_t> records;
+    const auto try_encode = [&](const CatalogRecord& record) {
+      return try_encode_record(record, records, kMaxCheckpointCommitSectors);
+    };
+    next_record = std::find_if_not(next_record, snapshot.end(), try_encode);
+    if (next_record == snapshot.end()) {
+      cursor = state_.fragments.visit_from(
+          *cursor, [&](const FragmentEntry& entry) { return try_encode(state_.fragments.make_record(entry)); });
+    }
+    if (count_commit_sectors(records.size()) > region.get_free_sector_count()) {
+      co_return make_error(ErrorCode::kNoSpace, "the checkpoint exceeds its {} sectors", count_sectors(region.extents));
+    }
+    const Bytes payload = records;
+    CO_RETURN_IF_ERROR(co_await append_commit(io_, region, {&payload, 1}, wire::TRAFFIC_FLUSH));
+  }
+  CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
+    superblock.checkpoint = {region.nonce, region.end_sector};
+    superblock.checkpoint_slot = log_slot_;
+    superblock.is_other_log_in_use = 0;
+  }));
+  io_.get_runtime().count_event("catalog.checkpoint_written");
+  progress_made_.notify_all();
+  co_return {};
+}
+
+// The rest of a slot is for segments, lanes, and fragments that are added ahead of a running checkpoint's cursor.
+uint64_t Catalog::get_record_budget_bytes() const {
+  return (areas_.checkpoints[0].sector_count - areas_.logs[0].sector_count) * kSectorPayloadBytes * 7 / 8;
+}
+
+// Fragments leave an eighth of the budget, so that a disk that is full of small fragments can still be fenced.
+bool Catalog::has_capacity_for_fragment() const {
+  return state_.fragments.get_encoded_bytes() + state_.fences.get_encoded_bytes() < get_record_budget_bytes() * 7 / 8;
+}
+
+bool Catalog::has_capacity_for_fence() const {
+  return state_.fragments.get_encoded_bytes() + state_.fences.get_encoded_bytes() < get_record_budget_bytes();
+}
+
+}  // namespace strew

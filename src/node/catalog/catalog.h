@@ -1,0 +1,82 @@
+// The durable metadata of a disk: a checkpoint plus a group-committed log of records.
+//
+// Invariants:
+// - A record changes the state at once and becomes durable later, in order. An answer that depends on the state is sent
+//   only after sync.
+// - An extent returns to the allocator only when the record that frees it is durable.
+// - A checkpoint starts after the switch to the other log, and replaces the previous one only when it is complete. It
+//   captures the fragments while they change, which the replay of that log corrects, and all else at one instant.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "node/catalog/catalog_state.h"
+#include "node/catalog/extent_allocator.h"
+#include "node/disk/commit_region.h"
+#include "node/disk/disk_settings.h"
+#include "node/disk/superblock_store.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class Catalog {
+ public:
+  Catalog(DiskIo& io, SuperblockStore& superblock, const DiskSettings& settings)
+      : io_(io), superblock_(superblock), settings_(settings), scope_(io.get_runtime()) {}
+
+  // Precedes every other call. Returns kCorrupt rather than a state that may lack a durable record.
+  Task<Result<>> open();
+
+  // Returns a ticket for sync.
+  uint64_t append(const CatalogRecord& record);
+  // Waits until the record with the ticket, or else every record so far, is durable.
+  Task<Result<>> sync(uint64_t ticket);
+  Task<Result<>> sync() { return sync(batch_count_); }
+
+  // Stores the log's length, so that the loss of its end is detected.
+  void record_log_length(Superblock& superblock) const { superblock.logs[log_slot_].sector_count = log_.end_sector; }
+
+  const CatalogState& get_state() const { return state_; }
+  ExtentAllocator& get_allocator() { return allocator_; }
+  uint64_t get_capacity_bytes() const { return areas_.data.sector_count * kSectorBytes; }
+  uint64_t get_free_bytes() const { return allocator_.get_free_sector_count() * kSectorBytes; }
+  // The bytes that become free once the records so far are durable.
+  uint64_t get_releasing_bytes() const { return releasing_sector_count_ * kSectorBytes; }
+  // Whether a checkpoint would still fit in its slot with one more such record.
+  bool has_capacity_for_fragment() const;
+  bool has_capacity_for_fence() const;
+
+ private:
+  // The records of one commit.
+  struct Batch {
+    std::vector<uint8_t> records;
+    DiskExtents freed_extents;
+  };
+
+  Task<Result<CommitRegion>> replay_region(DiskExtent area, Superblock::Region region, uint64_t max_commit_sectors);
+  Task<Result<>> rebuild_allocator();
+  Task<Result<>> write_log();
+  Task<Result<>> switch_log_if_needed();
+  Task<Result<>> write_checkpoint();
+  uint64_t get_record_budget_bytes() const;
+
+  DiskIo& io_;
+  SuperblockStore& superblock_;
+  const DiskSettings& settings_;
+  DiskAreas areas_;
+  CatalogState state_;
+  ExtentAllocator allocator_;
+  CommitRegion log_;
+  size_t log_slot_ = 0;
+  uint64_t log_record_bytes_ = 0;
+  std::deque<Batch> batches_;  // Not yet being written.
+  uint64_t releasing_sector_count_ = 0;
+  uint64_t batch_count_ = 0;
+  uint64_t durable_batch_count_ = 0;
+  Condition batch_added_;
+  Condition progress_made_;
+  TaskScope scope_;
+};
+
+}  // namespace strew

@@ -1,0 +1,59 @@
+#include "node/disk/commit_region.h"
+
+#include <algorithm>
+
+namespace strew {
+
+Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sector_count, uint64_t max_commit_sectors,
+                              std::function<Result<>(const Commit&)> visit) {
+  constexpr uint64_t kMaxWindowSectors = 4 * kMiB / kSectorBytes;
+  constexpr size_t kBytesPerStep = 16 * kKiB;
+  // Covers an incomplete commit and its successor, if there is one.
+  const uint64_t lookahead_sectors = 2 * max_commit_sectors;
+  region.end_sector = 0;
+  for (bool is_finished = false; !is_finished;) {
+    const uint64_t first_sector = region.end_sector;
+    const uint64_t window_sectors =
+        std::min(region.get_free_sector_count(),
+                 2 * lookahead_sectors + std::min(std::max(first_sector, min_sector_count), kMaxWindowSectors));
+    if (window_sectors == 0) break;
+    CO_ASSIGN_OR_RETURN(
+        const Buffer sectors,
+        co_await io.read(slice_extents(region.extents, first_sector, window_sectors), wire::TRAFFIC_CLIENT));
+    const CommitScan scan = scan_commits({region.nonce, first_sector}, sectors);
+    size_t bytes_since_yield = 0;
+    for (const Commit& commit : scan.commits) {
+      CO_RETURN_IF_ERROR(visit(commit));
+      bytes_since_yield += commit.payload.size();
+      if (bytes_since_yield < kBytesPerStep) continue;
+      bytes_since_yield = 0;
+      co_await yield_to_io();
+    }
+    if (scan.is_damaged) {
+      co_return make_error(ErrorCode::kCorrupt, "the region at sector {} is damaged after {} sectors",
+                           region.extents.front().first_sector, scan.end_sector);
+    }
+    is_finished = window_sectors == region.get_free_sector_count() ||
+                  scan.end_sector + lookahead_sectors <= first_sector + window_sectors;
+    region.end_sector = scan.end_sector;
+  }
+  if (region.end_sector < min_sector_count) {
+    co_return make_error(ErrorCode::kCorrupt, "a region ends after {} sectors, but {} were recorded", region.end_sector,
+                         min_sector_count);
+  }
+  co_return {};
+}
+
+Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,
+                             wire::TrafficClass traffic_class) {
+  const auto tag = static_cast<uint32_t>(io.get_runtime().generate_random());
+  Buffer sectors = encode_commit({region.nonce, region.end_sector}, tag, pieces);
+  const uint64_t sector_count = sectors.size() / kSectorBytes;
+  STREW_CHECK(sector_count <= region.get_free_sector_count());
+  CO_RETURN_IF_ERROR(co_await io.write(slice_extents(region.extents, region.end_sector, sector_count),
+                                       std::move(sectors), traffic_class));
+  region.end_sector += sector_count;
+  co_return {};
+}
+
+}  // namespace strew

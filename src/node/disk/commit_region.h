@@ -1,0 +1,29 @@
+// Reads and appends the commits of one region of a disk (node/commit_format.h).
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "node/disk/commit_format.h"
+#include "node/disk/disk_io.h"
+
+namespace strew {
+
+struct CommitRegion {
+  DiskExtents extents;
+  uint64_t nonce = 0;
+  uint64_t end_sector = 0;  // Of the durable commits.
+
+  uint64_t get_free_sector_count() const { return count_sectors(extents) - end_sector; }
+};
+
+// Passes each intact commit to visit and sets region.end_sector. Returns kCorrupt if the region is damaged or ends
+// before min_sector_count, and otherwise the first error of the device or of visit.
+Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sector_count, uint64_t max_commit_sectors,
+                              std::function<Result<>(const Commit&)> visit);
+
+// Advances region.end_sector when the commit is durable. Preconditions: it fits, and no other is being written.
+Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,
+                             wire::TrafficClass traffic_class);
+
+}  // namespace strew

@@ -1,0 +1,51 @@
+// Runs of sectors. In this directory a sector is kBlockBytes, the unit of allocation and of device I/O.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace strew {
+
+inline constexpr uint64_t kSectorBytes = kBlockBytes;
+
+struct DiskExtent {
+  uint64_t first_sector = 0;
+  uint64_t sector_count = 0;
+
+  uint64_t get_end_sector() const { return first_sector + sector_count; }
+
+  bool operator==(const DiskExtent&) const = default;
+};
+
+// The 8-byte form of an extent of at most UINT16_MAX sectors, as the catalog stores it. It sorts by first sector.
+inline uint64_t pack_extent(DiskExtent extent) { return extent.first_sector << 16 | extent.sector_count; }
+inline DiskExtent unpack_extent(uint64_t packed) { return {packed >> 16, packed & UINT16_MAX}; }
+
+// The sectors of one object, in the object's order.
+using DiskExtents = absl::InlinedVector<DiskExtent, 1>;
+
+inline uint64_t count_sectors(const DiskExtents& extents) {
+  uint64_t sector_count = 0;
+  for (const DiskExtent& extent : extents) sector_count += extent.sector_count;
+  return sector_count;
+}
+
+// Returns the object's sectors from first_sector on, at most max_sector_count of them.
+inline DiskExtents slice_extents(const DiskExtents& extents, uint64_t first_sector,
+                                 uint64_t max_sector_count = UINT64_MAX) {
+  DiskExtents result;
+  for (const DiskExtent& extent : extents) {
+    const uint64_t skipped_count = std::min(first_sector, extent.sector_count);
+    const uint64_t taken_count = std::min(max_sector_count, extent.sector_count - skipped_count);
+    if (taken_count > 0) result.push_back({extent.first_sector + skipped_count, taken_count});
+    first_sector -= skipped_count;
+    max_sector_count -= taken_count;
+  }
+  return result;
+}
+
+}  // namespace strew

@@ -1,0 +1,102 @@
+#include "node/disk/scheduler.h"
+
+#include <algorithm>
+
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+DiskScheduler::Admission::Admission(DiskScheduler& scheduler, size_t size_bytes)
+    : scheduler_(&scheduler), size_bytes_(size_bytes) {
+  ++scheduler_->admitted_requests_;
+  scheduler_->admitted_bytes_ += size_bytes_;
+}
+
+DiskScheduler::Admission::~Admission() {
+  if (scheduler_ == nullptr) return;
+  --scheduler_->admitted_requests_;
+  scheduler_->admitted_bytes_ -= size_bytes_;
+}
+
+DiskScheduler::DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings)
+    : runtime_(runtime), device_(device), settings_(settings), scheduler_(runtime, settings.window) {}
+
+Result<DiskScheduler::Admission> DiskScheduler::admit(size_t size_bytes, wire::TrafficClass traffic_class) {
+  const size_t divisor = traffic_class == wire::TRAFFIC_CLIENT ? 1 : 2;
+  if (admitted_requests_ >= settings_.max_admitted_requests / divisor ||
+      admitted_bytes_ >= settings_.max_admitted_bytes / divisor) {
+    runtime_.count_event("scheduler.request_refused");
+    return make_error(ErrorCode::kBusy, "the disk has {} requests with {} bytes in progress", admitted_requests_,
+                      admitted_bytes_);
+  }
+  return Admission(*this, size_bytes);
+}
+
+Task<Result<>> DiskScheduler::read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class) {
+  return transfer(Operation::kRead, offset, {std::move(destination)}, to_priority(traffic_class));
+}
+
+Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class) {
+  return transfer(Operation::kWrite, offset, std::move(data), to_priority(traffic_class));
+}
+
+Task<Result<>> DiskScheduler::transfer(Operation operation, uint64_t offset, BufferChain data, Priority priority) {
+  if (priority == Priority::kClient) return submit(operation, offset, std::move(data), {});
+  return transfer_in_pieces(operation, offset, std::move(data), priority);
+}
+
+Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data,
+                                                 Priority priority) {
+  const size_t size = get_total_size(data);
+  scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_ ? 0 : settings_.piece_bytes_without_journal);
+  const TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(priority, flow_, operation);
+  Result<> result;
+  TaskScope pieces(runtime_);
+  for (size_t begin = 0; begin < size;) {
+    TrafficScheduler::Permit permit = co_await scheduler_.acquire(scheduled, size - begin);
+    if (!result) break;
+    const size_t piece_size = permit.get_size();
+    pieces.spawn([&result, task = submit(operation, offset + begin, slice_chain(data, begin, piece_size),
+                                         std::move(permit))]() mutable -> Task<> {
+      if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
+    });
+    begin += piece_size;
+  }
+  co_await pieces.join();
+  co_return result;
+}
+
+// The permit of client I/O is empty.
+Task<Result<>> DiskScheduler::submit(Operation operation, uint64_t offset, BufferChain data,
+                                     TrafficScheduler::Permit permit) {
+  DeviceOperation record{.start_time = runtime_.now(), .size_bytes = get_total_size(data)};
+  operations_.push_back(record);
+  Result<> result = co_await (operation == Operation::kRead ? device_.read(offset, std::move(data.front()))
+                                                            : device_.write(offset, std::move(data)));
+  last_completion_time_ = runtime_.now();
+  const bool was_slow =
+      last_completion_time_ - record.start_time > settings_.slow_latency + get_transfer_allowance(record.size_bytes);
+  consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
+  if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", record.size_bytes);
+  if (permit.get_size() == 0) scheduler_.record_client_bytes(record.size_bytes);
+  permit.complete();
+  co_return result;
+}
+
+Duration DiskScheduler::get_transfer_allowance(size_t size_bytes) const {
+  return std::chrono::microseconds(size_bytes * 1'000'000 / settings_.min_bytes_per_second);
+}
+
+bool DiskScheduler::is_hung() const {
+  if (operations_.empty()) return false;
+  const DeviceOperation& oldest = operations_.front();
+  return runtime_.now() - std::max(oldest.start_time, last_completion_time_) >
+         settings_.hang_timeout + get_transfer_allowance(oldest.size_bytes);
+}
+
+bool DiskScheduler::is_slow() const {
+  return is_hung() || (consecutive_slow_count_ >= settings_.slow_operation_count &&
+                       runtime_.now() - last_completion_time_ < settings_.slow_expiry);
+}
+
+}  // namespace strew

@@ -1,0 +1,89 @@
+// The I/O scheduler of one disk. scheduling/traffic_scheduler.h has the policy, which links share.
+//
+// Client I/O goes straight to the device. Other I/O is cut into pieces, which may complete in any order. Offsets, sizes
+// and durability are as for Device.
+#pragma once
+
+#include "protocol/common.pb.h"
+#include "runtime/runtime.h"
+#include "scheduling/traffic_scheduler.h"
+
+namespace strew {
+
+struct DiskSchedulerSettings {
+  // A journal append can wait for two writes in turn, each behind the whole window. With one piece in flight, the
+  // disks of a journal lane would be the last to finish a rebuild.
+  WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB};
+  // Pieces are at least this large once the disk has had no journal append for journal_idle_time. On a slow disk that
+  // halves the operations of a Clay repair.
+  size_t piece_bytes_without_journal = 36 * kKiB;
+  Duration journal_idle_time = 1s;
+  // An operation is allowed these times, plus the time for its bytes at min_bytes_per_second.
+  Duration slow_latency = 500ms;
+  Duration hang_timeout = 2s;
+  uint64_t min_bytes_per_second = 100'000;
+  // The disk is slow after this many consecutive slow operations, until a fast one or until slow_expiry has passed.
+  uint32_t slow_operation_count = 3;
+  Duration slow_expiry = 30s;
+  // The limits of admit().
+  size_t max_admitted_requests = 2048;
+  size_t max_admitted_bytes = 64 * kMiB;
+};
+
+// It must outlive its operations and admissions, and the device must outlive it.
+class DiskScheduler {
+ public:
+  // Counts a request against the disk's limits while it exists.
+  class [[nodiscard]] Admission {
+   public:
+    Admission(DiskScheduler& scheduler, size_t size_bytes);
+    Admission(Admission&& other) noexcept
+        : scheduler_(std::exchange(other.scheduler_, nullptr)), size_bytes_(other.size_bytes_) {}
+    ~Admission();
+
+   private:
+    DiskScheduler* scheduler_;
+    size_t size_bytes_;
+  };
+
+  DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings = {});
+
+  Task<Result<>> read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class);
+  Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class);
+
+  // Bounds the memory that requests for a slow or hung disk can hold. A request handler calls it first and keeps the
+  // result until it ends. Returns kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
+  Result<Admission> admit(size_t size_bytes, wire::TrafficClass traffic_class);
+
+  void record_journal_append() { journal_idle_start_time_ = runtime_.now() + settings_.journal_idle_time; }
+
+  // True while an operation has been in the device for longer than hang_timeout with no completion of any other.
+  bool is_hung() const;
+  // Also true while the disk is hung.
+  bool is_slow() const;
+
+ private:
+  struct DeviceOperation : ListHook {
+    TimePoint start_time;
+    size_t size_bytes = 0;
+  };
+
+  Task<Result<>> transfer(Operation operation, uint64_t offset, BufferChain data, Priority priority);
+  Task<Result<>> transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data, Priority priority);
+  Task<Result<>> submit(Operation operation, uint64_t offset, BufferChain data, TrafficScheduler::Permit permit);
+  Duration get_transfer_allowance(size_t size_bytes) const;
+
+  Runtime& runtime_;
+  Device& device_;
+  DiskSchedulerSettings settings_;
+  TrafficScheduler::Flow flow_;
+  TrafficScheduler scheduler_;
+  IntrusiveList<DeviceOperation> operations_;  // The oldest first.
+  TimePoint last_completion_time_{};
+  TimePoint journal_idle_start_time_ = TimePoint::min();
+  uint32_t consecutive_slow_count_ = 0;
+  size_t admitted_requests_ = 0;
+  size_t admitted_bytes_ = 0;
+};
+
+}  // namespace strew

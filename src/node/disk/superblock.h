@@ -1,0 +1,61 @@
+// The superblock and the division of a device into areas (docs/formats/disk.md).
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "node/disk/extent.h"
+#include "placement/ids.h"
+
+namespace strew {
+
+inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr std::array<uint64_t, 2> kSuperblockSectors = {0, 4};
+inline constexpr uint64_t kMinDiskBytes = 8 * kMiB;
+inline constexpr uint64_t kMaxDiskBytes = 1024 * kTiB;
+
+struct DiskAreas {
+  std::array<DiskExtent, 2> logs;
+  std::array<DiskExtent, 2> checkpoints;
+  DiskExtent data;
+};
+DiskAreas compute_disk_areas(uint64_t sector_count);
+
+// The members are in their on-disk order and sizes.
+struct Superblock {
+  struct Region {
+    uint64_t nonce = 0;
+    uint64_t sector_count = 0;  // At least this many are durable.
+
+    bool operator==(const Region&) const = default;
+  };
+
+  std::array<char, 8> magic = {'S', 'T', 'R', 'E', 'W', 'D', 'S', 'K'};
+  uint32_t format_version = kDiskFormatVersion;
+  uint32_t cluster_id_size = 0;  // 0 until the disk has joined a cluster.
+  std::array<uint8_t, 64> cluster_id{};
+  std::array<uint8_t, 16> uuid{};
+  uint64_t update_count = 0;  // Orders the two copies.
+  uint64_t sector_count = 0;
+  DiskId disk_id{};
+  uint32_t incarnation = 0;
+  uint64_t generation = 0;
+  uint64_t control_version = 0;
+  // The catalog is the checkpoint in this slot, then the log in this slot, then the other log if it is in use.
+  uint32_t checkpoint_slot = 0;
+  uint32_t is_other_log_in_use = 0;
+  Region checkpoint;
+  std::array<Region, 2> logs;
+
+  std::string_view get_cluster_id() const { return to_string_view(Bytes(cluster_id).first(cluster_id_size)); }
+
+  bool operator==(const Superblock&) const = default;
+};
+
+// Returns one aligned sector.
+Buffer encode_superblock(const Superblock& superblock);
+// Returns kNotFound without the magic number, kInvalidArgument for another format version, and otherwise kCorrupt.
+Result<Superblock> decode_superblock(Bytes sector);
+
+}  // namespace strew

@@ -1,0 +1,92 @@
+#include "node/disk/superblock_store.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace strew {
+namespace {
+
+// Partition tables, file systems, LVM, LUKS and MD all leave a signature this close to one end of a device.
+constexpr uint64_t kSignatureSectors = 128 * kKiB / kSectorBytes;
+
+}  // namespace
+
+Task<Result<>> SuperblockStore::open(bool force_format) {
+  std::optional<Superblock> newest;
+  size_t current_copy_count = 0;
+  for (size_t index = 0; index < kSuperblockSectors.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(const Buffer sector, co_await read_copy(index));
+    const Result<Superblock> copy = decode_superblock(sector);
+    if (has_error(copy, ErrorCode::kInvalidArgument)) co_return std::unexpected(copy.error());
+    if (!copy) continue;
+    current_copy_count = newest == *copy ? current_copy_count + 1 : 1;
+    if (!newest || copy->update_count > newest->update_count) newest = *copy;
+  }
+  if (!newest) co_return co_await format(force_format);
+
+  superblock_ = *newest;
+  if (superblock_.sector_count > io_.get_sector_count()) {
+    co_return make_error(ErrorCode::kIo, "the device has {} bytes, but was formatted with {}",
+                         io_.get_sector_count() * kSectorBytes, superblock_.sector_count * kSectorBytes);
+  }
+  if (current_copy_count == kSuperblockSectors.size()) co_return {};
+  io_.get_runtime().count_event("disk.superblock_repaired");
+  co_return co_await write_copies(superblock_);
+}
+
+Task<Result<>> SuperblockStore::format(bool force_format) {
+  const uint64_t sector_count = io_.get_sector_count();
+  if (sector_count < kMinDiskBytes / kSectorBytes || sector_count > kMaxDiskBytes / kSectorBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the device has {} bytes, which is not between {} and {}",
+                         sector_count * kSectorBytes, kMinDiskBytes, kMaxDiskBytes);
+  }
+  if (!force_format) {
+    const DiskExtents ends = {{0, kSignatureSectors}, {sector_count - kSignatureSectors, kSignatureSectors}};
+    CO_ASSIGN_OR_RETURN(const Buffer content, co_await io_.read(ends, wire::TRAFFIC_CLIENT));
+    if (std::ranges::any_of(content, [](uint8_t byte) { return byte != 0; })) {
+      co_return make_error(ErrorCode::kConflict,
+                           "the device holds foreign data or a corrupt superblock; --force formats it");
+    }
+  }
+  Superblock superblock{.sector_count = sector_count};
+  io_.get_runtime().fill_secure_random(superblock.uuid);
+  superblock.logs[0].nonce = io_.generate_nonce();
+  io_.get_runtime().count_event("disk.formatted");
+  co_return co_await write_copies(superblock);
+}
+
+Task<Result<>> SuperblockStore::update(std::function<void(Superblock&)> modify) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  Superblock superblock = superblock_;
+  modify(superblock);
+  ++superblock.update_count;
+  co_return co_await write_copies(superblock);
+}
+
+Task<Result<>> SuperblockStore::verify() {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  for (size_t attempt = 0; attempt < kSuperblockSectors.size(); ++attempt) {
+    next_copy_index_ ^= 1;
+    CO_ASSIGN_OR_RETURN(const Buffer sector, co_await read_copy(next_copy_index_));
+    if (decode_superblock(sector) != superblock_) continue;
+    if (attempt == 0) co_return {};
+    io_.get_runtime().count_event("disk.superblock_repaired");
+    co_return co_await write_copies(superblock_);
+  }
+  co_return make_error(ErrorCode::kCorrupt, "both superblock copies were overwritten while the disk was open");
+}
+
+Task<Result<Buffer>> SuperblockStore::read_copy(size_t copy_index) {
+  return io_.read({{kSuperblockSectors[copy_index], 1}}, wire::TRAFFIC_CLIENT);
+}
+
+Task<Result<>> SuperblockStore::write_copies(Superblock superblock) {
+  const Buffer sector = encode_superblock(superblock);
+  for (const uint64_t first_sector : kSuperblockSectors) {
+    CO_RETURN_IF_ERROR(co_await io_.write({{first_sector, 1}}, sector, wire::TRAFFIC_CLIENT));
+  }
+  superblock_ = superblock;
+  co_return {};
+}
+
+}  // namespace strew

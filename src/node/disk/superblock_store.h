@@ -1,0 +1,37 @@
+// Keeps the two copies of a disk's superblock.
+//
+// Invariant: get() returns a value that both copies have held, so the loss of one copy never undoes an update that was
+// acted on.
+#pragma once
+
+#include <functional>
+
+#include "node/disk/disk_io.h"
+#include "node/disk/superblock.h"
+
+namespace strew {
+
+class SuperblockStore {
+ public:
+  explicit SuperblockStore(DiskIo& io) : io_(io) {}
+
+  // Formats the device if it is blank, or if force_format is set and it has no valid superblock.
+  Task<Result<>> open(bool force_format);
+  Task<Result<>> update(std::function<void(Superblock&)> modify);
+  // Reads one copy, alternately. Repairs it if the other is intact, and otherwise returns kCorrupt.
+  Task<Result<>> verify();
+
+  const Superblock& get() const { return superblock_; }
+
+ private:
+  Task<Result<>> format(bool force_format);
+  Task<Result<Buffer>> read_copy(size_t copy_index);
+  Task<Result<>> write_copies(Superblock superblock);
+
+  DiskIo& io_;
+  Superblock superblock_;
+  size_t next_copy_index_ = 0;
+  Semaphore mutex_{1};
+};
+
+}  // namespace strew

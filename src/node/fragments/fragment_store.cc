@@ -1,0 +1,340 @@
+#include "node/fragments/fragment_store.h"
+
+#include <algorithm>
+
+#include "chunk/codec/chunk_codec.h"
+#include "protocol/conversions.h"
+#include "protocol/space_reserve.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kFragmentsPerStep = 8192;  // Between two yields.
+constexpr Duration kCollectionPollInterval = 10ms;
+
+bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
+  return traffic_class == wire::TRAFFIC_REPAIR_3_LOST || traffic_class == wire::TRAFFIC_REPAIR_2_LOST ||
+         traffic_class == wire::TRAFFIC_REPAIR_1_LOST || traffic_class == wire::TRAFFIC_REBALANCE;
+}
+
+uint32_t saturate_version(uint64_t version) { return std::min<uint64_t>(version, UINT32_MAX); }
+
+Result<FragmentKey> parse_key(const wire::ChunkId& id, uint32_t fragment_index) {
+  if (fragment_index >= kFragmentCount) {
+    return make_error(ErrorCode::kInvalidArgument, "fragment_index {} is not below {}", fragment_index, kFragmentCount);
+  }
+  return FragmentKey{from_wire(id), static_cast<uint8_t>(fragment_index)};
+}
+
+Result<BlockRuns> parse_runs(const wire::ReadFragmentRequest& request, const Chunk& chunk) {
+  BlockRuns runs;
+  uint64_t block_count = 0;
+  for (int index = 0; index + 1 < request.block_runs_size(); index += 2) {
+    const BlockRun& run = runs.emplace_back(BlockRun{request.block_runs(index), request.block_runs(index + 1)});
+    block_count += run.block_count;
+    if (run.block_count == 0 || uint64_t{run.first_block} + run.block_count > chunk.get_fragment_blocks()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the run of {} blocks from {} is not within a fragment of {} blocks", run.block_count,
+                        run.first_block, chunk.get_fragment_blocks());
+    }
+  }
+  if (request.block_runs_size() % 2 != 0 || block_count > kMaxFragmentBlocks) {
+    return make_error(ErrorCode::kInvalidArgument, "block_runs has {} numbers for {} blocks", request.block_runs_size(),
+                      block_count);
+  }
+  return runs;
+}
+
+// A fragment written with a later version belongs to a move back to this disk, which the range does not show yet.
+bool may_drop(const FragmentEntry& entry, const Range& range, DiskId disk) {
+  const FormerHome home{entry.get_key().fragment_index, disk};
+  return range.layout[entry.fragment_index] != disk && !std::ranges::count(range.former_homes, home) &&
+         entry.range_version <= range.version && entry.range_version != UINT32_MAX;
+}
+
+// Copies only the last, partial sector if stored is aligned, as large received payloads are.
+BufferChain pad_to_sectors(const Buffer& stored) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(stored.data()) % kSectorBytes == 0;
+  const size_t shared_bytes = is_aligned ? stored.size() / kSectorBytes * kSectorBytes : 0;
+  BufferChain sectors;
+  if (shared_bytes > 0) sectors.push_back(stored.slice(0, shared_bytes));
+  if (shared_bytes == stored.size()) return sectors;
+  const Bytes rest = stored.span().subspan(shared_bytes);
+  const Buffer& copy = sectors.emplace_back(Buffer::allocate_aligned(round_up(rest.size(), kSectorBytes)));
+  std::fill(std::ranges::copy(rest, copy.begin()).out, copy.end(), uint8_t{0});
+  return sectors;
+}
+
+}  // namespace
+
+void FragmentStore::visit_interval(RingPosition first, RingPosition last, auto visit) const {
+  get_index().visit_from({.chunk_id = {.position = first}}, [&](const FragmentEntry& entry) {
+    if (entry.chunk_id.position <= last) visit(entry);
+    return entry.chunk_id.position <= last;
+  });
+}
+
+Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::WriteFragmentRequest& request,
+                                                               Buffer stored) {
+  CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk().id(), request.fragment_index()));
+  CO_RETURN_IF_ERROR(verify_stored_fragment(chunk, key.fragment_index, stored));
+  if (auto refusal = find_refusal(request)) co_return std::move(*refusal);
+
+  const bool is_repair = is_repair_or_rebalance(request.traffic_class());
+  FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
+  if (is_repair || !get_index().find(key)) {
+    CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
+    CO_RETURN_IF_ERROR(co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class()));
+    if (auto refusal = find_refusal(request)) {
+      io_.get_runtime().count_event("fragments.refused_after_write");
+      catalog_.get_allocator().release(record.extents);
+      co_return std::move(*refusal);
+    }
+    if (is_repair) repair_written_bytes_ += stored.size();
+  }
+  if (const std::optional<FragmentRecord> existing = get_index().find(key)) {
+    io_.get_runtime().count_event("fragments.written_again");
+    const uint32_t range_version = std::max(record.range_version, existing->range_version);
+    if (record.extents.empty()) record = *existing;
+    record.range_version = range_version;
+  }
+  CO_RETURN_IF_ERROR(co_await catalog_.sync(catalog_.append(record)));
+  wire::WriteFragmentResponse response;
+  response.set_used_bytes(get_used_bytes());
+  co_return response;
+}
+
+std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
+    const wire::WriteFragmentRequest& request) {
+  const ChunkId id = from_wire(request.chunk().id());
+  if (const Range* newer = get_fences().find_newer(id.position, id.position, request.range_version())) {
+    io_.get_runtime().count_event("fragments.write_fenced");
+    wire::WriteFragmentResponse response;
+    *response.mutable_newer_range() = to_wire(*newer);
+    response.set_used_bytes(get_used_bytes());
+    return response;
+  }
+  if (vacated_.find_newer(id.position, id.position, request.range_version()) != nullptr) {
+    io_.get_runtime().count_event("fragments.write_to_vacated_range");
+    return make_error(ErrorCode::kFenced, "the disk has left the range since version {}", request.range_version());
+  }
+  tombstones_.expire(io_.get_runtime().now());
+  if (!tombstones_.get_ids().contains(id)) return std::nullopt;
+  io_.get_runtime().count_event("fragments.write_of_deleted_chunk");
+  return make_error(ErrorCode::kConflict, "chunk {}/{}/{} was deleted", id.volume, id.epoch, id.sequence);
+}
+
+// Repair is faster than GC, and its reserve is smaller than that of clients, so it would stop their writes until GC had
+// caught up. Only the first write of the queue can time out, so the minimum rate does not depend on the queue's length.
+// A wait without any delete shows that there is no garbage, and repair then uses its reserve at full speed.
+Task<> FragmentStore::wait_for_collection() {
+  const uint64_t capacity_bytes = catalog_.get_capacity_bytes();
+  const uint64_t min_free_bytes =
+      get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) + get_write_headroom_bytes(capacity_bytes);
+  const auto should_wait = [&] { return catalog_.get_free_bytes() < min_free_bytes && expects_deletes_; };
+  if (!should_wait()) co_return;
+  Runtime& runtime = io_.get_runtime();
+  runtime.count_event("fragments.repair_waited_for_gc");
+  const Semaphore::Permit permit = co_await collection_wait_lock_.acquire();
+  const TimePoint start_time = runtime.now();
+  while (should_wait()) {
+    const TimePoint now = runtime.now();
+    const bool is_gc_active = last_delete_time_ > now - settings_.collection_idle_timeout;
+    if (is_gc_active && now >= start_time + settings_.max_collection_wait) break;
+    if (now >= start_time + settings_.collection_idle_timeout) expects_deletes_ = false;
+    co_await sleep_for(kCollectionPollInterval);
+  }
+}
+
+Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
+  const uint64_t sector_count = count_fragment_sectors(chunk);
+  const uint64_t reserved_bytes = get_reserved_bytes(catalog_.get_capacity_bytes(), traffic_class);
+  if (catalog_.get_free_bytes() < sector_count * kSectorBytes + reserved_bytes) {
+    io_.get_runtime().count_event("fragments.no_space");
+    return make_error(ErrorCode::kNoSpace, "the disk has {} free bytes, of which {} are reserved",
+                      catalog_.get_free_bytes(), reserved_bytes);
+  }
+  if (!catalog_.has_capacity_for_fragment()) {
+    io_.get_runtime().count_event("fragments.catalog_full");
+    return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fragments",
+                      get_index().get_fragment_count());
+  }
+  DiskExtents extents = *catalog_.get_allocator().allocate(sector_count);
+  if (extents.size() > 1) io_.get_runtime().count_event("fragments.split");
+  return extents;
+}
+
+Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request) {
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk(), request.fragment_index()));
+  std::optional<FragmentRecord> record = get_index().find(key);
+  while (record) {
+    CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
+    BufferChain stored;
+    if (runs.size() == 1) {
+      CO_ASSIGN_OR_RETURN(stored.emplace_back(), co_await read_run(record->extents, runs[0], request.traffic_class()));
+    } else {
+      std::vector<Task<Result<Buffer>>> reads;
+      for (const BlockRun& run : runs) reads.push_back(read_run(record->extents, run, request.traffic_class()));
+      for (Result<Buffer>& piece : co_await await_all(std::move(reads))) {
+        CO_ASSIGN_OR_RETURN(stored.emplace_back(), std::move(piece));
+      }
+    }
+    // The sectors may have been reused if the fragment was deleted or replaced meanwhile.
+    const DiskExtents read_extents = std::move(record->extents);
+    record = get_index().find(key);
+    if (record && record->extents == read_extents) co_return stored;
+    io_.get_runtime().count_event("fragments.changed_during_read");
+  }
+  co_return make_error(ErrorCode::kNotFound, "the disk does not hold fragment {} of chunk {}/{}/{}", key.fragment_index,
+                       key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
+}
+
+Task<Result<Buffer>> FragmentStore::read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class) {
+  const uint64_t offset = run.first_block * kStoredBlockBytes;
+  const uint64_t size = run.block_count * kStoredBlockBytes;
+  const uint64_t sector_count = divide_rounding_up(offset % kSectorBytes + size, kSectorBytes);
+  CO_ASSIGN_OR_RETURN(const Buffer sectors,
+                      co_await io_.read(slice_extents(extents, offset / kSectorBytes, sector_count), traffic_class));
+  if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += size;
+  co_return sectors.slice(offset % kSectorBytes, size);
+}
+
+void FragmentStore::delete_chunk(const ChunkId& id) {
+  tombstones_.insert(id, io_.get_runtime().now());
+  absl::InlinedVector<FragmentKey, 1> keys;
+  get_index().visit_from({id}, [&](const FragmentEntry& entry) {
+    if (entry.chunk_id == id) keys.push_back(entry.get_key());
+    return entry.chunk_id == id;
+  });
+  for (const FragmentKey& key : keys) catalog_.append(key);
+  if (keys.empty()) return;
+  last_delete_time_ = io_.get_runtime().now();
+  expects_deletes_ = true;
+}
+
+Result<> FragmentStore::raise_fence(const Range& range) {
+  if (get_fences().covers(range)) return {};
+  if (range.former_homes.size() > kMaxFormerHomes) {
+    return make_error(ErrorCode::kInvalidArgument, "the range has {} former homes, more than {}",
+                      range.former_homes.size(), kMaxFormerHomes);
+  }
+  if (!catalog_.has_capacity_for_fence() && !get_fences().covers({range.first, range.last})) {
+    io_.get_runtime().count_event("fragments.catalog_full");
+    return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fences",
+                      get_fences().get_pieces().size());
+  }
+  catalog_.append(FenceRecord{range.first, range.last, range});
+  return {};
+}
+
+Task<Result<wire::FenceRangeResponse>> FragmentStore::fence_range(const wire::FenceRangeRequest& request) {
+  CO_ASSIGN_OR_RETURN(const Range range, from_wire(request.range()));
+  wire::FenceRangeResponse response;
+  if (const Range* newer = get_fences().find_newer(range.first, range.last, range.version)) {
+    io_.get_runtime().count_event("fragments.fence_superseded");
+    *response.mutable_newer_range() = to_wire(*newer);
+    co_return response;
+  }
+  if (!request.list_only()) CO_RETURN_IF_ERROR(raise_fence(range));
+  list_range(range, request.has_list_after() ? std::optional(from_wire(request.list_after())) : std::nullopt, response);
+  CO_RETURN_IF_ERROR(co_await catalog_.sync());
+  co_return response;
+}
+
+void FragmentStore::list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response) {
+  const ChunkId first_id = std::max(ChunkId{.position = range.first}, after.value_or(ChunkId{}));
+  std::optional<ChunkId> last_id;
+  get_index().visit_from({first_id}, [&](const FragmentEntry& entry) {
+    if (entry.chunk_id.position > range.last) return false;
+    if (entry.chunk_id == after) return true;
+    if (entry.chunk_id != last_id) {
+      response.set_has_more(response.entries_size() == settings_.max_listing_count);
+      if (response.has_more()) return false;
+      *response.add_entries()->mutable_chunk() = to_wire(entry.get_chunk());
+      last_id = entry.chunk_id;
+    }
+    wire::FenceRangeResponse::Entry& listed = *response.mutable_entries()->rbegin();
+    listed.set_fragment_mask(listed.fragment_mask() | 1U << entry.fragment_index);
+    return true;
+  });
+
+  tombstones_.expire(io_.get_runtime().now());
+  const absl::btree_set<ChunkId>& deleted = tombstones_.get_ids();
+  for (auto id = deleted.lower_bound(first_id); id != deleted.end() && id->position <= range.last; ++id) {
+    if (response.has_more() && *id > *last_id) break;
+    *response.add_deleted_chunks() = to_wire(*id);
+  }
+}
+
+Task<Result<>> FragmentStore::drop_fragments(const wire::DropFragmentsRequest& request) {
+  Result<> result;
+  for (const wire::Range& message : request.ranges()) {
+    CO_ASSIGN_OR_RETURN(const Range range, from_wire(message));
+    if (get_fences().find_newer(range.first, range.last, range.version) != nullptr) {
+      io_.get_runtime().count_event("fragments.drop_superseded");
+      result = make_error(ErrorCode::kConflict, "the disk has seen a range version above {}", range.version);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(raise_fence(range));
+    std::vector<FragmentKey> keys;
+    visit_interval(range.first, range.last, [&](const FragmentEntry& entry) {
+      if (may_drop(entry, range, DiskId{request.disk()})) keys.push_back(entry.get_key());
+    });
+    for (const FragmentKey& key : keys) catalog_.append(key);
+    io_.get_runtime().count_event("fragments.dropped", keys.size());
+    if (!keys.empty()) co_await yield_to_io();
+  }
+  CO_RETURN_IF_ERROR(co_await catalog_.sync());
+  co_return result;
+}
+
+Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wire::MeasureRangesRequest& request) {
+  if (request.intervals_size() % 2 != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "intervals has the odd size {}", request.intervals_size());
+  }
+  wire::MeasureRangesResponse response;
+  size_t visited_count = 0;
+  for (int index = 0; index < request.intervals_size() / 2; ++index) {
+    const RingPosition first = request.intervals(2 * index);
+    const RingPosition last = request.intervals(2 * index + 1);
+    if (request.vacated_version() != 0 && first <= last) {
+      vacated_.raise({first, last, {.version = request.vacated_version() + 1}});
+    }
+    wire::MeasureRangesResponse::Usage usage;
+    visit_interval(first, last, [&](const FragmentEntry& entry) {
+      const Chunk chunk = entry.get_chunk();
+      const size_t stored_bytes = get_stored_fragment_bytes(chunk);
+      const size_t read_bytes = get_codec(chunk.code).count_repair_blocks(chunk) * kStoredBlockBytes / kFragmentCount;
+      usage.set_repair_read_bytes(usage.repair_read_bytes() + read_bytes);
+      usage.set_stored_bytes(usage.stored_bytes() + stored_bytes);
+      ++visited_count;
+      if (!request.include_chunks()) return;
+      usage.add_chunk_positions(entry.chunk_id.position);
+      usage.add_chunk_stored_bytes(stored_bytes);
+    });
+    usage.set_interval_index(index);
+    if (usage.stored_bytes() > 0) *response.add_usages() = std::move(usage);
+    if (visited_count < kFragmentsPerStep) continue;
+    visited_count = 0;
+    co_await yield_to_io();
+  }
+  co_return response;
+}
+
+Task<> FragmentStore::sweep(std::function<bool(const ChunkId&)> is_garbage) {
+  for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
+    std::vector<ChunkId> garbage;
+    size_t visited_count = 0;
+    cursor = get_index().visit_from(*cursor, [&](const FragmentEntry& entry) {
+      if (++visited_count > kFragmentsPerStep) return false;
+      if (is_garbage(entry.chunk_id)) garbage.push_back(entry.chunk_id);
+      return true;
+    });
+    for (const ChunkId& id : garbage) delete_chunk(id);
+    io_.get_runtime().count_event("fragments.swept", garbage.size());
+    if (cursor) co_await yield_to_io();
+  }
+}
+
+}  // namespace strew

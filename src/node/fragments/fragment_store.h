@@ -1,0 +1,68 @@
+// The fragments of one disk. node.proto states the contract of each operation.
+//
+// Invariants:
+// - A fragment's data is durable before its catalog record is appended, and goes to sectors that nothing refers to.
+// - Fences and tombstones are checked again at the instant when the record is appended. So a fence need not wait for
+//   the writes in progress: each is either in its listing or refused.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "node/catalog/catalog.h"
+#include "node/fragments/tombstone_set.h"
+#include "protocol/methods.h"
+
+namespace strew {
+
+class FragmentStore {
+ public:
+  FragmentStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
+      : io_(io),
+        catalog_(catalog),
+        settings_(settings),
+        tombstones_(settings.tombstone_lifetime, settings.max_tombstone_count) {}
+
+  // Leaves the response's machine unset. Cancelling it leaks the fragment's sectors until the next start.
+  Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
+  // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
+  Task<> wait_for_collection();
+  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request);
+  void delete_chunk(const ChunkId& id);
+  Task<Result<wire::FenceRangeResponse>> fence_range(const wire::FenceRangeRequest& request);
+  Task<Result<>> drop_fragments(const wire::DropFragmentsRequest& request);
+  Task<Result<wire::MeasureRangesResponse>> measure_ranges(const wire::MeasureRangesRequest& request);
+  // Scans all fragments, yielding between steps, and deletes the chunks that is_garbage selects. It does
+  // not wait for the device.
+  Task<> sweep(std::function<bool(const ChunkId&)> is_garbage);
+
+  uint64_t get_used_bytes() const {
+    return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();
+  }
+  uint64_t get_repair_read_bytes() const { return repair_read_bytes_; }
+  uint64_t get_repair_written_bytes() const { return repair_written_bytes_; }
+
+ private:
+  // Returns the reply to a write that a fence or a tombstone refuses.
+  std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
+  Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
+  Task<Result<Buffer>> read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class);
+  Result<> raise_fence(const Range& range);
+  void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
+  void visit_interval(RingPosition first, RingPosition last, auto visit) const;
+  const FragmentIndex& get_index() const { return catalog_.get_state().fragments; }
+  const FenceMap& get_fences() const { return catalog_.get_state().fences; }
+
+  DiskIo& io_;
+  Catalog& catalog_;
+  const DiskSettings& settings_;
+  TombstoneSet tombstones_;
+  FenceMap vacated_;  // In memory only: durable fences for the whole ring would not fit the catalog of a small disk.
+  Semaphore collection_wait_lock_{1};
+  TimePoint last_delete_time_ = TimePoint::min();
+  bool expects_deletes_ = true;  // False from a wait_for_collection that saw no delete until the next delete.
+  uint64_t repair_read_bytes_ = 0;
+  uint64_t repair_written_bytes_ = 0;
+};
+
+}  // namespace strew

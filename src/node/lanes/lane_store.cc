@@ -1,0 +1,274 @@
+#include "node/lanes/lane_store.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+// Marks every lane as damaged until the controller tells which lanes can have existed.
+constexpr LaneId kAllLanes{UINT64_MAX};
+constexpr size_t kMaxLaneCount = 2 * kMaxLiveLanes;
+constexpr uint64_t kMaxPageBytes = 2 * kMiB;
+constexpr Duration kReclaimDelay = 100ms;
+
+std::unexpected<Error> make_retired_error(LaneId id) {
+  return make_error(ErrorCode::kFenced, "lane {} is retired", id);
+}
+
+}  // namespace
+
+LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
+    : io_(io),
+      catalog_(catalog),
+      settings_(settings),
+      log_(io, catalog, settings, std::bind_front(&LaneStore::index_slice, this), [this] { has_garbage_.set(); }),
+      scope_(io.get_runtime()) {}
+
+Task<Result<>> LaneStore::open() {
+  floor_ = catalog_.get_state().lane_floor;
+  for (const auto& [id, record] : catalog_.get_state().lanes) lanes_[id].record = record;
+  CO_RETURN_IF_ERROR(co_await log_.open([this] { record_damaged_segment(); }));
+  has_garbage_.set();
+  scope_.spawn(reclaim_space());
+  co_return {};
+}
+
+void LaneStore::record_damaged_segment() {
+  io_.get_runtime().count_event("lanes.damaged_segment");
+  io_.get_runtime().get_logger().warn("lane_segment_damaged");
+  catalog_.append(LaneDamageRecord{kAllLanes});
+}
+
+void LaneStore::raise_floor(const LaneFloor& floor) {
+  floor_.merge(floor);
+  if (catalog_.get_state().lane_damage.end_lane == kAllLanes) {
+    catalog_.append(LaneDamageRecord{floor.next_lane});
+  }
+  // Each new lane in the cluster raises the floor. It needs a write only where it replaces the state of a lane.
+  const size_t retired_count = std::erase_if(lanes_, [this](auto& entry) {
+    if (!floor_.is_retired(entry.first)) return false;
+    for (const auto& [sequence, location] : entry.second.slices) release_slice(location);
+    return true;
+  });
+  if (retired_count == 0) return;
+  io_.get_runtime().count_event("lanes.retired", retired_count);
+  catalog_.append(floor_);
+}
+
+LaneStore::Lane* LaneStore::find_lane(LaneId id) {
+  const auto found = lanes_.find(id);
+  return found == lanes_.end() ? nullptr : &found->second;
+}
+
+// Returns null for a retired lane.
+LaneStore::Lane* LaneStore::find_or_create_lane(LaneId id) {
+  if (Lane* lane = find_lane(id)) return lane;
+  return floor_.is_retired(id) ? nullptr : &(lanes_[id] = {.record = {.lane = id}});
+}
+
+Result<LaneStore::Lane*> LaneStore::admit_to_lane(const wire::LaneTarget& target, uint64_t truncation,
+                                                  bool ignores_fence) {
+  const LaneId id{target.lane()};
+  if (lanes_.size() >= kMaxLaneCount && !lanes_.contains(id)) {
+    return make_error(ErrorCode::kBusy, "the disk has {} lanes, which is the limit", lanes_.size());
+  }
+  Lane* lane = find_or_create_lane(id);
+  if (lane == nullptr || (lane->record.is_fenced && !ignores_fence)) {
+    io_.get_runtime().count_event("lanes.request_fenced");
+    return lane == nullptr ? make_retired_error(id) : make_error(ErrorCode::kFenced, "lane {} is fenced", id);
+  }
+  if (truncation > lane->record.truncation) {
+    lane->record.truncation = truncation;
+    release_slices_below(*lane, truncation);
+  }
+  return lane;
+}
+
+Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer slice) {
+  if (slice.empty() || slice.size() > kMaxSliceBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the slice has {} bytes, which is not between 1 and {}",
+                         slice.size(), kMaxSliceBytes);
+  }
+  const SliceKey key{LaneId{request.target().lane()}, request.sequence()};
+  CO_ASSIGN_OR_RETURN(const Lane* lane, admit_to_lane(request.target(), request.truncation(), request.is_spare()));
+  if (key.sequence >= lane->record.truncation && !lane->slices.contains(key.sequence)) {
+    log_.enqueue(key, std::move(slice));
+    CO_RETURN_IF_ERROR(co_await log_.flush());
+    lane = find_lane(key.lane);
+    if (lane == nullptr) co_return make_retired_error(key.lane);
+  }
+  if (key.sequence < lane->record.truncation) {
+    io_.get_runtime().count_event("lanes.append_below_truncation");
+    record_lane(*lane);
+    co_return co_await catalog_.sync();
+  }
+  if (!lane->slices.contains(key.sequence)) {
+    co_return make_error(ErrorCode::kNoSpace, "the disk has no free space for a slice");
+  }
+  co_return {};
+}
+
+Result<> LaneStore::renew_lease(const wire::RenewLeaseRequest& request) {
+  ASSIGN_OR_RETURN(Lane * lane, admit_to_lane(request.target(), request.truncation()));
+  if (io_.get_scheduler().is_hung()) return make_error(ErrorCode::kBusy, "the device is hung");
+  lane->journal = JournalId{request.target().journal()};
+  lane->renewal_time = io_.get_runtime().now();
+  return {};
+}
+
+Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::RecoverLaneRequest& request) {
+  const LaneId id{request.target().lane()};
+  if (Lane* lane = find_or_create_lane(id)) {
+    lane->record.is_fenced = true;
+    record_lane(*lane);
+  } else if (!catalog_.get_state().lane_floor.is_retired(id)) {
+    catalog_.append(floor_);  // It serves as the fence.
+  }
+  CO_RETURN_IF_ERROR(co_await log_.flush());
+
+  const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+  Message<wire::RecoverLaneResponse> response;
+  std::vector<std::pair<SliceKey, SliceLocation>> page;
+  if (const Lane* lane = find_lane(id)) {
+    response.body.set_truncation(lane->record.truncation);
+    uint64_t page_bytes = 0;
+    auto slice = lane->slices.lower_bound(request.first_sequence());
+    for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < settings_.max_listing_count;
+         ++slice) {
+      page.emplace_back(SliceKey{id, slice->first}, slice->second);
+      page_bytes += slice->second.size_bytes;
+    }
+    response.body.set_has_more(slice != lane->slices.end());
+  }
+  CO_ASSIGN_OR_RETURN(const auto slices, co_await read_slices(std::move(page), wire::TRAFFIC_CLIENT));
+  for (const auto& [key, content] : slices) {
+    response.body.add_sequences(key.sequence);
+    response.body.add_slice_sizes(content.size());
+    response.payload.push_back(content);
+  }
+  const Lane* lane = find_lane(id);
+  response.body.set_is_complete(lane != nullptr && !lane->record.is_incomplete &&
+                                id >= catalog_.get_state().lane_damage.end_lane);
+  CO_RETURN_IF_ERROR(co_await catalog_.sync());
+  co_return response;
+}
+
+// Returns the intact slices. A corrupt one leaves the index and makes its lane incomplete.
+Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> LaneStore::read_slices(
+    std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class) {
+  std::vector<SliceLocation> locations;
+  locations.reserve(slices.size());
+  for (const auto& [key, location] : slices) locations.push_back(location);
+  CO_ASSIGN_OR_RETURN(std::vector<Result<Buffer>> contents, co_await log_.read(std::move(locations), traffic_class));
+  std::vector<std::pair<SliceKey, Buffer>> intact_slices;
+  for (size_t index = 0; index < slices.size(); ++index) {
+    const SliceKey key = slices[index].first;
+    if (contents[index]) {
+      intact_slices.emplace_back(key, std::move(*contents[index]));
+    } else if (Lane* lane = find_lane(key.lane); lane != nullptr && lane->slices.contains(key.sequence)) {
+      io_.get_runtime().count_event("lanes.corrupt_slice");
+      release_slice(lane->slices.extract(key.sequence).mapped());
+      lane->record.is_incomplete = true;
+      record_lane(*lane);
+    }
+  }
+  co_return intact_slices;
+}
+
+std::vector<JournalId> LaneStore::list_journals_renewed_since(TimePoint time) const {
+  std::vector<JournalId> journals;
+  for (const auto& [id, lane] : lanes_) {
+    if (lane.renewal_time >= time) journals.push_back(lane.journal);
+  }
+  return journals;
+}
+
+void LaneStore::index_slice(SliceKey key, SliceLocation location) {
+  Lane* lane = find_or_create_lane(key.lane);
+  if (lane == nullptr || key.sequence < lane->record.truncation) return;
+  SegmentUsage& usage = usages_[location.segment_nonce];
+  if (usage.live_bytes == 0) usage.creation_time = io_.get_runtime().now();
+  usage.live_bytes += sizeof(SliceHeader) + location.size_bytes;
+  const auto [slice, is_new] = lane->slices.try_emplace(key.sequence, location);
+  if (!is_new) release_slice(std::exchange(slice->second, location));
+}
+
+void LaneStore::release_slice(const SliceLocation& location) {
+  const auto segment = usages_.find(location.segment_nonce);
+  segment->second.live_bytes -= sizeof(SliceHeader) + location.size_bytes;
+  if (segment->second.live_bytes == 0) usages_.erase(segment);
+  has_garbage_.set();
+}
+
+void LaneStore::release_slices_below(Lane& lane, uint64_t sequence) {
+  const auto end = lane.slices.lower_bound(sequence);
+  for (auto slice = lane.slices.begin(); slice != end; ++slice) release_slice(slice->second);
+  lane.slices.erase(lane.slices.begin(), end);
+}
+
+void LaneStore::record_lane(const Lane& lane) {
+  const auto recorded = catalog_.get_state().lanes.find(lane.record.lane);
+  if (recorded == catalog_.get_state().lanes.end() || recorded->second != lane.record) catalog_.append(lane.record);
+}
+
+// Ends when the disk fails.
+Task<Result<>> LaneStore::reclaim_space() {
+  while (true) {
+    co_await has_garbage_.wait(usages_.empty() ? kNoDeadline : io_.get_runtime().now() + settings_.max_segment_age);
+    co_await sleep_for(kReclaimDelay);
+    has_garbage_.reset();
+    for (bool has_made_progress = true; has_made_progress;) {
+      const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+      delete_empty_segments();
+      const std::optional<uint64_t> nonce = choose_segment_to_compact();
+      if (nonce) CO_RETURN_IF_ERROR(co_await compact_segment(*nonce));
+      has_made_progress = nonce && !usages_.contains(*nonce);
+    }
+  }
+}
+
+void LaneStore::delete_empty_segments() {
+  std::vector<uint64_t> nonces;
+  for (const auto& [nonce, segment] : catalog_.get_state().segments) {
+    if (segment.is_sealed && !usages_.contains(nonce)) nonces.push_back(nonce);
+  }
+  if (nonces.empty()) return;
+  for (const auto& [id, lane] : lanes_) record_lane(lane);
+  for (const uint64_t nonce : nonces) catalog_.append(SegmentRecord{.nonce = nonce});
+}
+
+// Returns the segment with the most garbage among the sparse ones, once they hold more than 1% of the disk. A young
+// segment must be far sparser, unless the disk is nearly full, because truncation usually frees it without a copy.
+std::optional<uint64_t> LaneStore::choose_segment_to_compact() const {
+  constexpr uint64_t kMinGarbageBytes = 4 * kSectorBytes;
+  const uint64_t allowed_bytes = catalog_.get_capacity_bytes() / 100;
+  const bool is_nearly_full = catalog_.get_free_bytes() < 2 * allowed_bytes;
+  const TimePoint old_time = io_.get_runtime().now() - 2 * settings_.max_segment_age;
+  uint64_t total_garbage_bytes = 0;
+  std::pair<uint64_t, uint64_t> best;  // Garbage bytes and nonce.
+  for (const auto& [nonce, usage] : usages_) {
+    const SegmentRecord& segment = catalog_.get_state().segments.at(nonce);
+    const uint64_t size_bytes = count_sectors(segment.extents) * kSectorBytes;
+    const uint64_t min_size_to_live_ratio = is_nearly_full || usage.creation_time <= old_time ? 2 : 16;
+    if (!segment.is_sealed || usage.live_bytes * min_size_to_live_ratio > size_bytes) continue;
+    total_garbage_bytes += size_bytes - usage.live_bytes;
+    best = std::max(best, {size_bytes - usage.live_bytes, nonce});
+  }
+  if (total_garbage_bytes <= std::min(allowed_bytes, kGiB) || best.first < kMinGarbageBytes) return std::nullopt;
+  return best.second;
+}
+
+Task<Result<>> LaneStore::compact_segment(uint64_t nonce) {
+  io_.get_runtime().count_event("lanes.segment_compacted");
+  std::vector<std::pair<SliceKey, SliceLocation>> live_slices;
+  for (const auto& [id, lane] : lanes_) {
+    for (const auto& [sequence, location] : lane.slices) {
+      if (location.segment_nonce == nonce) live_slices.emplace_back(SliceKey{id, sequence}, location);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(auto slices, co_await read_slices(std::move(live_slices), wire::TRAFFIC_FLUSH));
+  for (auto& [key, content] : slices) log_.enqueue(key, std::move(content));
+  co_return co_await log_.flush();
+}
+
+}  // namespace strew

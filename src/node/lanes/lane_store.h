@@ -1,0 +1,75 @@
+// The journal lanes of one disk: their fences, truncation watermarks and slices. node.proto states the contracts.
+//
+// Invariants:
+// - A lane's truncation, fence and retirement take effect in memory at once. They are appended to the catalog before
+//   any segment is deleted, and are durable before a reply depends on them.
+// - A lane is complete only if no damage that could have held one of its slices was ever found.
+// - The caller checks the target's disk and incarnation.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <vector>
+
+#include "node/lanes/lane_log.h"
+#include "protocol/methods.h"
+
+namespace strew {
+
+class LaneStore {
+ public:
+  LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
+
+  Task<Result<>> open();
+  // The first floor after open must know of every lane that existed before. The reply to a registration does, because
+  // the controller commits the registration before it replies.
+  void raise_floor(const LaneFloor& floor);
+
+  Task<Result<>> append(const wire::AppendSliceRequest& request, Buffer slice);
+  Result<> renew_lease(const wire::RenewLeaseRequest& request);
+  Task<Result<Message<wire::RecoverLaneResponse>>> recover(const wire::RecoverLaneRequest& request);
+
+  std::vector<JournalId> list_journals_renewed_since(TimePoint time) const;
+
+ private:
+  struct Lane {
+    LaneRecord record;
+    absl::btree_map<uint64_t, SliceLocation> slices;  // The durable ones at or above the truncation, by sequence.
+    JournalId journal{};
+    TimePoint renewal_time = TimePoint::min();
+  };
+
+  struct SegmentUsage {
+    uint64_t live_bytes = 0;
+    TimePoint creation_time;
+  };
+
+  Lane* find_lane(LaneId id);
+  Lane* find_or_create_lane(LaneId id);
+  Result<Lane*> admit_to_lane(const wire::LaneTarget& target, uint64_t truncation, bool ignores_fence = false);
+  void index_slice(SliceKey key, SliceLocation location);
+  void release_slice(const SliceLocation& location);
+  void release_slices_below(Lane& lane, uint64_t sequence);
+  void record_lane(const Lane& lane);
+  void record_damaged_segment();
+  Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(
+      std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class);
+  Task<Result<>> reclaim_space();
+  void delete_empty_segments();
+  std::optional<uint64_t> choose_segment_to_compact() const;
+  Task<Result<>> compact_segment(uint64_t nonce);
+
+  DiskIo& io_;
+  Catalog& catalog_;
+  const DiskSettings& settings_;
+  LaneFloor floor_;
+  std::map<LaneId, Lane> lanes_;                    // None is retired.
+  absl::btree_map<uint64_t, SegmentUsage> usages_;  // By the nonce of each segment that has indexed slices.
+  Semaphore segment_mutex_{1};                      // Held to read from segments and to delete them.
+  Event has_garbage_;
+  LaneLog log_;
+  TaskScope scope_;
+};
+
+}  // namespace strew

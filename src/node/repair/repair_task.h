@@ -1,0 +1,46 @@
+// One reconcile of one range. It keeps no durable state: a repeat lists the range again and skips what is there.
+#pragma once
+
+#include "node/repair/repair_chunk.h"
+
+namespace strew {
+
+class RepairTask {
+ public:
+  // sequence orders the tasks of one traffic class.
+  RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence);
+
+  // Returns kConflict if the range has been superseded.
+  Task<Result<wire::ReconcileResponse>> run();
+
+  // Applies to the reads and writes that start from now on.
+  void set_traffic_class(wire::TrafficClass traffic_class);
+  uint64_t get_written_bytes() const { return written_bytes_; }
+
+ private:
+  Task<Result<>> repair_range();
+  Task<Result<>> repair_chunks(const RangeInventory& inventory);
+  Task<> repair_chunk(const ChunkInventory& inventory, RepairBudget::Reservation read_reservation);
+  Task<> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
+  bool needs_scrub(const ChunkId& id) const { return is_scrub_ || scrub_chunks_.contains(id); }
+  wire::ReconcileResponse make_response() const;
+
+  RepairContext& context_;
+  Range range_;
+  wire::TrafficClass traffic_class_;
+  RepairBudget::Account account_;
+  DiskDirectory disks_;
+  bool is_scrub_;
+  FragmentSet avoided_sources_;
+  std::set<ChunkId> scrub_chunks_;
+
+  FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.
+  FragmentSet incomplete_;                      // A fragment could not be obtained.
+  bool is_superseded_ = false;
+  std::set<DiskId> unreachable_disks_;
+  std::set<DiskId> full_disks_;
+  std::set<ChunkId> unrecoverable_chunks_;
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace strew

@@ -1,0 +1,1 @@
+strew_add_library(scheduling strew_runtime)

@@ -1,0 +1,101 @@
+#include "scheduling/window_estimator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace strew {
+namespace {
+
+// A sample spans several windows, so that a burst of completions cannot inflate its rate by much.
+constexpr size_t kWindowsPerSample = 4;
+// Stalls of this process and of peers only lower a sample's rate, so high samples get more weight.
+constexpr double kFastGain = 0.5;
+constexpr double kShrinkGain = 0.0625;
+constexpr double kGrowthWithoutQueue = 1.5;
+// A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
+constexpr int kMinLatenciesPerProbe = 200;
+// Probes are not repeated from this timeout on, because more urgent pieces wait for them too.
+constexpr Duration kMaxRepeatedProbeTimeout = 500ms;
+
+}  // namespace
+
+WindowEstimator::WindowEstimator(const WindowSettings& settings)
+    : settings_(settings), window_bytes_(get_min_estimate_bytes()) {
+  for (LatencyHistory& history : min_latencies_) history.fill(Duration::max());
+}
+
+double WindowEstimator::get_min_estimate_bytes() const {
+  return static_cast<double>(settings_.min_piece_bytes * settings_.pieces_per_window);
+}
+
+// Only the part of the window that queues is divided. The part that covers the base latency adds more pieces.
+size_t WindowEstimator::get_piece_bytes() const {
+  const size_t size = static_cast<size_t>(window_bytes_ * queued_fraction_) / settings_.pieces_per_window;
+  return std::max(get_piece_floor_bytes(),
+                  std::clamp(size / kBlockBytes * kBlockBytes, settings_.min_piece_bytes, settings_.max_piece_bytes));
+}
+
+bool WindowEstimator::is_probe_due(TimePoint now) const {
+  return now >= last_probe_time_ + std::max(settings_.probe_interval, kMinLatenciesPerProbe * mean_latency_);
+}
+
+void WindowEstimator::start_probe(TimePoint now) {
+  last_probe_time_ = now;
+  start_sample(now);
+}
+
+void WindowEstimator::record_overdue_probe() {
+  if (get_piece_timeout() >= kMaxRepeatedProbeTimeout) return;
+  window_bytes_ = get_min_estimate_bytes();
+  floor_bytes_ = 0;
+  mean_latency_ = get_piece_timeout() / 2;
+  last_probe_time_ = TimePoint::min();
+}
+
+void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe) {
+  LatencyHistory& history = min_latencies_[std::to_underlying(operation)];
+  // A probe that queued behind client work says nothing about the base latency.
+  if (is_probe && sample_.client_bytes <= size) {
+    std::shift_right(history.begin(), history.end(), 1);
+    history.front() = latency;
+  }
+  const bool has_base_latency = history.front() != Duration::max();
+  if (has_base_latency) history.front() = std::min(history.front(), latency);
+  mean_latency_ += (std::min(latency, 2 * get_piece_timeout()) - mean_latency_) / 8;
+
+  sample_.background_bytes += size;
+  ++sample_.piece_count;
+  sample_.total_latency += latency;
+  if (has_base_latency) sample_.total_base_latency += std::ranges::min(history);
+  if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
+}
+
+size_t WindowEstimator::compute_floor_bytes(double rate) const {
+  const bool is_slow = get_min_estimate_bytes() > rate * to_seconds(2 * settings_.target_delay);
+  return is_slow ? std::min(settings_.min_window_bytes, static_cast<size_t>(rate * to_seconds(settings_.max_delay)))
+                 : 0;
+}
+
+void WindowEstimator::finish_sample(TimePoint now) {
+  if (sample_.was_window_full) {
+    const double seconds = to_seconds(std::max(now - sample_.start_time, Duration(1)));
+    const double rate = static_cast<double>(sample_.background_bytes + sample_.client_bytes) / seconds;
+    const Duration base_latency = sample_.total_base_latency / sample_.piece_count;
+    const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
+    const double target_seconds = to_seconds(base_latency + settings_.target_delay);
+    // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
+    const double min_target_bytes = queue_delay < settings_.target_delay / 2 ? kGrowthWithoutQueue * window_bytes_ : 0;
+    const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
+    floor_bytes_ = compute_floor_bytes(rate);
+    queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;
+    // A low rate together with a long queue means that the resource has become slower.
+    const bool is_oversized = target_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;
+    const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
+    window_bytes_ += (target_bytes - window_bytes_) * gain;
+    window_bytes_ =
+        std::clamp(window_bytes_, get_min_estimate_bytes(), static_cast<double>(settings_.max_window_bytes));
+  }
+  start_sample(now);
+}
+
+}  // namespace strew

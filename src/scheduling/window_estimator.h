@@ -1,0 +1,91 @@
+// Measures how many bytes keep a FIFO resource busy with a short queue. It does no I/O and reads no clock.
+//
+// window = served rate x (base latency + target delay)
+//
+// The rate includes client bytes, and is sampled only while background work is waiting for the window. The base latency
+// is the minimum over the last few probes. A probe is one small piece sent after the others have drained; without it
+// the minimum would include the queue that the window itself keeps, and both would grow without bound.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace strew {
+
+// Each has its own base latency.
+enum class Operation : uint8_t { kRead, kWrite };
+
+struct WindowSettings {
+  Duration target_delay = 1500us;
+  size_t pieces_per_window = 2;
+  // Bounds the processor time per byte on slow resources. A multiple of kBlockBytes.
+  size_t min_piece_bytes = 16 * kKiB;
+  size_t max_piece_bytes = kMiB;
+  // Keeps enough pieces in flight on a resource so slow that its smallest window takes twice target_delay. It applies
+  // only as far as the resource serves it within max_delay, because handshakes and heartbeats wait in the same queue.
+  size_t min_window_bytes = 0;
+  Duration max_delay = 200ms;
+  size_t max_window_bytes = 64 * kMiB;
+  Duration probe_interval = 2s;
+};
+
+class WindowEstimator {
+ public:
+  explicit WindowEstimator(const WindowSettings& settings);
+
+  size_t get_window_bytes() const {
+    return std::max({static_cast<size_t>(window_bytes_), floor_bytes_, get_piece_floor_bytes()});
+  }
+  // Raises the piece size to at least size, a multiple of kBlockBytes, and the window to one such piece.
+  void set_piece_floor(size_t size) { piece_floor_bytes_ = size; }
+  size_t get_piece_bytes() const;
+  size_t get_probe_bytes() const { return settings_.min_piece_bytes; }
+  // A piece that takes longer is probably stalled at its peer.
+  Duration get_piece_timeout() const { return 4 * mean_latency_ + 10 * settings_.target_delay; }
+  bool is_probe_due(TimePoint now) const;
+
+  // Called when background work starts on a resource that had none.
+  void start_sample(TimePoint now) { sample_ = {.start_time = now}; }
+  void record_full_window() { sample_.was_window_full = true; }
+  void record_client_bytes(size_t size) { sample_.client_bytes += size; }
+  void start_probe(TimePoint now);
+  // The resource may be far slower than the window and the piece timeout assume. Restarts the window from its minimum,
+  // doubles the timeout, and makes another probe due. Does nothing once the timeout is long.
+  void record_overdue_probe();
+  void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe);
+
+ private:
+  struct Sample {
+    TimePoint start_time;
+    size_t client_bytes = 0;
+    size_t background_bytes = 0;
+    int64_t piece_count = 0;
+    Duration total_latency{};
+    Duration total_base_latency{};
+    bool was_window_full = false;
+  };
+  // The minimum latency since each of the last probes, the latest first. Duration::max() until a probe counts.
+  using LatencyHistory = std::array<Duration, 4>;
+
+  // One piece in flight keeps the resource busy only if its base latency is below the target delay.
+  size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
+  double get_min_estimate_bytes() const;
+  size_t compute_floor_bytes(double rate) const;
+  void finish_sample(TimePoint now);
+
+  WindowSettings settings_;
+  double window_bytes_;
+  size_t floor_bytes_ = 0;
+  size_t piece_floor_bytes_ = 0;
+  double queued_fraction_ = 1;
+  Sample sample_;
+  std::array<LatencyHistory, 2> min_latencies_{};
+  Duration mean_latency_{};
+  TimePoint last_probe_time_ = TimePoint::min();
+};
+
+}  // namespace strew

@@ -1,0 +1,128 @@
+#include "volume/gc/collection_pass.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "volume/gc/victim_selection.h"
+#include "volume/index/index_scan.h"
+
+namespace strew {
+namespace {
+
+// Writes one chunk, and moves to it the blocks that are still where they were read from.
+Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved) {
+  BufferChain data;
+  data.reserve(volume.get_context().settings.chunk_blocks);
+  for (LiveExtent& live : moved) std::ranges::move(live.data, std::back_inserter(data));
+  volume.get_runtime().count_event("gc.blocks_written", get_total_size(data) / kBlockBytes);
+  CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_GC));
+
+  const BlockSet pending = volume.get_state().get_pending_index_changes();
+  std::vector<Extent> extents;
+  extents.reserve(moved.size());
+  uint32_t chunk_offset = 0;
+  for (const LiveExtent& live : moved) {
+    const Extent target{live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset};
+    chunk_offset += live.extent.blocks.get_count();
+    if (volume.is_chunk_shared(live.extent.chunk.id)) continue;
+    if (append_unchanged_parts(volume, live.extent, target, pending, extents)) {
+      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
+    }
+  }
+  // A handoff needs an index that no longer changes.
+  if (volume.get_phase() != Volume::Phase::kServing) extents.clear();
+  co_return co_await volume.commit_chunk(RecordType::kRelocation, std::move(written), std::move(extents));
+}
+
+// Removes the blocks that have been overwritten since the scan, and sorts the others by descending offset.
+void refresh_extents(Volume& volume, std::vector<Extent>& extents) {
+  std::vector<Extent> unchanged;
+  unchanged.reserve(extents.size());
+  for (const Extent& extent : extents) append_unchanged_parts(volume, extent, extent, {}, unchanged);
+  std::ranges::sort(unchanged, std::greater(), &Extent::chunk_offset);
+  extents = std::move(unchanged);
+}
+
+}  // namespace
+
+Task<Result<CollectionPass>> CollectionPass::start(std::shared_ptr<LockedVolume> locked,
+                                                   std::vector<ChunkUsage> victims, bool can_leave_remainder) {
+  CollectionPass pass;
+  pass.can_leave_remainder_ = can_leave_remainder;
+  pass.locked_ = locked;
+  std::ranges::sort(victims.begin(), victims.end() - (can_leave_remainder ? 1 : 0), {},
+                    [](const ChunkUsage& usage) { return usage.chunk.id.get_serial(); });
+  absl::flat_hash_map<uint64_t, Victim*> victims_by_serial;
+  for (const ChunkUsage& usage : victims) {
+    victims_by_serial[usage.chunk.id.get_serial()] = &pass.victims_.emplace_back(usage.chunk);
+  }
+  CO_RETURN_IF_ERROR(co_await scan_index(*locked->volume, [&](const Extent& extent) {
+    const auto victim = victims_by_serial.find(extent.chunk.id.get_serial());
+    if (victim != victims_by_serial.end()) victim->second->extents.push_back(extent);
+  }));
+  co_return pass;
+}
+
+bool CollectionPass::is_finished() const {
+  Volume& volume = *locked_->volume;
+  return victims_.empty() || has_remainder_only_ || volume.get_phase() != Volume::Phase::kServing ||
+         (has_stepped_ && volume.get_base_lock().has_waiters());
+}
+
+// Half a chunk is the shortest that a rebuild reads no more for than for a full one.
+uint64_t CollectionPass::choose_step_blocks() {
+  const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
+  uint64_t live_blocks = 0;
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    if (index == refreshed_count_) refresh_extents(*locked_->volume, victims_[refreshed_count_++].extents);
+    for (const Extent& extent : victims_[index].extents) live_blocks += extent.blocks.get_count();
+    if (live_blocks >= kChunksPerStep * chunk_blocks) return kChunksPerStep * chunk_blocks;
+  }
+  has_remainder_only_ = true;
+  const bool should_round = can_leave_remainder_ && (has_stepped_ || live_blocks >= chunk_blocks / 2);
+  return should_round ? live_blocks - live_blocks % (chunk_blocks / 2) : live_blocks;
+}
+
+CollectionPass::Step CollectionPass::take_step() {
+  const uint64_t moved_blocks = choose_step_blocks();
+  has_stepped_ = true;
+  std::vector<LiveExtent> live;
+  std::vector<ChunkId> emptied_chunks;
+  double saved_blocks = moved_blocks > 0 ? -static_cast<double>(get_footprint(moved_blocks)) : 0;
+  for (uint64_t missing_blocks = moved_blocks; refreshed_count_ > 0;) {
+    Victim& victim = victims_.front();
+    if (victim.extents.empty()) {
+      emptied_chunks.push_back(victim.chunk.id);
+      saved_blocks += static_cast<double>(get_footprint(victim.chunk.block_count));
+      victims_.pop_front();
+      --refreshed_count_;
+      continue;
+    }
+    if (missing_blocks == 0) break;
+    Extent& extent = victim.extents.back();
+    const uint64_t end_block = std::min(extent.blocks.end, extent.blocks.first + missing_blocks);
+    missing_blocks -= end_block - extent.blocks.first;
+    live.push_back({extent.slice({extent.blocks.first, end_block})});
+    extent = extent.slice({end_block, extent.blocks.end});
+    if (extent.blocks.get_count() == 0) victim.extents.pop_back();
+  }
+  locked_->volume->get_runtime().count_event("gc.chunks_collected", emptied_chunks.size());
+  return {std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live))};
+}
+
+// A victim whose blocks cannot all be moved is selected again later.
+Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live) {
+  Volume& volume = *locked->volume;
+  co_await read_live_extents(volume, live);
+  std::erase_if(live, [](const LiveExtent& entry) { return entry.data.empty(); });
+  std::ranges::sort(live, {}, [](const LiveExtent& entry) { return entry.extent.blocks.first; });
+  std::vector<Task<Result<>>> relocations;
+  for (std::vector<LiveExtent>& moved :
+       split_into_groups(std::move(live), volume.get_context().settings.chunk_blocks)) {
+    relocations.push_back(relocate_extents(volume, std::move(moved)));
+  }
+  co_await await_all(std::move(relocations));
+}
+
+}  // namespace strew

@@ -1,0 +1,54 @@
+// Moves the live blocks of some chunks of one volume, in steps that the caller paces.
+//
+// One scan of the index finds the blocks. The pass and its steps hold the base lock, so the overlay shows every change
+// since. The oldest victims go first, which keeps blocks of similar age together.
+#pragma once
+
+#include <deque>
+
+#include "volume/gc/relocation.h"
+
+namespace strew {
+
+struct LockedVolume {
+  std::shared_ptr<Volume> volume;
+  Semaphore::Permit base_lock;
+};
+
+class CollectionPass {
+ public:
+  // The blocks of a step are in memory together, and are sorted by address.
+  static constexpr uint64_t kChunksPerStep = 2;
+
+  struct Step {
+    std::vector<ChunkId> emptied_chunks;
+    double saved_blocks = 0;  // Negative if a victim is only begun.
+    Task<> task;
+  };
+
+  // With can_leave_remainder, blocks that would make a short chunk stay in the last victim.
+  static Task<Result<CollectionPass>> start(std::shared_ptr<LockedVolume> locked, std::vector<ChunkUsage> victims,
+                                            bool can_leave_remainder);
+
+  // Also true when the volume is needed for something else.
+  bool is_finished() const;
+  Step take_step();
+
+ private:
+  struct Victim {
+    Chunk chunk;
+    std::vector<Extent> extents;  // The lowest offset last.
+  };
+
+  static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live);
+  uint64_t choose_step_blocks();
+
+  std::shared_ptr<LockedVolume> locked_;
+  std::deque<Victim> victims_;
+  size_t refreshed_count_ = 0;  // Of victims_, by choose_step_blocks.
+  bool can_leave_remainder_ = false;
+  bool has_remainder_only_ = false;
+  bool has_stepped_ = false;
+};
+
+}  // namespace strew

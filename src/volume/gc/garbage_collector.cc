@@ -1,0 +1,233 @@
+#include "volume/gc/garbage_collector.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kMinChunksPerPass = 1;
+// A round ends at a volume whose score is below this share of the first one's.
+constexpr double kMinRelativeScore = 0.8;
+// A volume without victims is examined again when min_score has fallen to this share.
+constexpr double kReexaminationRatio = 0.8;
+// Without writes, chunks age and space is freed at these rates.
+constexpr double kIdleAgingBlocksPerSecond = 4096;
+constexpr double kIdleReclaimBlocksPerSecond = 16384;
+constexpr double kFullClusterSpeedup = 8;
+// The lower bounds of the terms of get_space_budget_blocks.
+constexpr double kMinBudgetFreeFraction = 0.01;
+constexpr double kMinBudgetStoredChunks = 320;
+constexpr double kMinBudgetChunks = 4;
+constexpr size_t kMaxConcurrentSteps = 8;
+// These keep the ranking and the index scans to a few percent of a core.
+constexpr Duration kRoundDurationPerItem = 5us;
+constexpr Duration kPassDurationPerExtent = 50us;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kIdleInterval = 50ms;
+constexpr Duration kRelaxedInterval = 500ms;
+constexpr Duration kMaxWait = 1s;
+constexpr Duration kRetryDelay = 3s;
+
+// Rises without a step from 0, where the free space matches the victims' score, to kFullClusterSpeedup with none free.
+double get_idle_factor(double reclaim_ratio) {
+  const double shortfall = std::max(reclaim_ratio - 1, 0.0);
+  return shortfall + (kFullClusterSpeedup - 1) * std::pow(shortfall, 4);
+}
+
+}  // namespace
+
+bool GarbageCollector::can_collect(Volume& volume) const {
+  const auto history = histories_.find(volume.get_id());
+  const bool is_lock_held = history != histories_.end() && !history->second.lock.expired();
+  const Semaphore& lock = volume.get_base_lock();
+  return volume.get_phase() == Volume::Phase::kServing &&
+         (is_lock_held ? !lock.has_waiters() : lock.get_available() > 0) && !context_.journal.is_stalled() &&
+         context_.services.chunks.check_writable(wire::TRAFFIC_GC);
+}
+
+Selection GarbageCollector::select_chunks(Volume& volume, double min_score) {
+  History& history = histories_[volume.get_id()];
+  if (history.epoch != volume.get_epoch()) history = {.epoch = volume.get_epoch()};
+  history.timeline.add_sample(volume.get_next_serial(), clock_blocks_);
+  VolumeIndex& index = volume.get_state().get_index();
+  const std::optional<Examination>& last = history.examination;
+  if (last && last->chunk_change_count == volume.get_chunk_change_count() &&
+      last->live_blocks == index.get_live_blocks() && min_score >= kReexaminationRatio * last->min_score) {
+    return {};
+  }
+  if (volume.get_phase() != Volume::Phase::kServing) return {};
+  if (!index.is_resolved()) index.request_resolution();
+  const TimePoint now = context_.services.runtime.now();
+  absl::erase_if(history.retry_times, [&](const auto& entry) { return entry.second <= now; });
+  std::vector<Candidate> candidates;
+  bool may_change = !index.is_resolved() || !history.retry_times.empty();
+  index.visit_chunks([&](const ChunkUsage& usage) {
+    ++examined_count_;
+    const double utilization = get_utilization(usage);
+    const bool is_sparse = utilization <= kMinCollectionThreshold;
+    if (utilization > kMaxCollectionThreshold || (!is_sparse && get_score(usage, kMaxAgeWeight) <= min_score)) return;
+    const uint64_t serial = usage.chunk.id.get_serial();
+    if (volume.is_chunk_shared(usage.chunk.id) || history.retry_times.contains(serial)) return;
+    const double score =
+        get_score(usage, get_age_weight(history.timeline.get_age(serial, clock_blocks_), stored_blocks_));
+    if (is_sparse || score > min_score) {
+      candidates.push_back({usage, score});
+    } else {
+      may_change = true;
+    }
+  });
+  Selection selection = select_victims(std::move(candidates), kMinChunksPerPass, context_.settings.chunk_blocks,
+                                       index.get_extent_count());
+  history.examination.reset();
+  if (selection.victims.empty() && !may_change) {
+    history.examination = {volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
+  }
+  return selection;
+}
+
+Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
+  if (histories_.size() > volumes_.size()) {
+    std::erase_if(histories_, [&](const auto& entry) { return !volumes_.contains(entry.first); });
+  }
+  clock_blocks_ =
+      context_.pacer.get_written_blocks() +
+      static_cast<uint64_t>(kIdleAgingBlocksPerSecond * to_seconds(context_.services.runtime.now() - start_time_));
+  const double min_score = get_min_score(context_.services.chunks.get_free_fraction());
+  examined_count_ = volumes_.size();
+  uint64_t stored_blocks = 0;
+  const bool is_writable = !context_.journal.is_stalled() && context_.services.chunks.check_writable(wire::TRAFFIC_GC);
+  std::vector<Proposal> proposals;
+  if (!is_writable) co_return proposals;
+  co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
+    stored_blocks += volume->get_state().get_index().get_stored_blocks();
+    Selection selection = select_chunks(*volume, min_score);
+    if (!selection.victims.empty()) proposals.push_back({volume, std::move(selection)});
+  });
+  stored_blocks_ = stored_blocks;
+  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) { return entry.selection.score; });
+  co_return proposals;
+}
+
+// Half of this gateway's share of the free space. It bounds both the backlog, which is space that writes have taken
+// ahead of GC, and the chunks of the steps in flight, which take space before they free any.
+double GarbageCollector::get_space_budget_blocks() const {
+  const double chunk_blocks = context_.settings.chunk_blocks;
+  const double free_fraction = std::max(context_.services.chunks.get_free_fraction(), kMinBudgetFreeFraction);
+  const double stored_blocks = std::max(static_cast<double>(stored_blocks_), kMinBudgetStoredChunks * chunk_blocks);
+  return std::max(free_fraction * stored_blocks / 2, kMinBudgetChunks * chunk_blocks);
+}
+
+// Returns false at the deadline, and once the pass, if any, is finished.
+Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoint deadline,
+                                            const CollectionPass* pass) {
+  const bool is_sparse = get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
+  while (pass == nullptr || !pass->is_finished()) {
+    const TimePoint now = context_.services.runtime.now();
+    const double free_fraction = context_.services.chunks.get_free_fraction();
+    const double ratio = get_reclaim_ratio(selection.score, free_fraction);
+    const double idle_factor = std::max(get_idle_factor(ratio), is_sparse ? 1.0 : 0.0);
+    context_.pacer.set_pace({.reclaim_ratio = ratio,
+                             .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,
+                             .tolerated_backlog_blocks = get_space_budget_blocks()},
+                            now);
+    if (context_.pacer.is_collection_due()) co_return true;
+    if (now >= deadline) break;
+    co_await sleep_for(kPollInterval);
+  }
+  co_return false;
+}
+
+void GarbageCollector::defer_chunk(const ChunkId& id) {
+  histories_[id.volume].retry_times[id.get_serial()] = context_.services.runtime.now() + kRetryDelay;
+}
+
+Task<> GarbageCollector::run_step(CollectionPass::Step step) {
+  context_.pacer.begin_collection(step.saved_blocks);
+  for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+  co_await step.task;
+  for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+  context_.pacer.end_collection(step.saved_blocks);
+}
+
+Task<Result<CollectionPass>> GarbageCollector::start_pass(std::shared_ptr<Volume> volume,
+                                                          std::vector<ChunkUsage> victims, bool can_leave_remainder) {
+  std::shared_ptr<LockedVolume> locked = histories_[volume->get_id()].lock.lock();
+  if (locked == nullptr || locked->volume != volume) {
+    locked = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+    histories_[volume->get_id()].lock = locked;
+  }
+  co_return co_await CollectionPass::start(std::move(locked), std::move(victims), can_leave_remainder);
+}
+
+Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selection& selection, TaskScope& steps) {
+  // On a full cluster every step must free space.
+  const bool can_leave_remainder = selection.has_more && context_.services.chunks.get_free_fraction() > 0;
+  Result<CollectionPass> pass = co_await start_pass(volume, selection.victims, can_leave_remainder);
+  if (!pass) {
+    for (const ChunkUsage& usage : selection.victims) defer_chunk(usage.chunk.id);
+    co_return;
+  }
+  const TimePoint deadline = context_.services.runtime.now() + kMaxWait +
+                             kPassDurationPerExtent * volume->get_state().get_index().get_extent_count();
+  while (co_await wait_until_due(selection, deadline, &*pass)) {
+    const double step_blocks = CollectionPass::kChunksPerStep * context_.settings.chunk_blocks;
+    co_await steps.join(std::min(static_cast<size_t>(get_space_budget_blocks() / step_blocks), kMaxConcurrentSteps) -
+                        1);
+    steps.spawn(run_step(pass->take_step()));
+  }
+}
+
+Task<> GarbageCollector::merge_short_chunks() {
+  while (true) {
+    merger_.remove_detached_volumes(volumes_);
+    std::vector<std::pair<std::shared_ptr<Volume>, std::vector<ChunkUsage>>> merges;
+    co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
+      std::vector<ChunkUsage> victims =
+          can_collect(*volume) ? merger_.find_victims(*volume) : std::vector<ChunkUsage>();
+      if (!victims.empty()) merges.emplace_back(volume, std::move(victims));
+    });
+    for (auto& [volume, victims] : merges) {
+      Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
+      while (pass && !pass->is_finished()) {
+        CollectionPass::Step step = pass->take_step();
+        for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+        co_await step.task;
+      }
+    }
+    merges.clear();
+    co_await sleep_for(kRelaxedInterval);
+  }
+}
+
+Duration GarbageCollector::get_round_duration() const { return kRoundDurationPerItem * examined_count_; }
+
+Task<> GarbageCollector::run() {
+  Runtime& runtime = context_.services.runtime;
+  TaskScope steps(runtime);
+  TaskScope merges(runtime);
+  merges.spawn(merge_short_chunks());
+  while (true) {
+    const std::vector<Proposal> proposals = co_await rank_volumes();
+    const TimePoint end_time = runtime.now() + get_round_duration();
+    if (proposals.empty()) {
+      context_.pacer.set_pace({}, runtime.now());
+      const bool has_ample_space =
+          get_collection_threshold(context_.services.chunks.get_free_fraction()) == kMinCollectionThreshold;
+      co_await sleep_for(has_ample_space ? kRelaxedInterval : kIdleInterval);
+    }
+    double first_score = 0;
+    for (const auto& [weak_volume, selection] : proposals) {
+      const bool is_leading = selection.score >= kMinRelativeScore * first_score;
+      if (runtime.now() > end_time + (is_leading ? kMaxWait : Duration())) break;
+      if (!co_await wait_until_due(selection, end_time + kMaxWait, nullptr)) break;
+      const std::shared_ptr<Volume> volume = weak_volume.lock();
+      if (volume == nullptr || !can_collect(*volume)) continue;
+      first_score = std::max(first_score, selection.score);
+      co_await run_pass(volume, selection, steps);
+    }
+    co_await sleep_until(std::max(end_time, runtime.now() + (first_score > 0 ? Duration() : kPollInterval)));
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,70 @@
+#include "volume/gc/relocation.h"
+
+#include "volume/extent_group.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 16;
+// Dead blocks up to this many between live ones are read too, which saves a request.
+constexpr uint32_t kMaxReadGapBlocks = 16;
+
+Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
+  const Extent covering = get_covering_extent(group);
+  const Result<BufferChain> pieces = co_await volume.get_context().services.chunks.read_chunk(
+      covering.chunk, covering.chunk_offset, covering.blocks.get_count(), wire::TRAFFIC_GC);
+  if (!pieces) co_return;
+  distribute_covering_data(group, *pieces, [](LiveExtent& live, BufferChain data) { live.data = std::move(data); });
+}
+
+}  // namespace
+
+Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live) {
+  TaskScope reads(volume.get_runtime());
+  for (const std::span<LiveExtent> group : group_adjacent_parts(live, kMaxReadGapBlocks)) {
+    co_await reads.join(kMaxConcurrentReads - 1);
+    reads.spawn(read_group(volume, group));
+  }
+  co_await reads.join();
+}
+
+std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> live, uint64_t group_blocks) {
+  std::vector<std::vector<LiveExtent>> groups;
+  uint64_t free_blocks = 0;
+  for (auto& [extent, data] : live) {
+    for (uint64_t done = 0; done < extent.blocks.get_count();) {
+      if (free_blocks == 0) {
+        groups.emplace_back();
+        free_blocks = group_blocks;
+      }
+      const uint64_t count = std::min(free_blocks, extent.blocks.get_count() - done);
+      const uint64_t first = extent.blocks.first + done;
+      LiveExtent& part = groups.back().emplace_back(extent.slice({first, first + count}));
+      if (count == extent.blocks.get_count()) {
+        part.data.swap(data);
+      } else if (!data.empty()) {
+        part.data = slice_chain(data, done * kBlockBytes, count * kBlockBytes);
+      }
+      done += count;
+      free_blocks -= count;
+    }
+  }
+  return groups;
+}
+
+bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
+                            std::vector<Extent>& extents) {
+  bool has_changed = false;
+  // With the same base, a block that is not in the overlay has not changed.
+  volume.get_state().get_index().get_overlay().visit_extents(source.blocks, [&](const Extent& current) {
+    if (current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)) {
+      pending.visit_gaps(current.blocks, [&](BlockRange gap) { append_extent(extents, target.slice(gap)); });
+    } else {
+      has_changed = true;
+    }
+    return true;
+  });
+  return has_changed;
+}
+
+}  // namespace strew

@@ -1,0 +1,119 @@
+#include "volume/gc/victim_selection.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kScannedExtentsPerMovedBlock = 16;
+constexpr uint64_t kScannedExtentsPerSavedBlock = 256;
+// A pass takes at least this share of the candidates, which bounds the cost of sorting them.
+constexpr size_t kCandidatesPerVictim = 64;
+constexpr double kMinAgeWeight = 0.2;
+// GC keeps kFreeFractionAtUnitScore x score ^ kFreeFractionExponent free.
+constexpr double kFreeFractionAtUnitScore = 0.025;
+constexpr double kFreeFractionExponent = 1.5;
+constexpr double kMaxReclaimRatio = 2;
+constexpr size_t kMaxTimelineSamples = 32;
+
+double get_balanced_score(double free_fraction) {
+  return std::pow(free_fraction / kFreeFractionAtUnitScore, 1 / kFreeFractionExponent);
+}
+
+bool has_sufficient_saving(std::span<const ChunkUsage> victims, uint32_t chunk_blocks, uint64_t extent_count) {
+  uint64_t live_blocks = 0;
+  uint64_t old_footprint = 0;
+  for (const ChunkUsage& usage : victims) {
+    live_blocks += usage.live_blocks;
+    old_footprint += get_footprint(usage.chunk.block_count);
+  }
+  const uint64_t remainder = live_blocks % chunk_blocks;
+  const uint64_t new_footprint =
+      live_blocks / chunk_blocks * get_footprint(chunk_blocks) + (remainder > 0 ? get_footprint(remainder) : 0);
+  // At least half of the space that is not live must be freed.
+  return 2 * new_footprint <= live_blocks + old_footprint &&
+         new_footprint + extent_count / kScannedExtentsPerSavedBlock < old_footprint;
+}
+
+}  // namespace
+
+uint64_t get_footprint(uint64_t block_count) { return round_up(block_count, kDataFragmentCount) + kDataFragmentCount; }
+
+double get_utilization(const ChunkUsage& usage) {
+  return static_cast<double>(usage.live_blocks) / static_cast<double>(get_footprint(usage.chunk.block_count));
+}
+
+double get_age_weight(uint64_t age_blocks, uint64_t stored_blocks) {
+  const double relative_age = static_cast<double>(age_blocks) / static_cast<double>(stored_blocks + 1);
+  return std::clamp(std::sqrt(relative_age), kMinAgeWeight, kMaxAgeWeight);
+}
+
+double get_score(const ChunkUsage& usage, double age_weight) { return (1 / get_utilization(usage) - 1) * age_weight; }
+
+double get_reclaim_ratio(double score, double free_fraction) {
+  const double balanced_free_fraction = kFreeFractionAtUnitScore * std::pow(score, kFreeFractionExponent);
+  return std::max(0.0, kMaxReclaimRatio - free_fraction / balanced_free_fraction);
+}
+
+double get_min_score(double free_fraction) { return get_balanced_score(free_fraction / kMaxReclaimRatio); }
+
+double get_collection_threshold(double free_fraction) {
+  return std::clamp(kMaxAgeWeight / (kMaxAgeWeight + get_balanced_score(free_fraction)), kMinCollectionThreshold,
+                    kMaxCollectionThreshold);
+}
+
+uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count) {
+  return std::max(min_chunk_count * chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
+}
+
+Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+                         uint64_t extent_count) {
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
+  const uint64_t min_blocks = get_pass_blocks(min_chunk_count, chunk_blocks, extent_count);
+  Selection selection;
+  uint64_t live_blocks = 0;
+  for (const Candidate& candidate : candidates) {
+    selection.has_more = live_blocks >= min_blocks &&
+                         selection.victims.size() * kCandidatesPerVictim >= candidates.size() &&
+                         has_sufficient_saving(selection.victims, chunk_blocks, extent_count);
+    if (selection.has_more) break;
+    selection.victims.push_back(candidate.usage);
+    selection.score += candidate.score * candidate.usage.live_blocks;
+    live_blocks += candidate.usage.live_blocks;
+  }
+  if (!has_sufficient_saving(selection.victims, chunk_blocks, extent_count)) return {};
+  selection.score /= static_cast<double>(live_blocks);
+  return selection;
+}
+
+void ChunkTimeline::add_sample(uint64_t next_serial, uint64_t time) {
+  if (!samples_.empty() && samples_.back().next_serial == next_serial) {
+    samples_.back().time = time;
+    return;
+  }
+  samples_.push_back({next_serial, time});
+  if (samples_.size() <= kMaxTimelineSamples) return;
+  // Removes the sample whose neighbors are closest for their age.
+  const auto get_relative_gap = [&](size_t index) {
+    return static_cast<double>(samples_[index + 1].time - samples_[index - 1].time) /
+           static_cast<double>(time - samples_[index - 1].time + 1);
+  };
+  size_t closest_index = 1;
+  for (size_t index = 2; index + 1 < samples_.size(); ++index) {
+    if (get_relative_gap(index) < get_relative_gap(closest_index)) closest_index = index;
+  }
+  samples_.erase(samples_.begin() + static_cast<ptrdiff_t>(closest_index));
+}
+
+uint64_t ChunkTimeline::get_age(uint64_t serial, uint64_t now) const {
+  const auto later = std::ranges::upper_bound(samples_, serial, {}, &Sample::next_serial);
+  if (later == samples_.begin()) return UINT64_MAX;
+  const Sample& earlier = *std::prev(later);
+  if (later == samples_.end()) return now - earlier.time;
+  const double fraction =
+      static_cast<double>(serial - earlier.next_serial) / static_cast<double>(later->next_serial - earlier.next_serial);
+  return now - earlier.time - static_cast<uint64_t>(fraction * static_cast<double>(later->time - earlier.time));
+}
+
+}  // namespace strew

@@ -1,0 +1,56 @@
+#include "volume/index/volume_root.h"
+
+#include "journal/serialization.h"
+#include "protocol/conversions.h"
+
+namespace strew {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+Buffer encode_root(wire::VolumeRoot root) {
+  root.set_format_version(kFormatVersion);
+  return serialize_message(root);
+}
+
+Result<wire::VolumeRoot> decode_root(Bytes bytes) {
+  wire::VolumeRoot root;
+  if (bytes.empty()) return root;
+  const bool is_parsed = parse_message(bytes, root);
+  if (root.format_version() > kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the volume root has format version {}, and this program reads version {}: upgrade it",
+                      root.format_version(), kFormatVersion);
+  }
+  if (!is_parsed || root.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "a volume root of {} bytes is malformed", bytes.size());
+  }
+  for (const wire::VolumeRoot::Run& run : root.runs()) {
+    ASSIGN_OR_RETURN(const Chunk chunk, from_wire(run.chunk()));
+    if (run.size_bytes() > chunk.block_count * kBlockBytes) {
+      return make_error(ErrorCode::kCorrupt, "a checkpoint run of {} bytes exceeds its chunk", run.size_bytes());
+    }
+  }
+  const wire::IndexBase& base = root.base();
+  uint64_t capacity_bytes = 0;
+  for (const wire::Chunk& entry : base.chunks()) {
+    ASSIGN_OR_RETURN(const Chunk chunk, from_wire(entry));
+    capacity_bytes += chunk.block_count * kBlockBytes;
+  }
+  if (base.directory_offset() > base.table_offset() || base.table_offset() > base.end_offset() ||
+      base.end_offset() > capacity_bytes) {
+    return make_error(ErrorCode::kCorrupt, "the offsets of an index base exceed its {} bytes", capacity_bytes);
+  }
+  return root;
+}
+
+std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root) {
+  std::vector<Chunk> chunks;
+  for (const wire::Chunk& chunk : root.base().chunks()) chunks.push_back(from_wire(chunk).value());
+  for (const wire::VolumeRoot::Run& run : root.runs()) chunks.push_back(from_wire(run.chunk()).value());
+  return chunks;
+}
+
+}  // namespace strew

@@ -1,0 +1,18 @@
+// The root of a volume's checkpoint. See docs/formats/volume.md.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "journal/format.pb.h"
+#include "protocol/chunk.h"
+
+namespace strew {
+
+Buffer encode_root(wire::VolumeRoot root);
+// Validates every chunk and offset.
+Result<wire::VolumeRoot> decode_root(Bytes bytes);
+// The chunks that hold the checkpoint itself. Requires a valid root.
+std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root);
+
+}  // namespace strew

@@ -1,0 +1,92 @@
+// Which of a volume's chunks its snapshots or its parent may need. No I/O.
+//
+// Invariants:
+// - A chunk that a snapshot in the catalog refers to, or that a capture may yet store there, is shared. Where that is
+//   not known, the chunk counts as shared.
+// - A chunk of another volume is always shared: this volume is a clone, and only reads it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "journal/extent.h"
+
+namespace strew {
+
+// The chunks that some snapshots refer to, and the union of their references within each.
+class RetainedChunks {
+ public:
+  struct Entry {
+    ChunkUsage usage;
+    bool is_index = false;
+    bool is_cloned = false;        // Clones read it, so its blocks cannot move.
+    std::vector<bool> live_flags;  // By offset. Empty if all blocks are live.
+  };
+
+  void add_extent(const Extent& extent, bool is_cloned);
+  // For a chunk that is needed as a whole.
+  void add_chunk(const Chunk& chunk, bool is_index);
+
+  bool contains(const ChunkId& id) const { return entries_.contains(id.get_serial()); }
+  // By serial.
+  const absl::btree_map<uint64_t, Entry>& get_entries() const { return entries_; }
+  // The blocks of all chunks that hold data.
+  uint64_t get_stored_blocks() const { return stored_blocks_; }
+
+ private:
+  absl::btree_map<uint64_t, Entry> entries_;
+  uint64_t stored_blocks_ = 0;
+};
+
+class SharedChunks {
+ public:
+  explicit SharedChunks(VolumeId volume) : volume_(volume) {}
+
+  bool contains(const ChunkId& id) const {
+    return id.volume != volume_ || is_capturing_ || id.get_serial() < unknown_end_serial_ || retained_.contains(id);
+  }
+  // Whether get_retained has every chunk of this volume that a snapshot needs.
+  bool is_known() const { return !is_capturing_ && unknown_end_serial_ == 0; }
+  const RetainedChunks& get_retained() const { return retained_; }
+
+  // Every chunk below the serial is shared until the next set_retained.
+  void set_unknown(uint64_t end_serial);
+  // Every chunk is shared between these two. Captures do not overlap.
+  void begin_capture() { is_capturing_ = true; }
+  void end_capture(uint64_t end_serial);
+  bool is_capturing() const { return is_capturing_; }
+  // Advances with set_unknown and end_capture.
+  uint64_t get_generation() const { return generation_; }
+  // Requires the chunks of a listing that was requested in the generation and showed no capture.
+  void set_retained(RetainedChunks retained, uint64_t generation);
+  // Called before a snapshot is changed to refer to the chunk.
+  void retain_chunk(const Chunk& chunk, bool is_index) { retained_.add_chunk(chunk, is_index); }
+
+  // Called for a shared chunk that the volume's index does not refer to, instead of deleting it.
+  void release_chunk(const ChunkId& id);
+  // A candidate is a chunk that may have lost its last reference.
+  void add_deletion_candidate(const ChunkId& id) { deletion_candidates_.emplace(id.get_serial(), id); }
+  std::vector<ChunkId> take_deletion_candidates(uint64_t end_serial);
+
+  // For the usage figures: the data chunks that the volume's index refers to.
+  void set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks);
+  // The data blocks that only snapshots refer to, and those that belong to the parent.
+  uint64_t get_snapshot_blocks() const;
+  uint64_t get_inherited_blocks() const { return inherited_blocks_; }
+
+ private:
+  uint64_t& get_indexed_blocks(const ChunkId& id) { return id.volume == volume_ ? indexed_blocks_ : inherited_blocks_; }
+
+  VolumeId volume_;
+  RetainedChunks retained_;
+  bool is_capturing_ = false;
+  uint64_t unknown_end_serial_ = 0;
+  uint64_t generation_ = 0;
+  absl::btree_map<uint64_t, ChunkId> deletion_candidates_;
+  absl::btree_map<uint64_t, Chunk> indexed_chunks_;  // Only those that are retained or inherited.
+  uint64_t indexed_blocks_ = 0;
+  uint64_t inherited_blocks_ = 0;
+};
+
+}  // namespace strew

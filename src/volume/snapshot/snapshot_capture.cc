@@ -1,0 +1,44 @@
+#include "volume/snapshot/snapshot_capture.h"
+
+#include "base/scope_exit.h"
+#include "protocol/conversions.h"
+#include "volume/flush.h"
+#include "volume/index/checkpoint.h"
+
+namespace strew {
+
+Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
+  // Without a checkpoint in progress, the index is exactly the root plus the index changes.
+  Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  if (volume.get_phase() != Volume::Phase::kServing) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", volume.get_id());
+  }
+  SharedChunks& shared = volume.get_shared_chunks();
+  // The controller may have timed out on a capture that still runs.
+  if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "an earlier capture has not ended");
+  shared.begin_capture();
+  const ScopeExit end_capture([&] { shared.end_capture(volume.get_next_serial()); });
+  VolumeState& state = volume.get_state();
+  wire::VolumeRoot root = state.get_root();
+  ExtentMap changes;
+  const auto add_changes = [&](std::span<const Extent> extents) {
+    changes.assign(extents, [](BlockRange /*covered*/) {});
+  };
+  add_changes(state.get_index().get_overlay().list_extents(state.get_index_changes().blocks));
+  lock = {};
+  CO_RETURN_IF_ERROR(co_await copy_memtable(volume, add_changes));
+
+  const int old_run_count = root.runs_size();
+  ChunkPins pins;
+  const Result<> appended = co_await append_runs(volume, changes.list_extents(), root, pins);
+  for (int index = old_run_count; index < root.runs_size(); ++index) {
+    shared.add_deletion_candidate(from_wire(root.runs(index).chunk().id()));
+  }
+  CO_RETURN_IF_ERROR(appended);
+  root.set_settled_serial(volume.get_settled_serial());
+  volume.get_runtime().count_event("snapshot.captured");
+  co_return encode_root(std::move(root));
+}
+
+}  // namespace strew

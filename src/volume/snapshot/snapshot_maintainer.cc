@@ -1,0 +1,176 @@
+#include "volume/snapshot/snapshot_maintainer.h"
+
+#include <algorithm>
+
+#include "volume/gc/victim_selection.h"
+#include "volume/index/index_scan.h"
+#include "volume/snapshot/snapshot_compaction.h"
+#include "volume/snapshot/snapshot_index.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kIdleInterval = 1s;
+constexpr Duration kCaptureDelay = 20ms;
+constexpr Duration kFailureDelay = 500ms;
+constexpr double kThresholdStep = 0.02;
+constexpr uint64_t kMinChunksPerCompaction = 4;
+// Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
+// doubles the delay before that pass.
+constexpr size_t kMinVictimCount = 4;
+constexpr uint32_t kMaxHalvingCount = 16;
+constexpr Duration kMaxCompactionDelay = 30s;
+
+bool contains_snapshot(const wire::SyncSnapshotsResponse& listing, const wire::SnapshotRoot& snapshot) {
+  return std::ranges::any_of(listing.snapshots(), [&](const wire::SnapshotRoot& listed) {
+    return listed.root() == snapshot.root() && listed.is_cloned() == snapshot.is_cloned();
+  });
+}
+
+// Returns the number of extents in the snapshot's index.
+Task<Result<uint64_t>> add_snapshot_chunks(Volume& volume, const wire::SnapshotRoot& snapshot,
+                                           RetainedChunks& retained) {
+  VolumeIndex index;
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root,
+                      co_await scan_snapshot(volume, snapshot, index, [&](const Extent& extent) {
+                        if (extent.chunk.id.volume == volume.get_id())
+                          retained.add_extent(extent, snapshot.is_cloned());
+                      }));
+  for (const Chunk& chunk : list_root_chunks(root)) {
+    if (chunk.id.volume == volume.get_id()) retained.add_chunk(chunk, true);
+  }
+  co_return index.get_extent_count();
+}
+
+}  // namespace
+
+void SnapshotMaintainer::watch_volume(const std::shared_ptr<Volume>& volume, uint64_t revision) {
+  std::shared_ptr<Watch>& watch = watches_[volume->get_id()];
+  if (watch == nullptr || watch->volume != volume) {
+    watch = std::make_shared<Watch>(volume);
+    tasks_.spawn(run_watch(watch));
+  }
+  watch->announced_revision = std::max(watch->announced_revision, revision);
+  watch->is_notified.set();
+}
+
+Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
+  Volume& volume = *watch->volume;
+  co_await yield_to_io();
+  while (co_await volume.wait_until_writable(kNoDeadline)) {
+    watch->is_notified.reset();
+    const Result<> result = co_await maintain_volume(*watch);
+    if (has_error(result, ErrorCode::kBusy)) {
+      co_await sleep_for(kCaptureDelay);
+    } else if (!result) {
+      volume.get_runtime().count_event("snapshot.maintenance_failed");
+      volume.get_runtime().get_logger().debug("snapshot_maintenance_failed volume={} cause=\"{}\"", volume.get_id(),
+                                              result.error().message);
+      co_await sleep_for(kFailureDelay);
+    } else if (!watch->needs_full_scan && volume.get_shared_chunks().is_known()) {
+      co_await watch->is_notified.wait(volume.get_runtime().now() + kIdleInterval);
+    }
+  }
+  const auto entry = watches_.find(volume.get_id());
+  if (entry != watches_.end() && entry->second == watch) watches_.erase(entry);
+}
+
+Task<Result<>> SnapshotMaintainer::maintain_volume(Watch& watch) {
+  const SharedChunks& shared = watch.volume->get_shared_chunks();
+  if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "a capture is in progress");
+  if (!shared.is_known() || watch.needs_full_scan || watch.announced_revision > watch.listing.revision()) {
+    CO_RETURN_IF_ERROR(co_await update_retained_chunks(watch));
+  }
+  CO_RETURN_IF_ERROR(co_await delete_unreferenced_chunks(watch));
+  co_return co_await compact_retained_chunks(watch);
+}
+
+Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
+  Volume& volume = *watch.volume;
+  SharedChunks& shared = volume.get_shared_chunks();
+  const uint64_t generation = shared.get_generation();
+  CO_ASSIGN_OR_RETURN(wire::SyncSnapshotsResponse listing, co_await sync_snapshots(volume));
+  if (listing.is_capturing()) co_return make_error(ErrorCode::kBusy, "the controller awaits a capture");
+  // If snapshots were only added, only those are scanned.
+  const bool is_extension =
+      !watch.needs_full_scan && std::ranges::all_of(watch.listing.snapshots(), [&](const wire::SnapshotRoot& snapshot) {
+        return contains_snapshot(listing, snapshot);
+      });
+  const Semaphore::Permit permit = co_await scan_slots_.acquire();
+  RetainedChunks retained = is_extension ? shared.get_retained() : RetainedChunks();
+  uint64_t max_extent_count = is_extension ? watch.max_extent_count : 0;
+  for (const wire::SnapshotRoot& snapshot : listing.snapshots()) {
+    if (is_extension && contains_snapshot(watch.listing, snapshot)) continue;
+    CO_ASSIGN_OR_RETURN(const uint64_t extent_count, co_await add_snapshot_chunks(volume, snapshot, retained));
+    max_extent_count = std::max(max_extent_count, extent_count);
+  }
+  shared.set_retained(std::move(retained), generation);
+  if (generation != shared.get_generation()) volume.get_runtime().count_event("snapshot.listing_superseded");
+  volume.count_chunk_change();
+  watch.listing = std::move(listing);
+  watch.max_extent_count = max_extent_count;
+  watch.needs_full_scan = false;
+  watch.needs_volume_scan = true;
+  watch.examined_threshold = 0;
+  co_return {};
+}
+
+// As for sweep, a chunk below the watermark never gains references, so one that the scan misses is dead.
+Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
+  Volume& volume = *watch.volume;
+  SharedChunks& shared = volume.get_shared_chunks();
+  const std::vector<ChunkId> candidates = shared.take_deletion_candidates(volume.get_sweep_watermark());
+  if (candidates.empty() && !watch.needs_volume_scan) co_return {};
+  const Semaphore::Permit permit = co_await scan_slots_.acquire();
+  const std::vector<Chunk> root_chunks = list_root_chunks(volume.get_state().get_root());
+  absl::btree_map<uint64_t, Chunk> indexed;
+  const Result<> scanned = co_await scan_index(
+      volume, [&](const Extent& extent) { indexed.try_emplace(extent.chunk.id.get_serial(), extent.chunk); });
+  for (const ChunkId& id : candidates) {
+    if (!scanned) {
+      shared.add_deletion_candidate(id);
+    } else if (!indexed.contains(id.get_serial()) && std::ranges::count(root_chunks, id, &Chunk::id) == 0) {
+      if (!volume.is_chunk_shared(id)) volume.get_runtime().count_event("snapshot.chunk_deleted");
+      volume.delete_chunks({&id, 1});
+    }
+  }
+  CO_RETURN_IF_ERROR(scanned);
+  shared.set_indexed_chunks(std::move(indexed));
+  watch.needs_volume_scan = false;
+  co_return {};
+}
+
+Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
+  Volume& volume = *watch.volume;
+  VolumeContext& context = volume.get_context();
+  const double threshold = get_collection_threshold(context.services.chunks.get_free_fraction());
+  if (volume.get_runtime().now() < watch.next_compaction_time ||
+      threshold < watch.examined_threshold + kThresholdStep || !volume.get_shared_chunks().is_known() ||
+      !context.services.chunks.check_writable(wire::TRAFFIC_GC)) {
+    co_return {};
+  }
+  std::vector<Candidate> candidates;
+  for (const auto& [serial, entry] : volume.get_shared_chunks().get_retained().get_entries()) {
+    if (!entry.is_index && !entry.is_cloned && get_utilization(entry.usage) <= threshold) {
+      candidates.push_back({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
+    }
+  }
+  std::vector<ChunkUsage> victims = select_victims(std::move(candidates), kMinChunksPerCompaction,
+                                                   context.settings.chunk_blocks, watch.max_extent_count)
+                                        .victims;
+  if (victims.empty()) {
+    watch.examined_threshold = threshold;
+    co_return {};
+  }
+  victims.resize(std::max(std::min(victims.size(), kMinVictimCount), victims.size() >> watch.failed_compaction_count));
+  const Semaphore::Permit permit = co_await compaction_slots_.acquire();
+  watch.needs_full_scan = true;
+  Result<> result = co_await compact_snapshots(volume, watch.listing, victims);
+  volume.get_runtime().count_event(result ? "snapshot.compacted" : "snapshot.compaction_failed");
+  const Duration delay = std::min(kFailureDelay * (1U << watch.failed_compaction_count), kMaxCompactionDelay);
+  if (!result) watch.next_compaction_time = volume.get_runtime().now() + delay;
+  watch.failed_compaction_count = result ? 0 : std::min(watch.failed_compaction_count + 1, kMaxHalvingCount);
+  co_return result;
+}
+
+}  // namespace strew

@@ -1,0 +1,138 @@
+"""Each rule passes a correct hand-made record, and fails a wrong one."""
+
+import pytest
+
+from tests.system.acceptance import (
+    availability_rules, checker, consistency_rules, content, coverage_rules, repair_rules)
+from tests.system.acceptance.record import Fault, Record, Report
+
+
+def make_history(name="v", origin=None):
+    return "history", dict(name=name, volume=name, unit_count=2, unit_bytes=4096, origin=origin)
+
+
+def make_request(command, start, end, value=0, result="ok", first=0, history="v"):
+    fields = {"runs": [[value, 1]]} if command == "read" else {"value": value}
+    return "request", dict(history=history, gateway="g", command=command, start=start, end=end, result=result,
+                           first=first, count=1, **fields)
+
+
+def make_command(start, end, *arguments):
+    return "command", dict(arguments=arguments, history="v", start=start, end=end, is_ok=True)
+
+
+def make_sample(start, health="ok", failed_id=None, written=(), read=()):
+    """12 machines with one disk each. Disk 1 is on machine n1, and so on."""
+    disks = [dict(id=index, machine=f"n{index}", state="failed" if index == failed_id else "up", weight=1,
+                  used_bytes=110, repair_written_bytes=dict(written).get(index, 0),
+                  repair_read_bytes=dict(read).get(index, 0)) for index in range(1, 13)]
+    return "sample", dict(start=start, end=start, health=health, repair_state="idle", rebalance_state="idle",
+                          disks=disks, stored_bytes={})
+
+
+def stop_machines(count):
+    return [Fault("kill", "node", f"n{index + 1}", 0, 100) for index in range(count)]
+
+
+def find_violations(check_rule, events, faults=()):
+    report = Report()
+    check_rule(Record([make_history(), *events], faults), report)
+    return " | ".join(rule for rule, _ in report.violations)
+
+
+def assert_violation(expected, actual):
+    assert expected in actual if expected else not actual
+
+
+def test_damaged_and_misplaced_units_decode_as_corrupt():
+    first, second = content.encode_unit(7, 0, 4096), content.encode_unit(8, 0, 4096)
+    assert content.decode_units(first + bytes(4096) + first, 0, 4096) == [[7, 1], [0, 1], [content.CORRUPT, 1]]
+    for torn in (first[:512] + second[512:], bytes(512) + first[512:], first[:-1] + b"x"):
+        assert content.decode_unit(torn, 0) == content.CORRUPT
+
+
+@pytest.mark.parametrize("expected, requests", [
+    ("", [("write", 1, 9, 1), ("read", 2, 3, 0), ("read", 4, 5, 1), ("trim", 10, 11), ("read", 12, 13, 0)]),
+    ("", [("write", 1, 2, 1, "ENOSPC"), ("read", 3, 4, 0), ("read", 5, 6, 1)]),
+    ("", [("write", 1, 2, 1, "timeout"), ("write", 3, 4, 2), ("read", 5, 6, 1)]),
+    ("", [("trim", 1, 20), ("trim", 1, 20), ("write", 2, 3, 1), ("read", 4, 5, 0), ("write", 6, 7, 2)]),
+    ("P2", [("write", 1, 2, 1), ("read", 3, 4, 0)]),
+    ("P2", [("write", 1, 2, 1), ("trim", 3, 4), ("read", 5, 6, 1)]),
+    ("P2", [("write", 1, 2, 1, "closed"), ("write", 3, 4, 2), ("read", 5, 6, 1)]),
+    ("P3 torn", [("read", 1, 2, content.CORRUPT)]),
+    ("P3 value", [("read", 1, 2, 1), ("write", 3, 4, 1)]),
+    ("P3 value", [("write", 1, 2, 1, "ok", 1), ("read", 3, 4, 1)]),
+    ("P3 not linearizable", [("write", 1, 9, 1), ("read", 2, 3, 1), ("read", 4, 5, 0)]),
+    ("P3 not linearizable", [("write", 1, 3, 1), ("write", 2, 4, 2), ("read", 5, 6, 1), ("read", 7, 8, 2)]),
+    ("P3 not linearizable", [("write", 1, 2, 1, "ENOSPC"), ("write", 3, 9, 2), ("read", 4, 5, 2), ("read", 6, 7, 1)]),
+    ("P3 not linearizable", [("trim", 1, 2), ("trim", 1, 2), ("write", 3, 9, 1), ("read", 4, 5, 1), ("read", 6, 7, 0)]),
+])
+def test_register_rules(expected, requests):
+    events = [make_request(*request) for request in requests]
+    assert_violation(expected, find_violations(consistency_rules.check_consistency, events))
+
+
+@pytest.mark.parametrize("expected, command_start, first_clone, second_clone", [
+    ("", 0, (0, 0), (0, 0)), ("", 0, (1, 0), (1, 0)), ("", 0, (1, 2), (1, 2)),
+    ("one instant", 0, (0, 2), (0, 2)), ("one instant", 5, (1, 0), (1, 0)), ("one instant", 0, (3, 2), (3, 2)),
+    ("P3 value", 0, (1, 0), (1, 2)),
+])
+def test_snapshot_rules(expected, command_start, first_clone, second_clone):
+    events = [make_command(command_start, 6, "snapshot", "create", "v", "s"), make_request("write", 1, 2, 1),
+              make_request("write", 3, 4, 2, first=1), make_request("write", 7, 8, 3)]
+    for name, values in (("a", first_clone), ("b", second_clone)):
+        events += [make_history(name, "s"), *(make_request("read", 9, 10, value, first=unit, history=name)
+                                              for unit, value in enumerate(values))]
+    assert_violation(expected, find_violations(consistency_rules.check_consistency, events))
+
+
+@pytest.mark.parametrize("expected, stopped_count, event", [
+    ("", 2, make_request("write", 10, 11)), ("P1", 3, make_request("write", 10, 11)),
+    ("", 5, make_request("read", 10, 11, result="EIO")), ("P4", 4, make_request("read", 10, 11, result="EIO")),
+    ("", 3, make_request("write", 10, 30, result="ENOSPC")), ("P5", 3, make_request("write", 10, 30, result="EIO")),
+    ("within the tolerated", 2, make_request("write", 10, 30, result="ENOSPC")),
+    ("within the tolerated", 2, make_request("read", 10, 11, result="closed")),
+    ("without a valid reply", 5, make_request("read", 10, 11, result="malformed")),
+    ("after the gateway's timeout", 3, make_request("write", 10, 50, result="ENOSPC")),
+    ("stall", 1, make_request("read", 10, 21)),
+    ("", 2, make_sample(50, "degraded")), ("status hides", 1, make_sample(50)),
+    ("status hides", 3, make_sample(50, "degraded")),
+])
+def test_availability_rules(expected, stopped_count, event):
+    rules = (availability_rules.check_write_quorum, availability_rules.check_errors, *checker.TIMED_RULES)
+    assert_violation(expected, "".join(
+        find_violations(rule, [event, make_sample(200)], stop_machines(stopped_count)) for rule in rules))
+
+
+@pytest.mark.parametrize("expected, omitted_index", [("", 5), ("verify", 0), ("P5", 2), ("P2", 3), ("exit", None)])
+def test_recovery_rules(expected, omitted_index):
+    events = [make_command(8, 9, "verify"), ("final_scan", {"start": 1}), make_request("write", 2, 3),
+              make_request("read", 4, 5), make_request("read", 6, 7, first=1), ("failure", {"message": ""})]
+    events = [event for index, event in enumerate(events) if index != omitted_index]
+    assert_violation(expected, find_violations(availability_rules.check_recovery, events))
+
+
+EVEN = {index: 10 for index in range(2, 13)}
+
+
+@pytest.mark.parametrize("expected, kind, changes", [
+    ("", "disk_fail", {}), ("P6 redundancy", "disk_fail", {"start": 1000}), ("P6 health", "disk_fail", {"written": {}}),
+    ("P7", "disk_fail", {"written": EVEN | {2: 25}}), ("F1", "disk_fail", {"read": EVEN | {2: 25}}),
+    ("F2 needless", "disk_fail", {"written": dict.fromkeys(EVEN, 20)}),
+    ("", "disk_pause", {"failed_id": None, "written": {1: 50}}), ("F2 needless", "disk_pause", {"failed_id": None}),
+    ("F2 intact", "disk_pause", {"written": {}}), ("decreased", "disk_fail", {"written": EVEN | {2: -1}}),
+    ("F3", "disk_fail", {"latency": 2}),
+])
+def test_repair_rules(expected, kind, changes):
+    fields = {"start": 40, "failed_id": 1, "written": EVEN, "read": EVEN, "latency": 0.01} | changes
+    events = [make_request("read", 20, 20 + fields.pop("latency")), make_sample(0), make_sample(**fields),
+              make_sample(**fields | {"start": fields["start"] + 5})]
+    rules = (repair_rules.check_rebuild_times, repair_rules.check_episodes, repair_rules.check_disk_states,
+             repair_rules.check_rebuild_latency)
+    assert_violation(expected, "".join(
+        find_violations(rule, events, [Fault(kind, "node", "n1", 10, 30, 1)]) for rule in rules))
+
+
+def test_idle_run_exercises_nothing():
+    report = checker.check_record(Record([make_history(), make_sample(0)], []), rules=())
+    assert [evidence for _, evidence in report.violations] == list(coverage_rules.FULL_FIGURES)

@@ -1,0 +1,373 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "protocol/conversions.h"
+#include "tests/unit/controller/repair/repair_cluster.h"
+
+namespace strew {
+namespace {
+
+constexpr PlacementSettings kSmallMap{.ranges_per_disk = 96, .ranges_per_page = 8, .min_log_range_count = 64};
+
+uint64_t get_move_count(RepairCluster& cluster) {
+  return cluster.get_simulator().get_event_count("repair.move_recorded");
+}
+
+void expect_full_recovery(RepairCluster& cluster) {
+  ASSERT_TRUE(cluster.run_until_redundant()) << cluster.get_service().describe_repair();
+  EXPECT_EQ(cluster.count_degraded_chunks(), 0);
+}
+
+TEST(RepairTest, FailedDiskIsRebuiltOnceByAllDisks) {
+  RepairCluster cluster(24, 4, kSmallMap);
+  cluster.write_chunks(6000);
+  const size_t lost_count = cluster.get_disk(1).fragments.size();
+  cluster.fail_disk(1);
+  EXPECT_FALSE(cluster.get_service().get_summary().is_fully_redundant);
+  expect_full_recovery(cluster);
+  EXPECT_EQ(cluster.count_written_fragments(), lost_count);
+  EXPECT_LE(cluster.compute_read_imbalance(), 1.2);
+  EXPECT_FALSE(cluster.get_service().holds_data(DiskId{1}));
+  for (uint32_t id = 2; id <= 96; ++id) {
+    EXPECT_GT(cluster.get_disk(id).written_count, 0);
+    EXPECT_LE(cluster.get_disk(id).written_count, 1.5 * lost_count / 95);
+  }
+  cluster.get_simulator().run_for(1s);
+  const nlohmann::json progress = cluster.get_service().describe_repair();
+  EXPECT_EQ(progress["state"], "idle");
+  EXPECT_EQ(progress["written_bytes"], lost_count * RepairCluster::kFragmentBytes);
+}
+
+TEST(RepairTest, SilentMachineMovesNothingAndCatchesUpAfterLeaderChange) {
+  RepairCluster cluster(16, 2, kSmallMap);
+  cluster.write_chunks(200);
+  cluster.set_machine_silent(3, true);
+  cluster.write_chunks(100);
+  const size_t missed_count =
+      cluster.count_degraded_chunks() - cluster.get_disk(5).fragments.size() - cluster.get_disk(6).fragments.size();
+  EXPECT_FALSE(cluster.run_until_redundant(20s));
+  cluster.restart_leader();
+  cluster.set_machine_silent(3, false);
+  expect_full_recovery(cluster);
+  EXPECT_EQ(get_move_count(cluster), 0);
+  EXPECT_EQ(cluster.count_written_fragments(), missed_count);
+  EXPECT_EQ(cluster.count_keys("placement/damage/"), 0);
+}
+
+TEST(RepairTest, ThreeSilentMachinesSkipTheGracePeriodOnlyWhenSilenceIsTrusted) {
+  RepairCluster cluster(16, 1, kSmallMap);
+  cluster.write_chunks(500);
+  cluster.set_silence_trusted(false);
+  for (const uint32_t machine : {1, 2, 3}) cluster.set_machine_silent(machine, true);
+  cluster.get_simulator().run_for(10s);
+  EXPECT_EQ(get_move_count(cluster), 0);
+  EXPECT_EQ(cluster.get_service().get_summary().max_unavailable_count, 3);
+  cluster.set_silence_trusted(true);
+  cluster.get_simulator().run_for(20s);
+  EXPECT_GT(get_move_count(cluster), 0);
+  EXPECT_EQ(cluster.get_service().get_summary().max_unavailable_count, 2);
+}
+
+TEST(RepairTest, TwelveMachinesWaitForSilentMachines) {
+  RepairCluster cluster(12, 2, kSmallMap);
+  cluster.write_chunks(200);
+  for (const uint32_t machine : {1, 2, 3}) cluster.set_machine_silent(machine, true);
+  cluster.get_simulator().run_for(20s);
+  EXPECT_FALSE(cluster.get_service().get_summary().has_writable_range);
+  EXPECT_TRUE(cluster.get_service().get_summary().is_short_of_machines);
+  for (const uint32_t machine : {4, 5}) cluster.set_machine_silent(machine, true);
+  cluster.get_simulator().run_for(5s);
+  EXPECT_EQ(cluster.get_service().get_summary().max_unavailable_count, 5);
+  for (const uint32_t machine : {1, 2, 3, 4, 5}) cluster.set_machine_silent(machine, false);
+  expect_full_recovery(cluster);
+  EXPECT_EQ(get_move_count(cluster), 0);
+}
+
+TEST(RepairTest, RangesThatLostMoreStartFirst) {
+  RepairCluster cluster(16, 1, kSmallMap);
+  cluster.write_chunks(3000);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  expect_full_recovery(cluster);
+  const auto& starts = cluster.get_task_starts();
+  EXPECT_EQ(starts.front().traffic_class, wire::TRAFFIC_REPAIR_3_LOST);
+  EXPECT_EQ(starts.back().traffic_class, wire::TRAFFIC_REPAIR_1_LOST);
+  // Tasks of one batch arrive in any order.
+  for (const auto& earlier : starts) {
+    EXPECT_TRUE(std::ranges::none_of(starts, [&](const auto& later) {
+      return later.time > earlier.time + 10ms && later.traffic_class < earlier.traffic_class;
+    }));
+  }
+}
+
+TEST(RepairTest, LastFragmentOfARangeKeepsThePriorityOfTheFirst) {
+  RepairCluster cluster(16, 1, kSmallMap);
+  cluster.write_chunks(1000);
+  cluster.get_disk(3).is_full = true;  // A task with this target completes only its other fragment.
+  for (const uint32_t id : {1, 2}) cluster.fail_disk(id);
+  expect_full_recovery(cluster);
+  std::map<RingPosition, wire::TrafficClass> first_classes;
+  size_t urgent_repeat_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    const auto [entry, is_first] = first_classes.emplace(start.range.first, start.traffic_class);
+    EXPECT_EQ(start.traffic_class, entry->second);
+    if (!is_first && entry->second == wire::TRAFFIC_REPAIR_2_LOST) ++urgent_repeat_count;
+  }
+  EXPECT_GT(urgent_repeat_count, 0);
+}
+
+TEST(RepairTest, RangesThatLostSeveralFragmentsAreSharedEquallyByTheMachines) {
+  RepairCluster cluster(24, 1, kSmallMap);
+  cluster.write_chunks(2000);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  expect_full_recovery(cluster);
+  std::map<uint32_t, size_t> chunk_counts;
+  size_t total_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    if (start.traffic_class == wire::TRAFFIC_REPAIR_1_LOST) continue;
+    chunk_counts[start.machine] += start.chunk_count;
+    total_count += start.chunk_count;
+  }
+  for (const auto& [machine, count] : chunk_counts) EXPECT_LE(count, 1.2 * total_count / 21) << "machine=" << machine;
+}
+
+TEST(RepairTest, NewLeaderThatChoosesAnotherExecutorFencesTheFormerOne) {
+  RepairCluster cluster(24, 1, kSmallMap);
+  cluster.write_chunks(3000);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  Simulator& simulator = cluster.get_simulator();
+  // The new leader then sees other backlogs than the former one did.
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("repair.move_committed") > 0; }, 60s));
+  const uint64_t written_count = cluster.count_written_fragments();
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.count_written_fragments() > written_count + 1500; }, 60s));
+  cluster.restart_leader();
+  expect_full_recovery(cluster);
+  std::map<RingPosition, RepairCluster::TaskStart> previous_starts;
+  size_t change_count = 0;
+  for (const auto& start : cluster.get_task_starts()) {
+    const auto previous = std::exchange(previous_starts.emplace(start.range.first, start).first->second, start);
+    if (previous.machine == start.machine) continue;
+    ++change_count;
+    EXPECT_GT(start.range.version, previous.range.version);
+  }
+  EXPECT_GT(change_count, 0);
+}
+
+TEST(RepairTest, SecondFailureAndLeaderCrashWriteNoFragmentTwice) {
+  RepairCluster cluster(24, 2, kSmallMap);
+  cluster.write_chunks(8000);
+  size_t lost_count = cluster.get_disk(1).fragments.size();
+  cluster.fail_disk(1);
+  cluster.get_simulator().run_for(700ms);
+  lost_count += cluster.get_disk(9).fragments.size();
+  cluster.fail_disk(9);
+  cluster.get_simulator().run_for(700ms);
+  cluster.restart_leader();
+  expect_full_recovery(cluster);
+  EXPECT_EQ(cluster.count_written_fragments(), lost_count);
+}
+
+TEST(RepairTest, ReturningDiskCancelsUnrecordedMovesAndDropsMovedFragments) {
+  PlacementSettings settings = kSmallMap;
+  settings.repair_window_factor = 1;  // A node has only about 16 tasks, and most of them must be unrecorded.
+  RepairCluster cluster(24, 2, settings);
+  cluster.write_chunks(12000);
+  const size_t stored_count = cluster.get_disk(1).fragments.size();
+  cluster.fail_disk(1);
+  cluster.get_simulator().run_for(500ms);
+  cluster.update_disk(1, [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+  expect_full_recovery(cluster);
+  EXPECT_LT(cluster.count_written_fragments(), stored_count / 2);
+  cluster.restart_leader();
+  cluster.get_simulator().run_for(5s);
+  EXPECT_EQ(cluster.get_disk(1).fragments.size() + cluster.count_written_fragments(), stored_count);
+  EXPECT_EQ(cluster.count_keys("placement/cleanup/"), 0);
+}
+
+TEST(RepairTest, RolledBackDiskIsRefilledInPlace) {
+  RepairCluster cluster(14, 1, kSmallMap);
+  cluster.write_chunks(300);
+  cluster.get_disk(1).fragments.clear();
+  cluster.update_disk(1, [](DiskEntry& disk) { ++disk.incarnation; });
+  cluster.fetch_map();
+  cluster.restart_leader();
+  expect_full_recovery(cluster);
+  EXPECT_EQ(get_move_count(cluster), 0);
+  EXPECT_EQ(cluster.count_keys("placement/rollback/"), 0);
+}
+
+TEST(RepairTest, MovedDiskIsSeparatedFromItsNewNeighbors) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(300);
+  cluster.update_disk(1, [](DiskEntry& disk) { disk.machine = MachineId{5}; });
+  EXPECT_GT(cluster.count_degraded_chunks(), 0);
+  expect_full_recovery(cluster);
+}
+
+TEST(RepairTest, DrainKeepsFullRedundancyAndEmptiesTheDisk) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(300);
+  cluster.update_disk(1, [](DiskEntry& disk) { disk.state = wire::DISK_DRAINING; });
+  EXPECT_TRUE(cluster.get_simulator().run_until(
+      [&] {
+        EXPECT_EQ(cluster.get_service().get_summary().degraded_range_count, 0);
+        return cluster.get_disk(1).fragments.empty() && !cluster.get_service().holds_data(DiskId{1});
+      },
+      30s));
+  EXPECT_EQ(cluster.count_degraded_chunks(), 0);
+  EXPECT_EQ(cluster.get_task_starts().front().traffic_class, wire::TRAFFIC_REBALANCE);
+}
+
+bool is_rebalance_idle(RepairCluster& cluster) {
+  return cluster.get_service().describe_repair().at("rebalance_state") == "idle";
+}
+
+TEST(RepairTest, NewDiskGetsItsShareOnceAcrossLeaderCrashesWithoutDegradingHealth) {
+  RepairCluster cluster(20, 2, kSmallMap);
+  cluster.write_chunks(1000);
+  const uint32_t id = cluster.add_disk(1);
+  for (const size_t fragment_count : {1, 100, 200}) {
+    ASSERT_TRUE(cluster.get_simulator().run_until(
+        [&] {
+          EXPECT_EQ(cluster.get_service().get_summary().degraded_range_count, 0);
+          return cluster.get_disk(id).fragments.size() >= fragment_count;
+        },
+        60s));
+    cluster.restart_leader();
+  }
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return is_rebalance_idle(cluster); }, 120s));
+  EXPECT_NEAR(static_cast<double>(cluster.count_written_fragments()) / (1000.0 * kFragmentCount / 41), 1, 0.05);
+  EXPECT_EQ(cluster.get_disk(id).written_count, cluster.count_written_fragments());
+  EXPECT_EQ(cluster.count_degraded_chunks(), 0);
+  cluster.get_simulator().run_for(5s);
+  EXPECT_EQ(cluster.count_keys("placement/unsettled/"), 0);
+}
+
+TEST(RepairTest, RebalanceWaitsForFullRedundancy) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(300);
+  cluster.set_machine_silent(2, true);
+  const uint32_t id = cluster.add_disk(1);
+  cluster.get_simulator().run_for(30s);
+  EXPECT_EQ(cluster.get_service().describe_repair().at("rebalance_state"), "waiting");
+  EXPECT_FALSE(cluster.get_service().holds_data(DiskId{id}));
+  cluster.set_machine_silent(2, false);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return is_rebalance_idle(cluster); }, 60s));
+  // Its machine has a fragment of every range, on one of three disks.
+  EXPECT_NEAR(static_cast<double>(cluster.get_disk(id).fragments.size()), 100, 5);
+}
+
+TEST(RepairTest, GarbageChunkHoldsTheCommitButNotHealth) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  const Layout layout = cluster.fetch_map().find_range(0)->layout;
+  cluster.write_garbage(0, 0b111);
+  cluster.fail_disk(std::to_underlying(layout[0]));
+  expect_full_recovery(cluster);
+  EXPECT_EQ(cluster.fetch_map().find_range(0)->former_homes.size(), 1);
+  for (const DiskId disk : layout) cluster.get_disk(std::to_underlying(disk)).fragments.clear();
+  cluster.get_simulator().run_for(15s);
+  EXPECT_TRUE(cluster.fetch_map().find_range(0)->former_homes.empty());
+}
+
+TEST(RepairTest, CleanupEndsOnADiskThatAnUncommittedMoveReturnsTo) {
+  PlacementSettings settings = kSmallMap;
+  settings.rebalance_delay = 1h;
+  RepairCluster cluster(13, 1, settings);
+  const uint32_t first_home = std::to_underlying(cluster.fetch_map().find_range(0)->layout[0]);
+  cluster.write_garbage(0, FragmentSet(0b110));  // It holds the commit.
+  cluster.fail_disk(first_home);
+  cluster.get_simulator().run_for(10s);
+  const uint32_t second_home = std::to_underlying(cluster.fetch_map().find_range(0)->layout[0]);
+  cluster.set_machine_silent(second_home, true);
+  cluster.update_disk(first_home, [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+  cluster.get_simulator().run_for(10s);
+  ASSERT_EQ(cluster.fetch_map().find_range(0)->former_homes.size(), 1);
+  cluster.fail_disk(second_home);
+  cluster.get_simulator().run_for(10s);
+  ASSERT_EQ(cluster.fetch_map().find_range(0)->layout[0], DiskId{first_home});
+  for (uint32_t id = 1; id <= 13; ++id) cluster.get_disk(id).fragments.clear();
+  cluster.get_simulator().run_for(15s);
+  EXPECT_EQ(cluster.count_keys("placement/cleanup/"), 1);  // That of second_home, which is unreachable.
+}
+
+TEST(RepairTest, ChunkThatNeedsAFailedDiskSurvivesUntilItReturns) {
+  RepairCluster cluster(16, 1, kSmallMap);
+  const Layout layout = cluster.fetch_map().find_range(0)->layout;
+  cluster.write_chunk(0, 0b1100'0000'0000);
+  for (const size_t index : {0, 1, 2}) cluster.fail_disk(std::to_underlying(layout[index]));
+  cluster.get_disk(std::to_underlying(layout[10])).fragments.clear();
+  cluster.get_disk(std::to_underlying(layout[11])).fragments.clear();
+  EXPECT_FALSE(cluster.run_until_redundant(60s));
+  cluster.update_disk(std::to_underlying(layout[0]), [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+  expect_full_recovery(cluster);
+}
+
+TEST(RepairTest, ShortageOfSpaceIsReportedUntilSpaceIsFreed) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(300);
+  for (uint32_t id = 1; id <= 28; ++id) {
+    cluster.update_disk(id, [](DiskEntry& disk) { disk.used_bytes = disk.capacity_bytes; });
+  }
+  cluster.fail_disk(1);
+  EXPECT_FALSE(cluster.run_until_redundant(20s));
+  EXPECT_TRUE(cluster.get_service().get_summary().is_short_of_space);
+  cluster.update_disk(2, [](DiskEntry& disk) { disk.used_bytes = 0; });
+  expect_full_recovery(cluster);
+  EXPECT_FALSE(cluster.get_service().get_summary().is_short_of_space);
+}
+
+TEST(RepairTest, TargetThatTurnsOutFullIsReplaced) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(600);
+  cluster.get_disk(2).is_full = true;
+  cluster.fail_disk(1);
+  expect_full_recovery(cluster);
+}
+
+TEST(RepairTest, BackgroundPassFindsUnreportedLoss) {
+  PlacementSettings settings = kSmallMap;
+  settings.scrub_period = 10s;
+  RepairCluster cluster(12, 1, settings);
+  cluster.write_chunks(100);
+  cluster.get_disk(4).fragments.clear();
+  cluster.get_simulator().run_for(15s);
+  EXPECT_EQ(cluster.count_degraded_chunks(), 0);
+  EXPECT_EQ(cluster.get_task_starts().front().traffic_class, wire::TRAFFIC_SCRUB);
+}
+
+// Two machines at a time are faulty, so every chunk is acknowledged and recoverable.
+TEST(RepairTest, RandomFaultsEndInFullRedundancyAndOneStoredMap) {
+  for (uint32_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    RepairCluster cluster(13 + seed % 4, 2, kSmallMap);
+    cluster.write_chunks(400);
+    for (int round = 0; round < 3; ++round) {
+      const uint32_t machine = 1 + random() % 6;
+      const uint32_t disk = 13 + random() % 12;
+      cluster.set_machine_silent(machine, true);
+      cluster.fail_disk(disk);
+      cluster.get_simulator().run_for(random() % 300 * 1ms);
+      if (random() % 2 == 0) cluster.restart_leader();
+      cluster.get_simulator().run_for(random() % 300 * 1ms);
+      cluster.set_machine_silent(machine, false);
+      cluster.update_disk(disk, [](DiskEntry& entry) { entry.state = wire::DISK_UP; });
+      expect_full_recovery(cluster);
+    }
+    cluster.get_simulator().run_for(5s);
+    EXPECT_GT(cluster.get_simulator().get_event_count("placement.checkpoint_written"), 0);
+    const std::vector<Range> expected = cluster.fetch_map().list_ranges(0, SIZE_MAX);
+    cluster.restart_leader();
+    PlacementMap loaded;
+    while (!loaded.is_complete()) {
+      wire::GetClusterViewResponse response;
+      cluster.get_service().fill_view(loaded.get_version(), response);
+      for (const wire::Range& range : response.ranges()) loaded.apply(*from_wire(range));
+    }
+    EXPECT_EQ(loaded.list_ranges(0, SIZE_MAX), expected);
+  }
+}
+
+}  // namespace
+}  // namespace strew

@@ -1,0 +1,1 @@
+strew_add_test(gateway strew_gateway strew_simulator)

@@ -1,0 +1,1 @@
+strew_add_test(journal strew_journal strew_simulator)

@@ -1,0 +1,196 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "journal/recovery/spare_slices.h"
+
+namespace strew {
+namespace {
+
+constexpr JournalId kJournal{7};
+
+std::vector<Record> make_records(uint64_t seed) {
+  std::mt19937 random(seed);
+  const Buffer data = Buffer::allocate(3 * kBlockBytes);
+  std::ranges::generate(data, [&] { return static_cast<uint8_t>(random()); });
+  return {{RecordType::kData, VolumeId{1}, 2, {10, 13}, data},
+          {RecordType::kRoot, VolumeId{2}, 3, kAllBlocks, data.slice(0, 5)}};
+}
+
+TEST(BatchFormatTest, AnyEightSlicesGiveTheRecords) {
+  const std::vector<Record> records = make_records(1);
+  const EncodedBatch slices = encode_batch({kJournal, 5, 4, 2}, records);
+  for (uint32_t mask = 0; mask < 1U << kFragmentCount; ++mask) {
+    if (FragmentSet(mask).count() != kDataFragmentCount) continue;
+    BatchSlices batch;
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (FragmentSet(mask)[index]) ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
+    }
+    const std::vector<Record> decoded = batch.decode_records();
+    ASSERT_EQ(decoded.size(), records.size());
+    for (size_t index = 0; index < records.size(); ++index) {
+      ASSERT_EQ(decoded[index].blocks, records[index].blocks);
+      ASSERT_EQ(decoded[index].epoch, records[index].epoch);
+      ASSERT_TRUE(std::ranges::equal(decoded[index].payload, records[index].payload));
+    }
+  }
+}
+
+TEST(BatchFormatTest, FlippedOrMisplacedSliceIsRejected) {
+  const Buffer slice = flatten(encode_batch({kJournal, 5, 4, 2}, make_records(1))[3]);
+  EXPECT_FALSE(BatchSlices().add_slice(kJournal, 5, 4, slice));
+  EXPECT_FALSE(BatchSlices().add_slice(kJournal, 6, 3, slice));
+  EXPECT_FALSE(BatchSlices().add_slice(JournalId{8}, 5, 3, slice));
+  for (uint8_t& byte : slice) {
+    byte ^= 1;
+    ASSERT_FALSE(BatchSlices().add_slice(kJournal, 5, 3, slice));
+    byte ^= 1;
+  }
+}
+
+class RecoveryDecisionTest : public testing::Test {
+ public:
+  RecoveryDecisionTest() {
+    evidence.lanes.resize(2);
+    for (auto& lane : evidence.lanes) lane.fill({.is_fenced = true, .is_final = true, .is_complete = true});
+  }
+
+  // Stores the first slice_count slices on lane 0.
+  void store_batch(uint64_t sequence, uint64_t commit, size_t slice_count) {
+    const EncodedBatch slices = encode_batch({kJournal, sequence, commit, 1}, make_records(sequence));
+    for (size_t index = 0; index < slice_count; ++index) {
+      evidence.lanes[0][index].sequences.insert(sequence);
+      ASSERT_TRUE(evidence.batches[sequence].add_slice(kJournal, sequence, index, flatten(slices[index])));
+    }
+  }
+
+  void replace_last_members(size_t lane_index, size_t count, const MemberEvidence& member) {
+    std::fill_n(evidence.lanes[lane_index].rbegin(), count, member);
+  }
+
+  // Returns the number of spare slices.
+  size_t store_spare_slices() {
+    for (auto& lane : evidence.lanes) {
+      for (size_t index = 0; index < kFragmentCount; ++index) lane[index].machine = index;
+    }
+    size_t count = 0;
+    while (const std::optional<SpareWrite> write = choose_spare_write(evidence, decide_recovery(evidence))) {
+      evidence.lanes[write->lane_index][write->member_index].spare_indexes[write->slice.sequence].set(
+          write->slice.index);
+      ++count;
+    }
+    return count;
+  }
+
+  JournalEvidence evidence;
+};
+
+TEST_F(RecoveryDecisionTest, KeepsCommittedEightSlicesAndEndsAtAnAbsentBatch) {
+  store_batch(1, 1, 8);
+  store_batch(2, 1, 9);
+  store_batch(3, 2, 7);
+  store_batch(4, 2, 12);
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_TRUE(decision.is_decided);
+  EXPECT_EQ(decision.end_sequence, 3);
+  EXPECT_FALSE(decision.has_possible_loss);
+}
+
+TEST_F(RecoveryDecisionTest, UnacknowledgedBatchWithoutRedundancyIsDropped) {
+  store_batch(1, 1, 9);
+  store_batch(2, 1, 8);
+  EXPECT_EQ(decide_recovery(evidence).end_sequence, 2);
+  replace_last_members(0, 2, {});
+  EXPECT_EQ(decide_recovery(evidence).end_sequence, 3);
+}
+
+TEST_F(RecoveryDecisionTest, OnlyAKeptBatchWithoutAKnownQuorumGetsSpareSlices) {
+  store_batch(1, 1, 8);
+  store_batch(2, 2, 10);
+  store_batch(3, 2, 8);
+  replace_last_members(0, 2, {});
+  EXPECT_EQ(store_spare_slices(), 2);
+  EXPECT_EQ(evidence.lanes[0][8].spare_indexes.at(3).count(), 1);
+  EXPECT_EQ(evidence.lanes[0][9].spare_indexes.at(3).count(), 1);
+}
+
+TEST_F(RecoveryDecisionTest, BatchOnTheOnlyEightMachinesGetsAllTwelveSlices) {
+  store_batch(1, 1, 8);
+  replace_last_members(0, 4, {});
+  replace_last_members(1, 4, {});
+  EXPECT_EQ(store_spare_slices(), 4);
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(evidence.lanes[0][index].spare_indexes.at(1), FragmentSet().set(kDataFragmentCount + index));
+  }
+}
+
+TEST_F(RecoveryDecisionTest, FullDisksDoNotBlockTheDecision) {
+  store_batch(1, 1, 9);
+  for (auto& lane : evidence.lanes) {
+    for (MemberEvidence& member : lane) member.is_full = true;
+  }
+  EXPECT_EQ(store_spare_slices(), 0);
+}
+
+TEST_F(RecoveryDecisionTest, RecordedBatchIsNotLostWhileASilentDiskMayHoldSpareSlices) {
+  store_batch(1, 1, 6);
+  replace_last_members(0, 1, {});
+  evidence.recorded_end = 2;
+  EXPECT_FALSE(decide_recovery(evidence).is_decided);
+}
+
+TEST_F(RecoveryDecisionTest, BatchThatSilentDisksMayHoldIsUndecided) {
+  store_batch(1, 1, 8);
+  store_batch(2, 2, 6);
+  replace_last_members(0, 4, {});
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_FALSE(decision.is_decided);
+  EXPECT_EQ(decision.end_sequence, 2);
+  EXPECT_EQ(decision.undecided_end, 3);
+}
+
+TEST_F(RecoveryDecisionTest, AbsenceIsNeededInEveryLane) {
+  store_batch(1, 1, 5);
+  replace_last_members(1, 7, {});
+  for (size_t index = 0; index < 3; ++index) evidence.lanes[1][index].sequences.insert(1);
+  EXPECT_FALSE(decide_recovery(evidence).is_decided);
+}
+
+TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {
+  store_batch(1, 1, 7);
+  replace_last_members(0, 4, {.is_fenced = true, .is_final = true});
+  evidence.lanes[0][7] = {};
+  EXPECT_FALSE(decide_recovery(evidence).is_decided);
+  evidence.lanes[0][7] = {.is_fenced = true, .is_final = true, .is_complete = true};
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_TRUE(decision.is_decided);
+  EXPECT_TRUE(decision.has_possible_loss);
+}
+
+TEST_F(RecoveryDecisionTest, CommittedBatchBelowEightSlicesIsLostAndLaterOnesAreKept) {
+  store_batch(1, 1, 7);
+  store_batch(2, 2, 12);
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_TRUE(decision.is_decided);
+  EXPECT_EQ(decision.end_sequence, 3);
+  EXPECT_EQ(decision.lost_batch_count, 1);
+}
+
+TEST_F(RecoveryDecisionTest, StartsAtTheHighestTruncationAndObeysARecordedEnd) {
+  for (uint64_t sequence = 3; sequence < 7; ++sequence) store_batch(sequence, sequence, 12);
+  evidence.lanes[1][4].truncation = 3;
+  evidence.recorded_end = 6;
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_EQ(decision.first_sequence, 3);
+  EXPECT_EQ(decision.end_sequence, 6);
+}
+
+TEST_F(RecoveryDecisionTest, FourFencedDisksInOneLaneAreTooFew) {
+  replace_last_members(1, 7, {});
+  EXPECT_TRUE(evidence.is_fenced());
+  replace_last_members(1, 8, {});
+  EXPECT_FALSE(evidence.is_fenced());
+}
+
+}  // namespace
+}  // namespace strew

@@ -1,1 +1,0 @@
-strew_add_test(nbd strew_gateway strew_simulator)

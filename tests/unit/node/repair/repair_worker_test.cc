@@ -1,0 +1,468 @@
+#include "node/repair/repair_worker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "chunk/codec/chunk_codec.h"
+#include "node/repair/repair_inventory.h"
+#include "protocol/conversions.h"
+#include "rpc/server.h"
+#include "runtime/simulator/simulator.h"
+
+namespace strew {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr uint32_t kAllComplete = 0xfff;
+constexpr uint32_t kLocalDisk = 13;
+constexpr int kPageEntries = 3;
+
+struct FakeDisk {
+  std::map<ChunkId, std::map<size_t, Buffer>> fragments;
+  std::set<ChunkId> tombstones;
+  wire::DiskState state = wire::DISK_UP;
+  uint64_t fence_version = 0;
+  bool is_broken = false;
+  bool is_full = false;
+  Duration read_latency = 1ms;
+  Duration collection_wait{};  // Delays a write of TRAFFIC_REPAIR_1_LOST.
+  int read_count = 0;
+  int busy_reply_count = 0;
+};
+
+// Disks 1 to 16. All but kLocalDisk are reached by RPC.
+class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
+ protected:
+  RepairWorkerTest() {
+    for (uint32_t index = 0; index < kFragmentCount; ++index) current_range.layout[index] = DiskId{index + 1};
+    server.add_handler(kReadFragment, [this](auto request) { return read_fragment(std::move(request)); });
+    server.add_handler(kWriteFragment, [this](auto request) { return write_fragment(std::move(request)); });
+    server.add_handler(kFenceRange, [this](auto request) { return fence_range(std::move(request)); });
+    EXPECT_TRUE(server.listen("node:1"));
+  }
+
+  bool has_disk(uint32_t disk_id) const override { return disk_id == kLocalDisk; }
+
+  Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) override {
+    FakeDisk& disk = disks[request.body.disk()];
+    if (disk.busy_reply_count-- > 0) co_return make_error(ErrorCode::kBusy, "busy");
+    ++disk.read_count;
+    co_await sleep_for(disk.read_latency);
+    const Buffer stored = disk.fragments[from_wire(request.body.chunk())][request.body.fragment_index()];
+    if (stored.empty()) co_return make_error(ErrorCode::kNotFound, "no fragment");
+    Message<wire::Empty> reply;
+    for (int index = 0; index < request.body.block_runs_size(); index += 2) {
+      const uint32_t block_count = request.body.block_runs(index + 1);
+      reply.payload.push_back(
+          stored.slice(request.body.block_runs(index) * kStoredBlockBytes, block_count * kStoredBlockBytes));
+      read_block_count += block_count;
+    }
+    co_return reply;
+  }
+
+  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
+      Message<wire::WriteFragmentRequest> request) override {
+    FakeDisk& disk = disks[request.body.disk()];
+    Message<wire::WriteFragmentResponse> response;
+    if (disk.collection_wait > 0s && request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) {
+      co_await sleep_for(disk.collection_wait);
+    }
+    if (disk.is_full) co_return make_error(ErrorCode::kNoSpace, "full");
+    if (disk.fence_version > request.body.range_version()) {
+      response.body.mutable_newer_range()->set_version(disk.fence_version);
+      co_return response;
+    }
+    const ChunkId id = from_wire(request.body.chunk().id());
+    disk.fragments[id][request.body.fragment_index()] = flatten(request.payload);
+    written_classes.push_back(request.body.traffic_class());
+    co_return response;
+  }
+
+  Task<Result<Message<wire::FenceRangeResponse>>> fence_range(Message<wire::FenceRangeRequest> request) {
+    const wire::Range& range = request.body.range();
+    FakeDisk& disk = disks[request.body.disk()];
+    if (disk.is_broken) co_return make_error(ErrorCode::kIo, "broken");
+    Message<wire::FenceRangeResponse> response;
+    disk.fence_version = std::max(disk.fence_version, range.version());
+    if (disk.fence_version > range.version()) response.body.mutable_newer_range()->set_version(disk.fence_version);
+    for (const ChunkId& id : disk.tombstones) *response.body.add_deleted_chunks() = to_wire(id);
+    for (const auto& [id, fragments] : disk.fragments) {
+      if (id <= from_wire(request.body.list_after()) || id.position < range.first() || id.position > range.last())
+        continue;
+      response.body.set_has_more(response.body.entries_size() == kPageEntries);
+      if (response.body.has_more()) break;
+      wire::FenceRangeResponse::Entry& entry = *response.body.add_entries();
+      *entry.mutable_chunk() = to_wire(chunks.at(id).first);
+      for (const auto& [index, stored] : fragments) entry.set_fragment_mask(entry.fragment_mask() | 1U << index);
+    }
+    co_return response;
+  }
+
+  ChunkId add_chunk(uint16_t block_count = 100, RingPosition position = 1, Code code = Code::kReedSolomon) {
+    const Chunk chunk{{position, VolumeId{1}, 1, static_cast<uint32_t>(chunks.size())}, block_count, code};
+    const Buffer data = Buffer::allocate(block_count * kBlockBytes);
+    process.fill_secure_random(data.span());
+    const StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, {data});
+    chunks[chunk.id] = {chunk, fragments};
+    for (size_t index = 0; index < kFragmentCount; ++index)
+      get_member(index).fragments[chunk.id][index] = fragments[index];
+    return chunk.id;
+  }
+
+  ChunkId add_clay_chunk() { return add_chunk(kMaxChunkBlocks, 1, Code::kClay); }
+
+  FakeDisk& get_member(size_t index) { return disks[std::to_underlying(current_range.layout[index])]; }
+
+  void move_member(uint8_t index, uint32_t target) {
+    current_range.former_homes.push_back({index, std::exchange(current_range.layout[index], DiskId{target})});
+    ++current_range.version;
+  }
+
+  void replace_failed_member(uint8_t index, uint32_t target) {
+    get_member(index).is_broken = true;
+    get_member(index).state = wire::DISK_FAILED;
+    move_member(index, target);
+  }
+
+  void corrupt_fragment(const ChunkId& id, size_t index) {
+    Buffer& stored = get_member(index).fragments[id][index];
+    stored = Buffer::copy_from(stored.span());
+    stored.data()[7] ^= 1;
+  }
+
+  wire::ReconcileRequest make_request(wire::TrafficClass traffic_class = wire::TRAFFIC_REPAIR_1_LOST) {
+    wire::ReconcileRequest request;
+    *request.mutable_range() = to_wire(current_range);
+    request.set_traffic_class(traffic_class);
+    for (const DiskId home : list_homes(current_range)) {
+      wire::DiskInfo& info = *request.add_disks();
+      info.set_id(std::to_underlying(home));
+      info.set_machine(info.id());
+      info.set_address("node:1");
+      info.set_state(disks[info.id()].state);
+    }
+    return request;
+  }
+
+  Task<Result<wire::ReconcileResponse>> poll_until_done(wire::ReconcileRequest request) {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto reply, co_await worker.reconcile({.body = request}));
+      if (!reply.body.is_running()) co_return reply.body;
+    }
+  }
+
+  wire::ReconcileResponse reconcile(const wire::ReconcileRequest& request) {
+    return process.run(poll_until_done(request)).value();
+  }
+  wire::ReconcileResponse reconcile() { return reconcile(make_request()); }
+
+  bool is_fully_stored() {
+    for (const auto& [id, entry] : chunks) {
+      for (size_t index = 0; index < kFragmentCount; ++index) {
+        if (!std::ranges::equal(get_member(index).fragments[id][index], entry.second[index])) return false;
+      }
+    }
+    return true;
+  }
+
+  int get_read_count() const {
+    int read_count = 0;
+    for (const FakeDisk& disk : disks) read_count += disk.read_count;
+    return read_count;
+  }
+
+  Simulator simulator;
+  SimulatedProcess& process = simulator.add_process("node");
+  std::array<FakeDisk, 17> disks;
+  std::map<ChunkId, std::pair<Chunk, StoredFragments>> chunks;
+  Range current_range{.first = 0, .last = 99, .version = 1};
+  std::vector<wire::TrafficClass> written_classes;
+  size_t read_block_count = 0;
+  RpcServer server{process, {}};
+  RpcClient client{process, {}};
+  RepairWorker worker{process, client, *this, {.read_budget_bytes = kMiB}};
+};
+
+TEST_F(RepairWorkerTest, FourLostFragmentsAreRebuiltFromOneSetOfReadsAndARepeatReadsNothing) {
+  for (const uint16_t block_count : {1, 7, 8, 9, 100, 1023, 1024}) add_chunk(block_count);
+  for (uint8_t count = 0; count < 4; ++count) replace_failed_member(3 * count, 13 + count);
+  const wire::ReconcileResponse response = reconcile();
+  EXPECT_EQ(response.complete_mask(), kAllComplete);
+  EXPECT_THAT(response.unreachable_disks(), ElementsAre(1, 4, 7, 10));
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(reconcile().written_bytes(), 0);
+  EXPECT_EQ(get_read_count(), 7 * 8);
+}
+
+TEST_F(RepairWorkerTest, ReadsSpreadOverAllSurvivors) {
+  for (int count = 0; count < 110; ++count) add_chunk(8);
+  replace_failed_member(0, 13);
+  reconcile();
+  for (size_t index = 1; index < kFragmentCount; ++index) EXPECT_NEAR(get_member(index).read_count, 80, 12);
+}
+
+TEST_F(RepairWorkerTest, ClayFragmentIsRepairedFromOneRequestPerSurvivorDespiteAvoidedSources) {
+  add_clay_chunk();
+  replace_failed_member(9, 13);
+  for (size_t index = 0; index < kDataFragmentCount; ++index) get_member(index).read_latency = 1ms * (index + 1);
+  wire::ReconcileRequest request = make_request();
+  request.set_avoided_source_mask(0b111);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(get_read_count(), 11);
+  EXPECT_EQ(read_block_count, 11 * kMaxFragmentBlocks / 4);
+}
+
+TEST_F(RepairWorkerTest, ClayRepairWithAHungSurvivorDecodesFromTheOthers) {
+  add_clay_chunk();
+  replace_failed_member(0, 13);
+  get_member(6).read_latency = 1h;
+  const TimePoint start_time = process.now();
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_LT(process.now() - start_time, 1s);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_LE(read_block_count, 8 * kMaxFragmentBlocks + 2 * kMaxFragmentBlocks / 4);
+}
+
+TEST_F(RepairWorkerTest, BusySurvivorIsAskedAgainInsteadOfDecodingFromEight) {
+  add_clay_chunk();
+  replace_failed_member(0, 13);
+  get_member(6).busy_reply_count = 2;
+  EXPECT_THAT(reconcile().unreachable_disks(), ElementsAre(1));
+  EXPECT_EQ(read_block_count, 11 * kMaxFragmentBlocks / 4);
+}
+
+TEST_F(RepairWorkerTest, OneStallOfASurvivorDoesNotEndClayRepairs) {
+  for (int count = 0; count < 10; ++count) add_clay_chunk();
+  replace_failed_member(0, 13);
+  for (FakeDisk& disk : disks) disk.read_latency = 50ms;
+  get_member(6).read_latency = 1h;
+  process.spawn([&]() -> Task<> {
+    co_await sleep_for(500ms);
+    get_member(6).read_latency = 50ms;
+  });
+  reconcile();
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_GE(simulator.get_event_count("repair.clay_repaired"), 6);
+}
+
+TEST_F(RepairWorkerTest, ClayRepairReplacesACorruptSurvivorToo) {
+  corrupt_fragment(add_clay_chunk(), 5);
+  replace_failed_member(0, 13);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, ScrubOfAClayChunkWithALostFragmentReadsEachSurvivorOnce) {
+  add_clay_chunk();
+  replace_failed_member(4, 13);
+  wire::ReconcileRequest request = make_request();
+  request.set_scrub(true);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(get_read_count(), 11);
+}
+
+TEST_F(RepairWorkerTest, TwoLostFragmentsOfChunksOfBothCodesAreRebuiltFromEightSources) {
+  add_clay_chunk();
+  add_chunk(kMaxChunkBlocks);
+  replace_failed_member(1, 13);
+  replace_failed_member(10, 14);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(get_read_count(), 2 * 8);
+}
+
+TEST_F(RepairWorkerTest, DrainCopiesWithoutDecoding) {
+  add_chunk();
+  move_member(5, 14);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(get_read_count(), 1);
+}
+
+TEST_F(RepairWorkerTest, CorruptFormerHomeIsDecodedInstead) {
+  corrupt_fragment(add_chunk(), 5);
+  move_member(5, 14);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, CorruptSourceIsAnErasureAndIsReplaced) {
+  corrupt_fragment(add_chunk(), 4);
+  for (uint8_t index = 0; index < 3; ++index) replace_failed_member(index, 13 + index);
+  get_member(11).state = wire::DISK_SUSPECT;
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, ScrubReplacesCorruptFragmentsWithARepairClass) {
+  const ChunkId first = add_chunk();
+  corrupt_fragment(first, 11);
+  corrupt_fragment(add_chunk(), 2);
+  wire::ReconcileRequest request = make_request(wire::TRAFFIC_SCRUB);
+  *request.add_scrub_chunks() = to_wire(first);
+  reconcile(request);
+  EXPECT_EQ(get_read_count(), 12);
+  request.set_scrub(true);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_1_LOST, wire::TRAFFIC_REPAIR_1_LOST));
+}
+
+TEST_F(RepairWorkerTest, HungSourceIsHedged) {
+  for (int count = 0; count < 20; ++count) add_chunk();
+  replace_failed_member(0, 13);
+  get_member(3).read_latency = 1h;
+  const TimePoint start_time = process.now();
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_LT(process.now() - start_time, 1s);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, HungSourceThatIsNeededLeavesTheMoveIncompleteWithoutReportingLoss) {
+  add_chunk();
+  for (uint8_t index = 0; index < 4; ++index) replace_failed_member(index, 13 + index);
+  get_member(11).read_latency = 1h;
+  const wire::ReconcileResponse response = reconcile();
+  EXPECT_EQ(response.complete_mask(), 0xff0);
+  EXPECT_THAT(response.unrecoverable_chunks(), IsEmpty());
+  EXPECT_THAT(response.unreachable_disks(), ElementsAre(1, 2, 3, 4, 12));
+}
+
+TEST_F(RepairWorkerTest, DeletedChunkIsNotRebuilt) {
+  disks[2].tombstones.insert(add_chunk());
+  replace_failed_member(0, 13);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_THAT(disks[13].fragments, IsEmpty());
+}
+
+TEST_F(RepairWorkerTest, UnrecoverableChunkIsReportedAndItsFragmentsAreStillCopied) {
+  const ChunkId id = add_chunk();
+  for (size_t index = 0; index < 5; ++index) get_member(index).fragments.clear();
+  move_member(11, 14);
+  const wire::ReconcileResponse response = reconcile();
+  EXPECT_EQ(response.complete_mask(), kAllComplete);
+  ASSERT_EQ(response.unrecoverable_chunks_size(), 1);
+  EXPECT_EQ(from_wire(response.unrecoverable_chunks(0)), id);
+  EXPECT_TRUE(disks[14].fragments.contains(id));
+}
+
+TEST_F(RepairWorkerTest, FailedDiskThatStillAnswersIsReadWhenNoOthersRemain) {
+  const ChunkId id = add_chunk();
+  for (size_t index = 0; index < 4; ++index) get_member(index).fragments.erase(id);
+  get_member(11).state = wire::DISK_FAILED;
+  move_member(11, 14);
+  EXPECT_THAT(reconcile().unrecoverable_chunks(), IsEmpty());
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, SevenFencedMembersCompleteNothing) {
+  add_chunk();
+  for (size_t index = 0; index < 5; ++index) get_member(index).is_broken = true;
+  EXPECT_EQ(reconcile().complete_mask(), 0);
+}
+
+TEST_F(RepairWorkerTest, FreshTargetsDoNotStandInForUnfencedFormerHomes) {
+  std::set<DiskId> fenced(current_range.layout.begin(), current_range.layout.end());
+  for (uint8_t index = 0; index < 7; ++index) current_range.former_homes.push_back({index, DiskId{20U + index}});
+  EXPECT_TRUE(has_fence_quorum(current_range, fenced));
+  current_range.former_homes.push_back({7, DiskId{30}});
+  EXPECT_FALSE(has_fence_quorum(current_range, fenced));
+}
+
+TEST_F(RepairWorkerTest, FullTargetIsReportedAndIncomplete) {
+  add_chunk();
+  replace_failed_member(0, 14);
+  disks[14].is_full = true;
+  const wire::ReconcileResponse response = reconcile();
+  EXPECT_EQ(response.complete_mask(), 0xffe);
+  EXPECT_THAT(response.full_disks(), ElementsAre(14));
+}
+
+TEST_F(RepairWorkerTest, NewerFenceBeforeOrDuringTheTaskGivesConflict) {
+  add_chunk();
+  replace_failed_member(0, 13);
+  get_member(1).read_latency = get_member(2).read_latency = get_member(3).read_latency = get_member(4).read_latency =
+      100ms;
+  process.spawn([this]() -> Task<> {
+    co_await sleep_for(50ms);
+    disks[13].fence_version = 99;
+  });
+  EXPECT_TRUE(has_error(process.run(poll_until_done(make_request())), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(process.run(poll_until_done(make_request())), ErrorCode::kConflict));
+  EXPECT_EQ(get_read_count(), 8);
+}
+
+TEST_F(RepairWorkerTest, UrgentTaskPreemptsARunningOneAtAChunkBoundary) {
+  for (int count = 0; count < 40; ++count) add_chunk(8, count % 2 == 0 ? 1 : 100);
+  for (FakeDisk& disk : disks) disk.read_latency = 100ms;
+  replace_failed_member(0, 13);
+  TaskScope scope(process);
+  scope.spawn(poll_until_done(make_request(wire::TRAFFIC_REPAIR_1_LOST)));
+  simulator.run_for(50ms);
+  current_range.first = current_range.last = 100;
+  reconcile(make_request(wire::TRAFFIC_REPAIR_3_LOST));
+  EXPECT_EQ(std::ranges::count(written_classes, wire::TRAFFIC_REPAIR_1_LOST), 4);  // Those that had started.
+  process.run(scope.join());
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, UrgentWriteDoesNotQueueBehindWritesThatWaitForGc) {
+  add_chunk(8, 1);
+  add_chunk(8, 100);
+  replace_failed_member(0, 13);
+  disks[13].collection_wait = 3s;
+  RepairWorker small_worker(process, client, *this, {.write_budget_bytes = kBlockBytes});
+  TaskScope scope(process);
+  scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_1_LOST)}));
+  simulator.run_for(500ms);
+  current_range.first = current_range.last = 100;
+  scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_2_LOST)}));
+  simulator.run_for(4s);
+  EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_2_LOST, wire::TRAFFIC_REPAIR_1_LOST));
+}
+
+TEST_F(RepairWorkerTest, TaskThatIsNotPolledStops) {
+  for (int count = 0; count < 40; ++count) add_chunk(8);
+  for (FakeDisk& disk : disks) disk.read_latency = 4s;
+  replace_failed_member(0, 13);
+  EXPECT_TRUE(process.run(worker.reconcile({.body = make_request()}))->body.is_running());
+  simulator.run_for(60s);
+  EXPECT_EQ(written_classes.size(), 12);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+TEST_F(RepairWorkerTest, TaskOfANewLeaderReplacesTheRunningOne) {
+  for (int count = 0; count < 40; ++count) add_chunk(8);
+  for (FakeDisk& disk : disks) disk.read_latency = 1s;
+  replace_failed_member(0, 13);
+  wire::ReconcileRequest request = make_request();
+  EXPECT_TRUE(process.run(worker.reconcile({.body = request}))->body.is_running());
+  request.set_task_id(request.task_id() + 1000);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+  simulator.run_for(60s);
+  EXPECT_EQ(written_classes.size(), 40);
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(simulator.get_event_count("repair.task_replaced"), 1);
+  EXPECT_EQ(simulator.get_event_count("repair.task_expired"), 0);
+}
+
+TEST_F(RepairWorkerTest, InvalidRequestDoesNotReplaceTheRunningTask) {
+  add_chunk(8);
+  for (FakeDisk& disk : disks) disk.read_latency = 5s;
+  replace_failed_member(0, 13);
+  wire::ReconcileRequest request = make_request();
+  EXPECT_TRUE(process.run(worker.reconcile({.body = request}))->body.is_running());
+  request.set_task_id(request.task_id() + 1);
+  request.mutable_range()->clear_layout();
+  EXPECT_TRUE(has_error(process.run(worker.reconcile({.body = request})), ErrorCode::kInvalidArgument));
+  simulator.run_for(10s);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+}  // namespace
+}  // namespace strew

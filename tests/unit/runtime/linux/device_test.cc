@@ -1,0 +1,124 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <climits>
+
+#include "tests/unit/runtime/linux/linux_fixture.h"
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kDeviceBytes = 16 * kMiB;
+
+// The parameter is a directory on tmpfs, for inline I/O, or on a disk, for io_uring.
+class DeviceTest : public LinuxTest, public testing::WithParamInterface<const char*> {
+ protected:
+  Buffer create_random_blocks(size_t block_count) {
+    Buffer buffer = Buffer::allocate_aligned(block_count * kBlockBytes);
+    runtime->fill_secure_random(buffer.span());
+    return buffer;
+  }
+
+  TemporaryDirectory device_directory{GetParam()};
+  std::string path = device_directory.create_file("disk", kDeviceBytes + 1);
+  std::unique_ptr<Device> device = get_value(run(runtime->open_device(path)));
+};
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, DeviceTest, testing::Values("/dev/shm", "/var/tmp"));
+
+TEST_P(DeviceTest, ReadsBackAWriteOfMorePiecesThanIovMax) {
+  BufferChain data;
+  for (size_t index = 0; index < IOV_MAX + 5; ++index) data.push_back(create_random_blocks(1));
+  ASSERT_TRUE(run(device->write(kBlockBytes, data)));
+  const Buffer destination = Buffer::allocate_aligned(get_total_size(data));
+  ASSERT_TRUE(run(device->read(kBlockBytes, destination)));
+  EXPECT_TRUE(std::ranges::equal(destination, flatten(data)));
+}
+
+// The simulator assumes that a completed write is durable, and no test on real processes can cut the power.
+TEST_P(DeviceTest, IsOpenedForSynchronousWrites) {
+  std::vector<bool> are_synchronous;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    if (!std::filesystem::equivalent(entry.path(), path, error)) continue;
+    are_synchronous.push_back((::fcntl(std::stoi(entry.path().filename()), F_GETFL) & O_DSYNC) != 0);
+  }
+  EXPECT_EQ(are_synchronous, std::vector{true});
+}
+
+using DeviceOpenTest = LinuxTest;
+
+TEST_F(DeviceOpenTest, EvictsCachedPages) {
+  const TemporaryDirectory device_directory("/var/tmp");
+  const std::string cached_path = device_directory.get_path("cached");
+  std::ofstream(cached_path) << std::string(kBlockBytes, 'a');
+  const FileDescriptor file(::open(cached_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_TRUE(run(runtime->open_device(cached_path)));
+  void* page = ::mmap(nullptr, kBlockBytes, PROT_READ, MAP_SHARED, file.get(), 0);
+  unsigned char residency = 1;
+  EXPECT_EQ(::mincore(page, kBlockBytes, &residency), 0);
+  EXPECT_EQ(residency & 1, 0);
+  ::munmap(page, kBlockBytes);
+}
+
+TEST_P(DeviceTest, WritePastTheEndDoesNotGrowTheFile) {
+  EXPECT_EQ(device->get_size_bytes(), kDeviceBytes);
+  EXPECT_TRUE(has_error(run(device->write(kDeviceBytes - kBlockBytes, {create_random_blocks(2)})), ErrorCode::kIo));
+  EXPECT_EQ(std::filesystem::file_size(path), kDeviceBytes + 1);
+}
+
+TEST_P(DeviceTest, TruncationFailsReadsAndThePresenceCheck) {
+  EXPECT_TRUE(run(device->check_presence()));
+  std::filesystem::resize_file(path, kBlockBytes);
+  EXPECT_TRUE(has_error(run(device->read(0, Buffer::allocate_aligned(2 * kBlockBytes))), ErrorCode::kIo));
+  EXPECT_TRUE(has_error(run(device->check_presence()), ErrorCode::kIo));
+}
+
+TEST_P(DeviceTest, RemovalAndReplacementFailThePresenceCheck) {
+  std::filesystem::remove(path);
+  EXPECT_TRUE(has_error(run(device->check_presence()), ErrorCode::kIo));
+  EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kIo));
+  device_directory.create_file("disk", kDeviceBytes);
+  EXPECT_TRUE(has_error(run(device->check_presence()), ErrorCode::kIo));
+}
+
+TEST_P(DeviceTest, SecondOpenIsRefused) { EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kBusy)); }
+
+TEST_P(DeviceTest, ReopensAfterDestructionWithCancelledWrites) {
+  {
+    TaskScope scope(*runtime);
+    for (size_t index = 0; index < 200; ++index) {
+      scope.spawn(device->write(index * kBlockBytes, {create_random_blocks(1)}));
+    }
+  }
+  device.reset();
+  EXPECT_TRUE(run(runtime->open_device(path)));
+}
+
+TEST_P(DeviceTest, SuccessorOfAKilledProcessGetsItsDeviceAndAddress) {
+  device.reset();
+  const ReservedPort port;
+  const auto acquire_and_exit = [&] {
+    const auto child_runtime = get_value(LinuxRuntime::create("child"));
+    child_runtime->run_until_complete([](Runtime& child, std::string device_path, std::string address) -> Task<> {
+      const auto held_device = get_value(co_await child.open_device(device_path));
+      const auto listener = get_value(child.listen(address));
+      TaskScope scope(child);
+      scope.spawn(listener->accept());
+      scope.spawn(held_device->read(0, Buffer::allocate_aligned(kDeviceBytes)));
+      co_await yield_to_io();
+      ::raise(SIGKILL);
+    }(*child_runtime, path, port.get_address()));
+  };
+  const pid_t child_pid = ::fork();
+  if (child_pid == 0) acquire_and_exit();
+  int status = 0;
+  ::waitpid(child_pid, &status, 0);
+  ASSERT_EQ(WTERMSIG(status), SIGKILL);
+  EXPECT_TRUE(runtime->listen(port.get_address()));
+  EXPECT_TRUE(run(runtime->open_device(path)));
+}
+
+}  // namespace
+}  // namespace strew
