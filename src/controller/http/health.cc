@@ -4,13 +4,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "protocol/space_reserve.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kMaxProblemCount = 100;
+constexpr size_t kMaxProblemsPerGroup = 50;
 constexpr size_t kMaxListedDiskCount = 12;
 
 class HealthAssessment {
@@ -27,24 +28,42 @@ class HealthAssessment {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }
 
-    for (const auto& [health, problems] : problems_) {
-      report_.health = std::max(report_.health, health);
-      if (health != Health::kOk) report_.fault_count += problems.size();
-      std::ranges::copy(problems, std::back_inserter(report_.problems));
-    }
-    if (const size_t problem_count = report_.problems.size(); problem_count > kMaxProblemCount) {
-      report_.problems.resize(kMaxProblemCount);
-      report_.problems.push_back(fmt::format("{} more problems are not shown", problem_count - kMaxProblemCount));
-    }
-    report_.fault_count = std::min(report_.fault_count, report_.problems.size());
+    list_problems(std::move(causes_));
+    list_problems(std::move(consequences_));
+    report_.fault_count = report_.problems.size();
+    list_problems(std::move(notices_));
     report_.is_writable &= report_.health < Health::kReadOnly;
     return report_;
   }
 
  private:
+  struct Problem {
+    Health health;
+    std::string text;
+  };
+
+  // Adds a fault of one component. With Health::kOk it is only a notice.
   template <typename... Arguments>
   void add_problem(Health health, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    problems_[health].push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+    (health == Health::kOk ? notices_ : causes_)
+        .push_back({health, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  // Adds an effect of faults on the data or on clients.
+  template <typename... Arguments>
+  void add_consequence(Health health, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    consequences_.push_back({health, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  // Each group has its own limit, so that many causes do not hide their consequences.
+  void list_problems(std::vector<Problem> group) {
+    std::ranges::stable_sort(group, std::greater(), &Problem::health);
+    for (Problem& problem : group | std::views::take(kMaxProblemsPerGroup)) {
+      report_.health = std::max(report_.health, problem.health);
+      report_.problems.push_back(std::move(problem.text));
+    }
+    if (group.size() <= kMaxProblemsPerGroup) return;
+    report_.problems.push_back(fmt::format("{} more problems are not shown", group.size() - kMaxProblemsPerGroup));
   }
 
   std::string describe_disk(DiskId id) const {
@@ -66,11 +85,12 @@ class HealthAssessment {
       add_problem(Health::kUnavailable, "the cluster starts once {} machines have an up disk; {} have: start the nodes",
                   state_.settings.initial_machine_count, reachable_machines.size());
     } else if (reachable_machines.size() < kDataFragmentCount) {
-      add_problem(Health::kUnavailable, "only {} machines have a working disk, and reads need {}: restore the others",
-                  reachable_machines.size(), kDataFragmentCount);
+      add_consequence(Health::kUnavailable,
+                      "only {} machines have a working disk, and reads need {}: restore the others",
+                      reachable_machines.size(), kDataFragmentCount);
     } else if (reachable_machines.size() < kWriteQuorum) {
-      add_problem(Health::kReadOnly, "only {} machines have a working disk, and writes need {}: restore the others",
-                  reachable_machines.size(), kWriteQuorum);
+      add_consequence(Health::kReadOnly, "only {} machines have a working disk, and writes need {}: restore the others",
+                      reachable_machines.size(), kWriteQuorum);
     } else if (machines_with_space.size() < kWriteQuorum) {
       report_.is_full = true;
       add_problem(
@@ -88,27 +108,28 @@ class HealthAssessment {
   void check_placement() {
     if (!summary_.has_map) return;
     if (summary_.max_unavailable_count > kFragmentCount - kDataFragmentCount) {
-      add_problem(Health::kUnavailable,
-                  "some data cannot be read, because {} of its 12 fragments are unavailable: restore the silent or "
-                  "failed disks",
-                  summary_.max_unavailable_count);
+      add_consequence(Health::kUnavailable,
+                      "some data cannot be read, because {} of its 12 fragments are unavailable: restore the silent or "
+                      "failed disks",
+                      summary_.max_unavailable_count);
     }
     if (!summary_.has_writable_range) {
-      add_problem(Health::kReadOnly, "no range has {} working disks for new writes: restore the silent or failed disks",
-                  kWriteQuorum);
+      add_consequence(Health::kReadOnly,
+                      "no range has {} working disks for new writes: restore the silent or failed disks", kWriteQuorum);
     }
     if (summary_.degraded_range_count > 0) {
-      add_problem(Health::kDegraded, "{} ranges lack full redundancy: see `strew repair status`",
-                  summary_.degraded_range_count);
+      add_consequence(Health::kDegraded, "{} ranges lack full redundancy: see `strew repair status`",
+                      summary_.degraded_range_count);
     } else if (!summary_.is_fully_redundant) {
-      add_problem(Health::kDegraded, "full redundancy is not confirmed for all ranges: see `strew repair status`");
+      add_consequence(Health::kDegraded, "full redundancy is not confirmed for all ranges: see `strew repair status`");
     }
     if (summary_.is_short_of_space) {
-      add_problem(Health::kDegraded, "repair is short of space: add a disk, or trim or delete volumes");
+      add_consequence(Health::kDegraded, "repair is short of space: add a disk, or trim or delete volumes");
     }
     if (summary_.is_short_of_machines) {
-      add_problem(Health::kDegraded, "repair needs up disks on {} machines: add a machine, or replace the failed disks",
-                  kFragmentCount);
+      add_consequence(Health::kDegraded,
+                      "repair needs up disks on {} machines: add a machine, or replace the failed disks",
+                      kFragmentCount);
     }
   }
 
@@ -121,7 +142,8 @@ class HealthAssessment {
         remaining_disks.push_back(disk);
         if (record.is_draining()) check_drain(disk);
       } else {
-        add_problem(Health::kOk, "{} has failed: {}; {}", describe_disk(disk), record.failure(),
+        add_problem(summary_.is_fully_redundant ? Health::kOk : get_health_without({disk}), "{} has failed: {}; {}",
+                    describe_disk(disk), record.failure(),
                     state_.placement.holds_data(disk)
                         ? "its fragments are not all rebuilt yet"
                         : "it holds no data and can be replaced, and `strew disk remove` deregisters it");
@@ -141,8 +163,8 @@ class HealthAssessment {
     if (machine.record.is_silent()) {
       const Health health = get_health_without(remaining_disks);
       remaining_disks.resize(std::min(remaining_disks.size(), kMaxListedDiskCount));
-      add_problem(health, "machine {} (disks {}) is silent: restart its node, or its disks fail after {:.0f} s", name,
-                  fmt::join(remaining_disks, ", "), to_seconds(state_.settings.machine_grace_period));
+      add_problem(health, "machine {} (disks {}) is silent: restart its node, or its disks fail in {:.0f} s", name,
+                  fmt::join(remaining_disks, ", "), to_seconds(state_.detector.get_remaining_grace(id)));
       return;
     }
     if (!state_.detector.has_reported(id)) {
@@ -154,9 +176,9 @@ class HealthAssessment {
     for (const DiskId disk : remaining_disks) {
       const DiskEntry& entry = *state_.disks.find_disk(disk);
       if (entry.state != wire::DISK_SUSPECT) continue;
-      add_problem(get_health_without({disk}), "{} is {}: check the device; it fails after {:.0f} s without progress",
+      add_problem(get_health_without({disk}), "{} is {}: check the device; it fails in {:.0f} s without progress",
                   describe_disk(disk), entry.is_silent ? "hung" : "slow",
-                  to_seconds(state_.settings.disk_grace_period));
+                  to_seconds(state_.detector.get_remaining_grace(disk)));
     }
   }
 
@@ -174,8 +196,8 @@ class HealthAssessment {
     const std::string& name = journal.record.gateway_name();
     if (!journal.is_open()) {
       const JournalTable::Journal* recoverer = state_.journals.find_serving_journal(journal.get_id());
-      add_problem(Health::kDegraded, "journal {} of gateway {} is being recovered by {}", journal.get_id(), name,
-                  recoverer != nullptr ? "gateway " + recoverer->record.gateway_name() : "no gateway: start one");
+      add_consequence(Health::kDegraded, "journal {} of gateway {} is being recovered by {}", journal.get_id(), name,
+                      recoverer != nullptr ? "gateway " + recoverer->record.gateway_name() : "no gateway: start one");
       return;
     }
     const bool has_volumes = state_.catalog.has_volumes(journal.get_id());
@@ -189,12 +211,14 @@ class HealthAssessment {
       return;
     }
     if (journal.report->is_degraded()) {
-      add_problem(Health::kDegraded, "gateway {} is completing recent writes that have fewer than 12 fragments", name);
+      add_consequence(Health::kDegraded, "gateway {} is completing recent writes that have fewer than 12 fragments",
+                      name);
     }
     for (const uint32_t id : journal.report->journal_disks()) {
       const DiskEntry* disk = state_.disks.find_disk(DiskId{id});
       if (disk == nullptr || disk->state == wire::DISK_UP || disk->state == wire::DISK_DRAINING) continue;
-      add_problem(Health::kDegraded, "the journal of gateway {} still depends on {}", name, describe_disk(disk->id));
+      add_consequence(Health::kDegraded, "the journal of gateway {} still depends on {}", name,
+                      describe_disk(disk->id));
     }
   }
 
@@ -212,16 +236,16 @@ class HealthAssessment {
       report_.is_writable |= journal.report->is_writable();
       if (!journal.report->is_writable()) blocked_gateways.push_back(journal.record.gateway_name());
     }
-    if (has_attached_volumes && !has_up_gateway) add_problem(Health::kUnavailable, "no gateway is up: start one");
+    if (has_attached_volumes && !has_up_gateway) add_consequence(Health::kUnavailable, "no gateway is up: start one");
     // A client write needs free space on every up disk of a range, so a few full disks can refuse all writes.
     if (has_full_gateway && !std::exchange(report_.is_full, true)) {
       add_problem(Health::kReadOnly,
                   "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");
     }
     for (const std::string& name : blocked_gateways) {
-      add_problem(report_.is_writable ? Health::kDegraded : Health::kReadOnly,
-                  "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,
-                  kWriteQuorum);
+      add_consequence(report_.is_writable ? Health::kDegraded : Health::kReadOnly,
+                      "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,
+                      kWriteQuorum);
     }
     for (const auto& [id, loss] : state_.journals.get_possible_losses()) {
       add_problem(
@@ -234,7 +258,9 @@ class HealthAssessment {
   const ControlState& state_;
   const PlacementSummary summary_ = state_.placement.get_summary();
   HealthReport report_;
-  std::map<Health, std::vector<std::string>, std::greater<>> problems_;
+  std::vector<Problem> causes_;
+  std::vector<Problem> consequences_;
+  std::vector<Problem> notices_;
 };
 
 }  // namespace

@@ -16,8 +16,9 @@ std::string_view format_as(Health health);
 
 struct HealthReport {
   Health health = Health::kOk;
-  std::vector<std::string> problems;  // The worst first. Some, such as a disk that has been rebuilt, leave health kOk.
-  size_t fault_count = 0;             // The first this many problems are the reasons why health is not kOk.
+  // Causes, then their consequences, then notices that leave health kOk. Within each group the worst is first.
+  std::vector<std::string> problems;
+  size_t fault_count = 0;  // The first this many problems are the reasons why health is not kOk.
   bool is_full = false;
   bool is_writable = false;  // Health allows writes, and a gateway reports that it can write.
 };

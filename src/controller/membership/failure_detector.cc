@@ -97,6 +97,19 @@ bool FailureDetector::is_disk_present(DiskId id) const {
   return disks_.contains(id) && is_recent(disks_.at(id).present_at);
 }
 
+Duration FailureDetector::get_remaining_grace(MachineId id) const {
+  const auto machine = machines_.find(id);
+  if (machine == machines_.end()) return settings_.machine_grace_period;
+  const Duration silent_since = std::max(
+      {machine->second.answered_at.value_or(Duration::zero()), mass_silence_at_, machine->second.in_maintenance_at});
+  return std::max(Duration::zero(), silent_since + settings_.machine_grace_period - observed_time_);
+}
+
+Duration FailureDetector::get_remaining_grace(DiskId id) const {
+  const Duration progressed_at = disks_.contains(id) ? disks_.at(id).progressed_at : observed_time_;
+  return std::max(Duration::zero(), progressed_at + settings_.disk_grace_period - observed_time_);
+}
+
 bool FailureDetector::is_recent(std::optional<Duration> time) const {
   return time && observed_time_ - *time < settings_.suspect_timeout;
 }
@@ -160,9 +173,7 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
   }
   if (disk.is_failed() || !table_.is_silence_trusted()) return;
 
-  const Duration machine_silence = observed_time_ - std::max({answered_at.value_or(Duration::zero()), mass_silence_at_,
-                                                              machines_[disk.get_machine()].in_maintenance_at});
-  if (is_machine_silent && machine_silence > settings_.machine_grace_period) {
+  if (is_machine_silent && get_remaining_grace(disk.get_machine()) == Duration::zero()) {
     registry_.fail_disk(disk.get_id(),
                         fmt::format("its machine was silent for {:.0f} s", to_seconds(settings_.machine_grace_period)));
   } else if (suspicion != Suspicion::kNone && stall_duration > settings_.disk_grace_period) {

@@ -48,6 +48,9 @@ class FailureDetector {
   bool is_disk_present_since(DiskId id, Duration time) const {
     return disks_.contains(id) && disks_.at(id).present_at > time;
   }
+  // The time until a silent machine's disks fail, or a suspect disk does.
+  Duration get_remaining_grace(MachineId id) const;
+  Duration get_remaining_grace(DiskId id) const;
   bool is_mass_silence() const { return is_mass_silence_; }
   // The observed time since the last heartbeat of any node, or zero if none has ever registered.
   Duration get_isolation_duration() const {

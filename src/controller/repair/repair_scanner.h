@@ -44,7 +44,7 @@ class RepairScanner {
   bool is_first_scan_ = true;
   bool is_scanning_ = false;
   bool was_silence_trusted_ = false;
-  ScanResult result_;
+  ScanResult result_{.has_writable_range = true};  // Only a finished pass shows that no range is writable.
 };
 
 }  // namespace strew
