@@ -50,14 +50,19 @@ Result<Superblock> decode_superblock(Bytes sector) {
     return make_error(ErrorCode::kCorrupt, "the superblock fails its checksum");
   }
   const auto superblock = load_value<Superblock>(sector.data());
-  if (superblock.format_version != kDiskFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "the disk has format version {}, but this program reads version {}",
-                      superblock.format_version, kDiskFormatVersion);
+  if (superblock.format_version < kMinDiskFormatVersion || superblock.format_version > kDiskFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the disk has format version {}, but this program reads versions {} to {}",
+                      superblock.format_version, kMinDiskFormatVersion, kDiskFormatVersion);
   }
   if (superblock.cluster_id_size > superblock.cluster_id.size() || superblock.checkpoint_slot > 1 ||
       superblock.is_other_log_in_use > 1 || superblock.sector_count < kMinDiskBytes / kSectorBytes ||
       superblock.sector_count > kMaxDiskBytes / kSectorBytes) {
-    return make_error(ErrorCode::kCorrupt, "the superblock has a field out of range");
+    return make_error(
+        ErrorCode::kCorrupt,
+        "the superblock is out of range: cluster_id_size={} checkpoint_slot={} is_other_log_in_use={} sector_count={}",
+        superblock.cluster_id_size, superblock.checkpoint_slot, superblock.is_other_log_in_use,
+        superblock.sector_count);
   }
   return superblock;
 }

@@ -10,7 +10,9 @@
 
 namespace strew {
 
-inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr uint32_t kDiskFormatVersion = 2;
+// Each version extends the previous one, so an upgrade changes only the superblock.
+inline constexpr uint32_t kMinDiskFormatVersion = 1;
 inline constexpr std::array<uint64_t, 2> kSuperblockSectors = {0, 4};
 inline constexpr uint64_t kMinDiskBytes = 8 * kMiB;
 inline constexpr uint64_t kMaxDiskBytes = 1024 * kTiB;
@@ -55,7 +57,7 @@ struct Superblock {
 
 // Returns one aligned sector.
 Buffer encode_superblock(const Superblock& superblock);
-// Returns kNotFound without the magic number, kInvalidArgument for another format version, and otherwise kCorrupt.
+// Returns kNotFound without the magic number, kInvalidArgument for an unknown format version, and otherwise kCorrupt.
 Result<Superblock> decode_superblock(Bytes sector);
 
 }  // namespace strew

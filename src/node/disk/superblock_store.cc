@@ -29,6 +29,10 @@ Task<Result<>> SuperblockStore::open(bool force_format) {
     co_return make_error(ErrorCode::kIo, "the device has {} bytes, but was formatted with {}",
                          io_.get_sector_count() * kSectorBytes, superblock_.sector_count * kSectorBytes);
   }
+  if (superblock_.format_version < kDiskFormatVersion) {
+    io_.get_runtime().count_event("disk.format_upgraded");
+    co_return co_await update([](Superblock& superblock) { superblock.format_version = kDiskFormatVersion; });
+  }
   if (current_copy_count == kSuperblockSectors.size()) co_return {};
   io_.get_runtime().count_event("disk.superblock_repaired");
   co_return co_await write_copies(superblock_);

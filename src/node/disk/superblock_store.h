@@ -15,7 +15,8 @@ class SuperblockStore {
  public:
   explicit SuperblockStore(DiskIo& io) : io_(io) {}
 
-  // Formats the device if it is blank, or if force_format is set and it has no valid superblock.
+  // Formats the device if it is blank, or if force_format is set and it has no valid superblock. On success both
+  // copies have kDiskFormatVersion, so an older release refuses the disk before it holds any newer record.
   Task<Result<>> open(bool force_format);
   Task<Result<>> update(std::function<void(Superblock&)> modify);
   // Reads one copy, alternately. Repairs it if the other is intact, and otherwise returns kCorrupt.

@@ -119,8 +119,23 @@ TEST_F(DiskTest, DiskOfANewerFormatIsRefusedUnchangedEvenWithForce) {
   disk.write_bytes(kSuperblockSectors[1] * kSectorBytes, newer);
   const Buffer image = disk.read_bytes(0, kDiskBytes);
   settings.force_format = true;
-  expect_failure_after_restart("has format version 2");
+  expect_failure_after_restart(fmt::format("has format version {}", kDiskFormatVersion + 1));
   EXPECT_TRUE(std::ranges::equal(disk.read_bytes(0, kDiskBytes), image));
+}
+
+TEST_F(DiskTest, DiskOfFormatVersion1IsUpgradedWhenItOpens) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)));
+  node_process.crash();
+  Superblock superblock = decode_superblock(disk.read_bytes(0, kSectorBytes)).value();
+  superblock.format_version = 1;
+  for (const uint64_t sector : kSuperblockSectors)
+    disk.write_bytes(sector * kSectorBytes, encode_superblock(superblock));
+  is_controller_up = false;
+  restart_node();
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+  for (const uint64_t sector : kSuperblockSectors) {
+    EXPECT_EQ(decode_superblock(disk.read_bytes(sector * kSectorBytes, kSectorBytes)).value().format_version, 2);
+  }
 }
 
 TEST_F(DiskTest, DiskOfAnotherClusterIsRefused) {

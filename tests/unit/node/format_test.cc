@@ -48,7 +48,8 @@ TEST(CommitFormatTest, EveryTornWriteIsAnUndamagedEnd) {
 TEST(SuperblockTest, OtherFormatVersionAndImpossibleFieldsAreRefused) {
   const Superblock valid{.sector_count = 4096};
   EXPECT_EQ(decode_superblock(encode_superblock(valid)), valid);
-  EXPECT_EQ(get_error_code(decode_superblock(encode_superblock({.format_version = 2}))), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(decode_superblock(encode_superblock({.format_version = kDiskFormatVersion + 1}))),
+            ErrorCode::kInvalidArgument);
   EXPECT_EQ(get_error_code(decode_superblock(encode_superblock({.sector_count = 1}))), ErrorCode::kCorrupt);
 }
 
