@@ -112,14 +112,14 @@ class Comparison {
     cost.cpu_seconds -= get_cpu_seconds();
     const Result<DecodePlan> plan = codec_.plan_decode(chunk_, candidates, targets, run);
     cost.cpu_seconds += get_cpu_seconds();
-    if (!plan) return false;
+    if (!plan || plan->sources.none()) return false;
     const StoredFragments inputs = read_sources(*plan, cost);
 
     cost.cpu_seconds -= get_cpu_seconds();
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      STREW_CHECK(verify_stored_blocks(chunk_.id, index, plan->source_runs[index], inputs[index].span()).has_value());
+      STREW_CHECK(verify_stored_blocks(chunk_, index, plan->source_runs[index], inputs[index].span()).has_value());
     }
-    const StoredFragments outputs = codec_.decode_blocks(*plan, inputs);
+    const StoredFragments outputs = codec_.decode_blocks(*plan, inputs).value();
     cost.cpu_seconds += get_cpu_seconds();
     for (size_t index = 0; index < kFragmentCount; ++index) {
       STREW_CHECK(!targets[index] || std::ranges::equal(outputs[index], read_run(index, run)));

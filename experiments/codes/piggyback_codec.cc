@@ -20,56 +20,43 @@ size_t find_first(FragmentSet fragments) { return std::countr_zero(fragments.to_
 
 class PiggybackCodec final : public ChunkCodec {
  public:
-  StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data) const override {
-    const std::vector<const uint8_t*> blocks = list_blocks(data);
-    const uint32_t fragment_blocks = chunk.get_fragment_blocks();
-    STREW_CHECK(fragment_blocks % 2 == 0);
-    StoredFragments fragments;
+  void compute_parity(const Chunk& chunk, const StoredFragments& fragments) const override {
+    STREW_CHECK(chunk.get_fragment_blocks() % 2 == 0);
     StripePointers stripe{};
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      fragments[index] = Buffer::allocate(get_stored_fragment_bytes(chunk));
-      stripe[index] = fragments[index].data();
-      if (kDataFragments[index]) copy_blocks(blocks, index * fragment_blocks, fragment_blocks, stripe[index]);
-    }
+    std::ranges::transform(fragments, stripe.begin(), &Buffer::data);
     encode_reed_solomon(stripe, fragments[0].size());
     toggle_piggybacks(stripe, kCarriers, fragments[0].size() / 2);
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      write_block_checksums(chunk.id, index, 0, fragments[index].span());
-    }
-    return fragments;
   }
 
-  Result<DecodePlan> plan_decode(const Chunk& chunk, std::span<const uint8_t> candidates, FragmentSet targets,
-                                 BlockRun run) const override {
+  // A partial read through a piggyback is not implemented, and gets no sources.
+  void choose_sources(std::span<const uint8_t> candidates, DecodePlan& plan) const override {
     std::vector<uint8_t> ascending(candidates.begin(), candidates.end());
     std::ranges::sort(ascending);
-    ASSIGN_OR_RETURN(DecodePlan plan, plain_.plan_decode(chunk, ascending, targets, run));
-    const uint32_t half = chunk.get_fragment_blocks() / 2;
-    if (run != get_whole_fragment_run(chunk)) {
-      if (run.first_block + run.block_count <= half || ((plan.sources | targets) & kCarriers).none()) return plan;
-      return make_error(ErrorCode::kInvalidArgument, "a partial read through a piggyback is not implemented");
+    plain_.choose_sources(ascending, plan);
+    const BlockRun run = plan.target_run;
+    const FragmentSet targets = plan.targets;
+    const uint32_t half = plan.chunk.get_fragment_blocks() / 2;
+    if (run != get_whole_fragment_run(plan.chunk)) {
+      if (run.first_block + run.block_count > half && ((plan.sources | targets) & kCarriers).any())
+        plan.sources.reset();
+      return;
     }
     const size_t target = find_first(targets);
-    if (targets.count() > 1 || !kDataFragments[target] || candidates.size() < kFragmentCount - 1) return plan;
+    if (targets.count() > 1 || !kDataFragments[target] || candidates.size() < kFragmentCount - 1) return;
     plan.sources.set(get_carrier(target));
     for (size_t index = 0; index < kFragmentCount; ++index) {
       const bool shares_carrier = kDataFragments[index] && get_carrier(index) == get_carrier(target);
       if (plan.sources[index]) plan.source_runs[index] = {shares_carrier ? run : BlockRun{half, half}};
     }
-    return plan;
   }
 
-  StoredFragments decode_blocks(const DecodePlan& plan, const StoredFragments& inputs) const override {
-    if (plan.target_run != get_whole_fragment_run(plan.chunk)) return plain_.decode_blocks(plan, inputs);
-    StoredFragments outputs =
-        plan.sources.count() > kDataFragmentCount ? repair_data_fragment(plan, inputs) : decode_whole(plan, inputs);
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (plan.targets[index]) write_block_checksums(plan.chunk.id, index, 0, outputs[index].span());
-    }
-    return outputs;
+  void compute_targets(const DecodePlan& plan, const StoredFragments& inputs,
+                       const StoredFragments& outputs) const override {
+    if (plan.target_run != get_whole_fragment_run(plan.chunk)) return plain_.compute_targets(plan, inputs, outputs);
+    (plan.sources.count() > kDataFragmentCount ? repair_data_fragment : decode_whole)(plan, inputs, outputs);
   }
 
-  uint32_t count_repair_blocks(const Chunk& chunk) const override {
+  uint32_t count_unchecked_repair_blocks(const Chunk& chunk) const override {
     constexpr uint32_t kHalfCount = 6 * 11 + 2 * 10 + 4 * 16;
     return kHalfCount * chunk.get_fragment_blocks() / 2;
   }
@@ -82,12 +69,11 @@ class PiggybackCodec final : public ChunkCodec {
   }
 
   // The decode of the second halves also gives the carrier without its piggyback, which exposes the piggyback.
-  static StoredFragments repair_data_fragment(const DecodePlan& plan, const StoredFragments& inputs) {
+  static void repair_data_fragment(const DecodePlan& plan, const StoredFragments& inputs,
+                                   const StoredFragments& outputs) {
     const size_t half_bytes = get_stored_fragment_bytes(plan.chunk) / 2;
     const size_t target = find_first(plan.targets);
     const size_t carrier = get_carrier(target);
-    StoredFragments outputs;
-    outputs[target] = Buffer::allocate(2 * half_bytes);
     StripePointers stripe{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (plan.sources[index]) stripe[index] = inputs[index].end() - half_bytes;
@@ -99,17 +85,16 @@ class PiggybackCodec final : public ChunkCodec {
       if (index != carrier && inputs[index].size() != 2 * half_bytes) continue;
       add_bytes(inputs[index].data(), half_bytes, outputs[target].data());
     }
-    return outputs;
   }
 
-  static StoredFragments decode_whole(const DecodePlan& plan, const StoredFragments& inputs) {
+  static void decode_whole(const DecodePlan& plan, const StoredFragments& inputs, const StoredFragments& outputs) {
     const size_t half_bytes = get_stored_fragment_bytes(plan.chunk) / 2;
     const FragmentSet computed = (plan.targets | kDataFragments) & ~plan.sources;
     StoredFragments fragments = inputs;
     StripePointers first_halves{};
     StripePointers second_halves{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (computed[index]) fragments[index] = Buffer::allocate(2 * half_bytes);
+      if (computed[index]) fragments[index] = plan.targets[index] ? outputs[index] : Buffer::allocate(2 * half_bytes);
       if (plan.sources[index] && kCarriers[index]) fragments[index] = Buffer::copy_from(inputs[index].span());
       if (fragments[index].empty()) continue;
       first_halves[index] = fragments[index].data();
@@ -119,7 +104,6 @@ class PiggybackCodec final : public ChunkCodec {
     toggle_piggybacks(first_halves, plan.sources, half_bytes);
     decode_reed_solomon(second_halves, half_bytes, plan.sources, plan.targets);
     toggle_piggybacks(first_halves, plan.targets, half_bytes);
-    return fragments;
   }
 
   const ChunkCodec& plain_ = get_codec(Code::kReedSolomon);

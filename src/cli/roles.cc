@@ -11,6 +11,7 @@
 #include "cli/certificates.h"
 #include "cli/gateway_threads.h"
 #include "controller/controller.h"
+#include "erasure/self_test.h"
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
@@ -111,6 +112,7 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
                                                      const RoleOptions& options) {
   block_role_signals();
   block_signals({SIGPIPE});
+  RETURN_IF_ERROR(run_coding_self_test());
   ASSIGN_OR_RETURN(std::unique_ptr<LinuxRuntime> runtime, options.emulation_file.empty()
                                                               ? LinuxRuntime::create(name)
                                                               : create_emulation<Emulation>(name, options));

@@ -42,30 +42,23 @@ struct Symbol {
   uint16_t get_uncoupled_id() const { return get_stored_id() + (is_pivot() ? 0 : kSymbolCount); }
 };
 
-// ISA-L's expanded form of two coefficients.
-using SumTables = std::array<uint8_t, 2 * kCoefficientTableBytes>;
+using SumCoefficients = std::array<uint8_t, 2>;
 
-SumTables make_sum_tables(std::array<uint8_t, 2> coefficients) {
-  SumTables tables{};
-  ec_init_tables(2, 1, coefficients.data(), tables.data());
-  return tables;
-}
-
-struct CouplingTables {
+struct CouplingCoefficients {
   uint8_t determinant = 1 ^ gf_mul(kCouplingFactor, kCouplingFactor);
   // u from c and c', and equally c from u and c'.
-  SumTables add_partner = make_sum_tables({1, kCouplingFactor});
+  SumCoefficients add_partner = {1, kCouplingFactor};
   // u from c and u'.
-  SumTables add_uncoupled_partner = make_sum_tables({determinant, kCouplingFactor});
+  SumCoefficients add_uncoupled_partner = {determinant, kCouplingFactor};
   // c from u and u'.
-  SumTables invert_pair = make_sum_tables({gf_inv(determinant), gf_mul(kCouplingFactor, gf_inv(determinant))});
+  SumCoefficients invert_pair = {gf_inv(determinant), gf_mul(kCouplingFactor, gf_inv(determinant))};
   // c from u' and c'.
-  SumTables extract_partner = make_sum_tables({gf_inv(kCouplingFactor), gf_inv(kCouplingFactor)});
+  SumCoefficients extract_partner = {gf_inv(kCouplingFactor), gf_inv(kCouplingFactor)};
 };
 
-const CouplingTables& get_coupling_tables() {
-  static const CouplingTables tables;
-  return tables;
+const CouplingCoefficients& get_coupling_coefficients() {
+  static const CouplingCoefficients coefficients;
+  return coefficients;
 }
 
 }  // namespace
@@ -84,12 +77,12 @@ class ClaySchedule::Builder {
     if (symbol.is_pivot()) {
       decode_uncoupled(symbol);
     } else if (!readable_[partner.fragment]) {
-      add_sum(symbol.get_stored_id(), tables_.invert_pair, {decode_uncoupled(symbol), decode_uncoupled(partner)});
+      add_sum(symbol.get_stored_id(), coefficients_.invert_pair, {decode_uncoupled(symbol), decode_uncoupled(partner)});
     } else if ((readable_ | get_clay_group(symbol.fragment)).all()) {
       // The target is the pivot of the partner's layer, so the decode of that layer serves 4 of its symbols.
-      add_sum(symbol.get_stored_id(), tables_.extract_partner, {decode_uncoupled(partner), read_stored(partner)});
+      add_sum(symbol.get_stored_id(), coefficients_.extract_partner, {decode_uncoupled(partner), read_stored(partner)});
     } else {
-      add_sum(symbol.get_stored_id(), tables_.add_partner, {decode_uncoupled(symbol), read_stored(partner)});
+      add_sum(symbol.get_stored_id(), coefficients_.add_partner, {decode_uncoupled(symbol), read_stored(partner)});
     }
   }
 
@@ -126,9 +119,9 @@ class ClaySchedule::Builder {
     if (symbol.is_pivot()) return stored;
     const Symbol partner = symbol.get_partner();
     if (readable_[partner.fragment]) {
-      add_sum(symbol.get_uncoupled_id(), tables_.add_partner, {stored, read_stored(partner)});
+      add_sum(symbol.get_uncoupled_id(), coefficients_.add_partner, {stored, read_stored(partner)});
     } else {
-      add_sum(symbol.get_uncoupled_id(), tables_.add_uncoupled_partner, {stored, decode_uncoupled(partner)});
+      add_sum(symbol.get_uncoupled_id(), coefficients_.add_uncoupled_partner, {stored, decode_uncoupled(partner)});
     }
     return symbol.get_uncoupled_id();
   }
@@ -168,11 +161,11 @@ class ClaySchedule::Builder {
     return sources;
   }
 
-  void add_sum(ValueId result, const SumTables& tables, std::array<ValueId, 2> terms) {
-    schedule_.steps_.push_back({tables.data(), 0b011, 0b100, {terms[0], terms[1], result}});
+  void add_sum(ValueId result, const SumCoefficients& coefficients, std::array<ValueId, 2> terms) {
+    schedule_.steps_.push_back({coefficients.data(), 0b011, 0b100, {terms[0], terms[1], result}});
   }
 
-  const CouplingTables& tables_ = get_coupling_tables();
+  const CouplingCoefficients& coefficients_ = get_coupling_coefficients();
   ClaySchedule& schedule_;
   FragmentSet readable_;
   std::bitset<kValueCount> is_external_;  // In the caller's memory.
@@ -203,7 +196,7 @@ void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const
 
   for (const Step& step : steps_) {
     // A symbol is too short for the processor's prefetcher, and those of a chunk do not fit in its level 2 cache.
-    if (const Step* next = &step + 1; next != std::to_address(steps_.end()) && next->sum_tables != nullptr) {
+    if (const Step* next = &step + 1; next != std::to_address(steps_.end()) && next->sum_coefficients != nullptr) {
       for (size_t offset = 0; offset < symbol_bytes; offset += kCacheLineBytes) {
         __builtin_prefetch(values[next->values[0]] + offset, 0, 2);
         __builtin_prefetch(values[next->values[1]] + offset, 0, 2);
@@ -211,10 +204,11 @@ void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const
     }
     StripePointers operands{};
     std::ranges::transform(step.values, operands.begin(), [&](ValueId value) { return values[value]; });
-    if (step.sum_tables == nullptr) {
+    if (step.sum_coefficients == nullptr) {
       decode_reed_solomon(operands, symbol_bytes, step.inputs, step.outputs);
     } else {
-      multiply_matrix(step.sum_tables, std::span(operands).first(2), std::span(operands).subspan(2, 1), symbol_bytes);
+      multiply_matrix(step.sum_coefficients, std::span(operands).first(2), std::span(operands).subspan(2, 1),
+                      symbol_bytes);
     }
   }
 }

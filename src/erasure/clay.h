@@ -48,8 +48,8 @@ class ClaySchedule {
 
   // A sum of two multiples, or the Reed-Solomon decode of one layer.
   struct Step {
-    const uint8_t* sum_tables = nullptr;  // Null for a decode.
-    FragmentSet inputs;                   // Indexes into values, as are outputs.
+    const uint8_t* sum_coefficients = nullptr;  // Null for a decode.
+    FragmentSet inputs;                         // Indexes into values, as are outputs.
     FragmentSet outputs;
     std::array<ValueId, kFragmentCount> values{};
   };

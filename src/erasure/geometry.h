@@ -26,7 +26,6 @@ enum class Code : uint8_t {
   kReedSolomon = 0,
   kClay = 1,
 };
-inline constexpr Code kLastCode = Code::kClay;
 
 // The bytes read per byte rebuilt, after the loss of one fragment.
 inline constexpr double kReedSolomonReadAmplification = 8;

@@ -15,6 +15,8 @@
 namespace strew {
 namespace {
 
+constexpr size_t kTableBytesPerCoefficient = 32;
+
 #ifdef __x86_64__
 
 constexpr size_t kVectorBytes = 64;
@@ -36,12 +38,13 @@ constexpr std::array<uint64_t, 256> kBitMatrices = [] {
 }();
 
 template <size_t kOutputCount>
-[[gnu::target("gfni,avx512f,avx512bw")]] void multiply_with_gfni(const uint8_t* tables, std::span<uint8_t*> inputs,
+[[gnu::target("gfni,avx512f,avx512bw")]] void multiply_with_gfni(const uint8_t* coefficients,
+                                                                 std::span<uint8_t*> inputs,
                                                                  std::span<uint8_t*> outputs, size_t size_bytes) {
   std::array<std::array<int64_t, kOutputCount>, kDataFragmentCount> matrices{};
   for (size_t input = 0; input < inputs.size(); ++input) {
     for (size_t output = 0; output < kOutputCount; ++output) {
-      const uint8_t coefficient = tables[(output * inputs.size() + input) * kCoefficientTableBytes + 1];
+      const uint8_t coefficient = coefficients[output * inputs.size() + input];
       matrices[input][output] = static_cast<int64_t>(kBitMatrices[coefficient]);
     }
   }
@@ -70,17 +73,21 @@ template <size_t kOutputCount>
 
 }  // namespace
 
-void multiply_matrix(const uint8_t* tables, std::span<uint8_t*> inputs, std::span<uint8_t*> outputs,
+void multiply_matrix(const uint8_t* coefficients, std::span<uint8_t*> inputs, std::span<uint8_t*> outputs,
                      size_t size_bytes) {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw")) {
     constexpr std::array kKernels{multiply_with_gfni<1>, multiply_with_gfni<2>, multiply_with_gfni<3>,
                                   multiply_with_gfni<4>};
-    return kKernels[outputs.size() - 1](tables, inputs, outputs, size_bytes);
+    return kKernels[outputs.size() - 1](coefficients, inputs, outputs, size_bytes);
   }
 #endif
+  // The layout of the tables differs between versions of ISA-L, so only ISA-L reads them.
+  std::array<uint8_t, kDataFragmentCount * kParityFragmentCount * kTableBytesPerCoefficient> tables;
+  ec_init_tables(static_cast<int>(inputs.size()), static_cast<int>(outputs.size()), const_cast<uint8_t*>(coefficients),
+                 tables.data());
   ec_encode_data(static_cast<int>(size_bytes), static_cast<int>(inputs.size()), static_cast<int>(outputs.size()),
-                 const_cast<uint8_t*>(tables), inputs.data(), outputs.data());
+                 tables.data(), inputs.data(), outputs.data());
 }
 
 }  // namespace strew

@@ -18,15 +18,8 @@ constexpr size_t kSourceMaskCount = size_t{1} << kFragmentCount;
 
 // Expresses one fragment as a combination of 8 others.
 using Row = std::array<uint8_t, kDataFragmentCount>;
-template <size_t kRowCount>
-using KernelTables = std::array<uint8_t, kRowCount * kDataFragmentCount * kCoefficientTableBytes>;
-
 // How to compute the 4 other fragments, in index order, from one set of 8 sources.
-struct Solution {
-  std::array<Row, kParityFragmentCount> rows;
-  std::array<KernelTables<1>, kParityFragmentCount> single_row_tables;
-  KernelTables<kParityFragmentCount> all_row_tables;
-};
+using Solution = std::array<Row, kParityFragmentCount>;
 
 template <size_t kRowCount>
 uint8_t* get_matrix_data(std::array<Row, kRowCount>& rows) {
@@ -53,13 +46,8 @@ Solution solve_sources(const std::array<Row, kFragmentCount>& generator, Fragmen
 
   Solution solution{};
   for (size_t index = 0, rank = 0; index < kFragmentCount; ++index) {
-    if (sources[index]) continue;
-    solution.rows[rank] = multiply_row(generator[index], inverse);
-    ec_init_tables(kDataFragmentCount, 1, solution.rows[rank].data(), solution.single_row_tables[rank].data());
-    ++rank;
+    if (!sources[index]) solution[rank++] = multiply_row(generator[index], inverse);
   }
-  ec_init_tables(kDataFragmentCount, kParityFragmentCount, get_matrix_data(solution.rows),
-                 solution.all_row_tables.data());
   return solution;
 }
 
@@ -114,21 +102,10 @@ void decode_reed_solomon(const StripePointers& stripe, size_t size_bytes, Fragme
     outputs[output_count++] = stripe[index];
   }
 
-  const auto run_kernel = [&](const uint8_t* tables) {
-    multiply_matrix(tables, inputs, std::span(outputs).first(output_count), size_bytes);
-  };
   const Solution& solution = get_solution(sources);
-  if (output_count == 1) {
-    run_kernel(solution.single_row_tables[output_ranks[0]].data());
-  } else if (output_count == kParityFragmentCount) {
-    run_kernel(solution.all_row_tables.data());
-  } else {
-    std::array<Row, kParityFragmentCount> rows{};
-    for (size_t output = 0; output < output_count; ++output) rows[output] = solution.rows[output_ranks[output]];
-    KernelTables<kParityFragmentCount> tables{};
-    ec_init_tables(kDataFragmentCount, static_cast<int>(output_count), get_matrix_data(rows), tables.data());
-    run_kernel(tables.data());
-  }
+  Solution rows{};
+  for (size_t output = 0; output < output_count; ++output) rows[output] = solution[output_ranks[output]];
+  multiply_matrix(get_matrix_data(rows), inputs, std::span(outputs).first(output_count), size_bytes);
 }
 
 }  // namespace strew

@@ -27,7 +27,7 @@ wire::Chunk to_wire(const Chunk& chunk) {
   wire::Chunk message;
   *message.mutable_id() = to_wire(chunk.id);
   message.set_block_count(chunk.block_count);
-  message.set_code(std::to_underlying(chunk.code));
+  message.set_code(chunk.get_encoding());
   return message;
 }
 
@@ -55,11 +55,10 @@ Result<Chunk> from_wire(const wire::Chunk& message) {
     return make_error(ErrorCode::kInvalidArgument, "chunk block_count {} is not between 1 and {}",
                       message.block_count(), kMaxChunkBlocks);
   }
-  if (message.code() > std::to_underlying(kLastCode)) {
+  if (message.code() >= Chunk::kEncodingCount) {
     return make_error(ErrorCode::kInvalidArgument, "chunk code {} is unknown", message.code());
   }
-  return Chunk{from_wire(message.id()), static_cast<uint16_t>(message.block_count()),
-               static_cast<Code>(message.code())};
+  return Chunk::from_encoding(from_wire(message.id()), message.block_count(), message.code());
 }
 
 Result<Range> from_wire(const wire::Range& message) {

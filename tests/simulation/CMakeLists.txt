@@ -1,2 +1,3 @@
 add_subdirectory(harness)
+add_subdirectory(coding_faults)
 strew_add_test(simulation strew_simulation_harness)

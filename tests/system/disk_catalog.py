@@ -8,7 +8,7 @@ import os
 import struct
 
 SECTOR_BYTES = 4096
-STORED_BLOCK_BYTES = 4100
+STORED_BLOCK_BYTES = 4120
 SUPERBLOCK_SECTORS = (0, 4)
 FIRST_LOG_SECTOR = 8
 # Update count, sector count, checkpoint slot, is_other_log_in_use, and the nonces of the checkpoint and both logs.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from bench.local_cluster import reserve_ports
+from bench.local_cluster import reserve_ports, wait_until
 from cluster_image import SHAPE, describe_content, restore_image, write_scattered
 from support import assert_fully_redundant
 from volume_content import hash_volume, open_volume
@@ -15,7 +15,7 @@ IMAGE_DIRECTORY = Path(__file__).parent / "images"
 
 
 @pytest.mark.parametrize("version", ["0.1.0"])
-def test_image_of_a_release_opens_whole_and_takes_writes(strew_binary, data_directory, version):
+def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary, data_directory, version):
     with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(IMAGE_DIRECTORY / f"{version}.tar.xz", strew_binary, data_directory / "cluster",
                                 base_port)
@@ -38,3 +38,12 @@ def test_image_of_a_release_opens_whole_and_takes_writes(strew_binary, data_dire
         cluster.start()
         assert describe_content(cluster) == expected_content
         assert_fully_redundant(cluster)
+
+        # After the rebuild 12 machines hold every stripe, so reads without four of them use the rebuilt fragments.
+        cluster.inject_fault(next(disk["id"] for disk in cluster.get_disks().values() if disk["machine"] == "node0"),
+                             "fail")
+        wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 1, "the disk has failed")
+        assert_fully_redundant(cluster)
+        cluster.kill_processes(f"node{index}" for index in range(1, 5))
+        for name, volume in expected_content.items():
+            assert hash_volume(cluster, name) == volume["sha256"]

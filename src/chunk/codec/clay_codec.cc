@@ -22,7 +22,6 @@ struct Codeword {
   uint32_t block_stride;
   uint32_t block_count;
 
-  size_t get_symbol_bytes() const { return block_count * kBlockBytes / kClayLayerCount; }
   size_t get_block(size_t layer) const { return first_block + layer * block_count / kClayLayerCount * block_stride; }
 
   LayerSet find_layers(const BlockMask& blocks) const {
@@ -58,33 +57,38 @@ BlockRun find_remainder(const Chunk& chunk, BlockRun run) {
   return {first_block, end_block - first_block};
 }
 
-void set_block_pointers(std::span<uint8_t*> pointers, std::span<const BlockRun> runs, const Buffer& stored) {
+void set_block_pointers(const Chunk& chunk, std::span<uint8_t*> pointers, std::span<const BlockRun> runs,
+                        const Buffer& stored) {
   size_t offset = 0;
   for (const BlockRun& run : runs) {
-    for (uint32_t block = 0; block < run.block_count; ++block, offset += kStoredBlockBytes) {
+    for (uint32_t block = 0; block < run.block_count; ++block, offset += get_stored_block_bytes(chunk)) {
       pointers[run.first_block + block] = stored.data() + offset;
     }
   }
   STREW_CHECK(offset == stored.size());
 }
 
-void run_schedule(const ClaySchedule& schedule, const Codeword& codeword, const BlockPointers& blocks) {
-  const size_t symbol_bytes = codeword.get_symbol_bytes();
+void run_schedule(const Chunk& chunk, const ClaySchedule& schedule, const Codeword& codeword,
+                  const BlockPointers& blocks) {
+  const size_t block_bytes = get_coded_block_bytes(chunk);
+  const size_t symbol_bytes = codeword.block_count * block_bytes / kClayLayerCount;
   SymbolPointers symbols{};
   for (size_t index = 0; index < kFragmentCount; ++index) {
     for (size_t layer = 0; layer < kClayLayerCount; ++layer) {
       uint8_t* block = blocks[index][codeword.get_block(layer)];
-      if (block != nullptr) symbols[index][layer] = block + layer * symbol_bytes % kBlockBytes;
+      if (block != nullptr) symbols[index][layer] = block + layer * symbol_bytes % block_bytes;
     }
   }
   schedule.run(symbols, symbol_bytes);
 }
 
-void decode_remainder(BlockRun remainder, const BlockPointers& blocks, FragmentSet sources, FragmentSet targets) {
+void decode_remainder(const Chunk& chunk, BlockRun run, const BlockPointers& blocks, FragmentSet sources,
+                      FragmentSet targets) {
+  const BlockRun remainder = find_remainder(chunk, run);
   if (remainder.block_count == 0) return;
   StripePointers stripe{};
   for (size_t index = 0; index < kFragmentCount; ++index) stripe[index] = blocks[index][remainder.first_block];
-  decode_reed_solomon(stripe, remainder.block_count * kStoredBlockBytes, sources, targets);
+  decode_reed_solomon(stripe, remainder.block_count * get_stored_block_bytes(chunk), sources, targets);
 }
 
 // Prefers two whole groups to the order of the candidates: the repair of the third group reads them anyway.
@@ -120,32 +124,18 @@ void visit_schedules(const DecodePlan& plan, auto visit) {
 
 class ClayCodec final : public ChunkCodec {
  public:
-  StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data) const override {
-    const std::vector<const uint8_t*> data_blocks = list_blocks(data);
-    STREW_CHECK(data_blocks.size() == chunk.block_count);
+  void compute_parity(const Chunk& chunk, const StoredFragments& fragments) const override {
     const BlockRun whole = get_whole_fragment_run(chunk);
-    StoredFragments fragments;
     BlockPointers blocks{};
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      fragments[index] = Buffer::allocate(get_stored_fragment_bytes(chunk));
-      set_block_pointers(blocks[index], {&whole, 1}, fragments[index]);
-      if (!kDataFragments[index]) continue;
-      copy_blocks(data_blocks, index * whole.block_count, whole.block_count, fragments[index].data());
-      write_block_checksums(chunk.id, index, 0, fragments[index].span());
-    }
-    for (const Codeword& codeword : list_codewords(chunk)) run_schedule(ClaySchedule::get_encoder(), codeword, blocks);
-    decode_remainder(find_remainder(chunk, whole), blocks, kDataFragments, ~kDataFragments);
-    for (size_t index = kDataFragmentCount; index < kFragmentCount; ++index) {
-      write_block_checksums(chunk.id, index, 0, fragments[index].span());
-    }
-    return fragments;
+    for (size_t index = 0; index < kFragmentCount; ++index)
+      set_block_pointers(chunk, blocks[index], {&whole, 1}, fragments[index]);
+    for (const Codeword& codeword : list_codewords(chunk))
+      run_schedule(chunk, ClaySchedule::get_encoder(), codeword, blocks);
+    decode_remainder(chunk, whole, blocks, kDataFragments, ~kDataFragments);
   }
 
-  Result<DecodePlan> plan_decode(const Chunk& chunk, std::span<const uint8_t> candidates, FragmentSet targets,
-                                 BlockRun target_run) const override {
-    DecodePlan plan{.chunk = chunk, .targets = targets, .target_run = target_run};
-    for (const uint8_t index : candidates) plan.readable[index] = !targets[index];
-    if (plan.readable.count() < kDataFragmentCount) return make_too_few_sources_error(plan.readable);
+  void choose_sources(std::span<const uint8_t> candidates, DecodePlan& plan) const override {
+    for (const uint8_t index : candidates) plan.readable.set(index);
     plan.base_sources = choose_base_sources(candidates, plan.readable);
 
     BlockMasks masks;
@@ -154,37 +144,30 @@ class ClayCodec final : public ChunkCodec {
         masks[index] |= codeword.find_blocks(schedule.get_source_layers(index));
       }
     });
-    const BlockMask remainder = to_block_mask(std::array{find_remainder(chunk, target_run)});
+    const BlockMask remainder = to_block_mask(std::array{find_remainder(plan.chunk, plan.target_run)});
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (plan.base_sources[index]) masks[index] |= remainder;
       plan.sources[index] = masks[index].any();
       plan.source_runs[index] = to_block_runs(masks[index]);
     }
-    return plan;
   }
 
-  StoredFragments decode_blocks(const DecodePlan& plan, const StoredFragments& inputs) const override {
-    StoredFragments outputs;
+  void compute_targets(const DecodePlan& plan, const StoredFragments& inputs,
+                       const StoredFragments& outputs) const override {
     BlockPointers blocks{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (plan.sources[index]) set_block_pointers(blocks[index], plan.source_runs[index], inputs[index]);
-      if (!plan.targets[index]) continue;
-      outputs[index] = Buffer::allocate(plan.target_run.block_count * kStoredBlockBytes);
-      set_block_pointers(blocks[index], {&plan.target_run, 1}, outputs[index]);
+      if (plan.sources[index]) set_block_pointers(plan.chunk, blocks[index], plan.source_runs[index], inputs[index]);
+      if (plan.targets[index]) set_block_pointers(plan.chunk, blocks[index], {&plan.target_run, 1}, outputs[index]);
     }
     visit_schedules(plan, [&](const ClaySchedule& schedule, const Codeword& codeword) {
-      run_schedule(schedule, codeword, blocks);
+      run_schedule(plan.chunk, schedule, codeword, blocks);
     });
-    decode_remainder(find_remainder(plan.chunk, plan.target_run), blocks, plan.base_sources, plan.targets);
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      write_block_checksums(plan.chunk.id, index, plan.target_run.first_block, outputs[index].span());
-    }
-    return outputs;
+    decode_remainder(plan.chunk, plan.target_run, blocks, plan.base_sources, plan.targets);
   }
 
   // A data fragment needs a quarter of each other fragment. A parity fragment needs every fourth symbol, which is in
   // more than a quarter of the blocks if a symbol is smaller than a block.
-  uint32_t count_repair_blocks(const Chunk& chunk) const override {
+  uint32_t count_unchecked_repair_blocks(const Chunk& chunk) const override {
     constexpr size_t kSurvivorCount = kFragmentCount - 1;
     size_t block_count =
         kFragmentCount * kDataFragmentCount * find_remainder(chunk, get_whole_fragment_run(chunk)).block_count;

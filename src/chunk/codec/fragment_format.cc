@@ -10,19 +10,52 @@
 namespace strew {
 namespace {
 
-// Checksummed before each block, so that a block of another version of this format never verifies.
-constexpr uint32_t kFragmentFormatVersion = 1;
+constexpr size_t kDigestsOffset = kBlockBytes + kChecksumBytes;
 
-uint32_t compute_block_checksum(const ChunkId& id, size_t fragment_index, uint32_t block_index, const uint8_t* block) {
-  const std::array<boost::endian::little_uint32_t, 7> identity = {kFragmentFormatVersion,
-                                                                  id.position,
-                                                                  std::to_underlying(id.volume),
-                                                                  id.epoch,
-                                                                  id.sequence,
+using Digests = std::array<boost::endian::little_uint32_t, kParityFragmentCount>;
+
+// The one pass over a block's data. All of its checksums derive from the result.
+uint32_t hash_block_data(const Chunk& chunk, size_t fragment_index, uint32_t block_index, const uint8_t* block) {
+  const std::array<boost::endian::little_uint32_t, 7> identity = {std::to_underlying(chunk.format),
+                                                                  chunk.id.position,
+                                                                  std::to_underlying(chunk.id.volume),
+                                                                  chunk.id.epoch,
+                                                                  chunk.id.sequence,
                                                                   static_cast<uint32_t>(fragment_index),
                                                                   block_index};
   const uint32_t seed = compute_checksum({reinterpret_cast<const uint8_t*>(identity.data()), sizeof(identity)});
   return compute_checksum({block, kBlockBytes}, seed);
+}
+
+// A CRC is linear like the code, so without the multiplication the XOR of three valid blocks could be valid too.
+uint32_t to_content_checksum(uint32_t data_hash) { return data_hash * 0x9e3779b1U; }
+
+uint32_t to_block_checksum(const Chunk& chunk, uint32_t data_hash, const uint8_t* block) {
+  return compute_checksum({block + kBlockBytes, block + get_stored_block_bytes(chunk) - kChecksumBytes}, data_hash);
+}
+
+void store_block_checksum(const Chunk& chunk, uint32_t data_hash, uint8_t* block) {
+  boost::endian::store_little_u32(block + get_stored_block_bytes(chunk) - kChecksumBytes,
+                                  to_block_checksum(chunk, data_hash, block));
+}
+
+uint32_t extend_digest(uint32_t digest, uint32_t data_hash, const uint8_t* block) {
+  return compute_checksum({block + kBlockBytes, kChecksumBytes}, digest + data_hash);
+}
+
+// Takes the bitwise majority of three sources, so that a bit that flips in one of their buffers is not stored.
+Digests load_digests(const StoredFragments& sources) {
+  absl::InlinedVector<Digests, 3> copies;
+  for (const Buffer& source : sources) {
+    if (source.empty() || copies.size() == 3) continue;
+    std::memcpy(&copies.emplace_back(), source.data() + kDigestsOffset, sizeof(Digests));
+  }
+  STREW_CHECK(copies.size() == 3);
+  Digests digests;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    digests[index] = (copies[0][index] & copies[1][index]) | ((copies[0][index] | copies[1][index]) & copies[2][index]);
+  }
+  return digests;
 }
 
 }  // namespace
@@ -50,37 +83,85 @@ BlockRuns to_block_runs(BlockMask mask) {
   return runs;
 }
 
-std::vector<const uint8_t*> list_blocks(const BufferChain& data) {
-  std::vector<const uint8_t*> blocks;
+// The data hash is taken from the caller's buffer, so that it covers the copy. Until the fragments are sealed, it is
+// kept where the block's checksum belongs.
+StoredFragments fill_data_fragments(const Chunk& chunk, const BufferChain& data) {
+  static constexpr std::array<uint8_t, kBlockBytes> kZeros{};
+  StoredFragments fragments;
+  for (Buffer& fragment : fragments) fragment = Buffer::allocate(get_stored_fragment_bytes(chunk));
+  const uint32_t fragment_blocks = chunk.get_fragment_blocks();
+  const size_t stride = get_stored_block_bytes(chunk);
+  uint32_t count = 0;
+  const auto append_block = [&](const uint8_t* source) {
+    uint8_t* block = fragments[count / fragment_blocks].data() + count % fragment_blocks * stride;
+    std::memcpy(block, source, kBlockBytes);
+    const uint32_t data_hash = hash_block_data(chunk, count / fragment_blocks, count % fragment_blocks, source);
+    boost::endian::store_little_u32(block + kBlockBytes, to_content_checksum(data_hash));
+    boost::endian::store_little_u32(block + stride - kChecksumBytes, data_hash);
+    ++count;
+  };
+  STREW_CHECK(get_total_size(data) == chunk.block_count * kBlockBytes);
   for (const Buffer& piece : data) {
     STREW_CHECK(piece.size() % kBlockBytes == 0);
-    for (size_t offset = 0; offset < piece.size(); offset += kBlockBytes) blocks.push_back(piece.data() + offset);
+    for (size_t offset = 0; offset < piece.size(); offset += kBlockBytes) append_block(piece.data() + offset);
   }
-  return blocks;
+  while (count < kDataFragmentCount * fragment_blocks) append_block(kZeros.data());
+  return fragments;
 }
 
-void copy_blocks(std::span<const uint8_t* const> blocks, size_t first_block, uint32_t block_count, uint8_t* stored) {
-  for (size_t block = first_block; block < first_block + block_count; ++block, stored += kStoredBlockBytes) {
-    if (block < blocks.size()) {
-      std::memcpy(stored, blocks[block], kBlockBytes);
-    } else {
-      std::memset(stored, 0, kBlockBytes);
+void seal_encoded_fragments(const Chunk& chunk, const StoredFragments& fragments) {
+  const size_t stride = get_stored_block_bytes(chunk);
+  Digests digests{};
+  for (size_t parity = 0; parity < kParityFragmentCount; ++parity) {
+    uint8_t* block = fragments[kDataFragmentCount + parity].data();
+    for (uint32_t block_index = 0; block_index < chunk.get_fragment_blocks(); ++block_index, block += stride) {
+      const uint32_t data_hash = hash_block_data(chunk, kDataFragmentCount + parity, block_index, block);
+      boost::endian::store_little_u32(block + stride - kChecksumBytes, data_hash);
+      digests[parity] = extend_digest(digests[parity], data_hash, block);
+    }
+  }
+  for (const Buffer& fragment : fragments) {
+    for (uint8_t* block = fragment.begin(); block != fragment.end(); block += stride) {
+      if (chunk.format != ChunkFormat::kVersion1) std::memcpy(block + kDigestsOffset, &digests, sizeof(digests));
+      store_block_checksum(chunk, boost::endian::load_little_u32(block + stride - kChecksumBytes), block);
     }
   }
 }
 
-void write_block_checksums(const ChunkId& id, size_t fragment_index, uint32_t first_block, MutableBytes stored) {
-  STREW_CHECK(stored.size() % kStoredBlockBytes == 0);
+// One pass over the data serves the check and the new checksum, so a later change of a block fails that checksum.
+Result<> seal_decoded_blocks(const Chunk& chunk, size_t fragment_index, uint32_t first_block, MutableBytes stored,
+                             const StoredFragments& sources) {
+  const bool is_data = kDataFragments[fragment_index];
+  STREW_CHECK(is_data || stored.size() == get_stored_fragment_bytes(chunk));
+  const Digests digests = load_digests(sources);
+  uint32_t digest = 0;
   uint32_t block_index = first_block;
-  for (size_t offset = 0; offset < stored.size(); offset += kStoredBlockBytes) {
-    uint8_t* block = stored.data() + offset;
-    boost::endian::store_little_u32(block + kBlockBytes,
-                                    compute_block_checksum(id, fragment_index, block_index++, block));
+  for (uint8_t* block = stored.data(); block != stored.data() + stored.size();
+       block += kStoredBlockBytes, ++block_index) {
+    const uint32_t data_hash = hash_block_data(chunk, fragment_index, block_index, block);
+    if (is_data && boost::endian::load_little_u32(block + kBlockBytes) != to_content_checksum(data_hash)) {
+      return make_error(ErrorCode::kCorrupt, "decoded block {} of fragment {} fails its writer's checksum", block_index,
+                        fragment_index);
+    }
+    if (!is_data) digest = extend_digest(digest, data_hash, block);
+    std::memcpy(block + kDigestsOffset, &digests, sizeof(digests));
+    store_block_checksum(chunk, data_hash, block);
+  }
+  if (is_data || digest == digests[fragment_index - kDataFragmentCount]) return {};
+  return make_error(ErrorCode::kCorrupt, "decoded fragment {} fails its writer's digest", fragment_index);
+}
+
+void write_block_checksums(const Chunk& chunk, size_t fragment_index, uint32_t first_block, MutableBytes stored) {
+  const size_t stride = get_stored_block_bytes(chunk);
+  STREW_CHECK(stored.size() % stride == 0);
+  for (uint8_t* block = stored.data(); block != stored.data() + stored.size(); block += stride) {
+    store_block_checksum(chunk, hash_block_data(chunk, fragment_index, first_block++, block), block);
   }
 }
 
-Result<> verify_stored_blocks(const ChunkId& id, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored) {
-  const size_t expected_bytes = count_blocks(runs) * kStoredBlockBytes;
+Result<> verify_stored_blocks(const Chunk& chunk, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored) {
+  const size_t stride = get_stored_block_bytes(chunk);
+  const size_t expected_bytes = count_blocks(runs) * stride;
   if (stored.size() != expected_bytes) {
     return make_error(ErrorCode::kCorrupt, "fragment {} has {} bytes, expected {}", fragment_index, stored.size(),
                       expected_bytes);
@@ -88,22 +169,22 @@ Result<> verify_stored_blocks(const ChunkId& id, size_t fragment_index, std::spa
   const uint8_t* block = stored.data();
   for (const BlockRun& run : runs) {
     for (uint32_t index = run.first_block; index < run.first_block + run.block_count; ++index) {
-      if (boost::endian::load_little_u32(block + kBlockBytes) !=
-          compute_block_checksum(id, fragment_index, index, block)) {
+      if (boost::endian::load_little_u32(block + stride - kChecksumBytes) !=
+          to_block_checksum(chunk, hash_block_data(chunk, fragment_index, index, block), block)) {
         return make_error(ErrorCode::kCorrupt, "block {} of fragment {} fails its checksum", index, fragment_index);
       }
-      block += kStoredBlockBytes;
+      block += stride;
     }
   }
   return {};
 }
 
 Result<> verify_stored_fragment(const Chunk& chunk, size_t fragment_index, Bytes stored) {
-  return verify_stored_blocks(chunk.id, fragment_index, std::array{get_whole_fragment_run(chunk)}, stored);
+  return verify_stored_blocks(chunk, fragment_index, std::array{get_whole_fragment_run(chunk)}, stored);
 }
 
-void append_block_data(const Buffer& stored, BufferChain& blocks) {
-  for (size_t offset = 0; offset < stored.size(); offset += kStoredBlockBytes) {
+void append_block_data(const Chunk& chunk, const Buffer& stored, BufferChain& blocks) {
+  for (size_t offset = 0; offset < stored.size(); offset += get_stored_block_bytes(chunk)) {
     blocks.push_back(stored.slice(offset, kBlockBytes));
   }
 }

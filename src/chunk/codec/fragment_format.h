@@ -1,4 +1,4 @@
-// The stored form of a fragment (docs/formats/chunk.md): its blocks in order, each followed by its checksum.
+// The stored form of a fragment (docs/formats/chunk.md): its blocks in order, each followed by checksums.
 //
 // The same bytes are on the wire and on the disk. The checksum covers the block's identity, so a block of another
 // chunk, fragment or offset fails it.
@@ -6,17 +6,30 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <bitset>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/buffer.h"
 #include "protocol/chunk.h"
 
 namespace strew {
 
-inline constexpr size_t kStoredBlockBytes = kBlockBytes + sizeof(uint32_t);
+inline constexpr size_t kChecksumBytes = sizeof(uint32_t);
+// In the current format: the data, its content checksum, the parity fragments' digests, and the block's checksum.
+inline constexpr size_t kStoredBlockBytes = kBlockBytes + (kParityFragmentCount + 2) * kChecksumBytes;
+
+inline size_t get_stored_block_bytes(const Chunk& chunk) {
+  return chunk.format == ChunkFormat::kVersion1 ? kBlockBytes + kChecksumBytes : kStoredBlockBytes;
+}
+// The prefix of a stored block that the parity covers.
+inline size_t get_coded_block_bytes(const Chunk& chunk) {
+  return chunk.format == ChunkFormat::kVersion1 ? kBlockBytes : kBlockBytes + kChecksumBytes;
+}
+
+// Stored blocks by fragment index. Fragments that a call does not use are empty.
+using StoredFragments = std::array<Buffer, kFragmentCount>;
 
 // Consecutive blocks of one fragment.
 struct BlockRun {
@@ -33,23 +46,31 @@ BlockMask to_block_mask(std::span<const BlockRun> runs);
 // Returns the fewest runs, in ascending order.
 BlockRuns to_block_runs(BlockMask mask);
 
-inline size_t get_stored_fragment_bytes(const Chunk& chunk) { return chunk.get_fragment_blocks() * kStoredBlockBytes; }
+inline size_t get_stored_fragment_bytes(const Chunk& chunk) {
+  return chunk.get_fragment_blocks() * get_stored_block_bytes(chunk);
+}
 inline BlockRun get_whole_fragment_run(const Chunk& chunk) { return {0, chunk.get_fragment_blocks()}; }
 
-// Returns the address of each block. Each piece of data holds whole blocks.
-std::vector<const uint8_t*> list_blocks(const BufferChain& data);
-// Copies blocks from first_block into the stored form, with zeros for those past the end. Writes no checksums.
-void copy_blocks(std::span<const uint8_t* const> blocks, size_t first_block, uint32_t block_count, uint8_t* stored);
+// Returns 12 fragments, of which only the coded bytes of the data fragments are set. Each piece of data holds
+// whole blocks.
+StoredFragments fill_data_fragments(const Chunk& chunk, const BufferChain& data);
+// Completes 12 fragments whose coded bytes are set.
+void seal_encoded_fragments(const Chunk& chunk, const StoredFragments& fragments);
 
-// Writes the checksum of each stored block. stored holds whole stored blocks, the first of which is first_block.
-void write_block_checksums(const ChunkId& id, size_t fragment_index, uint32_t first_block, MutableBytes stored);
+// Completes blocks of the current format whose coded bytes were decoded from sources. Returns kCorrupt unless they
+// match the writer's checksums. Requires 3 or more sources, and that a parity fragment is whole.
+Result<> seal_decoded_blocks(const Chunk& chunk, size_t fragment_index, uint32_t first_block, MutableBytes stored,
+                             const StoredFragments& sources);
+
+// Writes the last checksum of each block. stored holds whole stored blocks, the first of which is first_block.
+void write_block_checksums(const Chunk& chunk, size_t fragment_index, uint32_t first_block, MutableBytes stored);
 
 // Returns kCorrupt unless stored is exactly the blocks of the runs, in order, with valid checksums.
-Result<> verify_stored_blocks(const ChunkId& id, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored);
+Result<> verify_stored_blocks(const Chunk& chunk, size_t fragment_index, std::span<const BlockRun> runs, Bytes stored);
 // As verify_stored_blocks, for a whole fragment.
 Result<> verify_stored_fragment(const Chunk& chunk, size_t fragment_index, Bytes stored);
 
 // Appends the data of each stored block to blocks, without copying.
-void append_block_data(const Buffer& stored, BufferChain& blocks);
+void append_block_data(const Chunk& chunk, const Buffer& stored, BufferChain& blocks);
 
 }  // namespace strew

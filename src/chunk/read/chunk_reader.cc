@@ -26,7 +26,7 @@ Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_bl
   blocks.reserve(block_count);
   if (first_block % fragment_blocks + block_count <= fragment_blocks) {
     CO_ASSIGN_OR_RETURN(const Buffer stored, co_await read_from(first_block));
-    append_block_data(stored, blocks);
+    append_block_data(chunk, stored, blocks);
     co_return blocks;
   }
   std::vector<Task<Result<Buffer>>> reads;
@@ -35,7 +35,7 @@ Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_bl
   }
   for (Result<Buffer>& stored : co_await await_all(std::move(reads))) {
     if (!stored) co_return std::unexpected(std::move(stored.error()));
-    append_block_data(*stored, blocks);
+    append_block_data(chunk, *stored, blocks);
   }
   co_return blocks;
 }

@@ -18,10 +18,11 @@ Buffer FetchedBlocks::gather(const BlockRuns& runs) const {
   }
   std::array<Buffer, kMaxFragmentBlocks> blocks;
   for (const Reply& reply : replies_) {
+    const size_t stride = reply.stored.size() / count_blocks(reply.runs);
     size_t offset = 0;
     for (const BlockRun& run : reply.runs) {
-      for (uint32_t block = 0; block < run.block_count; ++block, offset += kStoredBlockBytes) {
-        blocks[run.first_block + block] = reply.stored.slice(offset, kStoredBlockBytes);
+      for (uint32_t block = 0; block < run.block_count; ++block, offset += stride) {
+        blocks[run.first_block + block] = reply.stored.slice(offset, stride);
       }
     }
   }

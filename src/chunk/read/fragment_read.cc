@@ -1,6 +1,7 @@
 #include "chunk/read/fragment_read.h"
 
 #include "chunk/fragment_requests.h"
+#include "chunk/read/checked_decode.h"
 
 namespace strew {
 namespace {
@@ -105,7 +106,11 @@ std::optional<Buffer> FragmentRead::execute_plan(const DecodePlan& plan) {
   }
   context_.runtime.count_event("chunk.read_reconstructed");
   if (chunk_.code == Code::kClay) context_.runtime.count_event("chunk.clay_read_reconstructed");
-  return get_codec(chunk_.code).decode_blocks(plan, inputs)[target_index_];
+  Result<StoredFragments> outputs = decode_checked_blocks(context_.runtime, plan, inputs, has_failed_check_);
+  if (outputs) return std::move((*outputs)[target_index_]);
+  last_failure_ = outputs.error().message;
+  fetches_[plan.choose_excluded_source(context_.runtime.generate_random())].state = State::kFailed;
+  return std::nullopt;
 }
 
 Error FragmentRead::describe_failure() const {
@@ -247,7 +252,7 @@ Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, Di
                                          Result<Message<wire::Empty>> reply) {
   Buffer stored = reply ? flatten(reply->payload) : Buffer();
   const Result<> result =
-      reply ? verify_stored_blocks(chunk_.id, index, runs, stored.span()) : std::unexpected(std::move(reply.error()));
+      reply ? verify_stored_blocks(chunk_, index, runs, stored.span()) : std::unexpected(std::move(reply.error()));
   if (result) {
     const Duration latency = context_.runtime.now() - fetches_[index].start_time;
     policy_.record_latency(latency);

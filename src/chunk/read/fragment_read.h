@@ -69,6 +69,7 @@ class FragmentRead {
   std::array<Fetch, kFragmentCount> fetches_;
   FragmentSet absent_;
   FragmentSet corrupt_;
+  bool has_failed_check_ = false;
   std::string last_failure_;
   Condition changed_;
   TaskScope tasks_;

@@ -21,7 +21,7 @@ constexpr Duration kFirstBusyBackoff = 10ms;
 // Re-encodes the data fragments, which also checks that the padding is zero.
 Result<> check_consistency(const Chunk& chunk, const StoredFragments& fragments) {
   BufferChain blocks;
-  for (size_t index = 0; index < kDataFragmentCount; ++index) append_block_data(fragments[index], blocks);
+  for (size_t index = 0; index < kDataFragmentCount; ++index) append_block_data(chunk, fragments[index], blocks);
   blocks.resize(chunk.block_count);
   const StoredFragments expected = get_codec(chunk.code).encode_chunk(chunk, blocks);
   for (size_t index = 0; index < kFragmentCount; ++index) {

@@ -21,17 +21,20 @@ bool decode_extents(ByteReader& reader, DiskExtents& extents) {
 }
 
 void encode_fields(const FragmentRecord& record, Output& output) {
-  append_values(output, record.chunk.id, record.chunk.block_count, record.chunk.code, record.fragment_index,
+  append_values(output, record.chunk.id, record.chunk.block_count, record.chunk.get_encoding(), record.fragment_index,
                 record.range_version);
   encode_extents(record.extents, output);
 }
 
 bool decode_fields(ByteReader& reader, FragmentRecord& record) {
-  record.chunk = {reader.read<ChunkId>(), reader.read<uint16_t>(), reader.read<Code>()};
+  const auto id = reader.read<ChunkId>();
+  const auto block_count = reader.read<uint16_t>();
+  const auto encoding = reader.read<uint8_t>();
+  record.chunk = Chunk::from_encoding(id, block_count, encoding);
   record.fragment_index = reader.read<uint8_t>();
   record.range_version = reader.read<uint32_t>();
   return decode_extents(reader, record.extents) && record.fragment_index < kFragmentCount &&
-         record.chunk.code <= kLastCode && record.chunk.block_count > 0 &&
+         encoding < Chunk::kEncodingCount && record.chunk.block_count > 0 &&
          record.chunk.block_count <= kMaxChunkBlocks &&
          count_sectors(record.extents) == count_fragment_sectors(record.chunk);
 }

@@ -23,7 +23,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
                             .first_sector_high = static_cast<uint8_t>(first_sector >> 32),
                             .block_count = record.chunk.block_count,
                             .fragment_index = record.fragment_index,
-                            .code = std::to_underlying(record.chunk.code),
+                            .encoding = record.chunk.get_encoding(),
                             .is_split = record.extents.size() > 1};
   DiskExtents previous;
   Page& last_page = pages_.rbegin()->second;

@@ -172,10 +172,10 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
     CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
     BufferChain stored;
     if (runs.size() == 1) {
-      CO_ASSIGN_OR_RETURN(stored.emplace_back(), co_await read_run(record->extents, runs[0], request.traffic_class()));
+      CO_ASSIGN_OR_RETURN(stored.emplace_back(), co_await read_run(*record, runs[0], request.traffic_class()));
     } else {
       std::vector<Task<Result<Buffer>>> reads;
-      for (const BlockRun& run : runs) reads.push_back(read_run(record->extents, run, request.traffic_class()));
+      for (const BlockRun& run : runs) reads.push_back(read_run(*record, run, request.traffic_class()));
       for (Result<Buffer>& piece : co_await await_all(std::move(reads))) {
         CO_ASSIGN_OR_RETURN(stored.emplace_back(), std::move(piece));
       }
@@ -190,12 +190,14 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
                        key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
 }
 
-Task<Result<Buffer>> FragmentStore::read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class) {
-  const uint64_t offset = run.first_block * kStoredBlockBytes;
-  const uint64_t size = run.block_count * kStoredBlockBytes;
+Task<Result<Buffer>> FragmentStore::read_run(const FragmentRecord& record, BlockRun run,
+                                             wire::TrafficClass traffic_class) {
+  const uint64_t offset = run.first_block * get_stored_block_bytes(record.chunk);
+  const uint64_t size = run.block_count * get_stored_block_bytes(record.chunk);
   const uint64_t sector_count = divide_rounding_up(offset % kSectorBytes + size, kSectorBytes);
-  CO_ASSIGN_OR_RETURN(const Buffer sectors,
-                      co_await io_.read(slice_extents(extents, offset / kSectorBytes, sector_count), traffic_class));
+  CO_ASSIGN_OR_RETURN(
+      const Buffer sectors,
+      co_await io_.read(slice_extents(record.extents, offset / kSectorBytes, sector_count), traffic_class));
   if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += size;
   co_return sectors.slice(offset % kSectorBytes, size);
 }
@@ -305,7 +307,8 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
     visit_interval(first, last, [&](const FragmentEntry& entry) {
       const Chunk chunk = entry.get_chunk();
       const size_t stored_bytes = get_stored_fragment_bytes(chunk);
-      const size_t read_bytes = get_codec(chunk.code).count_repair_blocks(chunk) * kStoredBlockBytes / kFragmentCount;
+      const size_t read_bytes =
+          get_codec(chunk.code).count_repair_blocks(chunk) * get_stored_block_bytes(chunk) / kFragmentCount;
       usage.set_repair_read_bytes(usage.repair_read_bytes() + read_bytes);
       usage.set_stored_bytes(usage.stored_bytes() + stored_bytes);
       ++visited_count;

@@ -46,7 +46,7 @@ class FragmentStore {
   // Returns the reply to a write that a fence or a tombstone refuses.
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
-  Task<Result<Buffer>> read_run(DiskExtents extents, BlockRun run, wire::TrafficClass traffic_class);
+  Task<Result<Buffer>> read_run(const FragmentRecord& record, BlockRun run, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
   void visit_interval(RingPosition first, RingPosition last, auto visit) const;

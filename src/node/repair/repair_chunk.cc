@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "chunk/read/checked_decode.h"
+
 namespace strew {
 namespace {
 
@@ -17,7 +19,8 @@ constexpr int kPartialReadHedgeFactor = 3;
 size_t estimate_read_bytes(const Chunk& chunk, FragmentSet targets) {
   constexpr std::array<uint8_t, kFragmentCount> kAllIndexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   const auto plan = get_codec(chunk.code).plan_decode(chunk, kAllIndexes, targets, get_whole_fragment_run(chunk));
-  return plan ? plan->count_source_blocks() * kStoredBlockBytes : kDataFragmentCount * get_stored_fragment_bytes(chunk);
+  return plan ? plan->count_source_blocks() * get_stored_block_bytes(chunk)
+              : kDataFragmentCount * get_stored_fragment_bytes(chunk);
 }
 
 FragmentSet find_missing_fragments(const Layout& layout, const ChunkInventory& inventory) {
@@ -65,7 +68,8 @@ Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub) {
   while (true) {
     if (std::exchange(needs_plan_, false)) plan = make_plan(is_scrub);
     if (!start_reads(plan, reads)) {
-      finish(plan);
+      if (plan.decode && !decode_fragments(*plan.decode)) continue;
+      collect_copies();
       co_return std::move(result_);
     }
     const size_t source_count = plan.decode ? plan.decode->sources.count() : 0;
@@ -117,7 +121,7 @@ ChunkRebuilder::Plan ChunkRebuilder::make_plan(bool is_scrub) const {
 std::vector<uint8_t> ChunkRebuilder::rank_candidates(FragmentSet targets) const {
   std::vector<uint8_t> candidates;
   for (uint8_t index = 0; index < kFragmentCount; ++index) {
-    if (!targets[index] && !sources_[index].copies.empty()) candidates.push_back(index);
+    if (!targets[index] && !sources_[index].copies.empty() && !sources_[index].is_excluded) candidates.push_back(index);
   }
   std::ranges::sort(candidates, {}, [this](uint8_t index) {
     const Source& source = sources_[index];
@@ -148,7 +152,7 @@ Task<> ChunkRebuilder::read_source(size_t index, BlockRuns runs) {
   Source& source = sources_[index];
   source.is_reading = true;
   ++running_read_count_;
-  Result<Buffer> data = co_await context_.read_fragment(*source.copies.front(), chunk_.id, index, runs, traffic_class_);
+  Result<Buffer> data = co_await context_.read_fragment(*source.copies.front(), chunk_, index, runs, traffic_class_);
   co_await defer_until_idle();  // The read may not have suspended, and run() must be waiting before it is notified.
   source.is_reading = false;
   --running_read_count_;
@@ -195,19 +199,28 @@ void ChunkRebuilder::hedge_running_reads() {
   }
 }
 
-void ChunkRebuilder::finish(const Plan& plan) {
-  if (plan.decode) {
-    StoredFragments inputs;
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (plan.decode->sources[index]) inputs[index] = sources_[index].blocks.gather(plan.decode->source_runs[index]);
-    }
-    result_.fragments = get_codec(chunk_.code).decode_blocks(*plan.decode, inputs);
-    context_.get_runtime().count_event("repair.fragment_decoded", plan.decode->targets.count());
-    if (chunk_.code == Code::kClay) {
-      const bool is_partial_read = plan.decode->sources.count() > kDataFragmentCount;
-      context_.get_runtime().count_event(is_partial_read ? "repair.clay_repaired" : "repair.clay_decoded_from_8");
-    }
+bool ChunkRebuilder::decode_fragments(const DecodePlan& plan) {
+  Runtime& runtime = context_.get_runtime();
+  StoredFragments inputs;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (plan.sources[index]) inputs[index] = sources_[index].blocks.gather(plan.source_runs[index]);
   }
+  Result<StoredFragments> outputs = decode_checked_blocks(runtime, plan, inputs, has_failed_check_);
+  if (!outputs) {
+    Source& excluded = sources_[plan.choose_excluded_source(runtime.generate_random())];
+    excluded.is_excluded = needs_plan_ = true;
+    return false;
+  }
+  result_.fragments = std::move(*outputs);
+  runtime.count_event("repair.fragment_decoded", plan.targets.count());
+  if (chunk_.code == Code::kClay) {
+    runtime.count_event(plan.sources.count() > kDataFragmentCount ? "repair.clay_repaired"
+                                                                  : "repair.clay_decoded_from_8");
+  }
+  return true;
+}
+
+void ChunkRebuilder::collect_copies() {
   const auto surviving_count = std::ranges::count_if(
       sources_, [](const Source& source) { return !source.copies.empty() || source.has_unreachable_copy; });
   result_.is_unrecoverable = std::cmp_less(surviving_count, kDataFragmentCount);

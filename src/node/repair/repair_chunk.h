@@ -35,6 +35,7 @@ class ChunkRebuilder {
     bool has_unreachable_copy = false;
     bool is_reading = false;
     bool is_slow = false;
+    bool is_excluded = false;
     uint64_t load = 0;
     FetchedBlocks blocks;
 
@@ -54,7 +55,9 @@ class ChunkRebuilder {
   Task<> read_source(size_t index, BlockRuns runs);
   void record_read_failure(size_t index, ErrorCode code);
   void hedge_running_reads();
-  void finish(const Plan& plan);
+  // Returns false if the result failed its check.
+  bool decode_fragments(const DecodePlan& plan);
+  void collect_copies();
 
   RepairContext& context_;
   const Layout& layout_;
@@ -63,6 +66,7 @@ class ChunkRebuilder {
   FragmentSet writable_;
   FragmentSet missing_;
   std::array<Source, kFragmentCount> sources_;
+  bool has_failed_check_ = false;
   bool needs_plan_ = true;
   size_t running_read_count_ = 0;
   size_t completed_read_count_ = 0;

@@ -68,7 +68,7 @@ Task<> RepairContext::wait_for_rate_limit(size_t size_bytes) {
   co_await sleep_until(start_time);
 }
 
-Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, ChunkId id, size_t fragment_index,
+Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Chunk chunk, size_t fragment_index,
                                                   BlockRuns runs, wire::TrafficClass traffic_class) {
   if (traffic_class != wire::TRAFFIC_SCRUB &&
       std::exchange(idle_start_time_, runtime_.now() + kIdlePeriod) < runtime_.now()) {
@@ -83,7 +83,7 @@ Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Ch
   if (settings_.max_read_bytes_per_second != 0) {
     co_await wait_for_rate_limit(count_blocks(runs) * kStoredBlockBytes);
   }
-  const auto request = make_read_request(DiskId{disk.id()}, id, fragment_index, runs, traffic_class);
+  const auto request = make_read_request(DiskId{disk.id()}, chunk.id, fragment_index, runs, traffic_class);
   const auto send_request = [&] {
     return local_disks_.has_disk(disk.id())
                ? call_local(local_disks_.read_fragment({.body = request}))
@@ -93,7 +93,7 @@ Task<Result<Buffer>> RepairContext::read_fragment(const wire::DiskInfo& disk, Ch
                       co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, send_request));
   Buffer stored = flatten(reply.payload);
   runtime_.count_event("repair.read_bytes", stored.size());
-  CO_RETURN_IF_ERROR(verify_stored_blocks(id, fragment_index, runs, stored.span()));
+  CO_RETURN_IF_ERROR(verify_stored_blocks(chunk, fragment_index, runs, stored.span()));
   co_return stored;
 }
 

@@ -20,7 +20,7 @@ class RepairContext {
   RepairContext(Runtime& runtime, RpcClient& rpc, LocalFragmentService& local_disks, const RepairSettings& settings);
 
   // Returns verified blocks, or kCorrupt.
-  Task<Result<Buffer>> read_fragment(const wire::DiskInfo& disk, ChunkId id, size_t fragment_index, BlockRuns runs,
+  Task<Result<Buffer>> read_fragment(const wire::DiskInfo& disk, Chunk chunk, size_t fragment_index, BlockRuns runs,
                                      wire::TrafficClass traffic_class);
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(const wire::DiskInfo& disk,
                                                                     Message<wire::WriteFragmentRequest> request);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/endian/conversion.hpp>
+#include <random>
 
 #include "chunk/codec/chunk_codec.h"
 #include "chunk/read/fetched_blocks.h"
@@ -12,43 +13,62 @@ namespace {
 
 constexpr ChunkId kId{.position = 5, .volume = VolumeId{2}, .epoch = 3, .sequence = 4};
 
-class CodecTest : public testing::TestWithParam<Code> {
+class CodecTest : public testing::TestWithParam<std::tuple<Code, ChunkFormat>> {
  protected:
+  static Chunk make_chunk(uint16_t block_count) {
+    return {kId, block_count, std::get<Code>(GetParam()), std::get<ChunkFormat>(GetParam())};
+  }
+
   void encode(uint16_t block_count) {
-    chunk = {kId, block_count, GetParam()};
+    chunk = make_chunk(block_count);
     data = make_random_blocks(block_count, block_count);
     fragments =
         codec.encode_chunk(chunk, {data.slice(0, kBlockBytes), data.slice(kBlockBytes, data.size() - kBlockBytes)});
   }
+
+  // Parity is only ever rebuilt whole.
+  FragmentSet get_targets(FragmentSet lost, BlockRun run) const {
+    return run == get_whole_fragment_run(chunk) ? lost : lost & kDataFragments;
+  }
+
+  // Each decode of a Clay chunk of format 1 reads whole fragments, so a sample of the losses is enough.
+  unsigned get_loss_step() const { return chunk.format == ChunkFormat::kVersion1 && chunk.code == Code::kClay ? 7 : 1; }
 
   Result<DecodePlan> plan_without(FragmentSet lost, BlockRun run) const {
     std::vector<uint8_t> candidates;
     for (uint8_t index = kFragmentCount; index-- > 0;) {
       if (!lost[index]) candidates.push_back(index);
     }
-    return codec.plan_decode(chunk, candidates, lost, run);
+    return codec.plan_decode(chunk, candidates, get_targets(lost, run), run);
   }
 
   Buffer read_run(size_t index, BlockRun run) const {
-    return fragments[index].slice(run.first_block * kStoredBlockBytes, run.block_count * kStoredBlockBytes);
+    const size_t stride = get_stored_block_bytes(chunk);
+    return fragments[index].slice(run.first_block * stride, run.block_count * stride);
   }
 
-  void expect_rebuild(FragmentSet lost, BlockRun run) const {
-    const DecodePlan plan = plan_without(lost, run).value();
-    ASSERT_TRUE((plan.sources & lost).none());
+  StoredFragments read_sources(const DecodePlan& plan) const {
     StoredFragments inputs;
     for (size_t index = 0; index < kFragmentCount; ++index) {
       BufferChain pieces;
       for (const BlockRun& source_run : plan.source_runs[index]) pieces.push_back(read_run(index, source_run));
       inputs[index] = flatten(pieces);
     }
-    const StoredFragments outputs = codec.decode_blocks(plan, inputs);
+    return inputs;
+  }
+
+  void expect_rebuild(FragmentSet lost, BlockRun run) const {
+    if (get_targets(lost, run).none()) return;
+    const DecodePlan plan = plan_without(lost, run).value();
+    ASSERT_TRUE((plan.sources & lost).none());
+    const StoredFragments outputs = codec.decode_blocks(plan, read_sources(plan)).value();
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      ASSERT_TRUE(!lost[index] || std::ranges::equal(outputs[index], read_run(index, run))) << lost << " " << index;
+      ASSERT_TRUE(!plan.targets[index] || std::ranges::equal(outputs[index], read_run(index, run)))
+          << lost << " " << index;
     }
   }
 
-  const ChunkCodec& codec = get_codec(GetParam());
+  const ChunkCodec& codec = get_codec(std::get<Code>(GetParam()));
   Chunk chunk;
   Buffer data;
   StoredFragments fragments;
@@ -60,7 +80,7 @@ TEST_P(CodecTest, DataFragmentsHoldTheBlocksAndZeroPadding) {
     BufferChain blocks;
     for (size_t index = 0; index < kFragmentCount; ++index) {
       ASSERT_TRUE(verify_stored_fragment(chunk, index, fragments[index].span()));
-      if (index < kDataFragmentCount) append_block_data(fragments[index], blocks);
+      if (index < kDataFragmentCount) append_block_data(chunk, fragments[index], blocks);
     }
     const Buffer padding = Buffer::allocate_zeroed((blocks.size() - block_count) * kBlockBytes);
     EXPECT_TRUE(std::ranges::equal(flatten(blocks), flatten({data, padding}))) << block_count;
@@ -69,7 +89,7 @@ TEST_P(CodecTest, DataFragmentsHoldTheBlocksAndZeroPadding) {
 
 TEST_P(CodecTest, RebuildsBlocksAfterEveryLossOfUpToFourFragments) {
   encode(kMaxChunkBlocks);
-  for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
+  for (unsigned lost = 1; lost < 1U << kFragmentCount; lost += get_loss_step()) {
     if (std::popcount(lost) <= 4) expect_rebuild(lost, {lost % (kMaxFragmentBlocks - 1), 2});
   }
 }
@@ -82,7 +102,7 @@ TEST_P(CodecTest, RebuildsWholeFragments) {
 // 125 blocks per fragment are Clay sections of 64, 32 and 16 blocks and a remainder.
 TEST_P(CodecTest, RebuildsRunsAcrossSectionsAfterEveryLossOfUpToFourFragments) {
   encode(999);
-  for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
+  for (unsigned lost = 1; lost < 1U << kFragmentCount; lost += get_loss_step()) {
     if (std::popcount(lost) <= 4) expect_rebuild(lost, {lost % 121, 1 + lost % 5});
   }
 }
@@ -101,20 +121,22 @@ TEST_P(CodecTest, RebuildsEachFragmentOfChunksOfAnySize) {
   }
 }
 
-TEST_P(CodecTest, NoRebuildReadsMoreThanEightFragments) {
+TEST_P(CodecTest, NoRebuildReadsMoreThanEightFragmentsAndTheCheckOfFormat1) {
   for (const uint16_t block_count : {128, 999}) {
-    chunk = {kId, block_count, GetParam()};
+    chunk = make_chunk(block_count);
     for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
       if (std::popcount(lost) > 4) continue;
       const DecodePlan plan = plan_without(lost, get_whole_fragment_run(chunk)).value();
-      ASSERT_LE(plan.count_source_blocks(), kDataFragmentCount * chunk.get_fragment_blocks()) << lost;
+      ASSERT_LE(plan.count_source_blocks(),
+                (kDataFragmentCount + (chunk.format == ChunkFormat::kVersion1)) * chunk.get_fragment_blocks())
+          << lost;
     }
   }
 }
 
 TEST_P(CodecTest, RepairBlockCountMatchesThePlans) {
   for (uint16_t block_count = 1; block_count <= kMaxChunkBlocks; block_count += kDataFragmentCount) {
-    chunk = {kId, block_count, GetParam()};
+    chunk = make_chunk(block_count);
     size_t read_blocks = 0;
     for (size_t index = 0; index < kFragmentCount; ++index) {
       read_blocks += plan_without(1U << index, get_whole_fragment_run(chunk)).value().count_source_blocks();
@@ -131,15 +153,16 @@ TEST_P(CodecTest, RefusesFiveLostFragments) {
 TEST_P(CodecTest, DetectsFlippedTruncatedAndMisplacedBlocks) {
   encode(16);
   const Buffer block = Buffer::copy_from(read_run(3, {1, 1}).span());
-  const auto is_valid = [](const ChunkId& id, size_t index, uint32_t block_index, Bytes stored) {
-    return verify_stored_blocks(id, index, std::array{BlockRun{block_index, 1}}, stored).has_value();
+  const auto is_valid = [&](const ChunkId& id, size_t index, uint32_t block_index, Bytes stored) {
+    return verify_stored_blocks({.id = id, .format = chunk.format}, index, std::array{BlockRun{block_index, 1}}, stored)
+        .has_value();
   };
   ASSERT_TRUE(is_valid(kId, 3, 1, block.span()));
   EXPECT_FALSE(is_valid(kId, 3, 0, block.span()));
   EXPECT_FALSE(is_valid(kId, 4, 1, block.span()));
   EXPECT_FALSE(is_valid({kId.position, kId.volume, kId.epoch, kId.sequence + 1}, 3, 1, block.span()));
   EXPECT_FALSE(is_valid(kId, 3, 1, block.span().first(kBlockBytes)));
-  EXPECT_FALSE(is_valid(kId, 3, 1, Buffer::allocate_zeroed(kStoredBlockBytes).span()));
+  EXPECT_FALSE(is_valid(kId, 3, 1, Buffer::allocate_zeroed(block.size()).span()));
   block.data()[100] ^= 1;
   EXPECT_FALSE(is_valid(kId, 3, 1, block.span()));
 }
@@ -148,12 +171,37 @@ TEST_P(CodecTest, BlockChecksumMatchesTheDocumentedFormat) {
   encode(16);
   const Buffer stored = read_run(9, {1, 1});
   std::vector<uint8_t> input;
-  for (const uint8_t field : {1, 5, 2, 3, 4, 9, 1}) input.insert(input.end(), {field, 0, 0, 0});
-  input.insert(input.end(), stored.begin(), stored.begin() + kBlockBytes);
-  EXPECT_EQ(boost::endian::load_little_u32(stored.data() + kBlockBytes), compute_checksum(input));
+  for (const uint8_t field : {int{std::to_underlying(chunk.format)}, 5, 2, 3, 4, 9, 1})
+    input.insert(input.end(), {field, 0, 0, 0});
+  input.insert(input.end(), stored.begin(), stored.end() - 4);
+  EXPECT_EQ(boost::endian::load_little_u32(stored.end() - 4), compute_checksum(input));
 }
 
-INSTANTIATE_TEST_SUITE_P(Codes, CodecTest, testing::Values(Code::kReedSolomon, Code::kClay));
+// The flip stands for a fault of the memory after the source was verified or, with new checksums, of the encoder.
+TEST_P(CodecTest, FlippedBitInASourceNeverGivesAWrongResult) {
+  encode(200);
+  std::mt19937 random(1);
+  size_t detected_count = 0;
+  for (size_t trial = 0; trial < 400; ++trial) {
+    const size_t target = trial % kFragmentCount;
+    const DecodePlan plan = plan_without(1U << target, get_whole_fragment_run(chunk)).value();
+    const size_t source = (target + 1 + random() % (kFragmentCount - 1)) % kFragmentCount;
+    const Buffer original = std::exchange(fragments[source], Buffer::copy_from(fragments[source].span()));
+    const size_t stride = get_stored_block_bytes(chunk);
+    const size_t offset = trial % 5 == 0 ? kBlockBytes + random() % (stride - kBlockBytes) : random() % original.size();
+    fragments[source].data()[offset] ^= 1U << random() % 8;
+    if (random() % 2 == 0) write_block_checksums(chunk, source, 0, fragments[source].span());
+    const Result<StoredFragments> outputs = codec.decode_blocks(plan, read_sources(plan));
+    ASSERT_TRUE(has_error(outputs, ErrorCode::kCorrupt) || std::ranges::equal((*outputs)[target], fragments[target]));
+    detected_count += !outputs;
+    fragments[source] = original;
+  }
+  EXPECT_GT(detected_count, 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codes, CodecTest,
+                         testing::Combine(testing::Values(Code::kReedSolomon, Code::kClay),
+                                          testing::Values(ChunkFormat::kVersion1, ChunkFormat::kVersion2)));
 
 TEST(FetchedBlocks, GathersRunsFromSeveralReplies) {
   const Buffer stored = make_random_blocks(7, 1);

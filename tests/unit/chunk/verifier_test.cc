@@ -64,7 +64,7 @@ TEST_F(VerifierTest, FindsFlippedBit) {
 TEST_F(VerifierTest, FindsWrongParityWithValidChecksums) {
   const Buffer& fragment = cluster.nodes[9].fragments[{id, 9}];
   fragment.data()[0] ^= 1;
-  write_block_checksums(id, 9, 0, fragment.span());
+  write_block_checksums({.id = id}, 9, 0, fragment.span());
   EXPECT_THAT(verify().problems, ElementsAre(HasSubstr("fragment 9 is inconsistent")));
 }
 

@@ -32,11 +32,9 @@ TEST(MatrixKernelTest, EqualsScalarProductAndWritesNothingPastTheEnd) {
         expected[index / inputs.size()][offset] ^= gf_mul(matrix[index], inputs[index % inputs.size()][offset]);
       }
     }
-    std::vector<uint8_t> tables(32 * matrix.size());
-    ec_init_tables(static_cast<int>(inputs.size()), static_cast<int>(outputs.size()), matrix.data(), tables.data());
     std::vector<uint8_t*> input_pointers = list_pointers(inputs);
     std::vector<uint8_t*> output_pointers = list_pointers(outputs);
-    multiply_matrix(tables.data(), input_pointers, output_pointers, size_bytes);
+    multiply_matrix(matrix.data(), input_pointers, output_pointers, size_bytes);
     ASSERT_EQ(outputs, expected) << "size_bytes=" << size_bytes;
   }
 }

@@ -11,7 +11,7 @@ TEST_F(FragmentTest, ReadReturnsEachRequestedRun) {
   EXPECT_EQ(write_fragment(chunk).value().body.machine(), 5);
   const BlockRuns runs = {{127, 1}, {3, 2}};
   const auto reply = call(kReadFragment, make_read_request(DiskId{1}, chunk.id, 0, runs, wire::TRAFFIC_REPAIR_1_LOST));
-  EXPECT_TRUE(verify_stored_blocks(chunk.id, 0, runs, flatten(reply.value().payload)));
+  EXPECT_TRUE(verify_stored_blocks(chunk, 0, runs, flatten(reply.value().payload)));
   simulator.run_for(1s);
   EXPECT_EQ(get_report().repair_read_bytes(), 3 * kStoredBlockBytes);
 }
@@ -27,7 +27,7 @@ TEST_F(FragmentTest, MalformedRequestsAreRefused) {
   request.set_fragment_index(256);
   EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);
   request = make_write(chunk);
-  request.mutable_chunk()->set_code(std::to_underlying(kLastCode) + 1);
+  request.mutable_chunk()->set_code(Chunk::kEncodingCount);
   EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);
   request = make_write(chunk, 1, static_cast<wire::TrafficClass>(wire::TrafficClass_ARRAYSIZE));
   EXPECT_EQ(get_error_code(call(kWriteFragment, request, {make_fragment(chunk)})), ErrorCode::kInvalidArgument);

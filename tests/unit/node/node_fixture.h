@@ -32,7 +32,7 @@ inline Chunk make_chunk(uint32_t sequence, uint32_t fragment_blocks = 2) {
 
 inline Buffer make_fragment(const Chunk& chunk, size_t fragment_index = 0) {
   Buffer stored = make_content(chunk.id.sequence, get_stored_fragment_bytes(chunk));
-  write_block_checksums(chunk.id, fragment_index, 0, stored.span());
+  write_block_checksums(chunk, fragment_index, 0, stored.span());
   return stored;
 }
 
