@@ -20,6 +20,7 @@ constexpr size_t kThreadCount = 16;
 constexpr Duration kControllerTimeout = 3s;
 // Longer than an election, so that a change of leader is only a delay.
 constexpr Duration kLeaderSearchTimeout = 8s;
+constexpr Duration kTakeoverTimeout = 24s;
 constexpr Duration kLeaderSearchInterval = 100ms;
 constexpr Duration kStopPollInterval = 50ms;
 constexpr Duration kIdleConnectionTimeout = 1s;
@@ -226,7 +227,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   Task<> call_leader(wire::ApiRequest call, std::shared_ptr<std::promise<Reply>> promise) {
     call.set_request_id(runtime_.generate_random());
-    const TimePoint deadline = runtime_.now() + kLeaderSearchTimeout;
+    const bool may_need_takeover = call.path().ends_with("/fence") || call.path().ends_with("/rollback");
+    const TimePoint deadline = runtime_.now() + (may_need_takeover ? kTakeoverTimeout : kLeaderSearchTimeout);
     Reply reply = co_await controller_.call(kApi, call, kControllerTimeout);
     while ((has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kBusy)) &&
            runtime_.now() < deadline) {

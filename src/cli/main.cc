@@ -186,6 +186,7 @@ class CommandLine {
     add_named("show", "Show one volume", show_volume);
     add_size(add_named("resize", "Grow a volume", resize_volume));
     add_limits(add_named("limit", "Limit a volume's requests and bandwidth, for all its connections", limit_volume));
+    add_named("fence", "End a volume's connections, and change its URI so that they cannot reconnect", fence_volume);
     add_named("delete", "Delete a volume, its snapshots and its data", delete_volume)
         .add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
     CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot",
@@ -224,15 +225,16 @@ class CommandLine {
       command.add_option("VOLUME", snapshot_.volume_name, "The name of the volume")->required();
       return command;
     };
-    const auto add_named = [&](const char* name, const char* description, auto function) {
-      add_for_volume(name, description, function)
-          .add_option("NAME", snapshot_.snapshot_name, "The name of the snapshot")
-          ->required();
+    const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
+      CLI::App& command = add_for_volume(name, description, function);
+      command.add_option("NAME", snapshot_.snapshot_name, "The name of the snapshot")->required();
+      return command;
     };
     add_named("create", "Take a crash-consistent snapshot, also of a volume in use", create_snapshot);
     add_for_volume("list", "List a volume's snapshots, oldest first", list_snapshots);
     add_named("delete", "Delete a snapshot that has no clones", delete_snapshot);
-    add_named("rollback", "Replace the content of a volume without connections by a snapshot", roll_back_volume);
+    add_named("rollback", "Replace the content of a volume without clients by a snapshot", roll_back_volume)
+        .add_flag("--force", snapshot_.force, "Fence the volume first, which excludes its clients and changes its URI");
   }
 
   void add_disk_commands() {

@@ -42,8 +42,10 @@ Result<> delete_snapshot(const Config& config, const SnapshotOptions& options, O
 }
 
 Result<> roll_back_volume(const Config& config, const SnapshotOptions& options, OutputFormat format) {
-  RETURN_IF_ERROR(call_snapshot(config, options, "POST", "/rollback", Json::object()));
-  print_object(format, {{"volume", options.volume_name}, {"rolled_back_to", options.snapshot_name}});
+  ASSIGN_OR_RETURN(const Json reply, call_snapshot(config, options, "POST", "/rollback", {{"force", options.force}}));
+  print_object(format, {{"volume", options.volume_name},
+                        {"rolled_back_to", options.snapshot_name},
+                        {"export_name", get_text(reply, "export_name")}});
   return {};
 }
 

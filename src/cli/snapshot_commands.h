@@ -12,6 +12,7 @@ struct SnapshotOptions {
   std::string volume_name;
   std::string snapshot_name;
   std::string clone_name;
+  bool force = false;
 };
 
 Result<> create_snapshot(const Config& config, const SnapshotOptions& options, OutputFormat format);

@@ -2,6 +2,7 @@
 
 #include "cli/api_client.h"
 #include "cli/quantities.h"
+#include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
@@ -50,6 +51,12 @@ Result<> limit_volume(const Config& config, const VolumeOptions& options, Output
   if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
   ApiClient api(config);
   return print_reply(api.call_for_volume("PATCH", "volumes", options.name, body), format);
+}
+
+Result<> fence_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(validate_volume_reference(options.name));
+  return print_reply(ApiClient(config).call("POST", fmt::format("/v1/volumes/{}/fence", options.name), Json::object()),
+                     format);
 }
 
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {

@@ -22,6 +22,7 @@ Result<> list_volumes(const Config& config, OutputFormat format);
 Result<> show_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
+Result<> fence_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 
 }  // namespace strew

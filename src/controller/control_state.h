@@ -3,6 +3,7 @@
 
 #include "controller/journals/journal_table.h"
 #include "controller/repair/placement_service.h"
+#include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
 #include "controller/volumes/snapshot_catalog.h"
 
@@ -36,6 +37,7 @@ struct ControlState {
   VolumeCatalog catalog;
   SnapshotCatalog snapshots;
   CredentialCatalog credentials;
+  ClientCatalog clients{catalog};
   JournalTable journals;
   PlacementService placement;
 };

@@ -24,7 +24,7 @@ class Controller::State {
         server_(runtime, settings_.cluster_key) {
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
-                 kApi, kSyncSnapshots, kCheckCredentials);
+                 kApi, kSyncSnapshots, kCheckCredentials, kReportClients);
   }
 
   Task<Result<>> run() {

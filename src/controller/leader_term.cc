@@ -318,6 +318,11 @@ Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::Chec
   co_return co_await confirm_response<wire::CheckCredentialsResponse>(std::move(response));
 }
 
+Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& request) {
+  state_.clients.apply_report(request);
+  return confirm_response<wire::Empty>({});
+}
+
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
   co_return co_await confirm_response(co_await api::handle_request(state_, request));
 }

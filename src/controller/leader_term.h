@@ -81,6 +81,7 @@ class LeaderTerm {
   Task<Result<wire::JournalRecord>> handle(const wire::DecideJournalRequest& request);
   Task<Result<wire::SyncSnapshotsResponse>> handle(const wire::SyncSnapshotsRequest& request);
   Task<Result<wire::CheckCredentialsResponse>> handle(const wire::CheckCredentialsRequest& request);
+  Task<Result<wire::Empty>> handle(const wire::ReportClientsRequest& request);
   Task<Result<wire::ApiResponse>> handle(const wire::ApiRequest& request);
 
   Runtime& runtime_;

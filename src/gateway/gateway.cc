@@ -78,7 +78,7 @@ Task<> Gateway::Components::own_journals() {
 
 Gateway::Gateway(Runtime& runtime, GatewaySettings settings)
     : components_(std::make_unique<Components>(runtime, std::move(settings))) {
-  add_gateway_handlers(components_->server, components_->owner, components_->settings);
+  add_gateway_handlers(components_->server, components_->owner, components_->router);
 }
 
 Gateway::~Gateway() = default;
@@ -101,7 +101,9 @@ Task<> Gateway::shut_down() {
   if (components.owner != nullptr) components.owner->release_all();
   // What is not released by then is recovered by a takeover.
   const TimePoint deadline = components.runtime.now() + kReleaseTimeout;
-  while (components.owner != nullptr && !components.owner->is_empty() && components.runtime.now() < deadline) {
+  while (components.runtime.now() < deadline) {
+    const bool has_volumes = components.owner != nullptr && !components.owner->is_empty();
+    if (!has_volumes && !components.router.get_clients().has_unreported_changes()) break;
     co_await sleep_for(10ms);
   }
 }

@@ -1,4 +1,4 @@
-// What the NBD server needs from the rest of the gateway.
+// What a frontend, such as the NBD server, needs from the rest of the gateway.
 #pragma once
 
 #include <memory>
@@ -11,6 +11,8 @@
 
 namespace strew {
 
+class Socket;
+
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
 // and within the volume. Destroying a request's task drops the request, unless it already has its position in the
 // journal. A successful write is durable.
@@ -20,6 +22,12 @@ namespace strew {
 class Session {
  public:
   virtual ~Session() = default;
+
+  // A frontend awaits this before the first request, with the client's socket, which outlives the session. The session
+  // uses it to detect abandoned writes. Unless the client has closed it or has asked to disconnect when the session is
+  // destroyed, the client is expected to reconnect. After an error the client must be refused.
+  virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
+  virtual void record_disconnect_request() {}
 
   virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) = 0;

@@ -1,5 +1,7 @@
 #include "gateway/volume_access.h"
 
+#include "protocol/volume_fence.h"
+
 namespace strew {
 namespace {
 
@@ -17,14 +19,15 @@ Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::s
   if (const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username_)) {
     CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential));
   }
-  if (grant == nullptr || (export_name != grant->volume_name && export_name != grant->export_name)) {
+  if (grant == nullptr || !has_name(grant->volume, export_name)) {
     access_.runtime_.count_event("nbd.access_refused");
     co_return make_error(ErrorCode::kUnauthenticated, "the credentials of {:?} {}", username_,
                          grant == nullptr ? "have been revoked" : "are for another volume");
   }
   if (!is_linked()) grant->clients.push_back(*this);
+  CO_RETURN_IF_ERROR(check_export_name(grant->volume, export_name));
   // The volume's name could resolve to a successor by now.
-  co_return co_await sessions_.open_session(grant->export_name);
+  co_return co_await sessions_.open_session(grant->volume.export_name());
 }
 
 std::optional<Secret> VolumeAccess::find_key(std::string_view username) const {
@@ -54,8 +57,8 @@ Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential cre
     co_return nullptr;
   }
   Grant& grant = grants_[credential];
-  grant.volume_name = location->volume().name();
-  grant.export_name = location->volume().export_name();
+  location->mutable_volume()->clear_root();
+  grant.volume = location->volume();
   grant.last_use_time = runtime_.now();
   if (tasks_.get_task_count() == 0) tasks_.spawn(follow_revocations());
   co_return &grant;

@@ -48,8 +48,7 @@ class VolumeAccess {
 
   // A credential that a controller has confirmed.
   struct Grant {
-    std::string volume_name;
-    std::string export_name;
+    wire::VolumeRecord volume;  // Without its root.
     std::optional<Version> checked_version;
     TimePoint last_use_time;
     IntrusiveList<Client> clients;

@@ -37,6 +37,7 @@ inline constexpr Method<wire::DecideJournalRequest, wire::JournalRecord> kDecide
 inline constexpr Method<wire::ApiRequest, wire::ApiResponse> kApi{212};
 inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse> kSyncSnapshots{220};
 inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
+inline constexpr Method<wire::ReportClientsRequest, wire::Empty> kReportClients{260};
 
 // Gateway.
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};

@@ -17,6 +17,8 @@
 
 namespace strew {
 
+enum class PeerState : uint8_t { kConnected, kClosed, kUnreachable };
+
 // A byte stream. At most one receive and one send are outstanding. A cancelled one ends the use of its direction.
 class Socket {
  public:
@@ -32,6 +34,10 @@ class Socket {
   virtual int get_descriptor() const { return -1; }
   // True only if the bytes certainly stay on this machine.
   virtual bool is_local() const { return false; }
+  // Asks the kernel, so it shows a close that is queued behind unread input. On TCP, a half-close counts as a close.
+  virtual PeerState get_peer_state() const { return PeerState::kConnected; }
+  // Names the peer in a way that its next connection shares: its process on a unix socket, and otherwise its host.
+  virtual std::string get_peer_identity() const { return "unknown"; }
 };
 
 class Listener {

@@ -1,4 +1,5 @@
-/* The ownership of one volume: attach, release and adoption. journal/protocol-model.md justifies the abstractions.
+/* The ownership of one volume: attach, release, adoption and a fence.
+ * journal/protocol-model.md justifies the abstractions.
  *
  * Every action is one atomic step, and is never forced to run. Each gateway has one journal, with the gateway's index.
  * journal.pml shows what this model assumes of a journal: once it is decided, its owner neither acknowledges nor reads,
@@ -32,6 +33,8 @@ typedef Gateway {
   byte used_epoch;
   byte adopted_journal = NONE;
   bool has_pending_write;
+  bool knows_fence;
+  bool has_fenced_write;  /* A pending write may be that of a session from before the fence. */
   byte journal_state;
   byte recoverer = NONE;
   byte last_record[EPOCH_COUNT];  /* The journal's newest content of each epoch, or 0. */
@@ -41,15 +44,16 @@ typedef Gateway {
 }
 
 /* Every version of the catalog's record, because a gateway may read any of them late. */
-typedef Record { byte journal = NONE; byte root }
+typedef Record { byte journal = NONE; byte root; bool is_fenced }
 
 Gateway gateway[GATEWAY_COUNT];
 Record record[EPOCH_COUNT];
 byte current_epoch;
 byte acknowledged_count;
+bool is_fence_committed, is_fence_confirmed;
 
 hidden byte each_gateway, each_epoch;
-hidden byte is_read_stale, has_second_writer;
+hidden byte is_read_stale, has_second_writer, is_fenced_write_applied;
 
 #define SELF gateway[index]
 #define CURRENT record[current_epoch]
@@ -72,6 +76,7 @@ inline close_volume() {
   SELF.phase = CLOSED;
   SELF.epoch = 0;
   SELF.content = 0;
+  SELF.knows_fence = false;
   SELF.adopted_journal = NONE
 }
 
@@ -79,6 +84,7 @@ inline close_volume() {
 inline move_volume(to_journal, new_root) {
   record[current_epoch + 1].journal = to_journal;
   record[current_epoch + 1].root = new_root;
+  record[current_epoch + 1].is_fenced = is_fence_committed;
   current_epoch++;
   finish_step()
 }
@@ -114,6 +120,7 @@ proctype run_epoch(byte index; byte epoch) {
        SELF.epoch = epoch;
        SELF.used_epoch = epoch;
        SELF.content = record[epoch].root;
+       SELF.knows_fence = record[epoch].is_fenced;
        finish_step()
      }
   od
@@ -142,6 +149,7 @@ proctype run_takeover(byte index; byte other) {
        SELF.used_epoch = SELF.epoch;
        SELF.adopted_journal = other;
        SELF.content = CURRENT.root;
+       SELF.knows_fence = false;  /* The listing may precede the fence. */
 #if defined(WEAKEN_REPLAY_IGNORES_EPOCH)
        FOR(each_epoch, EPOCH_COUNT) {
 #else
@@ -157,11 +165,32 @@ proctype run_takeover(byte index; byte other) {
 /* gateway/ownership/volume_moves.cc */
 proctype run_gateway(byte index) {
   do
-  :: d_step { SELF.phase == SERVING && acknowledged_count < MAX_WRITE_COUNT -> SELF.has_pending_write = true }
+  :: d_step {
+       SELF.phase == SERVING && acknowledged_count < MAX_WRITE_COUNT ->
+       SELF.has_pending_write = true;
+       SELF.has_fenced_write = SELF.has_fenced_write || !SELF.knows_fence
+     }
+#if defined(HAS_FENCE)
+  :: d_step { is_fence_committed = true }  /* controller/http/fence_api.cc */
+  :: d_step { is_fence_committed && CURRENT.journal == NONE -> is_fence_confirmed = true }
+  :: d_step { is_fence_committed && SELF.phase != CLOSED -> SELF.knows_fence = true }
+  :: d_step {
+#if !defined(WEAKEN_FENCE_AWAITS_NO_WRITES)
+       !SELF.has_fenced_write &&
+#endif
+#if !defined(WEAKEN_FENCE_IGNORES_EPOCH)
+       SELF.epoch == current_epoch &&
+#endif
+       SELF.knows_fence && CURRENT.journal == index -> is_fence_confirmed = true
+     }
+#endif
   :: d_step {
        SELF.has_pending_write && HAS_LEASE(index) ->
        has_second_writer = CURRENT.journal != index || current_epoch != SELF.epoch;
        assert(!has_second_writer);
+       is_fenced_write_applied = SELF.has_fenced_write && is_fence_confirmed;
+       assert(!is_fenced_write_applied);
+       SELF.has_fenced_write = false;
        SELF.has_pending_write = false;
        acknowledged_count++;
        SELF.content = acknowledged_count;
@@ -192,6 +221,9 @@ proctype run_gateway(byte index) {
      }
   :: d_step {  /* The reply to the adoption. */
        SELF.phase == CARRIED && current_epoch >= SELF.epoch ->
+#if !defined(WEAKEN_ADOPTION_IGNORES_FENCE)
+       SELF.knows_fence = SELF.knows_fence || record[SELF.epoch].is_fenced;
+#endif
        if
        :: record[SELF.epoch].journal == index -> SELF.phase = SERVING; SELF.adopted_journal = NONE
        :: else -> close_volume()

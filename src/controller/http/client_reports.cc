@@ -5,9 +5,6 @@
 namespace strew::api {
 namespace {
 
-constexpr Duration kDisconnectTimeout = 1500ms;
-constexpr Duration kDisconnectPollInterval = 20ms;
-
 struct RateSum {
   void add(const wire::IoRates& rates) {
     requests_per_second += rates.requests_per_second();
@@ -78,15 +75,6 @@ Json ClientReports::describe_clients(VolumeId volume) const {
           {"client_gateways", names},
           {"reads", reads.describe()},
           {"writes", writes.describe()}};
-}
-
-Task<std::vector<std::string>> wait_for_disconnection(const ControlState& state, VolumeId volume) {
-  for (Duration waited{};; waited += kDisconnectPollInterval) {
-    const ClientReports clients(state, volume);
-    std::vector<std::string> gateways = clients.list_gateways(volume);
-    if ((gateways.empty() && clients.is_complete()) || waited >= kDisconnectTimeout) co_return gateways;
-    co_await sleep_for(kDisconnectPollInterval);
-  }
 }
 
 Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table) {

@@ -25,9 +25,6 @@ class ClientReports {
   bool is_complete_ = true;
 };
 
-// Waits up to 1.5 s for the report that the volume's last client has left. Returns the gateways that still have one.
-Task<std::vector<std::string>> wait_for_disconnection(const ControlState& state, VolumeId volume);
-
 // Returns the fields of a gateway that describe its connections and their I/O.
 Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table);
 

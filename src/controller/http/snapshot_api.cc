@@ -1,10 +1,9 @@
 #include "controller/http/snapshot_api.h"
 
 #include <absl/strings/str_split.h>
-#include <fmt/ranges.h>
 
 #include "base/scope_exit.h"
-#include "controller/http/client_reports.h"
+#include "controller/http/fence_api.h"
 #include "controller/http/volume_api.h"
 #include "controller/store/request_history.h"
 #include "protocol/methods.h"
@@ -16,9 +15,7 @@ using Volume = VolumeCatalog::Volume;
 
 // A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
-constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kCaptureTimeout = 10s;
-constexpr Duration kHandoffRequestTimeout = 500ms;
 
 Json describe_snapshot(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
   const std::set<std::string>& clones = state.catalog.get_clones(volume.get_id(), snapshot.name());
@@ -42,13 +39,6 @@ Result<std::string> get_name_field(const wire::ApiRequest& request) {
   ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"name"}));
   if (body["name"].is_string()) return body["name"].get<std::string>();
   return make_error(ErrorCode::kInvalidArgument, "name must be a string");
-}
-
-Result<std::string> find_owner_address(const ControlState& state, const Volume& volume) {
-  const JournalId id{volume.get_record().journal()};
-  const JournalTable::Journal* journal = state.journals.find_serving_journal(id);
-  if (journal != nullptr && journal->get_id() == id) return journal->record.address();
-  return make_error(ErrorCode::kBusy, "it is being taken over");
 }
 
 // Sets the snapshot's root. The caller stores it without suspending.
@@ -81,21 +71,21 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   co_return {};
 }
 
-Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& request, std::string export_name) {
+Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& request, VolumeId id) {
   stored::Snapshot snapshot;
   CO_ASSIGN_OR_RETURN(*snapshot.mutable_name(), get_name_field(request));
   snapshot.set_request_id(request.request_id());
   snapshot.set_created_unix_seconds(request.unix_seconds());
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(export_name));
+    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
     if (const auto existing = SnapshotCatalog::find_snapshot(*volume, snapshot.name());
         existing && request.request_id() != 0 && (*existing)->request_id() == request.request_id()) {
       co_return describe_snapshot(state, *volume, **existing);
     }
     CO_RETURN_IF_ERROR(SnapshotCatalog::check_new_snapshot(*volume, snapshot.name()));
     const Result<> captured = co_await capture_volume(state, *volume, snapshot);
-    CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(export_name));
+    CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
     if (captured) {
       snapshot.set_size_bytes(volume->get_record().size_bytes());
       CO_RETURN_IF_ERROR(state.snapshots.add_snapshot(*volume, snapshot));
@@ -107,7 +97,7 @@ Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& 
                            "the snapshot of volume {} did not finish: {}", volume->get_record().name(),
                            captured.error().message);
     }
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kOwnerRetryDelay);
   }
 }
 
@@ -116,32 +106,29 @@ Task<Result<>> request_handoff(ControlState& state, const Volume& volume) {
   wire::ForwardRequest request;
   request.set_volume(volume.get_record().id());
   request.set_operation(wire::ForwardRequest::HAND_OFF);
-  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kHandoffRequestTimeout}));
+  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
   co_return {};
 }
 
 // Only a detached volume is rolled back, so that no gateway holds the content that is replaced.
-Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest& request, std::string export_name,
+Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest& request, VolumeId id,
                                     std::string snapshot_name) {
-  CO_RETURN_IF_ERROR(parse_body(request.json(), {}));
+  CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
+  if (force == true) CO_RETURN_IF_ERROR(co_await fence_volume(state, id, request.request_id()));
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(export_name));
-    const std::vector<std::string> gateways = co_await wait_for_disconnection(state, volume->get_id());
-    CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(export_name));
+    const Result<> unused = co_await check_no_clients(state, id, force == true);
+    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
     const std::string name = volume->get_record().name();
     CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, snapshot_name));
-    if (is_repeated_request(volume->durable.rollback_request_ids(), request.request_id())) {
-      co_return describe_snapshot(state, *volume, *snapshot);
-    }
-    if (!gateways.empty()) {
-      co_return make_error(ErrorCode::kConflict,
-                           "volume {} has client connections on gateway {}: close them before a rollback", name,
-                           fmt::join(gateways, ", "));
-    }
+    Json description = describe_snapshot(state, *volume, *snapshot);
+    description["export_name"] = volume->get_record().export_name();
+    if (is_repeated_request(volume->durable.rollback_request_ids(), request.request_id())) co_return description;
+    CO_RETURN_IF_ERROR(unused);
     if (volume->get_record().journal() == 0) {
       state.snapshots.roll_back_volume(*volume, *snapshot, request.request_id());
-      co_return describe_snapshot(state, *volume, *snapshot);
+      co_return description;
     }
     const Result<> requested = co_await request_handoff(state, *volume);
     const bool is_refused = has_error(requested, ErrorCode::kConflict);
@@ -149,7 +136,7 @@ Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest&
       co_return make_error(is_refused ? ErrorCode::kConflict : ErrorCode::kBusy, "volume {} was not rolled back: {}",
                            name, requested ? "its gateway has not finished storing it" : requested.error().message);
     }
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kOwnerRetryDelay);
   }
 }
 
@@ -166,10 +153,8 @@ Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiR
   const std::vector<std::string> parts = absl::StrSplit(request.path().substr(kSnapshotPathPrefix.size()), '/');
   const std::string& method = request.method();
   CO_ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(parts[0]));
-  // A wait must not end on a successor of the same name.
-  const std::string export_name = volume->get_record().export_name();
   if (parts.size() == 1 && method == "GET") co_return list_snapshots(state, *volume);
-  if (parts.size() == 1 && method == "POST") co_return co_await create_snapshot(state, request, export_name);
+  if (parts.size() == 1 && method == "POST") co_return co_await create_snapshot(state, request, volume->get_id());
   if (parts.size() == 1) co_return make_route_error(request);
   CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parts[1]));
   if (parts.size() == 2 && (method == "GET" || method == "DELETE")) {
@@ -181,7 +166,7 @@ Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiR
     co_return description;
   }
   if (parts.size() != 3 || method != "POST") co_return make_route_error(request);
-  if (parts[2] == "rollback") co_return co_await roll_back_volume(state, request, export_name, parts[1]);
+  if (parts[2] == "rollback") co_return co_await roll_back_volume(state, request, volume->get_id(), parts[1]);
   if (parts[2] == "clones") co_return clone_snapshot(state, request, *volume, *snapshot);
   co_return make_route_error(request);
 }

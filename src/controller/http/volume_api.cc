@@ -1,14 +1,14 @@
 #include "controller/http/volume_api.h"
 
-#include <fmt/ranges.h>
-
 #include "controller/http/client_reports.h"
+#include "controller/http/fence_api.h"
 #include "controller/http/limits_api.h"
 
 namespace strew::api {
 namespace {
 
 constexpr size_t kVolumesPerYield = 1000;
+constexpr std::string_view kFencePathSuffix = "/fence";
 
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
@@ -30,6 +30,7 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
                       {"live_bytes", volume.live_bytes},
                       {"stored_bytes", volume.stored_bytes}};
   description.update(describe_limits(record.limits()));
+  description["clients"] = ClientCatalog::list_clients(volume);
   description.update(describe_lineage(state, volume));
   description.update(clients.describe_clients(VolumeId{record.id()}));
   return description;
@@ -54,19 +55,22 @@ Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& re
   CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
   CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
-  // The wait must not end on a successor of the same name.
-  const std::string name = volume->get_record().export_name();
-  std::vector<std::string> gateways;
-  if (force != true) gateways = co_await wait_for_disconnection(state, volume->get_id());
-  CO_ASSIGN_OR_RETURN(volume, state.catalog.find_volume(name));
-  if (!gateways.empty()) {
-    co_return make_error(ErrorCode::kConflict,
-                         "volume {} has client connections on gateway {}: close them, or use --force",
-                         volume->get_record().name(), fmt::join(gateways, ", "));
-  }
+  const VolumeId id = volume->get_id();
+  if (force != true) CO_RETURN_IF_ERROR(co_await check_no_clients(state, id));
+  CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+  const std::string name = volume->get_record().name();
   Json description = describe_volume(state, *volume);
   CO_RETURN_IF_ERROR(state.catalog.delete_volume(name, request.request_id()));
   co_return description;
+}
+
+Task<Result<Json>> handle_fence_request(ControlState& state, const wire::ApiRequest& request, std::string name) {
+  CO_RETURN_IF_ERROR(parse_body(request.json(), {}));
+  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
+  const VolumeId id = volume->get_id();
+  CO_RETURN_IF_ERROR(co_await fence_volume(state, id, request.request_id()));
+  CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+  co_return describe_volume(state, *volume);
 }
 
 }  // namespace
@@ -102,6 +106,10 @@ Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request)
 }
 
 Task<Result<Json>> handle_volume_request(ControlState& state, const wire::ApiRequest& request) {
+  if (const std::string path = request.path().substr(kVolumePathPrefix.size());
+      request.method() == "POST" && path.ends_with(kFencePathSuffix)) {
+    co_return co_await handle_fence_request(state, request, path.substr(0, path.size() - kFencePathSuffix.size()));
+  }
   if (request.method() == "DELETE") co_return co_await delete_volume(state, request);
   if (request.method() != "GET" && request.method() != "PATCH") co_return make_route_error(request);
   CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));

@@ -85,6 +85,17 @@ void JournalTable::tick() {
   for (const JournalId id : std::set(closed_journals_)) delete_if_finished(id);
 }
 
+Result<> JournalTable::start_takeover(JournalId id) {
+  ASSIGN_OR_RETURN(Journal * journal, get_open_journal(std::to_underlying(id)));
+  const Journal* successor = choose_recoverer();
+  if (successor == nullptr || successor == journal) {
+    return make_error(ErrorCode::kBusy, "no gateway is up to take over from gateway {}",
+                      journal->record.gateway_name());
+  }
+  assign_recoverer(*journal, *successor);
+  return {};
+}
+
 Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRequest& request) {
   const std::string& name = request.gateway_name();
   if (name.empty() || std::max({name.size(), request.address().size(), request.nbd_address().size()}) > kMaxTextBytes) {

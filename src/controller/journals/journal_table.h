@@ -40,6 +40,8 @@ class JournalTable {
   Task<Result<>> load();
   // Starts takeovers, replaces recoverers and deletes finished journals.
   void tick();
+  // Starts the takeover of an open journal, although it may still hold its lease. Returns kBusy without a recoverer.
+  Result<> start_takeover(JournalId id);
 
   Result<wire::JournalRecord> open_journal(const wire::OpenJournalRequest& request);
   Result<wire::JournalRecord> update_lanes(const wire::UpdateLanesRequest& request);

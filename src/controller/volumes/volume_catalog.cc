@@ -3,12 +3,14 @@
 #include <absl/strings/escaping.h>
 
 #include "controller/store/request_history.h"
+#include "protocol/volume_fence.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
 
 constexpr char kVolumePrefix[] = "volume/";
+constexpr char kRetiredNamePrefix[] = "retired-name/";
 constexpr char kCounterKey[] = "counter/volume";
 constexpr int kMaxDeletionRequestCount = 256;
 constexpr size_t kExportClusterIdBytes = 4;
@@ -29,6 +31,8 @@ Result<> validate_size(uint64_t size_bytes) {
 
 Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
+  CO_ASSIGN_OR_RETURN(const auto retired_names, co_await store_.load<stored::RetiredName>(kRetiredNamePrefix));
+  for (const stored::RetiredName& retired : retired_names) retired_names_.insert(retired.name());
   CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(kCounterKey));
   CO_ASSIGN_OR_RETURN(auto records, co_await store_.load<stored::Volume>(kVolumePrefix));
   if (!counters.empty()) counter_ = counters.front();
@@ -109,6 +113,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   wire::VolumeRecord& record = *volume.durable.mutable_record();
   record.set_id(id);
   record.set_export_name(fmt::format("{}{}{}-{}", name, kExportSeparator, id, export_suffix_));
+  if (retired_names_.contains(name)) set_fence_count(record, 1);
   add_to_indexes(volume);
   // One group, because an allocated ID without a record counts as deleted.
   store_.stage(
@@ -138,6 +143,31 @@ Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLi
   return {};
 }
 
+void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
+  if (is_repeated_request(volume.durable.fence_request_ids(), request_id)) return;
+  retire_name_if_in_use(volume);
+  change_volume(volume.get_id(), [&](stored::Volume& durable) {
+    set_fence_count(*durable.mutable_record(), durable.record().fence_count() + 1);
+    durable.clear_clients();
+    durable.clear_has_unlisted_clients();
+    record_request(*durable.mutable_fence_request_ids(), request_id);
+  });
+  record_change(volume);
+  runtime_.count_event("controller.volume_fenced");
+  runtime_.get_logger().info("volume_fenced volume={} fence_count={}", volume.get_id(),
+                             volume.get_record().fence_count());
+}
+
+// A client that opened the volume by its name would otherwise reconnect to the next volume of that name.
+void VolumeCatalog::retire_name_if_in_use(const Volume& volume) {
+  const bool is_in_use = volume.durable.has_unlisted_clients() ||
+                         std::ranges::any_of(volume.durable.clients(), &stored::VolumeClient::uses_volume_name);
+  if (!is_in_use || !retired_names_.insert(volume.get_record().name()).second) return;
+  stored::RetiredName retired;
+  retired.set_name(volume.get_record().name());
+  store_.stage_put(kRetiredNamePrefix + retired.name(), retired);
+}
+
 Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_id) {
   if (is_repeated_request(counter_.deletion_request_ids(), request_id)) {
     return make_error(ErrorCode::kNotFound, "this request has already deleted its volume");
@@ -146,6 +176,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
   for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
     RETURN_IF_ERROR(check_no_clones(*volume, snapshot.name()));
   }
+  retire_name_if_in_use(*volume);
   const VolumeId parent{volume->durable.parent_volume()};
   if (get_clones(parent, volume->durable.parent_snapshot()).size() == 1)
     change_snapshots(parent, [](stored::Volume&) {});

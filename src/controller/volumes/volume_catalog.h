@@ -57,6 +57,8 @@ class VolumeCatalog {
                                      uint64_t request_id);
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
+  // Changes the export name and forgets the clients. A repetition with the same non-zero request_id changes nothing.
+  void fence_volume(const Volume& volume, uint64_t request_id);
   // Deletes its snapshots too.
   // Returns kNotFound for a repetition, also if another volume has the name by then.
   Result<> delete_volume(const std::string& name, uint64_t request_id);
@@ -84,6 +86,7 @@ class VolumeCatalog {
 
  private:
   Result<const Volume*> add_volume(stored::Volume durable);
+  void retire_name_if_in_use(const Volume& volume);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void record_change(const Volume& volume);
@@ -99,6 +102,7 @@ class VolumeCatalog {
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
   std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
   const std::set<std::string> no_clones_;
+  std::set<std::string> retired_names_;
   DetachedVolumeQueue detached_volumes_;
   uint64_t cursor_ = 0;
   std::map<JournalId, uint64_t> change_cursors_;

@@ -99,6 +99,7 @@ Task<> Connection::receive_input() {
   const Result<> result = co_await receive_requests();
   if (result) {
     has_disconnect_request_ = true;
+    export_.session->record_disconnect_request();
     co_return is_closing_.set();
   }
   runtime_.count_event(result.error().code == ErrorCode::kInvalidArgument ? "nbd.malformed_request"

@@ -146,6 +146,7 @@ class Handshake {
                            name.size(), kMaxStringBytes);
     }
     CO_ASSIGN_OR_RETURN(export_.session, co_await sessions_.open_session(name));
+    CO_RETURN_IF_ERROR(co_await export_.session->attach_client(reader_.get_socket()));
     export_.name = std::move(name);
     append_structures(writer_, make_description(*export_.session));
     if ((client_flags_ & kNoZeroes) == 0) writer_.append(Buffer::allocate_zeroed(kExportNamePaddingBytes));
@@ -156,6 +157,10 @@ class Handshake {
     Result<std::string> name = parse_export_request(data);
     if (!name) co_return send_error(OptionReply::kInvalid, name.error().message);
     Result<std::unique_ptr<Session>> session = co_await sessions_.open_session(*name);
+    if (session && option_ == Option::kGo) {
+      const Result<> attached = co_await (*session)->attach_client(reader_.get_socket());
+      if (!attached) session = std::unexpected(attached.error());
+    }
     if (!session) {
       const bool is_refused = session.error().code == ErrorCode::kUnauthenticated;
       co_return send_error(is_refused ? OptionReply::kPolicy : OptionReply::kUnknown, session.error().message);

@@ -189,8 +189,9 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
   volume.set_phase(Volume::Phase::kRecovered);
   if (!is_decided) co_return;
   const Semaphore::Permit permit = co_await move_slots_.acquire();
-  const Result<> adopted = co_await adopt_volume(volume, record, has_records);
+  const Result<wire::VolumeRecord> adopted = co_await adopt_volume(volume, record, has_records);
   if (adopted) {
+    owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
     volume.set_phase(Volume::Phase::kServing);
     catalog_changed_.set();
   } else if (!engine_.get_journal().get_lanes().get_fenced_event().is_set()) {
@@ -279,6 +280,7 @@ Task<> JournalOwner::follow_catalog() {
       if (!entry) continue;
       entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
       entry.mapped()->get_record().set_size_bytes(record.size_bytes());
+      entry.mapped()->apply_fence(record.fence_count());
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
     }
     for (const auto& [id, owned] : unlisted) {

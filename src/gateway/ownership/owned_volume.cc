@@ -22,14 +22,70 @@ OwnedVolume::OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord reco
   limiter_.set_limits(record_.limits(), last_use_time_);
 }
 
-uint64_t OwnedVolume::issue_token(uint64_t offset, uint64_t size_bytes) {
-  forwarded_writes_[next_token_] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now()};
+Result<> OwnedVolume::check_session(uint32_t rollback_count, uint32_t fence_count) const {
+  if (rollback_count >= record_.rollback_count() && fence_count >= record_.fence_count()) return {};
+  return make_error(ErrorCode::kSessionEnded, "volume {} was {}", record_.name(),
+                    fence_count < record_.fence_count() ? "fenced" : "rolled back");
+}
+
+void OwnedVolume::apply_fence(uint32_t fence_count) {
+  if (fence_count <= record_.fence_count()) return;
+  set_fence_count(record_, fence_count);
+  fence_token_ = next_token_;
+  revoke_unused_tokens();
+}
+
+Task<Result<>> OwnedVolume::wait_for_fenced_writes(TimePoint deadline) {
+  if (!fence_token_) co_return {};
+  const uint64_t end_token = *fence_token_;
+  while ((!local_writes_.empty() && local_writes_.front().token < end_token) ||
+         (!forwarded_writes_.empty() && forwarded_writes_.begin()->first < end_token)) {
+    if (!co_await older_write_ended_.wait(deadline)) {
+      co_return make_error(ErrorCode::kBusy, "writes to volume {} from before its fence have not ended",
+                           record_.name());
+    }
+  }
+  // A write that was dropped or refused may still be in the journal.
+  Journal& journal = volume_->get_context().journal;
+  if (const Result<> acknowledged = co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline);
+      !acknowledged) {
+    co_return make_error(ErrorCode::kBusy, "writes to volume {} from before its fence are undecided: {}",
+                         record_.name(), acknowledged.error().message);
+  }
+  if (fence_token_ == end_token) fence_token_.reset();
+  co_return {};
+}
+
+uint64_t OwnedVolume::take_token(uint64_t session) {
+  if (std::exchange(last_writer_, session) != session) previous_writer_token_ = next_token_ - 1;
   return next_token_++;
 }
 
-void OwnedVolume::open_session() {
+uint64_t OwnedVolume::issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes) {
+  const uint64_t token = take_token(session);
+  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now()};
+  return token;
+}
+
+void OwnedVolume::revoke_unused_tokens() {
   std::erase_if(forwarded_writes_, [](const auto& entry) { return !entry.second.has_arrived; });
   older_write_ended_.notify_all();
+}
+
+Task<Result<>> OwnedVolume::open_session(uint32_t rollback_count, uint32_t fence_count, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(check_session(rollback_count, fence_count));
+  apply_fence(fence_count);  // The session may know of a fence that the controller has not delivered.
+  revoke_unused_tokens();
+  co_return co_await wait_for_fenced_writes(deadline);
+}
+
+bool OwnedVolume::has_abandoned_write(BlockRange blocks, uint64_t end_token) const {
+  for (const LocalWrite& write : local_writes_) {
+    if (write.token >= end_token) break;
+    if (!write.blocks.overlaps(blocks) || write.client == nullptr) continue;
+    if (write.client->get_peer_state() != PeerState::kConnected) return true;
+  }
+  return false;
 }
 
 std::optional<TimePoint> OwnedVolume::check_older_writes(BlockRange blocks, uint64_t end_token) {
@@ -42,6 +98,7 @@ std::optional<TimePoint> OwnedVolume::check_older_writes(BlockRange blocks, uint
     if (overlaps && now < expiry_time) return expiry_time;
     entry = now < expiry_time ? std::next(entry) : forwarded_writes_.erase(entry);
   }
+  if (has_abandoned_write(blocks, end_token)) return kNoDeadline;
   return std::nullopt;
 }
 
@@ -49,22 +106,24 @@ Task<Result<>> OwnedVolume::wait_for_older_writes(BlockRange blocks, uint64_t en
   Runtime& runtime = volume_->get_runtime();
   while (const std::optional<TimePoint> check_time = check_older_writes(blocks, end_token)) {
     if (runtime.now() >= deadline)
-      co_return make_error(ErrorCode::kTooFewHomes, "an earlier forwarded write has not ended");
+      co_return make_error(ErrorCode::kTooFewHomes, "an earlier write of another connection has not ended");
     runtime.count_event("forward.older_write_awaited");
     co_await older_write_ended_.wait(std::min(deadline, *check_time));
   }
   co_return {};
 }
 
-Task<Result<>> OwnedVolume::write_after_older_writes(WriteRequest request, TimePoint deadline) {
-  const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
-  CO_RETURN_IF_ERROR(co_await wait_for_older_writes(blocks, next_token_, deadline));
+Task<Result<>> OwnedVolume::write_local(WriteRequest request, uint64_t session, const Socket* client,
+                                        TimePoint deadline) {
+  LocalWrite write{{}, get_touched_blocks(request.offset, request.size_bytes), take_token(session), client};
+  local_writes_.push_back(write);
+  const ScopeExit end_write([&] { older_write_ended_.notify_all(); });
+  // The later tokens are this session's own, so a sole writer scans nothing.
+  const uint64_t end_token = get_foreign_token(session) + 1;
+  if (check_older_writes(write.blocks, end_token)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_older_writes(write.blocks, end_token, deadline));
+  }
   co_return co_await write_volume(*volume_, std::move(request), deadline);
-}
-
-Task<Result<>> OwnedVolume::write_local(WriteRequest request, TimePoint deadline) {
-  if (!forwarded_writes_.empty()) return write_after_older_writes(std::move(request), deadline);
-  return write_volume(*volume_, std::move(request), deadline);
 }
 
 Task<Result<>> OwnedVolume::write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline) {

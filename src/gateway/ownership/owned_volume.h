@@ -3,7 +3,10 @@
 // A forwarded write can be delayed without limit in the network, while its forwarder dies and its client writes newer
 // data through another gateway. So the forwarder first fetches a token, which fixes the write's position in the order.
 //
-// Invariant: a write starts only when each overlapping write with an earlier token has ended or has lost its token.
+// Invariants:
+// - A write starts only when each overlapping write with an earlier token has ended or has lost its token. Only a local
+//   write whose client is still connected is not waited for: it is concurrent.
+// - After a fence, no session opens until the writes of the fenced sessions have taken effect or never will.
 #pragma once
 
 #include <map>
@@ -11,15 +14,10 @@
 #include <optional>
 
 #include "gateway/io_limiter.h"
-#include "protocol/controller.pb.h"
+#include "protocol/volume_fence.h"
 #include "volume/volume_writer.h"
 
 namespace strew {
-
-// name is a volume name or an export name.
-inline bool has_name(const wire::VolumeRecord& record, const std::string& name) {
-  return record.export_name() == name || record.name() == name;
-}
 
 class OwnedVolume {
  public:
@@ -27,17 +25,27 @@ class OwnedVolume {
 
   Volume& get_volume() const { return *volume_; }
   bool is_closed() const { return volume_->get_phase() == Volume::Phase::kClosed; }
-  // Only its names and size are kept current.
+  // Only its names, size and fence count are kept current.
   wire::VolumeRecord& get_record() { return record_; }
   IoLimiter& get_limiter() { return limiter_; }
 
-  // A session that began before a rollback has ended.
-  bool is_rolled_back_since(uint32_t rollback_count) const { return record_.rollback_count() > rollback_count; }
-  uint64_t issue_token(uint64_t offset, uint64_t size_bytes);
-  // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
-  void open_session();
+  // Returns kSessionEnded for a session that began before a rollback or a fence.
+  Result<> check_session(uint32_t rollback_count, uint32_t fence_count) const;
+  // Refuses the sessions below fence_count from now on.
+  void apply_fence(uint32_t fence_count);
+  // Waits until no write of a fenced session can still take effect.
+  Task<Result<>> wait_for_fenced_writes(TimePoint deadline);
 
-  Task<Result<>> write_local(WriteRequest request, TimePoint deadline);
+  uint64_t issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes);
+  // Returns the token of the latest write of any other session. It differs between attachments, even without a write.
+  uint64_t get_foreign_token(uint64_t session) const {
+    return session == last_writer_ ? previous_writer_token_ : next_token_ - 1;
+  }
+  // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
+  Task<Result<>> open_session(uint32_t rollback_count, uint32_t fence_count, TimePoint deadline);
+
+  // client may be null.
+  Task<Result<>> write_local(WriteRequest request, uint64_t session, const Socket* client, TimePoint deadline);
   // Returns kConflict, and changes nothing, if the token was revoked.
   Task<Result<>> write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline);
 
@@ -51,18 +59,29 @@ class OwnedVolume {
     TimePoint issue_time;
     bool has_arrived = false;
   };
+  struct LocalWrite : ListHook {
+    BlockRange blocks;
+    uint64_t token = 0;
+    const Socket* client = nullptr;
+  };
 
+  uint64_t take_token(uint64_t session);
+  void revoke_unused_tokens();
+  bool has_abandoned_write(BlockRange blocks, uint64_t end_token) const;
   // Revokes overdue tokens below end_token. Returns the time of the next check, or nothing if no older write overlaps
   // blocks.
   std::optional<TimePoint> check_older_writes(BlockRange blocks, uint64_t end_token);
   Task<Result<>> wait_for_older_writes(BlockRange blocks, uint64_t end_token, TimePoint deadline);
-  Task<Result<>> write_after_older_writes(WriteRequest request, TimePoint deadline);
 
   std::shared_ptr<Volume> volume_;
   wire::VolumeRecord record_;
   IoLimiter limiter_;
   uint64_t next_token_;  // Starts at random, so that a token of an earlier attachment is unknown.
   std::map<uint64_t, ForwardedWrite> forwarded_writes_;  // By token.
+  IntrusiveList<LocalWrite> local_writes_;               // In token order.
+  uint64_t last_writer_ = 0;                             // The session of the latest token.
+  uint64_t previous_writer_token_ = next_token_ - 1;
+  std::optional<uint64_t> fence_token_;  // While it is set, writes with lower tokens may be those of fenced sessions.
   Condition older_write_ended_;
   TimePoint last_use_time_;
 };

@@ -115,7 +115,7 @@ Task<Result<>> release_volume(Volume& volume) {
   co_return {};
 }
 
-Task<Result<>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records) {
+Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records) {
   VolumeContext& context = volume.get_context();
   if (has_records) {
     CO_RETURN_IF_ERROR(co_await carry_memtable_forward(volume, kNoSequence));
@@ -130,7 +130,7 @@ Task<Result<>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bo
                          current.epoch());
   }
   context.services.runtime.count_event("volume.adopted");
-  co_return {};
+  co_return current;
 }
 
 }  // namespace strew

@@ -17,6 +17,7 @@ Result<> check_released_root_size(const Volume& volume, size_t root_bytes);
 Task<Result<>> release_volume(Volume& volume);
 
 // Carries a recovered volume into this journal and records that. The volume's epoch is one above the record's.
-Task<Result<>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records);
+// Returns the new record.
+Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records);
 
 }  // namespace strew

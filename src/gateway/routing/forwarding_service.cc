@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kChunksPerPage = 262144;
 constexpr Duration kCaptureStartTimeout = 1s;
+constexpr Duration kFenceTimeout = 400ms;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
 
@@ -57,6 +58,17 @@ Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::Forward
   co_return reply;
 }
 
+Task<Result<ForwardReply>> serve_fence(JournalOwner* owner, VolumeRouter& router, wire::ForwardRequest request) {
+  router.end_fenced_sessions(VolumeId{request.volume()}, request.fence_count());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  owned->apply_fence(request.fence_count());
+  if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
+  }
+  CO_RETURN_IF_ERROR(co_await owned->wait_for_fenced_writes(router.get_services().runtime.now() + kFenceTimeout));
+  co_return ForwardReply();
+}
+
 Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySettings& settings,
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
@@ -76,15 +88,15 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
     co_return reply;
   }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
-    owned->open_session();
+    CO_RETURN_IF_ERROR(co_await owned->open_session(body.rollback_count(), body.fence_count(), now + kFenceTimeout));
+    reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
     co_return reply;
   }
-  if (owned->is_rolled_back_since(body.rollback_count())) {
-    co_return make_error(ErrorCode::kSessionEnded, "volume {} was rolled back", body.volume());
-  }
+  CO_RETURN_IF_ERROR(owned->check_session(body.rollback_count(), body.fence_count()));
   CO_RETURN_IF_ERROR(validate_request(request));
   if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
-    reply.body.set_token(owned->issue_token(body.offset(), body.size_bytes()));
+    reply.body.set_token(owned->issue_token(body.session(), body.offset(), body.size_bytes()));
+    reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
     reply.body.set_clock_ns(now.time_since_epoch().count());
     co_return reply;
   }
@@ -137,10 +149,12 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
 
 }  // namespace
 
-void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner,
-                          const GatewaySettings& settings) {
+void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner, VolumeRouter& router) {
   server.add_handler(kForward, [&](Message<wire::ForwardRequest> request) {
-    return serve_forwarded(owner.get(), settings, std::move(request));
+    if (request.body.operation() == wire::ForwardRequest::FENCE) {
+      return serve_fence(owner.get(), router, std::move(request.body));
+    }
+    return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
   });
   server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
     return serve_capture(owner.get(), std::move(request.body));

@@ -3,13 +3,12 @@
 
 #include <memory>
 
-#include "gateway/ownership/journal_owner.h"
+#include "gateway/routing/volume_router.h"
 #include "rpc/server.h"
 
 namespace strew {
 
-// owner is null between two journals. It and settings outlive the server.
-void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner,
-                          const GatewaySettings& settings);
+// owner is null between two journals. It and router outlive the server.
+void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner, VolumeRouter& router);
 
 }  // namespace strew

@@ -8,6 +8,8 @@ class LimitedSession final : public Session {
   LimitedSession(std::unique_ptr<Session> session, RoutedSession& routed)
       : session_(std::move(session)), routed_(routed) {}
 
+  Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  void record_disconnect_request() override { session_->record_disconnect_request(); }
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
   bool is_throttled() const override { return routed_.is_throttled(); }

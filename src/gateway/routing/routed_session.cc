@@ -13,15 +13,80 @@ constexpr Duration kReservationTimeout = 1s;
 constexpr Duration kThrottledPeriod = 1s;
 constexpr uint64_t kReservationSlotBytes = 64 * kKiB;
 
+Task<Result<>> return_result(Result<> result) { co_return result; }
+
 }  // namespace
 
-RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route)
+RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route, const wire::VolumeRecord& record,
+                             bool uses_volume_name)
     : router_(router),
       runtime_(router.get_services().runtime),
       route_(std::move(route)),
-      size_bytes_(route_->record.size_bytes()),
-      rollback_count_(route_->record.rollback_count()) {
+      size_bytes_(record.size_bytes()),
+      rollback_count_(record.rollback_count()),
+      id_(runtime_.generate_random()),
+      client_key_{.volume = record.id(), .fence_count = record.fence_count(), .uses_volume_name = uses_volume_name} {
+  end_.fence_count = record.fence_count();
+}
+
+RoutedSession::~RoutedSession() {
+  if (client_ == nullptr) return;
+  ClientRegistry& clients = router_.get_clients();
+  if (has_disconnect_request_ || client_->get_peer_state() == PeerState::kClosed) {
+    clients.remove_closed_connection(client_key_);
+  } else {
+    clients.remove_interrupted_connection(client_key_,
+                                          has_served_request_ ? std::optional(rollback_count_) : std::nullopt);
+  }
+}
+
+Task<Result<>> RoutedSession::open_at_owner(TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(checked_foreign_token_, co_await order_forwarded_writes(deadline));
+  router_.check_for_pause(runtime_.now());
   route_->sessions.push_back(end_);
+  co_return {};
+}
+
+Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
+  client_key_.identity = socket.get_peer_identity();
+  CO_RETURN_IF_ERROR(router_.get_clients().add_connection(client_key_, rollback_count_));
+  client_ = &socket;
+  // A client can send writes and close before its handshake is answered.
+  if (socket.get_peer_state() != PeerState::kConnected) checked_foreign_token_.reset();
+  co_await router_.get_clients().wait_until_reported(client_key_);
+  co_return {};
+}
+
+Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Destination destination, co_await router_.find_destination(*route_, deadline));
+    if (destination.local != nullptr) {
+      const Result<> opened = co_await destination.local->open_session(rollback_count_, end_.fence_count, deadline);
+      if (opened) co_return destination.local->get_foreign_token(id_);
+      if (opened.error().code == ErrorCode::kSessionEnded || runtime_.now() >= deadline) {
+        co_return std::unexpected(opened.error());
+      }
+      co_await yield_to_io();  // The journal was fenced.
+      continue;
+    }
+    const auto reply =
+        co_await forward_query(destination.remote_address, make_request(wire::ForwardRequest::OPEN_SESSION, 0, 0),
+                               runtime_.now() + kTokenTimeout);
+    if (reply) co_return reply->body.foreign_token();
+    if (reply.error().code == ErrorCode::kSessionEnded) co_return std::unexpected(reply.error());
+    route_->needs_lookup = true;
+  }
+}
+
+Result<> RoutedSession::check_not_abandoned(uint64_t foreign_token) {
+  if (client_ == nullptr || checked_foreign_token_ == foreign_token) return {};
+  if (client_->get_peer_state() != PeerState::kConnected) {
+    runtime_.count_event("gateway.abandoned_write_dropped");
+    return make_error(ErrorCode::kSessionEnded,
+                      "the client has closed its connection, and another one may have written");
+  }
+  checked_foreign_token_ = foreign_token;
+  return {};
 }
 
 bool RoutedSession::has_ended(TimePoint now) {
@@ -44,10 +109,13 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
       CO_ASSIGN_OR_RETURN(destination, std::move(found));
       now = runtime_.now();
     }
-    if (destination.local != nullptr && destination.local->is_rolled_back_since(rollback_count_)) end_.event.set();
+    if (destination.local != nullptr && !destination.local->check_session(rollback_count_, end_.fence_count)) {
+      end_.event.set();
+    }
     if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
     if (destination.local != nullptr) destination.local->defer_handoff(now);
     Result<T> result = co_await attempt(destination, deadline);
+    has_served_request_ |= result.has_value();
     if (has_error(result, ErrorCode::kSessionEnded)) end_.event.set();
     if (!has_error(result, ErrorCode::kNotOwner)) co_return result;
     route_->needs_lookup = true;
@@ -85,7 +153,7 @@ Task<Result<>> RoutedSession::write_zeros(uint64_t offset, uint64_t size_bytes) 
 Task<Result<>> RoutedSession::route_write(WriteRequest request) {
   Result<> result = co_await route_request<void>(
       router_.get_settings().write_timeout, [&](const Destination& destination, TimePoint deadline) {
-        return destination.local != nullptr ? destination.local->write_local(request, deadline)
+        return destination.local != nullptr ? write_local(*destination.local, request, deadline)
                                             : forward_write(destination.remote_address, request, deadline);
       });
   // An unreachable owner is as retryable as unreachable disks.
@@ -93,6 +161,12 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
   if (has_error(result, ErrorCode::kTooFewHomes)) runtime_.count_event("gateway.write_refused_too_few_homes");
   if (has_error(result, ErrorCode::kNoSpace)) runtime_.count_event("gateway.write_refused_no_space");
   co_return result;
+}
+
+// The caller awaits the task at once, so the write gets its token with no suspension after the check.
+Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline) {
+  Result<> checked = check_not_abandoned(owned.get_foreign_token(id_));
+  return checked ? owned.write_local(request, id_, client_, deadline) : return_result(std::move(checked));
 }
 
 Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
@@ -131,6 +205,8 @@ wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation
   request.set_volume(route_->record.id());
   request.set_operation(operation);
   request.set_rollback_count(rollback_count_);
+  request.set_fence_count(end_.fence_count);
+  request.set_session(id_);
   request.set_offset(offset);
   request.set_size_bytes(size_bytes);
   return request;
@@ -177,6 +253,7 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
                              runtime_.now() + kTokenTimeout));
   const TimePoint now = runtime_.now();
   if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
+  CO_RETURN_IF_ERROR(check_not_abandoned(token.body.foreign_token()));
   wire::ForwardRequest message = make_request(wire::ForwardRequest::WRITE, request.offset, request.size_bytes);
   message.set_token(token.body.token());
   // The owner's clock reaches this no later than this clock reaches the deadline, at rates within 5%.
@@ -191,11 +268,11 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
   if (code == ErrorCode::kNotOwner || code == ErrorCode::kConflict || code == ErrorCode::kBusy) {
     co_return make_error(ErrorCode::kNotOwner, "{}", reply.error().message);
   }
-  // Before the client learns anything, the write must have become unable to follow a later one. The fence fails only
-  // at the deadline, which has the same effect.
+  // Before the client learns anything, the write must have become unable to follow a later one. This fails only at the
+  // deadline, or after a fence or a rollback, which have the same effect.
   runtime_.count_event("forward.outcome_unknown");
   route_->needs_lookup = true;
-  (void)co_await router_.fence_forwarded_writes(*route_, deadline);
+  (void)co_await order_forwarded_writes(deadline);
   co_return make_error(ErrorCode::kSessionEnded, "the outcome of a forwarded write is unknown: {}",
                        reply.error().message);
 }

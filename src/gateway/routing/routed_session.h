@@ -2,6 +2,10 @@
 //
 // A write is repeated only when it is known not to have started. If its outcome is unknown, the session ends, because a
 // repeat could take effect twice, around another client's write.
+//
+// A write may have waited in a socket or a queue while its client closed the connection and wrote newer data through
+// another one. So once a write has its position in the owner's order, it proceeds only if the client was still
+// connected at some time after the latest write of another session got its position.
 #pragma once
 
 #include "gateway/routing/volume_router.h"
@@ -10,8 +14,18 @@ namespace strew {
 
 class RoutedSession final : public Session {
  public:
-  RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route);
+  // record is the one that the client's export name resolved to. The route's may be newer.
+  RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route, const wire::VolumeRecord& record,
+                bool uses_volume_name);
+  RoutedSession(const RoutedSession&) = delete;
+  RoutedSession& operator=(const RoutedSession&) = delete;
+  ~RoutedSession() override;
 
+  // It must succeed before any other use of the session.
+  Task<Result<>> open_at_owner(TimePoint deadline);
+
+  Task<Result<>> attach_client(const Socket& socket) override;
+  void record_disconnect_request() override { has_disconnect_request_ = true; }
   uint64_t get_size_bytes() const override { return size_bytes_; }
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override;
   Task<Result<>> write(uint64_t offset, Buffer data) override;
@@ -31,7 +45,12 @@ class RoutedSession final : public Session {
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
   bool has_ended(TimePoint now);
+  // Orders all later writes to the volume after those that have been forwarded so far. Returns the foreign token.
+  Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline);
+  // Returns kSessionEnded if the write with foreign_token may have been sent after the client closed its connection.
+  Result<> check_not_abandoned(uint64_t foreign_token);
   Task<Result<>> route_write(WriteRequest request);
+  Task<Result<>> write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline);
   Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
 
   wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
@@ -49,6 +68,12 @@ class RoutedSession final : public Session {
   std::shared_ptr<Route> route_;
   uint64_t size_bytes_;
   uint32_t rollback_count_;
+  uint64_t id_;
+  ClientRegistry::Key client_key_;
+  const Socket* client_ = nullptr;
+  std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
+  bool has_disconnect_request_ = false;
+  bool has_served_request_ = false;
   TimePoint throttled_until_;
   SessionEnd end_;
 };

@@ -23,6 +23,7 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
       settings_(settings),
       owner_(owner),
       meter_(meter),
+      clients_(services.runtime, services.controller, settings.name),
       last_running_time_(services.runtime.now()),
       tasks_(services.runtime) {
   tasks_.spawn([this]() -> Task<> {
@@ -57,6 +58,16 @@ void VolumeRouter::end_local_sessions() {
   end_sessions([](const OwnedVolume* owned) { return owned != nullptr; });
 }
 
+void VolumeRouter::end_fenced_sessions(VolumeId volume, uint32_t fence_count) {
+  const auto entry = routes_.find(volume);
+  if (entry == routes_.end()) return;
+  Route& route = *entry->second;
+  if (route.record.fence_count() < fence_count) set_fence_count(route.record, fence_count);
+  for (SessionEnd& session : route.sessions) {
+    if (session.fence_count < fence_count) session.event.set();
+  }
+}
+
 void VolumeRouter::end_sessions(bool (*should_end)(const OwnedVolume* owned)) {
   for (const auto& [id, route] : routes_) {
     if (!should_end(owner_ == nullptr ? nullptr : owner_->find_volume(id).get())) continue;
@@ -86,16 +97,17 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
 Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string export_name) {
   const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
   CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
+  CO_RETURN_IF_ERROR(check_export_name(record, export_name));
   std::shared_ptr<Route> route = routes_[VolumeId{record.id()}];
   if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
   if (route->sessions.empty()) route->needs_lookup = true;
   route->last_use_time = services_.runtime.now();
   record.clear_root();
   record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
-  route->record = std::move(record);
-  CO_RETURN_IF_ERROR(co_await fence_forwarded_writes(*route, deadline));
-  check_for_pause(services_.runtime.now());
-  auto session = std::make_unique<RoutedSession>(*this, route);
+  if (record.fence_count() >= route->record.fence_count()) route->record = record;
+  end_fenced_sessions(VolumeId{record.id()}, record.fence_count());
+  auto session = std::make_unique<RoutedSession>(*this, route, record, export_name == record.name());
+  CO_RETURN_IF_ERROR(co_await session->open_at_owner(deadline));
   RoutedSession& routed = *session;
   co_return limit_session(meter_.meter_session(VolumeId{route->record.id()}, std::move(session)), routed);
 }
@@ -148,26 +160,6 @@ Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint
     if (has_error(lookup, ErrorCode::kNotFound)) co_return std::unexpected(lookup.error());
     // Without a controller, the request goes to the last known owner.
     if (!lookup && !route.remote_address.empty()) route.needs_lookup = false;
-  }
-}
-
-Task<Result<>> VolumeRouter::fence_forwarded_writes(Route& route, TimePoint deadline) {
-  wire::ForwardRequest request;
-  request.set_volume(route.record.id());
-  request.set_operation(wire::ForwardRequest::OPEN_SESSION);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const Destination destination, co_await find_destination(route, deadline));
-    if (destination.local != nullptr) {
-      destination.local->open_session();
-      co_return {};
-    }
-    const auto reply =
-        co_await services_.rpc.call(kForward, destination.remote_address, request, {.timeout = kLookupTimeout});
-    if (reply) {
-      route.has_limits = reply->body.has_limits();
-      co_return {};
-    }
-    route.needs_lookup = true;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "gateway/ownership/journal_owner.h"
+#include "gateway/routing/client_registry.h"
 #include "gateway/session.h"
 
 namespace strew {
@@ -12,6 +13,7 @@ namespace strew {
 // Ends a session. It is on its route's list.
 struct SessionEnd : ListHook {
   Event event;
+  uint32_t fence_count = 0;  // As of the start of the session.
 };
 
 // Shared by the sessions of one volume. A route to another gateway outlives them, for a reconnect without a controller.
@@ -46,15 +48,15 @@ class VolumeRouter final : public SessionProvider {
 
   // Returns kNotFound if the volume was deleted, and kUnavailable at the deadline.
   Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
-  // Orders all later writes to the volume after those that have been forwarded so far.
-  Task<Result<>> fence_forwarded_writes(Route& route, TimePoint deadline);
 
   // Called when the journal is fenced, before its owner is destroyed.
   void end_local_sessions();
+  void end_fenced_sessions(VolumeId volume, uint32_t fence_count);
   // Ends the sessions of volumes that are not served here if this process has been paused. Their clients may have moved
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
 
+  ClientRegistry& get_clients() { return clients_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }
 
@@ -69,6 +71,7 @@ class VolumeRouter final : public SessionProvider {
   const GatewaySettings& settings_;
   const std::unique_ptr<JournalOwner>& owner_;
   IoMeter& meter_;
+  ClientRegistry clients_;
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
   TimePoint last_running_time_;
   TaskScope tasks_;

@@ -32,6 +32,8 @@ class EmulatedSocket final : public Socket {
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Result<>> send(BufferChain data) override;
   bool is_local() const override { return inner_->is_local(); }
+  PeerState get_peer_state() const override { return inner_->get_peer_state(); }
+  std::string get_peer_identity() const override { return inner_->get_peer_identity(); }
 
  private:
   // Bytes that pass the link as a unit.

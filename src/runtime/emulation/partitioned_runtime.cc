@@ -33,6 +33,8 @@ class PartitionedSocket final : public Socket {
   }
 
   bool is_local() const override { return inner_->is_local(); }
+  PeerState get_peer_state() const override { return inner_->get_peer_state(); }
+  std::string get_peer_identity() const override { return inner_->get_peer_identity(); }
 
  private:
   Task<Result<>> send_after_heal(BufferChain data) {

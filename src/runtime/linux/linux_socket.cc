@@ -9,6 +9,7 @@
 
 #include "base/scope_exit.h"
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/linux/socket_peer.h"
 
 namespace strew {
 namespace {
@@ -78,7 +79,7 @@ class LinuxSocket final : public Socket {
     const int result = co_await request;
     if (result == -ECANCELED) co_return make_error(ErrorCode::kTimeout, "the receive was interrupted");
     if (result == 0) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
-    if (result < 0) co_return make_system_error(ErrorCode::kUnavailable, "receive from", "the peer", -result);
+    if (result < 0) co_return record_failure("receive from", -result);
     was_drained_ = static_cast<size_t>(result) < destination.size();
     co_return result;
   }
@@ -97,7 +98,7 @@ class LinuxSocket final : public Socket {
       io_uring_prep_sendmsg(entry, socket_->get(), &request->message, MSG_NOSIGNAL);
       ring_.offload_large_copy(*entry, size - offset);
       const int result = co_await request;
-      if (result <= 0) co_return make_system_error(ErrorCode::kUnavailable, "send to", "the peer", -result);
+      if (result <= 0) co_return record_failure("send to", -result);
       offset += result;
     }
     co_return {};
@@ -105,11 +106,22 @@ class LinuxSocket final : public Socket {
 
   int get_descriptor() const override { return socket_->get(); }
   bool is_local() const override { return has_local_peer(get_descriptor()); }
+  PeerState get_peer_state() const override {
+    if (is_peer_unreachable_) return PeerState::kUnreachable;
+    return has_connection_ended(get_descriptor()) ? PeerState::kClosed : PeerState::kConnected;
+  }
+  std::string get_peer_identity() const override { return identify_peer(get_descriptor()); }
 
  private:
+  std::unexpected<Error> record_failure(const char* operation, int error_number) {
+    is_peer_unreachable_ |= error_number != ECONNRESET && error_number != EPIPE;
+    return make_system_error(ErrorCode::kUnavailable, operation, "the peer", error_number);
+  }
+
   IoRing& ring_;
   std::shared_ptr<FileDescriptor> socket_;
   IoRing::Request* receive_request_ = nullptr;
+  bool is_peer_unreachable_ = false;
   bool was_drained_ = false;  // The last receive emptied the socket, so an attempt before polling would be wasted.
 };
 

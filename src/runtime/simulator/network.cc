@@ -65,6 +65,11 @@ class SimulatedNetwork::StreamSocket : public Socket {
 
   // This avoids TLS, which is slow and takes its random numbers from the operating system.
   bool is_local() const override { return true; }
+  PeerState get_peer_state() const override {
+    if (local_->is_end_delivered || local_->has_reset_arrived) return PeerState::kClosed;
+    return local_->is_reset ? PeerState::kUnreachable : PeerState::kConnected;
+  }
+  std::string get_peer_identity() const override { return "host " + remote_->host->name; }
   StreamSocket(const StreamSocket&) = delete;
   StreamSocket& operator=(const StreamSocket&) = delete;
   ~StreamSocket() override {

@@ -41,6 +41,8 @@ class TlsSocket final : public Socket {
   Task<Result<size_t>> receive(Buffer destination) override;
   void interrupt_receive() override { transport_->interrupt_receive(); }
   Task<Result<>> send(BufferChain data) override;
+  PeerState get_peer_state() const override { return transport_->get_peer_state(); }
+  std::string get_peer_identity() const override { return transport_->get_peer_identity(); }
   // Sends close_notify, unless the connection has failed or a send was cancelled.
   Task<Result<>> shut_down();
 

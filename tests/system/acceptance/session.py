@@ -28,6 +28,7 @@ class Session:
         self.gateways = gateways
         self._command_prefix, self._record_file = command_prefix, record_file
         self._write_ids = itertools.count(1)
+        self._export_names = {}  # Of the volumes that have been fenced.
         self._clock_offset = time.time() - time.monotonic()
 
     def get_time(self):
@@ -57,6 +58,15 @@ class Session:
                           end=self.get_time(), is_ok=output is not None, error=error)
         return output is not None
 
+    async def fence_stopped_clients(self, volume):
+        """A client that has stopped while it was disconnected blocks a rollback or a deletion until it is fenced."""
+        async def fence_volume():
+            return (await self.query_json("volume", "fence", volume))[0]
+
+        description, _ = await self.query_json("volume", "show", volume)
+        if description and description["clients"] and description["connection_count"] == 0:
+            self._export_names[volume] = (await self.retry_until_true(fence_volume, "a fence"))["export_name"]
+
     async def retry_until_true(self, attempt, description):
         deadline = self.get_time() + RETRY_TIMEOUT_SECONDS
         while not (result := await attempt()):
@@ -69,7 +79,8 @@ class Session:
         """Returns None if the connection fails."""
         start, connection, result = self.get_time(), None, "ok"
         try:
-            connection = await nbd_client.open_connection(self.gateways[gateway], history.volume)
+            export_name = self._export_names.get(history.volume, history.volume)
+            connection = await nbd_client.open_connection(self.gateways[gateway], export_name)
         except (OSError, EOFError) as error:
             result = repr(error)
         self.append_event("request", history=history.name, gateway=gateway, command="connect", start=start,

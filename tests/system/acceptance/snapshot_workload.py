@@ -42,13 +42,18 @@ class SnapshotWorkload:
         _, snapshot = await asyncio.gather(self._apply_load(clone, first_gateway), self._create_snapshot(clone, 1))
         await self._apply_load(clone, second_gateway)
         await self._session.scan_history(clone)
-        await self._session.retry_until_true(
-            lambda: self._session.run_command("snapshot", "rollback", clone.volume, snapshot), "rollback")
+        await self._session.retry_until_true(lambda: self._attempt_rollback(clone.volume, snapshot), "rollback")
         restored = await self._begin_history(f"{clone.name}-restored", clone.volume, snapshot)
         await self._apply_load(restored, first_gateway)
         await self._session.scan_history(restored)
         await self._delete_object("volume", (await self._create_clone(clone, snapshot)).volume)
         await self._delete_object("volume", clone.volume)
+
+    async def _attempt_rollback(self, volume, snapshot):
+        is_rolled_back = await self._session.run_command("snapshot", "rollback", volume, snapshot)
+        if not is_rolled_back:
+            await self._session.fence_stopped_clients(volume)
+        return is_rolled_back
 
     async def _apply_load(self, history, gateway):
         deadline = self._session.get_time() + 2
@@ -83,7 +88,8 @@ class SnapshotWorkload:
 
     async def _delete_object(self, kind, *names):
         async def attempt():
-            await self._session.run_command(kind, "delete", *names)
+            if not await self._session.run_command(kind, "delete", *names) and kind == "volume":
+                await self._session.fence_stopped_clients(*names)
             entries, _ = await self._session.query_json(kind, "list", *names[:-1])
             return entries is not None and all(entry["name"] != names[-1] for entry in entries)
 

@@ -120,6 +120,14 @@ def take_snapshots(harness):
     verify_snapshots(harness)
 
 
+def fence_stopped_clients(harness, volume):
+    """A client that has stopped while it was disconnected blocks a rollback until it is fenced."""
+    time.sleep(1)  # The gateways report the connections that were closed.
+    if harness.cluster.query("volume", "show", volume)["clients"]:
+        harness.cluster.retry_command("volume", "fence", volume)
+        harness.uris[volume] = harness.cluster.get_uris(volume)
+
+
 def roll_back_volume(harness):
     """A rollback is refused under load. Otherwise it restores the snapshot, and zeros beyond the snapshot's size."""
     cluster = harness.cluster
@@ -130,6 +138,7 @@ def roll_back_volume(harness):
         if cluster.try_command(*arguments).returncode == 0:
             harness.report_violation(f"snapshot: volume {snapshot.volume} was rolled back under load")
         harness.stop_load([snapshot.volume])
+        fence_stopped_clients(harness, snapshot.volume)
         added_sector_count = (cluster.query("volume", "show", snapshot.volume)["size_bytes"] // SECTOR_SIZE
                               - len(expand_runs(snapshot.runs)))
         harness.log(f"roll back {snapshot.volume} to {snapshot.name}")

@@ -1,0 +1,112 @@
+#include "controller/http/fence_api.h"
+
+#include <fmt/ranges.h>
+
+#include "controller/http/client_reports.h"
+#include "protocol/methods.h"
+
+namespace strew::api {
+namespace {
+
+using Volume = VolumeCatalog::Volume;
+
+constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kDisconnectTimeout = 1500ms;
+constexpr Duration kDisconnectPollInterval = 20ms;
+
+wire::ForwardRequest make_fence_request(const Volume& volume) {
+  wire::ForwardRequest request;
+  request.set_volume(volume.get_record().id());
+  request.set_operation(wire::ForwardRequest::FENCE);
+  request.set_fence_count(volume.get_record().fence_count());
+  request.set_epoch(volume.get_record().epoch());
+  return request;
+}
+
+Task<Result<>> send_fence(ControlState& state, std::string address, wire::ForwardRequest request) {
+  CO_RETURN_IF_ERROR(co_await state.store.sync());
+  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
+  co_return {};
+}
+
+// Every later owner reads the fence from the record, so only the present one has to confirm it.
+Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
+  const JournalId id{volume.get_record().journal()};
+  if (id == JournalId{}) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
+  const Result<> sent = co_await send_fence(state, address, make_fence_request(volume));
+  // An owner that reaches the nodes but no controller keeps its lease, and would serve the fenced clients indefinitely.
+  const auto journal = state.journals.get_open_journal(std::to_underlying(id));
+  if (!sent && journal && !state.journals.is_gateway_up(**journal)) {
+    CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
+  }
+  co_return sent;
+}
+
+// Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
+Task<> notify_forwarders(ControlState& state, const Volume& volume) {
+  std::vector<Task<Result<>>> calls;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (!state.journals.is_gateway_up(journal) || !journal.clients.get_clients().contains(volume.get_id())) continue;
+    calls.push_back(send_fence(state, journal.record.address(), make_fence_request(volume)));
+  }
+  co_await await_all(std::move(calls));
+}
+
+}  // namespace
+
+Result<const Volume*> find_volume_by_id(const ControlState& state, VolumeId id) {
+  if (const Volume* volume = state.catalog.find_volume(id)) return volume;
+  return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", id);
+}
+
+Result<std::string> find_owner_address(const ControlState& state, const Volume& volume) {
+  const JournalId id{volume.get_record().journal()};
+  const JournalTable::Journal* journal = state.journals.find_serving_journal(id);
+  if (journal != nullptr && journal->get_id() == id) return journal->record.address();
+  return make_error(ErrorCode::kBusy, "it is being taken over");
+}
+
+Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_id) {
+  CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+  state.catalog.fence_volume(*volume, request_id);
+  const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;
+  while (true) {
+    const Result<> confirmed = co_await fence_at_owner(state, *volume);
+    if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
+    CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+    if (confirmed) break;
+    if (state.runtime.now() >= deadline) {
+      co_return make_error(ErrorCode::kBusy, "volume {} has a new export name, but its old clients may still write: {}",
+                           volume->get_record().name(), confirmed.error().message);
+    }
+  }
+  co_await notify_forwarders(state, *volume);
+  co_return {};
+}
+
+Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, bool is_fenced) {
+  const TimePoint deadline = state.runtime.now() + kDisconnectTimeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+    const ClientReports reports(state, id);
+    const std::vector<std::string> gateways = is_fenced ? std::vector<std::string>() : reports.list_gateways(id);
+    const std::vector<std::string> clients = ClientCatalog::list_clients(*volume);
+    const bool has_timed_out = state.runtime.now() >= deadline;
+    if (gateways.empty() && clients.empty() && (reports.is_complete() || has_timed_out)) co_return {};
+    if (has_timed_out && !gateways.empty()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "volume {} has client connections on gateway {}: close them, or use --force",
+                           volume->get_record().name(), fmt::join(gateways, ", "));
+    }
+    if (has_timed_out) {
+      co_return make_error(ErrorCode::kConflict,
+                           "volume {} has clients that have not closed their connections and may reconnect ({}): "
+                           "use --force or `strew volume fence` to exclude them",
+                           volume->get_record().name(), fmt::join(clients, ", "));
+    }
+    co_await sleep_for(kDisconnectPollInterval);
+  }
+}
+
+}  // namespace strew::api

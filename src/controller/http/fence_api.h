@@ -1,0 +1,24 @@
+// Fencing a volume, and the check that no client uses it.
+#pragma once
+
+#include "controller/control_state.h"
+
+namespace strew::api {
+
+inline constexpr Duration kOwnerRetryDelay = 50ms;
+inline constexpr Duration kOwnerCallTimeout = 500ms;
+
+// For use after a suspension, when the volume's names may have changed or may belong to a successor.
+Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);
+// Requires an attached volume. Returns kBusy during a takeover.
+Result<std::string> find_owner_address(const ControlState& state, const VolumeCatalog::Volume& volume);
+
+// Records a fence, once for each request_id. Succeeds when no request of an earlier session can take effect any more.
+// Until then it returns kBusy, and the HTTP server repeats it.
+Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_id);
+
+// Returns kConflict if a client is connected to the volume, or has lost its connection and may reconnect. It first
+// waits for reports that are on their way. With is_fenced, connections from before the fence do not count.
+Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, bool is_fenced = false);
+
+}  // namespace strew::api

@@ -1,0 +1,67 @@
+#include "controller/volumes/client_catalog.h"
+
+#include <algorithm>
+
+#include "controller/text.h"
+
+namespace strew {
+namespace {
+
+// Both keep a volume's record within kMaxVolumeMetadataBytes.
+constexpr int kMaxClientCount = 16;
+constexpr size_t kMaxNameBytes = 64;
+
+}  // namespace
+
+void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
+  ReportPosition& last_report = last_reports_[request.gateway_name()];
+  if (last_report.start_id == request.start_id() && last_report.sequence >= request.sequence()) return;
+  last_report = {request.start_id(), request.sequence()};
+
+  stored::VolumeClient client;
+  // After a restart, another thread of the gateway may serve the client.
+  const std::string& thread_name = request.gateway_name();
+  client.set_gateway_name(truncate_text(thread_name.substr(0, thread_name.find('/')), kMaxNameBytes));
+  client.set_start_id(request.start_id());
+  client.set_sequence(request.sequence());
+  for (const wire::ReportClientsRequest::Client& entry : request.clients()) {
+    const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{entry.volume()});
+    if (volume == nullptr || volume->get_record().fence_count() != entry.fence_count()) continue;
+    client.set_identity(truncate_text(entry.identity(), kMaxNameBytes));
+    client.set_uses_volume_name(entry.uses_volume_name());
+    update_client(*volume, client, entry.has_disconnected());
+  }
+}
+
+void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, const stored::VolumeClient& client,
+                                  bool has_disconnected) {
+  const auto& clients = volume.durable.clients();
+  const auto found = std::ranges::find_if(clients, [&](const stored::VolumeClient& other) {
+    return other.gateway_name() == client.gateway_name() && other.identity() == client.identity() &&
+           other.uses_volume_name() == client.uses_volume_name();
+  });
+  const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
+  if (is_same_start ? found->sequence() >= client.sequence() : has_disconnected) return;
+  catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
+    if (found != clients.end()) durable.mutable_clients()->erase(found);
+    if (has_disconnected) return;
+    if (durable.clients_size() < kMaxClientCount) {
+      *durable.add_clients() = client;
+    } else {
+      durable.set_has_unlisted_clients(true);
+    }
+  });
+}
+
+std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume& volume) {
+  std::vector<std::string> descriptions;
+  for (const stored::VolumeClient& client : volume.durable.clients()) {
+    descriptions.push_back(fmt::format("{} on gateway {}", client.identity(), client.gateway_name()));
+  }
+  if (volume.durable.has_unlisted_clients()) {
+    descriptions.push_back(fmt::format("clients beyond the {} that are recorded", kMaxClientCount));
+  }
+  return descriptions;
+}
+
+}  // namespace strew

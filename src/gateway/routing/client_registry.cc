@@ -1,0 +1,88 @@
+#include "gateway/routing/client_registry.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kReportRetryDelay = 100ms;
+constexpr size_t kMaxClientsPerReport = 256;
+
+}  // namespace
+
+ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name)
+    : runtime_(runtime),
+      controller_(controller),
+      gateway_name_(std::move(gateway_name)),
+      start_id_(runtime.generate_random()),
+      tasks_(runtime) {
+  tasks_.spawn(send_reports());
+}
+
+Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count) {
+  const auto [entry, is_new] = clients_.try_emplace(key);
+  Client& client = entry->second;
+  if (client.interrupted_count > 0) {
+    if (client.used_rollback_count.value_or(rollback_count) < rollback_count) {
+      runtime_.count_event("gateway.reconnect_refused");
+      return make_error(ErrorCode::kConflict,
+                        "volume {} was rolled back while {} used it: stop that client, and run `strew volume fence`",
+                        key.volume, key.identity);
+    }
+    --client.interrupted_count;
+  }
+  ++client.connection_count;
+  if (is_new) schedule_report(key);
+  return {};
+}
+
+Task<> ClientRegistry::wait_until_reported(Key key) {
+  const TimePoint deadline = runtime_.now() + kReportTimeout;
+  while (!has_report_failed_ && (changed_keys_.contains(key) || keys_in_flight_.contains(key))) {
+    if (!co_await report_ended_.wait(deadline)) break;
+  }
+}
+
+void ClientRegistry::remove_closed_connection(const Key& key) {
+  Client& client = clients_.at(key);
+  if (--client.connection_count > 0 || client.interrupted_count > 0) return;
+  clients_.erase(key);
+  schedule_report(key);
+}
+
+void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count) {
+  Client& client = clients_.at(key);
+  --client.connection_count;
+  ++client.interrupted_count;
+  if (used_rollback_count) client.used_rollback_count = used_rollback_count;
+}
+
+void ClientRegistry::schedule_report(const Key& key) {
+  changed_keys_.insert(key);
+  key_changed_.notify_all();
+}
+
+Task<> ClientRegistry::send_reports() {
+  while (true) {
+    while (changed_keys_.empty()) co_await key_changed_.wait();
+    wire::ReportClientsRequest request;
+    request.set_gateway_name(gateway_name_);
+    request.set_start_id(start_id_);
+    request.set_sequence(++sequence_);
+    while (!changed_keys_.empty() && keys_in_flight_.size() < kMaxClientsPerReport) {
+      const Key& key = *keys_in_flight_.insert(changed_keys_.extract(changed_keys_.begin())).position;
+      wire::ReportClientsRequest::Client& client = *request.add_clients();
+      client.set_volume(key.volume);
+      client.set_fence_count(key.fence_count);
+      client.set_identity(key.identity);
+      client.set_uses_volume_name(key.uses_volume_name);
+      client.set_has_disconnected(!clients_.contains(key));
+    }
+    has_report_failed_ = !co_await controller_.call(kReportClients, request, kReportTimeout);
+    if (has_report_failed_) changed_keys_.merge(keys_in_flight_);
+    keys_in_flight_.clear();
+    report_ended_.notify_all();
+    if (has_report_failed_) co_await sleep_for(kReportRetryDelay);
+  }
+}
+
+}  // namespace strew

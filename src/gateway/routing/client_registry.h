@@ -1,0 +1,64 @@
+// Has the controller record which clients use each volume through this gateway, so that it refuses a rollback or a
+// deletion under a client that is only waiting to reconnect.
+//
+// Invariant: a client is reported as disconnected only when it has itself closed each of its connections, or a later
+// connection that replaced it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "protocol/controller_client.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class ClientRegistry {
+ public:
+  struct Key {
+    uint32_t volume = 0;
+    uint32_t fence_count = 0;
+    std::string identity;
+    bool uses_volume_name = false;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name);
+
+  // Returns kConflict if the client is reconnecting, and has used the volume before a rollback. That happens only if no
+  // controller could be told of the client.
+  Result<> add_connection(const Key& key, uint32_t rollback_count);
+  // Returns when the client's record is durable, or when no controller answers.
+  Task<> wait_until_reported(Key key);
+  void remove_closed_connection(const Key& key);
+  // used_rollback_count is the session's, if any of its requests has succeeded.
+  void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count);
+  bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
+
+ private:
+  struct Client {
+    size_t connection_count = 0;
+    size_t interrupted_count = 0;  // Connections that the client has neither closed nor replaced.
+    std::optional<uint32_t> used_rollback_count;
+  };
+
+  void schedule_report(const Key& key);
+  Task<> send_reports();
+
+  Runtime& runtime_;
+  ControllerClient& controller_;
+  std::string gateway_name_;
+  uint64_t start_id_;
+  uint64_t sequence_ = 0;
+  std::map<Key, Client> clients_;
+  std::set<Key> changed_keys_;
+  std::set<Key> keys_in_flight_;
+  bool has_report_failed_ = false;
+  Condition key_changed_;
+  Condition report_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

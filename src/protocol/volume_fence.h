@@ -1,0 +1,31 @@
+// How a fence changes the names under which a client can open a volume.
+#pragma once
+
+#include <string>
+
+#include "protocol/controller.pb.h"
+#include "protocol/volume_name.h"
+
+namespace strew {
+
+// name is a volume name or an export name.
+inline bool has_name(const wire::VolumeRecord& record, const std::string& name) {
+  return record.export_name() == name || record.name() == name;
+}
+
+// Also changes the export name, to NAME~ID-CLUSTER.FENCE_COUNT.
+inline void set_fence_count(wire::VolumeRecord& record, uint32_t fence_count) {
+  const std::string& name = record.export_name();
+  record.set_export_name(
+      fmt::format("{}.{}", name.substr(0, name.find('.', name.find(kExportSeparator))), fence_count));
+  record.set_fence_count(fence_count);
+}
+
+// Returns kNotFound unless a client may open the volume as name. A fenced client may have used the volume's own name.
+inline Result<> check_export_name(const wire::VolumeRecord& record, const std::string& name) {
+  if (name == record.export_name() || (name == record.name() && record.fence_count() == 0)) return {};
+  return make_error(ErrorCode::kNotFound, "export {} was fenced: use the one from `strew volume uri {}`",
+                    quote_name(name), record.name());
+}
+
+}  // namespace strew
