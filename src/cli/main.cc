@@ -144,8 +144,13 @@ class CommandLine {
     add_bandwidth("--link-bandwidth", local_.link_bandwidth, "Per second, machine and direction; 0 is unlimited");
     CLI::App& fault = add_local_command(local, "fault", "Inject a disk fault", set_local_fault);
     fault.add_option("DISK_ID", local_.disk, "An ID or a path from `strew disk list`")->required();
-    fault.add_option("FAULT", local_.fault, "fail (EIO), pause (I/O hangs), slow (1 s per request) or resume")
+    fault
+        .add_option("FAULT", local_.fault,
+                    "fail (EIO), pause (I/O hangs), slow (1 s per request), unreadable or resume")
         ->required();
+    fault
+        .add_option("--offset", local_.fault_offset, "For unreadable: the sector that fails reads until it is written")
+        ->type_name("SIZE");
     add_partition_commands(local);
   }
 

@@ -58,7 +58,7 @@ Result<> verify_cluster(const Config& config, uint32_t thread_count, OutputForma
   ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(config));
   std::vector<Shard> shards(thread_count);
   for (uint32_t index = 0; index < thread_count; ++index) {
-    VerifierSettings settings{.shard_index = index, .shard_count = thread_count};
+    VerifierSettings settings{.shard_index = index, .shard_count = thread_count, .reports_damage = true};
     settings.report_progress = [&shard = shards[index]](const VerifyReport& report) {
       shard.listed_chunk_count = report.listed_chunk_count;
       shard.verified_chunk_count = report.verified_chunk_count;

@@ -192,11 +192,12 @@ Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& 
 
 // A UUID that another machine still reports as working is a copy of that disk, or has just been moved.
 void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
+  const DiskRegistry::Machine* sender = state_.registry.find_machine(request);
   for (DiskRegistry::DiskReport& report : *request.mutable_disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
     if (disk == nullptr || disk->record.is_removed() || !state_.detector.is_disk_present(disk->get_id())) continue;
     const std::string& disk_machine = state_.disks.get_machine(disk->get_machine()).name;
-    if (disk_machine == request.machine_name()) continue;
+    if (sender != nullptr && sender->record.id() == disk->record.machine()) continue;
     runtime_.count_event("controller.cloned_disk_refused");
     report.clear_uuid();
     report.set_failure(
@@ -207,16 +208,11 @@ void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
 // Start IDs have no order, so only the node itself can tell a restart from a late heartbeat of a dead process.
 Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest& request) {
   const auto get_start_id = [&] {
-    const DiskRegistry::Machine* machine = state_.registry.find_machine(request.machine_name());
+    const DiskRegistry::Machine* machine = state_.registry.find_machine(request);
     return machine != nullptr ? machine->record.start_id() : 0;
   };
   const uint64_t previous_start_id = get_start_id();
-  if (const DiskRegistry::Machine* machine = state_.registry.find_machine(request.machine_name());
-      machine != nullptr && machine->record.address() != request.address() &&
-      state_.detector.is_heartbeat_recent(MachineId{machine->record.id()})) {
-    co_return make_error(ErrorCode::kConflict, "machine name {} is in use by the node at {}", request.machine_name(),
-                         machine->record.address());
-  }
+  CO_RETURN_IF_ERROR(state_.detector.check_identity_is_unused(request));
   const auto reply = co_await rpc_.call(kProbeNode, request.address(), {}, {.timeout = kRegistrationProbeTimeout});
   if (!reply) {
     co_return make_error(ErrorCode::kConflict,

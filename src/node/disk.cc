@@ -39,8 +39,9 @@ Task<> Disk::run() {
   stores_.emplace(*this, co_await open_device());
   failure_.clear();
   Result<> result = co_await open_stores();
-  if (result) result = co_await monitor();
+  if (result) result = co_await monitor_device();
   stores_->io.fail(result.error());
+  co_await stores_->io.close();
 }
 
 Task<std::unique_ptr<Device>> Disk::open_device() {
@@ -69,11 +70,12 @@ Task<Result<>> Disk::open_stores() {
 }
 
 // Returns only when the disk has failed.
-Task<Result<>> Disk::monitor() {
+Task<Result<>> Disk::monitor_device() {
   TimePoint next_generation_time = kNoDeadline;
   while (true) {
     if (!has_unstored_assignment()) co_await assignment_changed_.wait(runtime_.now() + settings_.probe_interval);
     CO_RETURN_IF_ERROR(co_await stores_->io.check_presence());
+    CO_RETURN_IF_ERROR(co_await stores_->catalog.grow_data_area());
     const bool must_update = has_unstored_assignment() || runtime_.now() >= next_generation_time;
     const bool is_idle = runtime_.now() - stores_->io.get_last_success_time() > settings_.probe_interval / 2;
     // An update would hide that the disk was erased or replaced under this process, so it reads first.
@@ -147,17 +149,24 @@ Result<> Disk::check_registered() const {
 void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   report.set_path(path_);
   report.set_failure(failure_);
+  report.set_is_absent(!stores_ && !failure_.empty());
   const Superblock* superblock = find_superblock();
-  if (superblock == nullptr || is_opening()) return;
+  if (superblock == nullptr) return;
+  if (is_opening()) {
+    report.set_loading_uuid(std::string(to_string_view(superblock->uuid)));
+    report.set_is_slow(get_scheduler().is_hung());
+    return;
+  }
   report.set_uuid(std::string(to_string_view(superblock->uuid)));
   report.set_id(std::to_underlying(superblock->disk_id));
-  report.set_capacity_bytes(compute_disk_areas(superblock->sector_count).data.sector_count * kSectorBytes);
+  report.set_capacity_bytes(superblock->get_areas().data.sector_count * kSectorBytes);
   if (!is_registered_) report.set_start_generation(start_generation_);
   report.set_generation(superblock->generation);
   report.set_incarnation(superblock->incarnation);
   if (!is_open_) return;
   report.set_used_bytes(stores_->fragments.get_used_bytes());
   report.set_is_slow(get_scheduler().is_slow());
+  report.set_is_out_of_space(stores_->io.is_out_of_space());
   report.set_repair_read_bytes(stores_->fragments.get_repair_read_bytes());
   report.set_repair_written_bytes(stores_->fragments.get_repair_written_bytes());
 }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - The disk is registered only when the controller's answer, with any new incarnation, is durable on it.
-// - A disk that was opened and then failed stays failed until the node restarts.
+// - A disk that was opened and then failed stays failed until the node restarts. Its device is closed.
 #pragma once
 
 #include <functional>
@@ -27,7 +27,7 @@ class Disk {
   bool is_opening() const { return !is_open_ && failure_.empty(); }
   // Fails the disk and hides its identity, because it does not belong here.
   void refuse(const std::string& reason);
-  // Stops all use of the device. One that was opened stays locked until the node restarts.
+  // Stops all use of the device.
   void retire();
 
   void fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report);
@@ -66,7 +66,7 @@ class Disk {
   Task<> run();
   Task<std::unique_ptr<Device>> open_device();
   Task<Result<>> open_stores();
-  Task<Result<>> monitor();
+  Task<Result<>> monitor_device();
   bool has_unstored_assignment() const;
   Task<Result<>> advance_generation();
   void report_failure(const Error& error);

@@ -47,8 +47,13 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
   CO_ASSIGN_OR_RETURN(const auto admission,
                       admit(*disk, count_requested_bytes(request.body), request.body.traffic_class()));
+  Result<BufferChain> stored = co_await disk->get_fragments().read(request.body);
+  // A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
+  if (has_error(stored, ErrorCode::kCorrupt)) {
+    damage_reporter_.report_corrupt(from_wire(request.body.chunk()), request.body.fragment_index());
+  }
   Message<wire::Empty> response;
-  CO_ASSIGN_OR_RETURN(response.payload, co_await disk->get_fragments().read(request.body));
+  CO_ASSIGN_OR_RETURN(response.payload, std::move(stored));
   co_return response;
 }
 

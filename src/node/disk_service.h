@@ -4,6 +4,7 @@
 // the disk of a rollback and of its machine.
 #pragma once
 
+#include "chunk/damage_reporter.h"
 #include "node/disk_set.h"
 #include "node/local_fragment_service.h"
 #include "rpc/server.h"
@@ -12,7 +13,7 @@ namespace strew {
 
 class DiskService : public LocalFragmentService {
  public:
-  explicit DiskService(DiskSet& disks) : disks_(disks) {}
+  DiskService(DiskSet& disks, DamageReporter& damage_reporter) : disks_(disks), damage_reporter_(damage_reporter) {}
 
   void add_handlers(RpcServer& server);
 
@@ -33,6 +34,7 @@ class DiskService : public LocalFragmentService {
   Result<Disk*> find_lane_member(const wire::LaneTarget& target) const;
 
   DiskSet& disks_;
+  DamageReporter& damage_reporter_;
 };
 
 }  // namespace strew

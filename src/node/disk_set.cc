@@ -16,6 +16,7 @@ Disk& DiskSet::add_disk(const std::string& path, bool force_format) {
 void DiskSet::retire_disk(std::string path) {
   const auto disk = std::ranges::find(disks_, path, &Disk::get_path);
   if (disk == disks_.end()) return;
+  if (const Superblock* superblock = (*disk)->find_superblock()) retired_uuids_.insert(superblock->uuid);
   (*disk)->retire();
   retired_disks_.push_back(std::move(*disk));
   disks_.erase(disk);
@@ -55,6 +56,9 @@ void DiskSet::start() {
 void DiskSet::handle_change(Disk& disk) {
   changed_.set();
   if (!disk.check_open()) return;
+  if (retired_uuids_.contains(disk.find_superblock()->uuid)) {
+    return disk.refuse("the disk has failed or was removed; erase it, or restart the node to try a failed disk again");
+  }
   for (const auto& other : disks_) {
     if (other.get() != &disk && other->check_open() && other->find_superblock()->uuid == disk.find_superblock()->uuid) {
       disk.refuse(fmt::format("the disk is a copy of {}", other->get_path()));

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "node/disk.h"
@@ -39,6 +40,8 @@ class DiskSet {
   Event changed_;
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<std::unique_ptr<Disk>> retired_disks_;  // Requests in progress may still refer to them.
+  // The controller checks a disk for a rollback once per start of its node, so these must not open again.
+  std::set<decltype(Superblock::uuid)> retired_uuids_;
 };
 
 }  // namespace strew

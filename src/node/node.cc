@@ -21,7 +21,9 @@ struct Node::State {
   RpcClient rpc{runtime, settings.cluster_key, settings.rpc};
   ControllerClient controller{rpc, settings.controller_addresses};
   DiskSet disks{runtime, settings};
-  DiskService disk_service{disks};
+  ChunkClientSettings reporter_settings{};
+  DamageReporter damage_reporter{runtime, controller, reporter_settings};
+  DiskService disk_service{disks, damage_reporter};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
   HeartbeatSender heartbeat_sender{runtime, settings, disks, controller};
   Sweeper sweeper{runtime, settings, disks, controller};

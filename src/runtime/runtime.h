@@ -53,10 +53,17 @@ class Device {
   virtual uint64_t get_size_bytes() const = 0;
   // Fills destination. A short read is an error.
   virtual Task<Result<>> read(uint64_t offset, Buffer destination) = 0;
-  // Returns when data is durable. A crash before that keeps any subset of its 512-byte sectors.
+  // Returns when data is durable. A crash before that keeps any subset of its 512-byte sectors. So does the error
+  // kNoSpace, which means that the storage under a sparse device is full.
   virtual Task<Result<>> write(uint64_t offset, BufferChain data) = 0;
-  // Fails if the path no longer names this device, or if the device has shrunk.
+  // Fails if the open device was deleted or has shrunk, whatever its path names now. Refreshes get_size_bytes() and
+  // is_out_of_space().
   virtual Task<Result<>> check_presence() = 0;
+  // Whether the device is sparse, and the storage under it is nearly full.
+  virtual bool is_out_of_space() const { return false; }
+  // Two hints for a sparse device. preallocate keeps the content of the interval, and discard may destroy it.
+  virtual Task<> preallocate(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
+  virtual Task<> discard(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
 };
 
 class Runtime : public Executor {

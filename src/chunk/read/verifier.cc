@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kFirstBusyBackoff = 10ms;
+constexpr int kMaxReportsPerRequest = 256;
 
 // Re-encodes the data fragments, which also checks that the padding is zero.
 Result<> check_consistency(const Chunk& chunk, const StoredFragments& fragments) {
@@ -56,7 +57,11 @@ class Verifier {
   }
 
  private:
-  using Failures = absl::btree_map<ChunkId, std::string>;
+  struct Failure {
+    std::string cause;
+    FragmentSet damaged_fragments;  // Missing or corrupt on a disk that answered.
+  };
+  using Failures = absl::btree_map<ChunkId, Failure>;
 
   Task<Result<>> verify_volume(VolumeId volume) {
     CO_ASSIGN_OR_RETURN(std::vector<Chunk> chunks, co_await list_chunks(volume));
@@ -75,9 +80,28 @@ class Verifier {
       report_.damaged_chunk_count += chunks.size();
       for (const Chunk& chunk : chunks) {
         report_.add_problem(fmt::format("volume {} chunk {}.{} at position {:#010x}: {}", volume, chunk.id.epoch,
-                                        chunk.id.sequence, chunk.id.position, failures[chunk.id]));
+                                        chunk.id.sequence, chunk.id.position, failures[chunk.id].cause));
       }
+      if (settings_.reports_damage) CO_RETURN_IF_ERROR(co_await report_damage(chunks, failures));
       break;
+    }
+    co_return {};
+  }
+
+  Task<Result<>> report_damage(const std::vector<Chunk>& chunks, const Failures& failures) {
+    for (size_t index = 0; index < chunks.size();) {
+      wire::ReportDamageRequest request;
+      for (; index < chunks.size() && request.reports_size() < kMaxReportsPerRequest; ++index) {
+        const ChunkId& id = chunks[index].id;
+        if (failures.at(id).damaged_fragments.none()) continue;
+        wire::DamageReport& report = *request.add_reports();
+        report.set_position(id.position);
+        report.set_fragment_mask(failures.at(id).damaged_fragments.to_ulong());
+        *report.add_corrupt_chunks() = to_wire(id);
+      }
+      if (request.reports().empty()) break;
+      CO_RETURN_IF_ERROR(
+          co_await retry_until_timeout<wire::Empty>([&] { return controller_.call(kReportDamage, request); }));
     }
     co_return {};
   }
@@ -140,15 +164,16 @@ class Verifier {
   }
 
   Task<> record_check(Chunk chunk, Semaphore::Permit /*permit*/, Failures& failures) {
-    if (const Result<> result = co_await check_chunk(chunk)) {
+    FragmentSet damaged_fragments;
+    if (const Result<> result = co_await check_chunk(chunk, damaged_fragments)) {
       ++report_.verified_chunk_count;
     } else {
-      failures[chunk.id] = result.error().message;
+      failures[chunk.id] = {result.error().message, damaged_fragments};
     }
     if (settings_.report_progress) settings_.report_progress(report_);
   }
 
-  Task<Result<>> check_chunk(const Chunk& chunk) {
+  Task<Result<>> check_chunk(const Chunk& chunk, FragmentSet& damaged_fragments) {
     const std::optional<Range> range = view_.get_map().find_range(chunk.id.position);
     if (!range) co_return make_error(ErrorCode::kNotFound, "no placement range covers it");
     std::vector<Task<Result<Buffer>>> reads;
@@ -164,6 +189,8 @@ class Verifier {
       if (results[index]) {
         fragments[index] = *results[index];
       } else {
+        damaged_fragments[index] =
+            has_error(results[index], ErrorCode::kNotFound) || has_error(results[index], ErrorCode::kCorrupt);
         causes +=
             fmt::format("; fragment {} on disk {}: {}", index, range->layout[index], results[index].error().message);
       }

@@ -1,4 +1,4 @@
-// Checks volumes against what the disks hold. It changes nothing, and is right while clients, GC and repair run.
+// Checks volumes against what the disks hold. It is right while clients, GC and repair run.
 #pragma once
 
 #include <functional>
@@ -39,6 +39,8 @@ struct VerifierSettings {
   // A chunk that fails is checked again this often, against a fresh map and chunk list.
   uint32_t recheck_count = 2;
   Duration recheck_delay = 1s;
+  // Whether the damaged fragments are reported to the controller, which repairs them.
+  bool reports_damage = false;
   // Called with the report so far, after each chunk.
   std::function<void(const VerifyReport&)> report_progress;
 };

@@ -28,8 +28,23 @@ Result<DiskFault> parse_fault(const std::string& name) {
   if (name == "fail") return DiskFault::kFail;
   if (name == "pause") return DiskFault::kPause;
   if (name == "slow") return DiskFault::kSlow;
-  if (name == "resume") return DiskFault::kNone;
-  return make_error(ErrorCode::kInvalidArgument, "fault '{}' is not one of fail, pause, slow, resume", name);
+  if (name == "resume" || name == "unreadable") return DiskFault::kNone;
+  return make_error(ErrorCode::kInvalidArgument, "fault '{}' is not one of fail, pause, slow, unreadable, resume",
+                    name);
+}
+
+// Returns the value for ControlFile::find_unreadable_block_end.
+Result<uint32_t> parse_unreadable_block_end(const LocalOptions& options, const std::string& path) {
+  if ((options.fault == "unreadable") == options.fault_offset.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the fault unreadable needs --offset, and no other fault takes it");
+  }
+  if (options.fault_offset.empty()) return 0;
+  ASSIGN_OR_RETURN(const uint64_t offset, parse_size(options.fault_offset));
+  std::error_code error;
+  const uint64_t end_offset =
+      std::min<uint64_t>(std::filesystem::file_size(path, error), uint64_t{UINT32_MAX} * kBlockBytes);
+  if (offset < end_offset) return (offset / kBlockBytes) + 1;
+  return make_error(ErrorCode::kInvalidArgument, "--offset {} is not below {} bytes", offset, end_offset);
 }
 
 // A path needs no controller.
@@ -147,6 +162,8 @@ Result<> set_local_fault(const LocalOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const std::string path, find_disk_path(cluster, options.disk));
   ASSIGN_OR_RETURN(const auto control, ControlFile::open(cluster.get_layout().get_emulation_path()));
   ASSIGN_OR_RETURN(std::atomic<DiskFault>* const slot, control->find_disk_fault(path));
+  ASSIGN_OR_RETURN(std::atomic<uint32_t>* const block_end, control->find_unreadable_block_end(path));
+  ASSIGN_OR_RETURN(*block_end, parse_unreadable_block_end(options, path));
   *slot = fault;
   print_object(format, {{"path", path}, {"fault", options.fault}});
   return {};

@@ -16,6 +16,7 @@ struct LocalOptions {
   std::optional<std::string> link_bandwidth;
   std::string disk;  // An ID or a path.
   std::string fault;
+  std::string fault_offset;  // Of the unreadable sector.
   std::string node_name;
   std::string disk_size;  // local.disk_size if empty.
   std::vector<std::string> source_names;

@@ -175,9 +175,14 @@ class HealthAssessment {
     }
     for (const DiskId disk : remaining_disks) {
       const DiskEntry& entry = *state_.disks.find_disk(disk);
+      const DiskRegistry::Disk& registered = state_.registry.get_disks().at(disk);
+      if (registered.is_out_of_space) {
+        add_problem(Health::kOk, "{} counts as full: free space on the file system under it", describe_disk(disk));
+      }
       if (entry.state != wire::DISK_SUSPECT) continue;
+      const char* silence = registered.record.start_id() == machine.record.start_id() ? "hung" : "not open yet";
       add_problem(get_health_without({disk}), "{} is {}: check the device; it fails in {:.0f} s without progress",
-                  describe_disk(disk), entry.is_silent ? "hung" : "slow",
+                  describe_disk(disk), entry.is_silent ? silence : "slow",
                   to_seconds(state_.detector.get_remaining_grace(disk)));
     }
   }

@@ -108,6 +108,12 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
     if (journal.record.request_id() == request.request_id()) return journal.record;
     if (journal.is_open()) predecessor = &journal;
   }
+  // Two running gateways with one name would otherwise take over each other's journal without end.
+  if (predecessor != nullptr && predecessor->record.address() != request.address() &&
+      detector_.get_observed_time() - predecessor->heartbeat_at <= kRecentPeriod) {
+    return make_error(ErrorCode::kConflict, "gateway name {} is in use by the gateway at {}: choose another --name",
+                      name, predecessor->record.address());
+  }
   wire::JournalRecord record;
   // Nothing that a draw depends on for success changes here, so the lanes are drawn all or none.
   while (record.lanes_size() < kInitialLaneCount) {

@@ -14,6 +14,10 @@ constexpr size_t kClusterIdBytes = 16;
 
 bool is_working(const DiskRegistry::DiskReport& report) { return !report.uuid().empty() && report.failure().empty(); }
 
+bool is_added_device(const stored::Machine& machine, const std::string& path) {
+  return std::ranges::count(machine.added_devices(), path, &wire::AddedDevice::path) != 0;
+}
+
 // Entries are never removed, so the highest ID in use is the highest ever used.
 template <typename Id, typename Value>
 Id get_next_id(const std::map<Id, Value>& entries) {
@@ -75,8 +79,30 @@ const DiskRegistry::Machine* DiskRegistry::find_machine(const std::string& name)
   return found == machines_by_name_.end() ? nullptr : &machines_.at(found->second);
 }
 
+// Disks also move between machines. So they outweigh a known name only together with the address, and a node with a new
+// name and address needs most of the disks that the machine starts with.
+const DiskRegistry::Machine* DiskRegistry::find_machine(const wire::NodeHeartbeatRequest& request) const {
+  const Machine* named = find_machine(request.machine_name());
+  if (named != nullptr && named->record.start_id() == request.start_id()) return named;
+  std::map<MachineId, ptrdiff_t> reported_counts;
+  for (const DiskReport& report : request.disks()) {
+    const Disk* disk = find_disk(report.uuid().empty() ? report.loading_uuid() : report.uuid());
+    if (disk != nullptr && !disk->record.is_removed()) ++reported_counts[disk->get_machine()];
+  }
+  const Machine* found = named;
+  for (const auto& [id, reported_count] : reported_counts) {
+    const Machine& machine = machines_.at(id);
+    if (machine.record.address() == request.address()) return &machine;
+    const ptrdiff_t expected_count = std::ranges::count_if(machine.disks, [&](DiskId disk) {
+      return !disks_.at(disk).is_failed() && !is_added_device(machine.record, disks_.at(disk).record.path());
+    });
+    if (found == nullptr && expected_count > 0 && 2 * reported_count > expected_count) found = &machine;
+  }
+  return found;
+}
+
 bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) const {
-  const Machine* machine = find_machine(request.machine_name());
+  const Machine* machine = find_machine(request);
   if (machine == nullptr || machine->record.start_id() != request.start_id()) return true;
   return std::ranges::any_of(request.disks(), [&](const DiskReport& report) {
     const Disk* disk = find_disk(report.uuid());
@@ -108,11 +134,12 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
 }
 
 DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatRequest& request) {
-  const MachineId id = machines_by_name_.try_emplace(request.machine_name(), get_next_id(machines_)).first->second;
+  const Machine* known = find_machine(request);
+  const MachineId id = known != nullptr ? MachineId{known->record.id()} : get_next_id(machines_);
   Machine& machine = machines_[id];
   if (machine.record.id() != 0 && machine.record.start_id() == request.start_id()) return machine;
   machine.record.set_id(std::to_underlying(id));
-  machine.record.set_name(request.machine_name());
+  rename_machine(machine, request.machine_name());
   machine.record.set_address(request.address());
   machine.record.set_start_id(request.start_id());
   machine.record.set_rack(request.rack());
@@ -121,6 +148,25 @@ DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatR
   save_machine(machine);
   runtime_.get_logger().info("node_registered machine={} address={}", request.machine_name(), request.address());
   return machine;
+}
+
+// A stopped machine that has the name gives it up, and gets its next one when it registers.
+void DiskRegistry::rename_machine(Machine& machine, const std::string& name) {
+  if (machine.record.name() == name) return;
+  if (const auto holder = machines_by_name_.find(name); holder != machines_by_name_.end()) {
+    Machine& displaced = machines_.at(holder->second);
+    std::string unused_name = name;
+    while (machines_by_name_.contains(unused_name)) unused_name += fmt::format("~{}", holder->second);
+    machines_by_name_[unused_name] = holder->second;
+    displaced.record.set_name(unused_name);
+    save_machine(displaced);
+  }
+  if (machines_by_name_.erase(machine.record.name()) != 0) {
+    runtime_.count_event("controller.machine_renamed");
+    runtime_.get_logger().info("machine_renamed machine={} previous_name={}", name, machine.record.name());
+  }
+  machines_by_name_[name] = MachineId{machine.record.id()};
+  machine.record.set_name(name);
 }
 
 // Returns the disk if it is registered to the machine's current start.
@@ -145,6 +191,11 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
   if (!report.failure().empty() && machine.disks.contains(disk.get_id())) fail_disk(disk.get_id(), report.failure());
   if (!is_registered()) return nullptr;
 
+  disk.is_out_of_space = report.is_out_of_space();
+  if (report.capacity_bytes() > disk.record.capacity_bytes()) {
+    disk.record.set_capacity_bytes(report.capacity_bytes());
+    save_disk(disk);
+  }
   const bool has_recovered = is_working(report) && !report.is_slow() &&
                              report.generation() >= disk.progress.generation() &&
                              report.generation() > disk.record.failed_generation();
@@ -206,20 +257,20 @@ void DiskRegistry::update_progress(Disk& disk, const DiskReport& report) {
 
 // A disk that registered at this start is exempt, because the heartbeat may be older than that registration.
 void DiskRegistry::fail_missing_disks(const Machine& machine, const wire::NodeHeartbeatRequest& request) {
-  const bool has_pending_device = std::ranges::any_of(request.disks(), is_opening);
-  // A node learns of its added devices only from the reply to its first heartbeat.
-  const auto is_added = [&](const std::string& path) {
-    return std::ranges::count(machine.record.added_devices(), path, &wire::AddedDevice::path) != 0;
-  };
+  // Device names can change at a reboot, so any pending device may be a missing disk. Its grace period then applies.
+  if (std::ranges::any_of(request.disks(),
+                          [](const auto& report) { return is_opening(report) || report.is_absent(); })) {
+    return;
+  }
   for (const DiskId id : machine.disks) {
     const Disk& disk = disks_.at(id);
     if (disk.is_failed() || disk.record.start_id() == request.start_id()) continue;
     const auto at_path = std::ranges::find(request.disks(), disk.record.path(), &DiskReport::path);
-    if (at_path == request.disks().end() && is_added(disk.record.path())) continue;
-    if (at_path != request.disks().end() && !at_path->failure().empty()) {
-      fail_disk(id, at_path->failure());
-    } else if (!has_pending_device) {  // Device names can change at a reboot, so any pending device may be this disk.
-      fail_disk(id, at_path == request.disks().end() ? "its node started without it" : "it was erased or replaced");
+    if (at_path != request.disks().end()) {
+      fail_disk(id, at_path->failure().empty() ? "it was erased or replaced" : at_path->failure());
+    } else if (!machine.record.is_in_maintenance() && !is_added_device(machine.record, disk.record.path())) {
+      // A node learns of its added devices only from the reply to its first heartbeat.
+      fail_disk(id, "its node started without it");
     }
   }
 }
@@ -359,7 +410,8 @@ void DiskRegistry::publish_disk(const Disk& disk) {
                    .is_draining = disk.record.is_draining(),
                    .is_removed = disk.record.is_removed(),
                    .weight_bytes = disk.record.weight_bytes(),
-                   .rack = rack_id});
+                   .rack = rack_id,
+                   .start_id = disk.record.start_id()});
 }
 
 }  // namespace strew

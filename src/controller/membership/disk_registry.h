@@ -3,6 +3,7 @@
 // Invariants:
 // - A disk is known by its UUID. It registers once per start of a node, and rollback is decided only then, so a
 //   repeated heartbeat gets the same answer.
+// - A machine is known by its ID. A starting node is matched to it by its disks, and by its name only without them.
 // - A removed disk stays failed. Its record is kept, so that its UUID and its ID are never accepted again.
 // - A disk's generation and repair counters never decrease.
 #pragma once
@@ -28,6 +29,7 @@ class DiskRegistry {
     stored::ProgressPage::Entry progress;
     Suspicion suspicion = Suspicion::kNone;
     bool is_silence_long = false;
+    bool is_out_of_space = false;
 
     DiskId get_id() const { return DiskId{record.id()}; }
     MachineId get_machine() const { return MachineId{record.machine()}; }
@@ -51,6 +53,8 @@ class DiskRegistry {
   const std::map<MachineId, Machine>& get_machines() const { return machines_; }
   const Disk* find_disk(const std::string& uuid) const;
   const Machine* find_machine(const std::string& name) const;
+  // Returns the machine that the sender is, or would register as. Null for a new one.
+  const Machine* find_machine(const wire::NodeHeartbeatRequest& request) const;
 
   // True if the heartbeat would register a start or a disk.
   bool is_registration(const wire::NodeHeartbeatRequest& request) const;
@@ -75,6 +79,7 @@ class DiskRegistry {
 
  private:
   Machine& register_machine(const wire::NodeHeartbeatRequest& request);
+  void rename_machine(Machine& machine, const std::string& name);
   Disk* apply_disk_report(Machine& machine, const DiskReport& report);
   void register_disk(Disk& disk, Machine& machine, const DiskReport& report);
   void update_progress(Disk& disk, const DiskReport& report);

@@ -60,6 +60,10 @@ void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request
                                 observed_time_ - machines_[id].registered_at < kOpenTimeout;
   if (is_registration || is_opening_disks) last_registration_at_ = observed_time_;
   for (const DiskRegistry::DiskReport& report : request.disks()) {
+    if (const DiskRegistry::Disk* loading = registry_.find_disk(report.loading_uuid());
+        loading != nullptr && !report.is_slow()) {
+      disks_[loading->get_id()].progressed_at = disks_[loading->get_id()].responsive_at = observed_time_;
+    }
     const DiskRegistry::Disk* disk = registry_.find_disk(report.uuid());
     if (disk == nullptr || disk->get_machine() != id || !report.failure().empty()) continue;
     DiskEvidence& evidence = disks_[disk->get_id()];
@@ -69,6 +73,22 @@ void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request
     evidence.is_slow = report.is_slow();
   }
   evaluate_machine(id);
+}
+
+Result<> FailureDetector::check_identity_is_unused(const wire::NodeHeartbeatRequest& request) const {
+  const auto runs_elsewhere = [&](const DiskRegistry::Machine* machine) {
+    return machine != nullptr && machine->record.address() != request.address() &&
+           is_heartbeat_recent(MachineId{machine->record.id()});
+  };
+  if (const DiskRegistry::Machine* machine = registry_.find_machine(request.machine_name()); runs_elsewhere(machine)) {
+    return make_error(ErrorCode::kConflict, "machine name {} is in use by the node at {}", request.machine_name(),
+                      machine->record.address());
+  }
+  if (const DiskRegistry::Machine* machine = registry_.find_machine(request); runs_elsewhere(machine)) {
+    return make_error(ErrorCode::kConflict, "its disks are copies of those that are in use on machine {} at {}",
+                      machine->record.name(), machine->record.address());
+  }
+  return {};
 }
 
 void FailureDetector::record_refusal(const std::string& address, const std::string& cause) {
@@ -168,7 +188,10 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
   registry_.set_suspicion(disk.get_id(), suspicion);
   if (suspicion != Suspicion::kSilent) evidence.responsive_at = observed_time_;
   registry_.set_silence_long(disk.get_id(), observed_time_ - evidence.responsive_at > kBriefSilenceLimit);
-  if (registry_.get_machines().at(disk.get_machine()).record.is_in_maintenance()) {
+  if (const stored::Machine& machine = registry_.get_machines().at(disk.get_machine()).record;
+      machine.is_in_maintenance()) {
+    if (disk.record.start_id() != machine.start_id())
+      evidence.progressed_at = observed_time_;  // It has not appeared yet.
     machines_[disk.get_machine()].in_maintenance_at = observed_time_;
   }
   if (disk.is_failed() || !table_.is_silence_trusted()) return;
@@ -225,6 +248,10 @@ Task<bool> FailureDetector::send_probe(MachineId id, MachineId relay) {
   if (!reply) co_return false;
   // The address may now belong to another node, so only the machine's own disks identify it.
   bool is_answered = reply->body.start_id() == registry_.get_machines().at(id).record.start_id();
+  const auto has_sent_reply = [&](const auto& entry) {
+    return entry.second.record.start_id() == reply->body.start_id();
+  };
+  if (!is_answered && std::ranges::any_of(registry_.get_machines(), has_sent_reply)) co_return false;
   for (const uint32_t disk : reply->body.healthy_disks()) {
     if (!registry_.get_machines().at(id).disks.contains(DiskId{disk})) continue;
     DiskEvidence& evidence = disks_[DiskId{disk}];

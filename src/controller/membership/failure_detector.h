@@ -5,6 +5,7 @@
 //   starts at zero in each term. So the controller's own outage is never evidence against a disk.
 // - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
 // - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
+// - A disk that loads its catalog makes progress, however long that takes.
 #pragma once
 
 #include <map>
@@ -34,6 +35,8 @@ class FailureDetector {
   void tick(bool can_observe);
   // Called after the registry has applied the heartbeat.
   void record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration);
+  // Returns kConflict if the sender would take the name or the disks of a node that runs at another address.
+  Result<> check_identity_is_unused(const wire::NodeHeartbeatRequest& request) const;
   void record_refusal(const std::string& address, const std::string& cause);
 
   // The nodes whose last heartbeat was refused within suspect_timeout, by address.

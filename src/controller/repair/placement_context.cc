@@ -6,6 +6,12 @@
 
 namespace strew {
 
+std::vector<Range> list_ranges_in(const PlacementMap& map, Interval interval) {
+  std::vector<Range> ranges = {*map.find_range(interval.first)};
+  while (ranges.back().last < interval.last) ranges.push_back(*map.find_range(ranges.back().last + 1));
+  return ranges;
+}
+
 Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContext& context, DiskId disk,
                                                            std::vector<Interval> intervals, bool includes_chunks,
                                                            Duration timeout, uint64_t vacated_version) {
@@ -28,6 +34,7 @@ Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContex
     }
     IntervalUsage& usage = usages[message.interval_index()];
     usage.stored_bytes = message.stored_bytes();
+    usage.chunk_digest = message.chunk_digest();
     if (message.repair_read_bytes() > 0 && usage.stored_bytes > 0) {
       usage.read_amplification =
           std::clamp(static_cast<double>(message.repair_read_bytes()) / static_cast<double>(usage.stored_bytes),

@@ -34,7 +34,11 @@ struct IntervalUsage {
   uint64_t stored_bytes = 0;
   double read_amplification = kReedSolomonReadAmplification;
   std::vector<MeasuredFragment> chunks;
+  uint64_t chunk_digest = 0;
 };
+
+// Returns the ranges that overlap the interval, which was a range before any splits.
+std::vector<Range> list_ranges_in(const PlacementMap& map, Interval interval);
 
 // Returns what a disk of the table holds in each interval. node.proto describes vacated_version.
 Task<Result<std::vector<IntervalUsage>>> measure_intervals(const PlacementContext& context, DiskId disk,

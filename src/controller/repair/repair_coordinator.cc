@@ -8,9 +8,6 @@
 namespace strew {
 namespace {
 
-constexpr std::string_view kScrubCursorKey = "placement/scrub";
-constexpr Duration kScrubCursorInterval = 60s;
-constexpr Duration kMinScrubInterval = 100ms;
 // The disk table does not announce changes of is_silence_trusted().
 constexpr Duration kTrustPollInterval = 250ms;
 
@@ -34,17 +31,16 @@ Task<Result<>> RepairCoordinator::load() {
   CO_RETURN_IF_ERROR(co_await scanner_.load());
   CO_RETURN_IF_ERROR(co_await rebalancer_.load());
   CO_RETURN_IF_ERROR(co_await queue_.get_rebuilt_bytes().load());
-  CO_ASSIGN_OR_RETURN(const auto cursors,
-                      co_await context_.store.load<stored::ScrubCursor>(std::string(kScrubCursorKey)));
-  if (!cursors.empty()) scrub_cursor_ = cursors.front();
-  co_return {};
+  CO_RETURN_IF_ERROR(co_await restart_checker_.load());
+  co_return co_await scrub_scheduler_.load();
 }
 
 // One iteration stores all records and commits since the last, so the batches grow with the latency of etcd.
 Task<Result<>> RepairCoordinator::run() {
   TaskScope scope(context_.runtime);
   scope.spawn(run_planning());
-  scope.spawn(run_scrub());
+  scope.spawn(scrub_scheduler_.run());
+  scope.spawn(restart_checker_.run());
   scope.spawn(cleaner_.run());
   scope.spawn(rebalancer_.run());
   for (;;) {
@@ -77,6 +73,7 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
     const uint64_t written_bytes = std::max(counted_bytes, reply->body.written_bytes());
     period_.written_bytes += written_bytes - std::exchange(counted_bytes, written_bytes);
     if (!reply->body.is_running()) {
+      scrub_scheduler_.record_result(task.request, reply->body);
       queue_.finish_task(task, std::move(reply->body));
       co_return;
     }
@@ -104,30 +101,14 @@ Task<> RepairCoordinator::run_planning() {
   }
 }
 
-Task<> RepairCoordinator::run_scrub() {
-  const PlacementMap& map = context_.placement.get_map();
-  TimePoint stored_time = context_.runtime.now();
-  for (;;) {
-    const Duration range_interval = std::max<Duration>(1ns, context_.settings.scrub_period / map.get_range_count());
-    const Duration interval = std::max(range_interval, kMinScrubInterval);
-    co_await sleep_for(interval);
-    for (const Range& range : map.list_ranges(scrub_cursor_.position(), interval / range_interval)) {
-      if (std::cmp_greater_equal(queue_.get_totals().scrub_count, context_.disk_table.get_machines().size())) break;
-      if (queue_.find_item(range.first) == nullptr) queue_.add_scrub(range);
-      scrub_cursor_.set_position(range.last + 1);
-      if (range.last == UINT32_MAX) context_.runtime.count_event("repair.scrub_pass_finished");
-    }
-    if (context_.runtime.now() < stored_time + kScrubCursorInterval) continue;
-    stored_time = context_.runtime.now();
-    context_.store.stage_put(kScrubCursorKey, scrub_cursor_);
-  }
-}
-
 void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   scanner_.observe_disk(previous, current);
   rebalancer_.observe_disk(previous, current);
-  // A rollback brings back the fragments that the disk has dropped since.
-  if (previous != nullptr && previous->incarnation != current.incarnation) cleaner_.mark_former_home(current.id);
+  if (previous != nullptr && (previous->incarnation != current.incarnation || previous->start_id != current.start_id)) {
+    // Any restart may hide a rollback, which brings back the fragments that the disk has dropped since.
+    cleaner_.mark_former_home(current.id);
+    restart_checker_.add_restarted_disk(current.id);
+  }
   if (current.state != wire::DISK_UP) return;
   // It may be the target that a fragment waits for.
   replan_time_ = std::min(replan_time_, context_.runtime.now() + kTrustPollInterval);
@@ -167,7 +148,8 @@ PlacementSummary RepairCoordinator::get_summary() const {
     if (totals.by_unavailable_count[count] != 0) max_unavailable_count = count;
   }
   return {.has_map = context_.placement.has_map(),
-          .is_fully_redundant = scanner_.is_current() && totals.degraded_count == 0 && scan.max_silent_count == 0,
+          .is_fully_redundant = scanner_.is_current() && totals.degraded_count == 0 && scan.max_silent_count == 0 &&
+                                !restart_checker_.has_unchecked_disks(),
           .max_unavailable_count = static_cast<uint32_t>(max_unavailable_count),
           .has_writable_range = scan.has_writable_range,
           .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
@@ -210,7 +192,8 @@ nlohmann::json RepairCoordinator::describe_progress() const {
           {"ranges_short_of_machines", totals.short_of_machines_count},
           {"rebalance_state", rebalancer_.get_state_name()},
           {"rebalance_remaining_bytes", rebalancer_.get_remaining_bytes()},
-          {"scrub_progress", static_cast<double>(scrub_cursor_.position()) / static_cast<double>(kRingPositionCount)}};
+          {"scrub_progress",
+           static_cast<double>(scrub_scheduler_.get_position()) / static_cast<double>(kRingPositionCount)}};
 }
 
 }  // namespace strew

@@ -5,6 +5,8 @@
 #include "controller/repair/rebalancer.h"
 #include "controller/repair/repair_planning.h"
 #include "controller/repair/repair_scanner.h"
+#include "controller/repair/restart_checker.h"
+#include "controller/repair/scrub_scheduler.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -35,7 +37,6 @@ class RepairCoordinator {
   };
 
   Task<> run_planning();
-  Task<> run_scrub();
   Task<> run_task(RepairDispatch task);
   void update_repair_period();
 
@@ -46,7 +47,8 @@ class RepairCoordinator {
   RepairScanner scanner_;
   RepairPlanning planning_;
   Rebalancer rebalancer_;
-  stored::ScrubCursor scrub_cursor_;
+  RestartChecker restart_checker_{context_, queue_, damage_log_};
+  ScrubScheduler scrub_scheduler_{context_, queue_};
   TimePoint replan_time_;
   RepairPeriod period_;
 };

@@ -46,6 +46,7 @@ uint64_t DamageLog::append(const Range& range, const RangeDamage& damage) {
   interval.set_first(range.first);
   interval.set_last(range.last);
   interval.set_fragment_mask(damage.fragments.to_ulong());
+  interval.set_needs_check(damage.needs_check);
   interval.set_needs_scrub(damage.needs_scrub);
   for (const ChunkId& chunk : damage.corrupt_chunks) *interval.add_corrupt_chunks() = to_wire(chunk);
   retain(open_record_.id());

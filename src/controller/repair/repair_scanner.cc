@@ -29,12 +29,12 @@ Task<Result<>> RepairScanner::load() {
     for (const stored::DamageRecord::Interval& interval : record.intervals()) {
       RangeDamage damage = decode_damage(interval.fragment_mask(), interval.corrupt_chunks());
       damage.needs_scrub |= interval.needs_scrub();
-      // The range may have been split since.
-      for (uint64_t position = interval.first(); position <= interval.last();) {
-        const std::optional<Range> range = context_.placement.get_map().find_range(static_cast<RingPosition>(position));
-        if (!range) co_return make_error(ErrorCode::kCorrupt, "damage record {} has no placement map", record.id());
-        queue_.add_damage(*range, damage, record.id());
-        position = uint64_t{range->last} + 1;
+      damage.needs_check |= interval.needs_check();
+      if (!context_.placement.has_map()) {
+        co_return make_error(ErrorCode::kCorrupt, "damage record {} has no placement map", record.id());
+      }
+      for (const Range& range : list_ranges_in(context_.placement.get_map(), {interval.first(), interval.last()})) {
+        queue_.add_damage(range, damage, record.id());
       }
     }
     co_await yield_to_io();

@@ -11,6 +11,8 @@ constexpr uint64_t kMaxCheckpointCommitSectors = 64;
 // A log's records are in random order, so each takes about this much longer to load than a checkpoint's.
 constexpr uint64_t kLogToCheckpointCostRatio = 32;
 constexpr size_t kFragmentsPerStep = 65'536;  // Between two yields.
+constexpr Duration kMinScrubInterval = 60s;
+constexpr Duration kScrubTimePerSector = 50ms;  // A full 8 TB disk reads its catalog every 2 hours.
 
 // Appends the record to a commit's payload unless it would exceed max_sector_count.
 bool try_encode_record(const CatalogRecord& record, std::vector<uint8_t>& payload, uint64_t max_sector_count) {
@@ -62,7 +64,7 @@ class ExtentSorter {
 
 Task<Result<>> Catalog::open() {
   const Superblock superblock = superblock_.get();
-  areas_ = compute_disk_areas(superblock.sector_count);
+  areas_ = superblock.get_areas();
   log_slot_ = superblock.checkpoint_slot;
   DiskExtent checkpoint_area = areas_.checkpoints[log_slot_];
   checkpoint_area.sector_count = std::min(checkpoint_area.sector_count, superblock.checkpoint.sector_count);
@@ -75,7 +77,9 @@ Task<Result<>> Catalog::open() {
   }
   CO_RETURN_IF_ERROR(co_await rebuild_allocator());
 
+  co_await preallocate_regions();
   scope_.spawn(io_.fail_on_error(write_log(), progress_made_));
+  scope_.spawn(io_.fail_on_error(run_scrub(), progress_made_));
   if (superblock.is_other_log_in_use != 0) {
     io_.get_runtime().count_event("catalog.checkpoint_restarted");
     scope_.spawn(io_.fail_on_error(write_checkpoint(), progress_made_));
@@ -138,8 +142,9 @@ Task<Result<>> Catalog::write_log() {
     const Batch batch = std::move(batches_.front());
     batches_.pop_front();
     const Bytes payload = batch.records;
-    CO_RETURN_IF_ERROR(co_await append_commit(io_, log_, {&payload, 1}, wire::TRAFFIC_CLIENT));
+    CO_RETURN_IF_ERROR(co_await append_payload(log_, payload, wire::TRAFFIC_CLIENT));
     log_record_bytes_ += payload.size();
+    if (io_.is_out_of_space()) co_await io_.discard(batch.freed_extents);
     allocator_.release(batch.freed_extents);
     releasing_sector_count_ -= count_sectors(batch.freed_extents);
     ++durable_batch_count_;
@@ -158,7 +163,8 @@ Task<Result<>> Catalog::switch_log_if_needed() {
   }
   const uint64_t log_cost = std::max(log_.end_sector * kSectorBytes, log_record_bytes_ * kLogToCheckpointCostRatio);
   const uint64_t checkpoint_bytes = superblock_.get().checkpoint.sector_count * kSectorBytes;
-  if (!is_full && log_cost < std::max(settings_.min_checkpoint_interval_bytes, checkpoint_bytes)) co_return {};
+  const bool is_due = is_full || log_cost >= std::max(settings_.min_checkpoint_interval_bytes, checkpoint_bytes);
+  if (!std::exchange(is_damaged_, false) && !is_due) co_return {};
 
   const uint64_t nonce = io_.generate_nonce();
   CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
@@ -190,8 +196,7 @@ Task<Result<>> Catalog::write_checkpoint() {
     if (count_commit_sectors(records.size()) > region.get_free_sector_count()) {
       co_return make_error(ErrorCode::kNoSpace, "the checkpoint exceeds its {} sectors", count_sectors(region.extents));
     }
-    const Bytes payload = records;
-    CO_RETURN_IF_ERROR(co_await append_commit(io_, region, {&payload, 1}, wire::TRAFFIC_FLUSH));
+    CO_RETURN_IF_ERROR(co_await append_payload(region, records, wire::TRAFFIC_FLUSH));
   }
   CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
     superblock.checkpoint = {region.nonce, region.end_sector};
@@ -200,6 +205,69 @@ Task<Result<>> Catalog::write_checkpoint() {
   }));
   io_.get_runtime().count_event("catalog.checkpoint_written");
   progress_made_.notify_all();
+  co_await preallocate_regions();
+  co_return {};
+}
+
+Task<Result<>> Catalog::append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class) {
+  co_return co_await io_.retry_while_out_of_space(
+      [&] { return append_commit(io_, region, {&payload, 1}, traffic_class); });
+}
+
+// Covers what the regions use while the catalog does not grow, so that a sparse device whose storage is full still
+// records fences and deletes.
+Task<> Catalog::preallocate_regions() {
+  const uint64_t checkpoint_sectors = 2 * (superblock_.get().checkpoint.sector_count + kMaxLogCommitSectors);
+  const uint64_t log_sectors = settings_.min_checkpoint_interval_bytes / kSectorBytes + checkpoint_sectors / 2;
+  for (size_t slot = 0; slot < areas_.logs.size(); ++slot) {
+    co_await io_.preallocate(slice_extents({areas_.logs[slot]}, 0, log_sectors).front());
+    co_await io_.preallocate(slice_extents({areas_.checkpoints[slot]}, 0, checkpoint_sectors).front());
+  }
+}
+
+// A region that is reused during the read looks damaged, which costs only a checkpoint.
+Task<Result<>> Catalog::run_scrub() {
+  while (true) {
+    co_await sleep_for(kMinScrubInterval +
+                       kScrubTimePerSector * static_cast<int64_t>(superblock_.get().checkpoint.sector_count));
+    const Superblock superblock = superblock_.get();
+    if (superblock.is_other_log_in_use != 0) continue;
+    const uint32_t slot = superblock.checkpoint_slot;
+    Result<> result =
+        co_await verify_region(areas_.checkpoints[slot], superblock.checkpoint, kMaxCheckpointCommitSectors);
+    if (result) result = co_await verify_region(areas_.logs[slot], superblock.logs[slot], kMaxLogCommitSectors);
+    if (result) continue;
+    CO_RETURN_IF_ERROR(io_.get_status());
+    io_.get_runtime().count_event("catalog.damage_found");
+    io_.get_runtime().get_logger().warn("catalog_damaged disk={} cause={:?}", superblock.disk_id,
+                                        result.error().message);
+    is_damaged_ = true;
+    // An empty commit starts the checkpoint on an idle disk.
+    batches_.emplace_back();
+    ++batch_count_;
+    batch_added_.notify_all();
+  }
+}
+
+Task<Result<>> Catalog::verify_region(DiskExtent area, Superblock::Region stored, uint64_t max_commit_sectors) {
+  CommitRegion region{.extents = slice_extents({area}, 0, stored.sector_count), .nonce = stored.nonce};
+  const auto ignore_commit = [](const Commit& /*commit*/) { return Result<>(); };
+  co_return co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, ignore_commit,
+                                    wire::TRAFFIC_SCRUB);
+}
+
+Task<Result<>> Catalog::grow_data_area() {
+  const uint64_t first_sector = areas_.data.get_end_sector();
+  const uint64_t end_sector = std::min(io_.get_sector_count(), kMaxDiskBytes / kSectorBytes);
+  if (end_sector <= first_sector) co_return {};
+  const DiskExtent added{first_sector, end_sector - first_sector};
+  CO_RETURN_IF_ERROR(co_await superblock_.update(
+      [&](Superblock& superblock) { superblock.added_sector_count += added.sector_count; }));
+  areas_.data.sector_count += added.sector_count;
+  allocator_.release({added});
+  io_.get_runtime().count_event("disk.grown");
+  io_.get_runtime().get_logger().info("disk_grown disk={} capacity_bytes={}", superblock_.get().disk_id,
+                                      get_capacity_bytes());
   co_return {};
 }
 

@@ -6,6 +6,7 @@
 // - An extent returns to the allocator only when the record that frees it is durable.
 // - A checkpoint starts after the switch to the other log, and replaces the previous one only when it is complete. It
 //   captures the fragments while they change, which the replay of that log corrects, and all else at one instant.
+// - The stored catalog is read back periodically and replaced if it is damaged, while memory still has the state.
 #pragma once
 
 #include <deque>
@@ -34,6 +35,9 @@ class Catalog {
   Task<Result<>> sync(uint64_t ticket);
   Task<Result<>> sync() { return sync(batch_count_); }
 
+  // Extends the data area to the end of a device that has grown.
+  Task<Result<>> grow_data_area();
+
   // Stores the log's length, so that the loss of its end is detected.
   void record_log_length(Superblock& superblock) const { superblock.logs[log_slot_].sector_count = log_.end_sector; }
 
@@ -59,6 +63,10 @@ class Catalog {
   Task<Result<>> write_log();
   Task<Result<>> switch_log_if_needed();
   Task<Result<>> write_checkpoint();
+  Task<Result<>> append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class);
+  Task<> preallocate_regions();
+  Task<Result<>> run_scrub();
+  Task<Result<>> verify_region(DiskExtent area, Superblock::Region stored, uint64_t max_commit_sectors);
   uint64_t get_record_budget_bytes() const;
 
   DiskIo& io_;
@@ -74,6 +82,7 @@ class Catalog {
   uint64_t releasing_sector_count_ = 0;
   uint64_t batch_count_ = 0;
   uint64_t durable_batch_count_ = 0;
+  bool is_damaged_ = false;  // Until the next checkpoint starts.
   Condition batch_added_;
   Condition progress_made_;
   TaskScope scope_;

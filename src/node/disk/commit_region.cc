@@ -5,7 +5,7 @@
 namespace strew {
 
 Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sector_count, uint64_t max_commit_sectors,
-                              std::function<Result<>(const Commit&)> visit) {
+                              std::function<Result<>(const Commit&)> visit, wire::TrafficClass traffic_class) {
   constexpr uint64_t kMaxWindowSectors = 4 * kMiB / kSectorBytes;
   constexpr size_t kBytesPerStep = 16 * kKiB;
   // Covers an incomplete commit and its successor, if there is one.
@@ -19,7 +19,7 @@ Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sec
     if (window_sectors == 0) break;
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
-        co_await io.read(slice_extents(region.extents, first_sector, window_sectors), wire::TRAFFIC_CLIENT));
+        co_await io.read_with_zero_fill(slice_extents(region.extents, first_sector, window_sectors), traffic_class));
     const CommitScan scan = scan_commits({region.nonce, first_sector}, sectors);
     size_t bytes_since_yield = 0;
     for (const Commit& commit : scan.commits) {

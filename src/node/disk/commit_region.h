@@ -18,9 +18,11 @@ struct CommitRegion {
 };
 
 // Passes each intact commit to visit and sets region.end_sector. Returns kCorrupt if the region is damaged or ends
-// before min_sector_count, and otherwise the first error of the device or of visit.
+// before min_sector_count, and otherwise the first error of the device or of visit. An unreadable sector counts as
+// unwritten, which it may be after a power loss.
 Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sector_count, uint64_t max_commit_sectors,
-                              std::function<Result<>(const Commit&)> visit);
+                              std::function<Result<>(const Commit&)> visit,
+                              wire::TrafficClass traffic_class = wire::TRAFFIC_CLIENT);
 
 // Advances region.end_sector when the commit is durable. Preconditions: it fits, and no other is being written.
 Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,

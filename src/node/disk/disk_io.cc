@@ -1,14 +1,54 @@
 #include "node/disk/disk_io.h"
 
+#include <algorithm>
 #include <vector>
 
+#include "base/scope_exit.h"
+#include "node/disk/superblock.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
+namespace {
+
+// A transient error must not count as the loss of a sector.
+constexpr int kSectorReadAttemptCount = 4;
+constexpr Duration kPollInterval = 200ms;
+
+}  // namespace
+
+auto DiskIo::track_operation() {
+  ++operation_count_;
+  return ScopeExit([this] { --operation_count_; });
+}
 
 Task<Result<Buffer>> DiskIo::read(DiskExtents extents, wire::TrafficClass traffic_class) {
   Buffer sectors = Buffer::allocate_aligned(count_sectors(extents) * kSectorBytes);
   CO_RETURN_IF_ERROR(co_await transfer(false, extents, {sectors}, traffic_class));
+  co_return sectors;
+}
+
+Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::TrafficClass traffic_class) {
+  const Buffer sectors = Buffer::allocate_aligned(count_sectors(extents) * kSectorBytes);
+  // Parts of the buffer. A part that fails is bisected.
+  for (std::vector<DiskExtent> parts = {{0, count_sectors(extents)}}; !parts.empty();) {
+    const DiskExtent part = parts.back();
+    parts.pop_back();
+    const DiskExtents source = slice_extents(extents, part.first_sector, part.sector_count);
+    const Buffer destination = sectors.slice(part.first_sector * kSectorBytes, part.sector_count * kSectorBytes);
+    Result<> result;
+    for (int attempt = 0; attempt < (part.sector_count == 1 ? kSectorReadAttemptCount : 1); ++attempt) {
+      result = co_await transfer(false, source, {destination}, traffic_class);
+      if (result) break;
+    }
+    CO_RETURN_IF_ERROR(status_);
+    if (result) continue;
+    if (const uint64_t half_count = part.sector_count / 2; half_count > 0) {
+      parts.push_back({part.first_sector, half_count});
+      parts.push_back({part.first_sector + half_count, part.sector_count - half_count});
+    } else {
+      std::ranges::fill(destination, uint8_t{0});
+    }
+  }
   co_return sectors;
 }
 
@@ -20,6 +60,7 @@ Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, wire::Tra
 Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
                                 wire::TrafficClass traffic_class) {
   CO_RETURN_IF_ERROR(status_);
+  const auto operation = track_operation();
   size_t offset = 0;
   const auto start_transfer = [&](const DiskExtent& extent) {
     BufferChain part = slice_chain(sectors, offset, extent.sector_count * kSectorBytes);
@@ -27,22 +68,99 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
     return is_write ? scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class)
                     : scheduler_.read(extent.first_sector * kSectorBytes, std::move(part.front()), traffic_class);
   };
+  Result<> outcome;
   if (extents.size() == 1) {
-    if (const Result<> result = co_await start_transfer(extents.front()); !result) fail(result.error());
+    outcome = co_await start_transfer(extents.front());
+    if (!outcome) outcome = std::unexpected(co_await handle_error(is_write, extents.front(), outcome.error()));
   } else {
     std::vector<Task<Result<>>> transfers;
     for (const DiskExtent& extent : extents) transfers.push_back(start_transfer(extent));
-    for (const Result<>& result : co_await await_all(std::move(transfers))) {
-      if (!result) fail(result.error());
+    const std::vector<Result<>> results = co_await await_all(std::move(transfers));
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (results[index]) continue;
+      outcome = std::unexpected(co_await handle_error(is_write, extents[index], results[index].error()));
     }
   }
-  if (status_) last_success_time_ = runtime_.now();
-  co_return status_;
+  CO_RETURN_IF_ERROR(status_);
+  if (outcome) last_success_time_ = runtime_.now();
+  co_return outcome;
+}
+
+// Fails the disk, or else returns the error for the caller.
+Task<Error> DiskIo::handle_error(bool is_write, DiskExtent extent, Error error) {
+  if (is_write && error.code == ErrorCode::kNoSpace) {
+    set_out_of_space(true);
+    co_return error;
+  }
+  if (is_write || !status_ || !co_await is_superblock_readable()) {
+    fail(error);
+  } else if (record_read_error(extent) >= kMaxReadErrorCount) {
+    fail({ErrorCode::kIo, fmt::format("{} locations were unreadable within {:.0f} s: {}", kMaxReadErrorCount,
+                                      to_seconds(kReadErrorWindow), error.message)});
+  }
+  co_return Error{ErrorCode::kCorrupt, fmt::format("{} sectors from sector {} are unreadable: {}", extent.sector_count,
+                                                   extent.first_sector, error.message)};
+}
+
+Task<bool> DiskIo::is_superblock_readable() {
+  for (const uint64_t sector : kSuperblockSectors) {
+    const Buffer destination = Buffer::allocate_aligned(kSectorBytes);
+    if (co_await scheduler_.read(sector * kSectorBytes, destination, wire::TRAFFIC_CLIENT)) co_return true;
+  }
+  co_return false;
+}
+
+// Returns the number of recent errors. Reads that overlap may have met the same sector, so they count once.
+size_t DiskIo::record_read_error(DiskExtent extent) {
+  std::erase_if(read_errors_,
+                [this](const ReadError& error) { return runtime_.now() - error.time > kReadErrorWindow; });
+  const auto overlaps = [&](const ReadError& error) {
+    return error.extent.first_sector < extent.get_end_sector() && extent.first_sector < error.extent.get_end_sector();
+  };
+  if (std::ranges::none_of(read_errors_, overlaps)) {
+    runtime_.count_event("disk.sector_unreadable");
+    read_errors_.push_back({extent, runtime_.now()});
+  }
+  return read_errors_.size();
+}
+
+void DiskIo::set_out_of_space(bool is_out_of_space) {
+  if (!std::exchange(is_out_of_space_, is_out_of_space) && is_out_of_space) runtime_.count_event("disk.out_of_space");
+}
+
+Task<Result<>> DiskIo::retry_while_out_of_space(std::function<Task<Result<>>()> start_write) {
+  while (true) {
+    Result<> result = co_await start_write();
+    if (!has_error(result, ErrorCode::kNoSpace)) co_return result;
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+Task<> DiskIo::preallocate(DiskExtent extent) {
+  const auto operation = track_operation();
+  if (status_) co_await device_->preallocate(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes);
+}
+
+Task<> DiskIo::discard(DiskExtents extents) {
+  const auto operation = track_operation();
+  for (const DiskExtent& extent : extents) {
+    if (status_) co_await device_->discard(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes);
+  }
 }
 
 Task<Result<>> DiskIo::check_presence() {
+  CO_RETURN_IF_ERROR(status_);
+  const auto operation = track_operation();
   if (const Result<> result = co_await device_->check_presence(); !result) fail(result.error());
+  sector_count_ = device_->get_size_bytes() / kSectorBytes;
+  set_out_of_space(device_->is_out_of_space());
   co_return status_;
+}
+
+Task<> DiskIo::close() {
+  STREW_CHECK(!status_);
+  while (operation_count_ != 0) co_await sleep_for(kPollInterval);
+  device_.reset();
 }
 
 void DiskIo::fail(const Error& error) {

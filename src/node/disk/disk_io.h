@@ -1,8 +1,12 @@
 // The one path to a disk's device: addresses it by extents, schedules the I/O and records a failure.
 //
-// Invariant: after the first error, every operation fails, including those that were in progress.
+// Invariants:
+// - The disk fails on a write error other than kNoSpace, on a read error while no superblock copy is readable, and on
+//   read errors at many distinct locations. Any other read error is damage to the data that was read.
+// - After the disk has failed, every operation fails, including those that were in progress.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -15,6 +19,10 @@ namespace strew {
 
 class DiskIo {
  public:
+  // The disk fails at this many disjoint unreadable extents within kReadErrorWindow.
+  static constexpr size_t kMaxReadErrorCount = 64;
+  static constexpr Duration kReadErrorWindow = 1h;
+
   // on_failure is called once, with the first error.
   DiskIo(Runtime& runtime, std::unique_ptr<Device> device, const DiskSchedulerSettings& settings,
          std::function<void(const Error&)> on_failure)
@@ -23,13 +31,24 @@ class DiskIo {
         scheduler_(runtime, *device_, settings),
         on_failure_(std::move(on_failure)) {}
 
+  // Returns kCorrupt if a sector is unreadable.
   Task<Result<Buffer>> read(DiskExtents extents, wire::TrafficClass traffic_class);
-  // The pieces of sectors are aligned, and together as large as the extents.
+  // Returns zeros for each sector that stays unreadable, for data whose sectors are validated separately.
+  Task<Result<Buffer>> read_with_zero_fill(DiskExtents extents, wire::TrafficClass traffic_class);
+  // The pieces of sectors are aligned, and together as large as the extents. Returns kNoSpace as Device::write does.
   Task<Result<>> write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class);
   Task<Result<>> write(DiskExtents extents, Buffer sectors, wire::TrafficClass traffic_class) {
     return write(std::move(extents), BufferChain{std::move(sectors)}, traffic_class);
   }
+  // Repeats start_write, which returns Task<Result<>>, while it gives kNoSpace. Metadata writes cannot be refused.
+  Task<Result<>> retry_while_out_of_space(std::function<Task<Result<>>()> start_write);
+  Task<> preallocate(DiskExtent extent);
+  Task<> discard(DiskExtents extents);
   Task<Result<>> check_presence();
+  // True from a write that gave kNoSpace until check_presence finds space under the device.
+  bool is_out_of_space() const { return is_out_of_space_; }
+  // Releases the device and its lock once no operation is in progress. Precondition: the disk has failed.
+  Task<> close();
 
   void fail(const Error& error);
   // Runs a background task of the disk. If it returns an error, fails the disk and notifies waiters.
@@ -38,7 +57,7 @@ class DiskIo {
   const Result<>& get_status() const { return status_; }
 
   uint64_t generate_nonce();
-  uint64_t get_sector_count() const { return device_->get_size_bytes() / kSectorBytes; }
+  uint64_t get_sector_count() const { return sector_count_; }
   TimePoint get_last_success_time() const { return last_success_time_; }
   DiskScheduler& get_scheduler() { return scheduler_; }
   Runtime& get_runtime() { return runtime_; }
@@ -46,12 +65,26 @@ class DiskIo {
  private:
   Task<Result<>> transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
                           wire::TrafficClass traffic_class);
+  Task<Error> handle_error(bool is_write, DiskExtent extent, Error error);
+  Task<bool> is_superblock_readable();
+  size_t record_read_error(DiskExtent extent);
+  void set_out_of_space(bool is_out_of_space);
+  auto track_operation();
+
+  struct ReadError {
+    DiskExtent extent;
+    TimePoint time;
+  };
 
   Runtime& runtime_;
   std::unique_ptr<Device> device_;
   DiskScheduler scheduler_;
   std::function<void(const Error&)> on_failure_;
+  uint64_t sector_count_ = device_->get_size_bytes() / kSectorBytes;
   Result<> status_;
+  bool is_out_of_space_ = false;
+  size_t operation_count_ = 0;
+  std::deque<ReadError> read_errors_;  // Oldest first.
   TimePoint last_success_time_{};
 };
 

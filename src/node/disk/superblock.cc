@@ -14,7 +14,7 @@ constexpr size_t kChecksumOffset = 508;
 // The offsets of docs/formats/disk.md.
 static_assert(offsetof(Superblock, format_version) == 8 && offsetof(Superblock, uuid) == 80 &&
               offsetof(Superblock, disk_id) == 112 && offsetof(Superblock, checkpoint_slot) == 136 &&
-              offsetof(Superblock, checkpoint) == 144 && sizeof(Superblock) == 192);
+              offsetof(Superblock, checkpoint) == 144 && sizeof(Superblock) == 200);
 
 }  // namespace
 
@@ -57,12 +57,13 @@ Result<Superblock> decode_superblock(Bytes sector) {
   }
   if (superblock.cluster_id_size > superblock.cluster_id.size() || superblock.checkpoint_slot > 1 ||
       superblock.is_other_log_in_use > 1 || superblock.sector_count < kMinDiskBytes / kSectorBytes ||
-      superblock.sector_count > kMaxDiskBytes / kSectorBytes) {
-    return make_error(
-        ErrorCode::kCorrupt,
-        "the superblock is out of range: cluster_id_size={} checkpoint_slot={} is_other_log_in_use={} sector_count={}",
-        superblock.cluster_id_size, superblock.checkpoint_slot, superblock.is_other_log_in_use,
-        superblock.sector_count);
+      superblock.sector_count > kMaxDiskBytes / kSectorBytes ||
+      superblock.added_sector_count > kMaxDiskBytes / kSectorBytes - superblock.sector_count) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the superblock is out of range: cluster_id_size={} checkpoint_slot={} is_other_log_in_use={} "
+                      "sector_count={} added_sector_count={}",
+                      superblock.cluster_id_size, superblock.checkpoint_slot, superblock.is_other_log_in_use,
+                      superblock.sector_count, superblock.added_sector_count);
   }
   return superblock;
 }

@@ -39,7 +39,7 @@ struct Superblock {
   std::array<uint8_t, 64> cluster_id{};
   std::array<uint8_t, 16> uuid{};
   uint64_t update_count = 0;  // Orders the two copies.
-  uint64_t sector_count = 0;
+  uint64_t sector_count = 0;  // At formatting. It determines the metadata areas.
   DiskId disk_id{};
   uint32_t incarnation = 0;
   uint64_t generation = 0;
@@ -49,7 +49,14 @@ struct Superblock {
   uint32_t is_other_log_in_use = 0;
   Region checkpoint;
   std::array<Region, 2> logs;
+  uint64_t added_sector_count = 0;  // By which the data area has grown since formatting.
 
+  uint64_t get_total_sector_count() const { return sector_count + added_sector_count; }
+  DiskAreas get_areas() const {
+    DiskAreas areas = compute_disk_areas(sector_count);
+    areas.data.sector_count += added_sector_count;
+    return areas;
+  }
   std::string_view get_cluster_id() const { return to_string_view(Bytes(cluster_id).first(cluster_id_size)); }
 
   bool operator==(const Superblock&) const = default;

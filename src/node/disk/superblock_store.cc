@@ -25,9 +25,9 @@ Task<Result<>> SuperblockStore::open(bool force_format) {
   if (!newest) co_return co_await format(force_format);
 
   superblock_ = *newest;
-  if (superblock_.sector_count > io_.get_sector_count()) {
+  if (superblock_.get_total_sector_count() > io_.get_sector_count()) {
     co_return make_error(ErrorCode::kIo, "the device has {} bytes, but was formatted with {}",
-                         io_.get_sector_count() * kSectorBytes, superblock_.sector_count * kSectorBytes);
+                         io_.get_sector_count() * kSectorBytes, superblock_.get_total_sector_count() * kSectorBytes);
   }
   if (superblock_.format_version < kDiskFormatVersion) {
     io_.get_runtime().count_event("disk.format_upgraded");
@@ -44,12 +44,17 @@ Task<Result<>> SuperblockStore::format(bool force_format) {
     co_return make_error(ErrorCode::kInvalidArgument, "the device has {} bytes, which is not between {} and {}",
                          sector_count * kSectorBytes, kMinDiskBytes, kMaxDiskBytes);
   }
+  // The only valid copy may be the unreadable one.
+  for (const uint64_t sector : kSuperblockSectors) {
+    CO_RETURN_IF_ERROR(co_await io_.read({{sector, 1}}, wire::TRAFFIC_CLIENT));
+  }
   if (!force_format) {
     const DiskExtents ends = {{0, kSignatureSectors}, {sector_count - kSignatureSectors, kSignatureSectors}};
     CO_ASSIGN_OR_RETURN(const Buffer content, co_await io_.read(ends, wire::TRAFFIC_CLIENT));
     if (std::ranges::any_of(content, [](uint8_t byte) { return byte != 0; })) {
       co_return make_error(ErrorCode::kConflict,
-                           "the device holds foreign data or a corrupt superblock; --force formats it");
+                           "the device holds foreign data or a corrupt superblock; to use it, write zeros to its first "
+                           "and last 128 KiB");
     }
   }
   Superblock superblock{.sector_count = sector_count};
@@ -81,13 +86,14 @@ Task<Result<>> SuperblockStore::verify() {
 }
 
 Task<Result<Buffer>> SuperblockStore::read_copy(size_t copy_index) {
-  return io_.read({{kSuperblockSectors[copy_index], 1}}, wire::TRAFFIC_CLIENT);
+  return io_.read_with_zero_fill({{kSuperblockSectors[copy_index], 1}}, wire::TRAFFIC_CLIENT);
 }
 
 Task<Result<>> SuperblockStore::write_copies(Superblock superblock) {
   const Buffer sector = encode_superblock(superblock);
   for (const uint64_t first_sector : kSuperblockSectors) {
-    CO_RETURN_IF_ERROR(co_await io_.write({{first_sector, 1}}, sector, wire::TRAFFIC_CLIENT));
+    CO_RETURN_IF_ERROR(co_await io_.retry_while_out_of_space(
+        [&] { return io_.write({{first_sector, 1}}, sector, wire::TRAFFIC_CLIENT); }));
   }
   superblock_ = superblock;
   co_return {};

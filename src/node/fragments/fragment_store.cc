@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/codec/chunk_codec.h"
+#include "placement/ring.h"
 #include "protocol/conversions.h"
 #include "protocol/space_reserve.h"
 
@@ -16,6 +17,8 @@ bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
   return traffic_class == wire::TRAFFIC_REPAIR_3_LOST || traffic_class == wire::TRAFFIC_REPAIR_2_LOST ||
          traffic_class == wire::TRAFFIC_REPAIR_1_LOST || traffic_class == wire::TRAFFIC_REBALANCE;
 }
+
+uint64_t hash_chunk_id(const ChunkId& id) { return hash_pair(id.get_serial(), std::to_underlying(id.volume)); }
 
 uint32_t saturate_version(uint64_t version) { return std::min<uint64_t>(version, UINT32_MAX); }
 
@@ -85,7 +88,9 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
   if (is_repair || !get_index().find(key)) {
     CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
-    CO_RETURN_IF_ERROR(co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class()));
+    const Result<> written = co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class());
+    if (!written) catalog_.get_allocator().release(record.extents);
+    CO_RETURN_IF_ERROR(written);
     if (auto refusal = find_refusal(request)) {
       io_.get_runtime().count_event("fragments.refused_after_write");
       catalog_.get_allocator().release(record.extents);
@@ -148,6 +153,7 @@ Task<> FragmentStore::wait_for_collection() {
 }
 
 Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
+  if (io_.is_out_of_space()) return make_error(ErrorCode::kNoSpace, "the storage under the sparse disk is full");
   const uint64_t sector_count = count_fragment_sectors(chunk);
   const uint64_t reserved_bytes = get_reserved_bytes(catalog_.get_capacity_bytes(), traffic_class);
   if (catalog_.get_free_bytes() < sector_count * kSectorBytes + reserved_bytes) {
@@ -278,11 +284,16 @@ Task<Result<>> FragmentStore::drop_fragments(const wire::DropFragmentsRequest& r
       result = make_error(ErrorCode::kConflict, "the disk has seen a range version above {}", range.version);
       continue;
     }
-    CO_RETURN_IF_ERROR(raise_fence(range));
     std::vector<FragmentKey> keys;
     visit_interval(range.first, range.last, [&](const FragmentEntry& entry) {
       if (may_drop(entry, range, DiskId{request.disk()})) keys.push_back(entry.get_key());
     });
+    // The catalog's preallocated sectors are kept for the fences of repair and takeover.
+    if (keys.empty() && io_.is_out_of_space()) {
+      result = make_error(ErrorCode::kNoSpace, "the storage under the sparse disk is full");
+      continue;
+    }
+    CO_RETURN_IF_ERROR(raise_fence(range));
     for (const FragmentKey& key : keys) catalog_.append(key);
     io_.get_runtime().count_event("fragments.dropped", keys.size());
     if (!keys.empty()) co_await yield_to_io();
@@ -311,6 +322,7 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
           get_codec(chunk.code).count_repair_blocks(chunk) * get_stored_block_bytes(chunk) / kFragmentCount;
       usage.set_repair_read_bytes(usage.repair_read_bytes() + read_bytes);
       usage.set_stored_bytes(usage.stored_bytes() + stored_bytes);
+      usage.set_chunk_digest(usage.chunk_digest() + hash_chunk_id(chunk.id));
       ++visited_count;
       if (!request.include_chunks()) return;
       usage.add_chunk_positions(entry.chunk_id.position);

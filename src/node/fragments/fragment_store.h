@@ -37,6 +37,7 @@ class FragmentStore {
   Task<> sweep(std::function<bool(const ChunkId&)> is_garbage);
 
   uint64_t get_used_bytes() const {
+    if (io_.is_out_of_space()) return catalog_.get_capacity_bytes();
     return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();
   }
   uint64_t get_repair_read_bytes() const { return repair_read_bytes_; }

@@ -108,7 +108,12 @@ Task<Result<>> LaneLog::write_commit() {
     commit_pieces_.push_back(queue_[index].content);
   }
   auto offset = static_cast<uint32_t>(get_payload_stream_offset(segment_->end_sector));
-  CO_RETURN_IF_ERROR(co_await append_commit(io_, *segment_, commit_pieces_, wire::TRAFFIC_CLIENT));
+  const Result<> appended = co_await append_commit(io_, *segment_, commit_pieces_, wire::TRAFFIC_CLIENT);
+  if (has_error(appended, ErrorCode::kNoSpace)) {
+    finish_slices(slice_count);
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(appended);
   for (size_t index = 0; index < slice_count; ++index) {
     const SliceHeader& header = queue_[index].header;
     offset += sizeof(SliceHeader);
@@ -205,9 +210,9 @@ Task<Result<std::vector<Result<Buffer>>>> LaneLog::read(std::vector<SliceLocatio
       end_sector = get_end_sector(location);
     }
     const DiskExtents extents = catalog_.get_state().segments.at(start.nonce).extents;
-    CO_ASSIGN_OR_RETURN(
-        const Buffer sectors,
-        co_await io_.read(slice_extents(extents, start.sector, end_sector - start.sector), traffic_class));
+    CO_ASSIGN_OR_RETURN(const Buffer sectors,
+                        co_await io_.read_with_zero_fill(
+                            slice_extents(extents, start.sector, end_sector - start.sector), traffic_class));
     for (size_t index = begin; index < end; ++index) {
       const SliceLocation& location = locations[order[index]];
       slices[order[index]] = extract_stream_bytes(start, sectors, location.stream_offset, location.size_bytes);

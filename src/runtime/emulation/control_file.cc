@@ -38,6 +38,7 @@ struct ControlFile::Layout {
   struct Disk {
     std::atomic<uint64_t> path_hash;
     std::atomic<DiskFault> fault;
+    std::atomic<uint32_t> unreadable_block_end;
   };
 
   // Traffic is blocked if the source's outbound_rules and the destination's inbound_rules have a bit in common.
@@ -76,10 +77,20 @@ std::atomic<uint64_t>& ControlFile::get_disk_bandwidth() { return layout_->disk_
 std::atomic<uint64_t>& ControlFile::get_link_bandwidth() { return layout_->link_bandwidth; }
 
 Result<std::atomic<DiskFault>*> ControlFile::find_disk_fault(std::string_view disk_path) {
+  ASSIGN_OR_RETURN(const size_t index, find_disk_index(disk_path));
+  return &layout_->disks[index].fault;
+}
+
+Result<std::atomic<uint32_t>*> ControlFile::find_unreadable_block_end(std::string_view disk_path) {
+  ASSIGN_OR_RETURN(const size_t index, find_disk_index(disk_path));
+  return &layout_->disks[index].unreadable_block_end;
+}
+
+Result<size_t> ControlFile::find_disk_index(std::string_view disk_path) {
   const uint64_t path_hash = hash_path(disk_path);
   for (size_t probe = 0; probe < kMaxDiskCount; ++probe) {
-    Layout::Disk& disk = layout_->disks[(path_hash + probe) % kMaxDiskCount];
-    if (claim_slot(disk.path_hash, path_hash)) return &disk.fault;
+    const size_t index = (path_hash + probe) % kMaxDiskCount;
+    if (claim_slot(layout_->disks[index].path_hash, path_hash)) return index;
   }
   return make_error(ErrorCode::kNoSpace, "the emulation control file already has {} disks", kMaxDiskCount);
 }

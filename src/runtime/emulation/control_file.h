@@ -34,6 +34,8 @@ class ControlFile {
 
   // Returns the fault of the disk at disk_path, and adds an entry for it if there is none.
   Result<std::atomic<DiskFault>*> find_disk_fault(std::string_view disk_path);
+  // Likewise returns one more than the index of the disk's block that fails reads until it is written, or 0 for none.
+  Result<std::atomic<uint32_t>*> find_unreadable_block_end(std::string_view disk_path);
 
   // Replaces the partition: traffic from source_ports to destination_ports is blocked, and the reverse unless
   // is_one_way.
@@ -45,6 +47,8 @@ class ControlFile {
   struct Layout;
 
   explicit ControlFile(Layout* layout) : layout_(layout) {}
+
+  Result<size_t> find_disk_index(std::string_view disk_path);
 
   Layout* layout_;
 };

@@ -5,16 +5,25 @@ namespace {
 
 constexpr Duration kSlowDiskDelay = 1s;
 
+Task<Result<>> fail_transfer() { co_return make_error(ErrorCode::kIo, "Input/output error (injected)"); }
+
 }  // namespace
 
 Task<Result<>> EmulatedDevice::read(uint64_t offset, Buffer destination) {
   const size_t size_bytes = destination.size();
+  if (contains_unreadable_block(offset, size_bytes)) return emulate(size_bytes, fail_transfer());
   return emulate(size_bytes, inner_->read(offset, std::move(destination)));
 }
 
 Task<Result<>> EmulatedDevice::write(uint64_t offset, BufferChain data) {
   const size_t size_bytes = get_total_size(data);
+  if (contains_unreadable_block(offset, size_bytes)) *unreadable_block_end_ = 0;  // A drive remaps the sector.
   return emulate(size_bytes, inner_->write(offset, std::move(data)));
+}
+
+bool EmulatedDevice::contains_unreadable_block(uint64_t offset, size_t size_bytes) const {
+  const uint64_t end_offset = unreadable_block_end_ == nullptr ? 0 : uint64_t{*unreadable_block_end_} * kBlockBytes;
+  return offset < end_offset && end_offset <= offset + size_bytes;
 }
 
 Task<Result<>> EmulatedDevice::emulate(size_t size_bytes, Task<Result<>> transfer) {
@@ -34,7 +43,7 @@ Task<Result<>> EmulatedDevice::run_emulated(size_t size_bytes, Task<Result<>> tr
 
 Task<Result<>> EmulatedDevice::apply_fault() {
   while (fault_ == DiskFault::kPause) co_await sleep_for(Throttle::kControlPollInterval);
-  if (fault_ == DiskFault::kFail) co_return make_error(ErrorCode::kIo, "Input/output error (injected)");
+  if (fault_ == DiskFault::kFail) co_return co_await fail_transfer();
   co_return {};
 }
 

@@ -16,8 +16,9 @@ Task<Result<std::unique_ptr<Socket>>> EmulatedRuntime::connect(std::string addre
 
 Task<Result<std::unique_ptr<Device>>> EmulatedRuntime::open_device(std::string path) {
   CO_ASSIGN_OR_RETURN(const std::atomic<DiskFault>* fault, get_control().find_disk_fault(path));
+  CO_ASSIGN_OR_RETURN(std::atomic<uint32_t>* const block_end, get_control().find_unreadable_block_end(path));
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Device> device, co_await LinuxRuntime::open_device(std::move(path)));
-  co_return std::make_unique<EmulatedDevice>(std::move(device), get_control().get_disk_bandwidth(), *fault);
+  co_return std::make_unique<EmulatedDevice>(std::move(device), get_control().get_disk_bandwidth(), *fault, block_end);
 }
 
 }  // namespace strew

@@ -18,6 +18,7 @@ constexpr unsigned kMaxOperationCount = 64;
 // After copying this much inline, a device lets the loop poll for I/O before its next large operation.
 constexpr uint64_t kMaxInlineBytesPerPoll = 512 * kKiB;
 constexpr uint64_t kMaxSmallOperationBytes = 16 * kKiB;
+constexpr uint64_t kMinFileSystemFreeBytes = 16 * kMiB;  // Left for journals and metadata.
 
 struct OpenFile {
   std::string path;
@@ -78,12 +79,12 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   return file;
 }
 
-bool is_same_file(const struct statx& left, const struct statx& right) {
-  if (S_ISBLK(left.stx_mode) && S_ISBLK(right.stx_mode)) {
-    return left.stx_rdev_major == right.stx_rdev_major && left.stx_rdev_minor == right.stx_rdev_minor;
-  }
-  return left.stx_dev_major == right.stx_dev_major && left.stx_dev_minor == right.stx_dev_minor &&
-         left.stx_ino == right.stx_ino;
+// A file system without a size limit reports 0 blocks.
+bool is_sparse_on_full_file_system(const OpenFile& file, const struct statx& status) {
+  struct statfs file_system{};
+  return S_ISREG(status.stx_mode) && status.stx_blocks * S_BLKSIZE < status.stx_size &&
+         ::fstatfs(file.descriptor.get(), &file_system) == 0 && file_system.f_blocks != 0 &&
+         file_system.f_bavail * file_system.f_bsize < kMinFileSystemFreeBytes;
 }
 
 bool is_aligned(const Buffer& buffer) {
@@ -114,29 +115,47 @@ class LinuxDevice final : public Device {
       struct statx status{};
     };
     const auto query = std::make_shared<Query>(file_);
+    const int descriptor = file_->descriptor.get();
     int result = 0;
     if (file_->is_in_memory) {
-      result = ::statx(AT_FDCWD, file_->path.c_str(), 0, STATX_BASIC_STATS, &query->status) == 0 ? 0 : -errno;
+      result = ::statx(descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &query->status) == 0 ? 0 : -errno;
     } else {
       IoRing::Request request(ring_, query);
       request->permit = co_await file_->operation_slots.acquire();
-      io_uring_prep_statx(request.allocate_entry(), AT_FDCWD, file_->path.c_str(), 0, STATX_BASIC_STATS,
-                          &query->status);
+      io_uring_prep_statx(request.allocate_entry(), descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &query->status);
       result = co_await request;
     }
-    if (result < 0) co_return make_system_error(ErrorCode::kIo, "find", file_->path, -result);
-    if (!is_same_file(query->status, file_->identity)) {
-      co_return make_error(ErrorCode::kIo, "{} now names another file or device", file_->path);
+    if (result < 0) co_return make_system_error(ErrorCode::kIo, "inspect", file_->path, -result);
+    if (S_ISREG(query->status.stx_mode) && query->status.stx_nlink == 0) {
+      co_return make_error(ErrorCode::kIo, "{} was deleted", file_->path);
     }
     CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_current_size(*file_, query->status));
     if (size_bytes < file_->size_bytes) {
       co_return make_error(ErrorCode::kIo, "{} has shrunk from {} to {} bytes", file_->path, file_->size_bytes,
                            size_bytes);
     }
+    file_->size_bytes = size_bytes / kBlockBytes * kBlockBytes;
+    is_out_of_space_ = is_sparse_on_full_file_system(*file_, query->status);
     co_return {};
   }
 
+  bool is_out_of_space() const override { return is_out_of_space_; }
+  Task<> preallocate(uint64_t offset, uint64_t size_bytes) override {
+    return change_allocation(FALLOC_FL_KEEP_SIZE, offset, size_bytes);
+  }
+  Task<> discard(uint64_t offset, uint64_t size_bytes) override {
+    return change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes);
+  }
+
  private:
+  Task<> change_allocation(int mode, uint64_t offset, uint64_t size_bytes) {
+    IoRing::Request request(ring_, file_);
+    request->permit = co_await file_->operation_slots.acquire();
+    io_uring_prep_fallocate(request.allocate_entry(), file_->descriptor.get(), mode, static_cast<off_t>(offset),
+                            static_cast<off_t>(size_bytes));
+    (void)co_await request;
+  }
+
   Task<Result<>> transfer(int opcode, uint64_t offset, BufferChain buffers) {
     STREW_CHECK(offset % kBlockBytes == 0 && std::ranges::all_of(buffers, is_aligned));
     const std::string_view action = opcode == IORING_OP_READV ? "read" : "write";
@@ -166,7 +185,10 @@ class LinuxDevice final : public Device {
           result = co_await request;
         }
       }
-      if (result < 0) co_return make_system_error(ErrorCode::kIo, action, file_->path, static_cast<int>(-result));
+      if (result < 0) {
+        const ErrorCode code = result == -ENOSPC || result == -EDQUOT ? ErrorCode::kNoSpace : ErrorCode::kIo;
+        co_return make_system_error(code, action, file_->path, static_cast<int>(-result));
+      }
       if (result == 0) {
         co_return make_error(ErrorCode::kIo, "cannot {} {}: it ends before offset {}", action, file_->path,
                              offset + size);
@@ -199,6 +221,7 @@ class LinuxDevice final : public Device {
 
   IoRing& ring_;
   std::shared_ptr<OpenFile> file_;
+  bool is_out_of_space_ = false;
   uint64_t last_poll_count_ = 0;
   uint64_t inline_bytes_ = 0;  // Since that poll.
 };

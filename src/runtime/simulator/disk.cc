@@ -33,12 +33,27 @@ class SimulatedDisk::OpenDevice : public Device {
   Task<Result<>> check_presence() override {
     if (disk_.faults_.is_missing) co_return make_error(ErrorCode::kIo, "the device is missing");
     if (disk_.size_bytes_ < size_bytes_) co_return make_error(ErrorCode::kIo, "the device has shrunk");
+    size_bytes_ = disk_.size_bytes_;
+    is_out_of_space_ = disk_.faults_.is_out_of_space;
     co_return {};
+  }
+  bool is_out_of_space() const override { return is_out_of_space_; }
+  Task<> preallocate(uint64_t offset, uint64_t size_bytes) override {
+    if (disk_.faults_.is_out_of_space) co_return;
+    for (uint64_t block = offset / kBlockBytes; block < (offset + size_bytes) / kBlockBytes; ++block) {
+      disk_.preallocated_blocks_.insert(block);
+    }
+  }
+  Task<> discard(uint64_t offset, uint64_t size_bytes) override {
+    Snapshot& blocks = disk_.blocks_;
+    blocks.erase(blocks.lower_bound(offset / kBlockBytes), blocks.lower_bound((offset + size_bytes) / kBlockBytes));
+    co_return;
   }
 
  private:
   SimulatedDisk& disk_;
   uint64_t size_bytes_;
+  bool is_out_of_space_ = false;
 };
 
 Result<std::unique_ptr<Device>> SimulatedDisk::open() {
@@ -65,6 +80,13 @@ void SimulatedDisk::flip_random_bit() {
   const auto block = std::next(blocks_.begin(), static_cast<ptrdiff_t>(random.generate_below(blocks_.size())));
   const uint64_t bit_offset = random.generate_below(kBlockBytes * 8);
   flip_bit((block->first * kBlockBytes) + (bit_offset / 8), bit_offset % 8);
+}
+
+void SimulatedDisk::make_random_block_unreadable() {
+  if (blocks_.empty()) return;
+  SeededRandom& random = events_.get_random();
+  const auto block = std::next(blocks_.begin(), static_cast<ptrdiff_t>(random.generate_below(blocks_.size())));
+  unreadable_blocks_.insert(block->first + random.generate_below(2));
 }
 
 void SimulatedDisk::truncate(uint64_t size_bytes) {
@@ -163,14 +185,31 @@ Result<> SimulatedDisk::execute(const Operation& operation) {
     }
     return make_error(ErrorCode::kIo, "input/output error at offset={}", operation.offset);
   }
+  const uint64_t first_block = operation.offset / kBlockBytes;
+  const uint64_t end_block = first_block + (data.size() / kBlockBytes);
+  const auto first_unreadable = unreadable_blocks_.lower_bound(first_block);
+  const auto end_unreadable = unreadable_blocks_.lower_bound(end_block);
   if (!operation.is_write) {
+    if (first_unreadable != end_unreadable)
+      return make_error(ErrorCode::kIo, "block {} is unreadable", *first_unreadable);
     copy_bytes(operation.offset, data.span());
     report_failed_writes(operation.offset, data.size());
     return {};
   }
+  if (faults_.is_out_of_space && needs_allocation(first_block, end_block)) {
+    return make_error(ErrorCode::kNoSpace, "no space is left for offset={}", operation.offset);
+  }
+  unreadable_blocks_.erase(first_unreadable, end_unreadable);
   write_bytes(operation.offset, data.span());
   if (write_observer_) write_observer_(operation.offset, data);
   return {};
+}
+
+bool SimulatedDisk::needs_allocation(uint64_t first_block, uint64_t end_block) const {
+  for (uint64_t block = first_block; block < end_block; ++block) {
+    if (!blocks_.contains(block) && !preallocated_blocks_.contains(block)) return true;
+  }
+  return false;
 }
 
 void SimulatedDisk::tear_write(const Operation& operation) {

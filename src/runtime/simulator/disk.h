@@ -11,6 +11,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/runtime.h"
@@ -25,6 +26,7 @@ struct DiskFaults {
   bool is_missing = false;             // Opening, presence checks and all I/O fail.
   bool is_hung = false;                // No I/O completes until this is cleared.
   Duration extra_latency{};
+  bool is_out_of_space = false;  // A write fails unless all of its blocks are stored or preallocated.
 };
 
 class SimulatedDisk {
@@ -42,6 +44,10 @@ class SimulatedDisk {
   void flip_bit(uint64_t offset, unsigned bit_index = 0);
   // Flips one bit of a block that is not all zeros, if there is one.
   void flip_random_bit();
+  // Reads that cover the offset fail until a write covers it.
+  void make_unreadable(uint64_t offset) { unreadable_blocks_.insert(offset / kBlockBytes); }
+  // Chooses a block that is not all zeros, or the block after it, where a log may end.
+  void make_random_block_unreadable();
   void erase() { blocks_.clear(); }
   void truncate(uint64_t size_bytes);
   Snapshot take_snapshot() const { return blocks_; }
@@ -72,6 +78,7 @@ class SimulatedDisk {
   void schedule_completion(uint64_t operation_id);
   void complete(uint64_t operation_id);
   Result<> execute(const Operation& operation);
+  bool needs_allocation(uint64_t first_block, uint64_t end_block) const;
   void tear_write(const Operation& operation);
   void report_if_stored(uint64_t offset, const Buffer& data);
   void report_failed_writes(uint64_t read_offset, size_t read_size);
@@ -83,6 +90,8 @@ class SimulatedDisk {
   DiskFaults faults_;
   bool is_open_ = false;
   Snapshot blocks_;
+  std::set<uint64_t> unreadable_blocks_;
+  std::set<uint64_t> preallocated_blocks_;
   std::map<uint64_t, std::shared_ptr<Operation>> pending_;
   std::vector<uint64_t> hung_operation_ids_;
   uint64_t next_operation_id_ = 0;

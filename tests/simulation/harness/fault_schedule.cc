@@ -36,6 +36,8 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.transient_eio", &FaultSchedule::fail_disk_temporarily},
       {"fault.dead_disk", &FaultSchedule::fail_disk_permanently},
       {"fault.bit_rot", &FaultSchedule::flip_bits},
+      {"fault.unreadable_sectors", &FaultSchedule::make_sectors_unreadable},
+      {"fault.full_file_system", &FaultSchedule::exhaust_backing_space},
       {"fault.erased_disk", &FaultSchedule::erase_disk},
       {"fault.disk_rollback", &FaultSchedule::roll_back_disk},
       {"fault.moved_disk", &FaultSchedule::move_disks},
@@ -396,14 +398,20 @@ bool FaultSchedule::fail_disk_permanently(ClusterMember& /*member*/) {
   return true;
 }
 
-bool FaultSchedule::flip_bits(ClusterMember& /*member*/) {
+bool FaultSchedule::flip_bits(ClusterMember& /*member*/) { return damage_blocks(&SimulatedDisk::flip_random_bit, 50); }
+
+bool FaultSchedule::make_sectors_unreadable(ClusterMember& /*member*/) {
+  return damage_blocks(&SimulatedDisk::make_random_block_unreadable, 20);
+}
+
+bool FaultSchedule::damage_blocks(void (SimulatedDisk::*damage_block)(), uint64_t max_count) {
   const ClusterMember& node = choose_data_loss_node();
-  cluster_.get_admin().get_logger().info("bits_flipped node={}", node.process.name);
+  cluster_.get_admin().get_logger().info("blocks_damaged node={}", node.process.name);
   const size_t disk_index = choose_disk_index();
   // The disk may yet move to the other machine.
   corrupt_disks_.insert({{0, disk_index}, {1, disk_index}});
   SimulatedDisk& disk = SimulatedCluster::get_disk(node, disk_index);
-  for (uint64_t count = random_.generate_between(1, 50); count > 0; --count) disk.flip_random_bit();
+  for (uint64_t count = random_.generate_between(1, max_count); count > 0; --count) (disk.*damage_block)();
   return true;
 }
 

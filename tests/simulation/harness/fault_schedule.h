@@ -59,11 +59,16 @@ class FaultSchedule {
   bool fail_disk_temporarily(ClusterMember& member);
   bool fail_disk_permanently(ClusterMember& member);
   bool flip_bits(ClusterMember& member);
+  bool make_sectors_unreadable(ClusterMember& member);
+  bool exhaust_backing_space(ClusterMember& member) {
+    return set_disk_faults(member, {.is_out_of_space = true}, false);
+  }
   bool erase_disk(ClusterMember& member);
   bool roll_back_disk(ClusterMember& member);
   bool move_disks(ClusterMember& member);
   bool change_membership(ClusterMember& /*member*/) { return operator_.change_membership(); }
 
+  bool damage_blocks(void (SimulatedDisk::*damage_block)(), uint64_t max_count);
   void take_snapshots();
   void replace_removed_disks();
   void replace_unreadable_disks();

@@ -85,6 +85,7 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
     if (random.generate_bool(0.25)) cluster_settings.gateway.chunk_client.max_unreported_chunks = 2;
   } else {
     excluded_kinds.insert("fault.bit_rot");
+    excluded_kinds.insert("fault.unreadable_sectors");
   }
   SimulatedCluster cluster(random.generate(), cluster_settings);
   const auto snapshots = random.generate_bool(0.5) ? std::make_unique<SnapshotWorkload>(cluster) : nullptr;

@@ -52,6 +52,79 @@ TEST_F(MembershipTest, DeviceThatHangsAtStartGetsTheGracePeriod) {
   EXPECT_EQ(get_disk_state(id), "failed");
 }
 
+TEST_F(MembershipTest, AbsentDeviceGetsTheGracePeriodWhichMaintenanceSuspends) {
+  start_cluster();
+  const uint32_t id = nodes[0].get_disk().id();
+  ASSERT_TRUE(call_api("PATCH", "/v1/machines/n0", {{"is_in_maintenance", true}, {"force", true}}));
+  nodes[0].get_disk().clear_uuid();
+  nodes[0].get_disk().set_failure("no such file");
+  nodes[0].get_disk().set_is_absent(true);
+  restart_node(nodes[0]);
+  simulator.run_for(200s);
+  ASSERT_TRUE(call_api("PATCH", "/v1/machines/n0", {{"is_in_maintenance", false}}));
+  simulator.run_for(55s);
+  EXPECT_EQ(get_disk_state(id), "suspect");
+  simulator.run_for(10s);
+  EXPECT_EQ(get_disk_state(id), "failed");
+}
+
+TEST_F(MembershipTest, DiskThatLoadsItsCatalogFailsOnlyIfItHangs) {
+  start_cluster();
+  const uint32_t id = nodes[0].get_disk().id();
+  nodes[0].get_disk().mutable_loading_uuid()->swap(*nodes[0].get_disk().mutable_uuid());
+  restart_node(nodes[0]);
+  simulator.run_for(400s);
+  EXPECT_EQ(get_disk_state(id), "suspect");
+  nodes[0].get_disk().set_is_slow(true);
+  simulator.run_for(65s);
+  EXPECT_EQ(get_disk_state(id), "failed");
+}
+
+TEST_F(MembershipTest, RenamedMachineKeepsItsIdDisksAndAddedDevices) {
+  start_cluster();
+  const uint32_t machine_id = nodes[0].reply.value().machine();
+  ASSERT_TRUE(call_api("POST", "/v1/devices", {{"machine", "n0"}, {"path", "/added"}}));
+  const wire::NodeHeartbeatRequest late = nodes[0].heartbeat;
+  for (const auto& [name, address] : {std::pair{"renamed", "n0:1"}, std::pair{"readdressed", "n0:2"}}) {
+    nodes[0].heartbeat.set_machine_name(name);
+    nodes[0].heartbeat.set_address(address);
+    restart_node(nodes[0]);
+    simulator.run_for(4s);
+    EXPECT_FALSE(call(kNodeHeartbeat, late));
+    restart_controllers();
+    simulator.run_for(5s);
+    EXPECT_EQ(nodes[0].reply.value().machine(), machine_id);
+    EXPECT_EQ(nodes[0].reply.value().disks_size(), 2);
+    EXPECT_EQ(nodes[0].reply.value().added_devices_size(), 1);
+    EXPECT_EQ(get_disk(nodes[0].get_disk().id()).at("machine"), name);
+  }
+  EXPECT_EQ(get_json("/v1/machines").size(), 14);
+  EXPECT_EQ(count_events("disk_failed") + count_events("disk_moved"), 0);
+}
+
+TEST_F(MembershipTest, MachinesThatExchangeNamesKeepTheirDisks) {
+  start_cluster();
+  nodes[0].heartbeat.mutable_machine_name()->swap(*nodes[1].heartbeat.mutable_machine_name());
+  restart_node(nodes[0]);
+  restart_node(nodes[1]);
+  simulator.run_for(5s);
+  EXPECT_EQ(get_disk(nodes[0].get_disk().id()).at("machine"), "n1");
+  EXPECT_EQ(get_disk(nodes[1].get_disk().id()).at("machine"), "n0");
+  EXPECT_EQ(count_events("disk_failed") + count_events("disk_moved"), 0);
+}
+
+TEST_F(MembershipTest, GatewayNameMovesToAnotherAddressOnlyAfterItsHolderHasStopped) {
+  start_cluster();
+  const ScriptedGateway& holder = start_gateway("g0");
+  wire::OpenJournalRequest request;
+  request.set_gateway_name("g0");
+  request.set_address("other:1");
+  EXPECT_THAT(call(kOpenJournal, request), has_error_code(ErrorCode::kConflict));
+  holder.process->crash();
+  simulator.run_for(2s);
+  EXPECT_TRUE(call(kOpenJournal, request));
+}
+
 TEST_F(MembershipTest, MovedDiskKeepsItsIdAndIncarnation) {
   start_cluster();
   const uint32_t id = nodes[0].get_disk().id();

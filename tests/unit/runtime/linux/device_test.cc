@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -81,6 +82,30 @@ TEST_P(DeviceTest, RemovalAndReplacementFailThePresenceCheck) {
   EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kIo));
   device_directory.create_file("disk", kDeviceBytes);
   EXPECT_TRUE(has_error(run(device->check_presence()), ErrorCode::kIo));
+}
+
+TEST_P(DeviceTest, OpenDeviceOutlivesItsPathAndShowsItsGrowth) {
+  std::filesystem::rename(path, path + ".moved");
+  std::filesystem::resize_file(path + ".moved", 2 * kDeviceBytes);
+  EXPECT_TRUE(run(device->check_presence()));
+  EXPECT_EQ(device->get_size_bytes(), 2 * kDeviceBytes);
+}
+
+TEST_P(DeviceTest, PreallocationKeepsTheContentAndDiscardReturnsTheSpace) {
+  const auto get_allocated_bytes = [this] {
+    struct stat status{};
+    EXPECT_EQ(::stat(path.c_str(), &status), 0);
+    return static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+  };
+  const Buffer data = create_random_blocks(1);
+  ASSERT_TRUE(run(device->write(0, {data})));
+  run(device->preallocate(0, kMiB));
+  EXPECT_GE(get_allocated_bytes(), kMiB);
+  run(device->discard(kBlockBytes, kMiB));
+  EXPECT_LT(get_allocated_bytes(), kMiB / 2);
+  const Buffer destination = Buffer::allocate_aligned(kBlockBytes);
+  ASSERT_TRUE(run(device->read(0, destination)));
+  EXPECT_TRUE(std::ranges::equal(destination, data));
 }
 
 TEST_P(DeviceTest, SecondOpenIsRefused) { EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kBusy)); }

@@ -1,0 +1,160 @@
+#include "controller/repair/restart_checker.h"
+
+#include <algorithm>
+
+#include "runtime/task_scope.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// Longer than a gateway tries to complete one chunk.
+constexpr Duration kSecondPassDelay = 30s;
+constexpr Duration kRequestTimeout = 5s;
+// The attempts span about two minutes, in which a restarted cluster loads its catalogs. Repair then takes the ranges.
+constexpr uint32_t kMaxAttemptCount = 30;
+constexpr size_t kRangesPerBatch = 16'384;
+
+}  // namespace
+
+RestartChecker::RestartChecker(const PlacementContext& context, RepairQueue& queue, DamageLog& damage_log)
+    : context_(context), queue_(queue), damage_log_(damage_log), markers_(context.store, "placement/restart/") {}
+
+Task<Result<>> RestartChecker::load() {
+  CO_RETURN_IF_ERROR(co_await markers_.load());
+  for (const DiskId disk : markers_.get_disks()) checks_[disk] = {};
+  co_return {};
+}
+
+void RestartChecker::add_restarted_disk(DiskId disk) {
+  if (!context_.placement.is_disk_referenced(disk)) return;
+  markers_.insert(disk);
+  checks_[disk] = {};
+  disk_added_.set();
+}
+
+bool RestartChecker::has_unchecked_disks() const {
+  return std::ranges::any_of(checks_, [this](const auto& entry) {
+    return entry.second.is_first_pass && is_reachable(context_.disks.get_disk(entry.first));
+  });
+}
+
+Task<> RestartChecker::run() {
+  while (true) {
+    co_await disk_added_.wait(checks_.empty() ? kNoDeadline : context_.runtime.now() + kPollInterval);
+    co_await yield_to_io();
+    disk_added_.reset();
+    if (!start_due_checks()) continue;
+    std::vector<Range> ranges;
+    co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
+      const auto is_checked = [this](DiskId disk) { return find_running_check(disk) != nullptr; };
+      if (std::ranges::any_of(range.layout, is_checked)) ranges.push_back(range);
+    });
+    for (size_t start = 0; start < ranges.size(); start += kRangesPerBatch) {
+      co_await check_ranges(std::span(ranges).subspan(start, std::min(kRangesPerBatch, ranges.size() - start)));
+    }
+    finish_checks();
+  }
+}
+
+bool RestartChecker::start_due_checks() {
+  bool has_started = false;
+  std::erase_if(checks_, [this](const auto& entry) {
+    if (context_.placement.is_disk_referenced(entry.first)) return false;
+    markers_.erase(entry.first);
+    return true;
+  });
+  for (auto& [disk, check] : checks_) {
+    check.is_running = check.due_time <= context_.runtime.now() && is_reachable(context_.disks.get_disk(disk));
+    has_started |= check.is_running;
+  }
+  return has_started;
+}
+
+RestartChecker::PendingCheck* RestartChecker::find_running_check(DiskId disk) {
+  const auto entry = checks_.find(disk);
+  return entry != checks_.end() && entry->second.is_running ? &entry->second : nullptr;
+}
+
+Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
+  struct Measurement {
+    std::vector<Interval> intervals;
+    std::vector<IntervalUsage> usages;  // Empty unless the disk has answered.
+    size_t next_index = 0;
+  };
+  std::map<DiskId, Measurement> measurements;
+  for (const Range& range : ranges) {
+    for (const DiskId disk : range.layout) measurements[disk].intervals.push_back({range.first, range.last});
+  }
+  TaskScope requests(context_.runtime);
+  for (auto& entry : measurements) {
+    if (!is_reachable(context_.disks.get_disk(entry.first))) continue;
+    requests.spawn([this, &entry]() -> Task<> {
+      auto usages = co_await measure_intervals(context_, entry.first, entry.second.intervals, false, kRequestTimeout);
+      if (usages) entry.second.usages = std::move(*usages);
+    });
+  }
+  co_await requests.join();
+
+  for (const Range& range : ranges) {
+    MemberUsages usages{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      Measurement& measurement = measurements.at(range.layout[index]);
+      if (!measurement.usages.empty()) usages[index] = &measurement.usages[measurement.next_index++];
+    }
+    const RangeDamage damage = compare_members(range, usages);
+    if (damage.is_empty()) continue;
+    context_.runtime.count_event("repair.restarted_range_queued");
+    for (const Range& current : list_ranges_in(context_.placement.get_map(), {range.first, range.last})) {
+      queue_.add_damage(current, damage);
+    }
+  }
+  damage_log_.flush();
+}
+
+// A chunk that 5 members lack is undecodable, so 5 equal digests and no other prove that nothing can be repaired.
+// A difference may also be garbage or a write in flight. It raises the range's priority only if 8 members hold more.
+RangeDamage RestartChecker::compare_members(const Range& range, const MemberUsages& usages) {
+  const auto count_answers = [&](auto predicate) -> size_t {
+    return std::ranges::count_if(usages,
+                                 [&](const IntervalUsage* usage) { return usage != nullptr && predicate(*usage); });
+  };
+  const size_t answer_count = kFragmentCount - std::ranges::count(usages, nullptr);
+  RangeDamage damage;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    PendingCheck* check = find_running_check(range.layout[index]);
+    if (check == nullptr) continue;
+    const IntervalUsage* own = usages[index];
+    if (own == nullptr || answer_count <= kParityFragmentCount) {
+      (check->attempt_count < kMaxAttemptCount ? check->is_incomplete : damage.needs_check) = true;
+    } else if (count_answers([&](const auto& peer) { return peer.stored_bytes > own->stored_bytes; }) >=
+               kDataFragmentCount) {
+      damage.fragments.set(index);
+    } else if (check->is_first_pass) {
+      damage.needs_check |= !range.former_homes.empty() ||
+                            count_answers([&](const auto& peer) { return peer.chunk_digest != own->chunk_digest; }) > 0;
+    }
+  }
+  return damage;
+}
+
+void RestartChecker::finish_checks() {
+  const TimePoint now = context_.runtime.now();
+  std::erase_if(checks_, [&](const auto& entry) {
+    const PendingCheck& check = entry.second;
+    const bool is_finished = check.is_running && !check.is_incomplete && !check.is_first_pass;
+    if (is_finished) markers_.erase(entry.first);
+    return is_finished;
+  });
+  for (auto& [disk, check] : checks_) {
+    if (!std::exchange(check.is_running, false)) continue;
+    if (std::exchange(check.is_incomplete, false)) {
+      check.due_time = now + kPollInterval * ++check.attempt_count;
+    } else {
+      context_.runtime.count_event("repair.restarted_disk_checked");
+      check = {.due_time = now + kSecondPassDelay, .is_first_pass = false};
+    }
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,94 @@
+#include "controller/repair/scrub_scheduler.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr std::string_view kCursorKey = "placement/scrub";
+constexpr Duration kCursorStoreInterval = 60s;
+constexpr Duration kMinTickInterval = 100ms;
+// The delay between two attempts doubles from 1 s to about an hour, because each reads the whole range.
+constexpr uint32_t kMaxBackoffExponent = 12;
+// Bounds the stored cursor to 64 KiB. The cursor waits at this many.
+constexpr size_t kMaxPendingCount = 8192;
+
+}  // namespace
+
+Task<Result<>> ScrubScheduler::load() {
+  CO_ASSIGN_OR_RETURN(const auto cursors, co_await context_.store.load<stored::ScrubCursor>(std::string(kCursorKey)));
+  for (const stored::ScrubCursor& cursor : cursors) {
+    position_ = cursor.position();
+    for (int index = 0; index + 1 < cursor.pending_intervals_size(); index += 2) {
+      pending_[cursor.pending_intervals(index)].last = cursor.pending_intervals(index + 1);
+    }
+  }
+  co_return {};
+}
+
+Task<> ScrubScheduler::run() {
+  const PlacementMap& map = context_.placement.get_map();
+  TimePoint stored_time = context_.runtime.now();
+  while (true) {
+    const Duration range_interval = std::max<Duration>(1ns, context_.settings.scrub_period / map.get_range_count());
+    const Duration interval = std::max(range_interval, kMinTickInterval);
+    co_await sleep_for(interval);
+    for (auto& [first, pending] : pending_) {
+      if (has_task_slot()) start_scrub(first, pending);
+    }
+    for (const Range& range : map.list_ranges(position_, interval / range_interval)) {
+      if (!has_task_slot() || pending_.size() >= kMaxPendingCount) break;
+      start_scrub(range.first, pending_.try_emplace(range.first, PendingScrub{.last = range.last}).first->second);
+      position_ = range.last + 1;
+      if (range.last == UINT32_MAX) context_.runtime.count_event("repair.scrub_pass_finished");
+    }
+    if (context_.runtime.now() < stored_time + kCursorStoreInterval) continue;
+    stored_time = context_.runtime.now();
+    store_cursor();
+  }
+}
+
+bool ScrubScheduler::has_task_slot() const {
+  return std::cmp_less(queue_.get_totals().scrub_count, context_.disk_table.get_machines().size());
+}
+
+// A scrub waits for the range's repair and for its silent disks. A blocked repair may never run, so it is not awaited.
+void ScrubScheduler::start_scrub(RingPosition first, PendingScrub& pending) {
+  if (pending.retry_time > context_.runtime.now()) return;
+  const Range range = *context_.placement.get_map().find_range(first);
+  if (range.last < pending.last) {  // The range was split.
+    PendingScrub& rest = pending_[range.last + 1];
+    rest.last = std::max(rest.last, std::exchange(pending.last, range.last));
+  }
+  const RepairItem* item = queue_.find_item(first);
+  if ((item != nullptr && item->phase != RepairPhase::kBlocked) || assess_range(range, context_.disks).silent.any()) {
+    return;
+  }
+  if (pending.attempt_count > 0) context_.runtime.count_event("repair.scrub_repeated");
+  pending.retry_time = context_.runtime.now() + 1s * (1 << std::min(pending.attempt_count++, kMaxBackoffExponent));
+  queue_.add_scrub(range);
+}
+
+void ScrubScheduler::record_result(const wire::ReconcileRequest& request, const wire::ReconcileResponse& response) {
+  const auto pending = pending_.find(request.range().first());
+  if (!request.scrub() || pending == pending_.end() || pending->second.last > request.range().last()) return;
+  const FragmentSet complete(response.complete_mask());
+  for (int index = 0; index < request.range().layout_size(); ++index) {
+    const uint32_t disk = request.range().layout(index);
+    if (context_.disks.get_disk(DiskId{disk}).state == wire::DISK_FAILED) continue;
+    if (!complete[index] || std::ranges::count(response.unreachable_disks(), disk) != 0) return;
+  }
+  pending_.erase(pending);
+}
+
+void ScrubScheduler::store_cursor() {
+  stored::ScrubCursor cursor;
+  cursor.set_position(position_);
+  for (const auto& [first, pending] : pending_) {
+    cursor.add_pending_intervals(first);
+    cursor.add_pending_intervals(pending.last);
+  }
+  context_.store.stage_put(kCursorKey, cursor);
+}
+
+}  // namespace strew

@@ -1,0 +1,39 @@
+// Passes over all ranges once per scrub_period, and has the repair queue scrub each.
+//
+// Invariant: a range that the cursor has passed stays pending, also in the stored cursor, until a task has verified its
+// fragments on every disk that has not failed.
+#pragma once
+
+#include <map>
+
+#include "controller/repair/repair_queue.h"
+
+namespace strew {
+
+class ScrubScheduler {
+ public:
+  ScrubScheduler(const PlacementContext& context, RepairQueue& queue) : context_(context), queue_(queue) {}
+
+  Task<Result<>> load();
+  Task<> run();
+  void record_result(const wire::ReconcileRequest& request, const wire::ReconcileResponse& response);
+  RingPosition get_position() const { return position_; }
+
+ private:
+  struct PendingScrub {
+    RingPosition last = 0;
+    TimePoint retry_time{};
+    uint32_t attempt_count = 0;
+  };
+
+  bool has_task_slot() const;
+  void start_scrub(RingPosition first, PendingScrub& pending);
+  void store_cursor();
+
+  const PlacementContext& context_;
+  RepairQueue& queue_;
+  RingPosition position_ = 0;
+  std::map<RingPosition, PendingScrub> pending_;
+};
+
+}  // namespace strew

@@ -1,0 +1,158 @@
+// Disks that lose a part of their content. Unless a test says otherwise no scrub runs, so nothing else finds the
+// damage.
+#include "chunk/read/verifier.h"
+#include "node/disk/superblock.h"
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kChunkCount = 8;
+constexpr size_t kChunkBlockCount = 64;
+
+class DiskDamageTest : public SessionFixture {
+ protected:
+  explicit DiskDamageTest(size_t machine_count = 12, Duration scrub_period = PlacementSettings().scrub_period)
+      : SessionFixture(make_settings(machine_count, scrub_period)) {}
+
+  // A merge rewrites chunks, which would hide the damage.
+  static ClusterSettings make_settings(size_t machine_count, Duration scrub_period) {
+    ClusterSettings settings{.machine_count = machine_count, .gateway_count = 1, .volume_count = 1};
+    settings.gateway.volume.merge_bytes_per_second = 0;
+    settings.controller.placement.scrub_period = scrub_period;
+    return settings;
+  }
+
+  void write_chunks() {
+    for (size_t index = 0; index < kChunkCount; ++index) {
+      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, static_cast<char>('a' + index), kChunkBlockCount));
+    }
+  }
+  void expect_readable_chunks() {
+    for (size_t block = 0; block < kChunkCount * kChunkBlockCount; block += kChunkBlockCount / kDataFragmentCount) {
+      EXPECT_EQ(read_block(0, block), static_cast<char>('a' + (block / kChunkBlockCount)));
+    }
+  }
+  SimulatedDisk& get_disk(size_t node_index) { return SimulatedCluster::get_disk(cluster.get_node(node_index), 0); }
+  // Returns the offset of the disk's first sector with data of the chunk.
+  std::optional<uint64_t> find_data_sector(size_t node_index, size_t chunk_index) {
+    const std::string content(kBlockBytes / 2, static_cast<char>('a' + chunk_index));
+    for (const auto& [index, block] : get_disk(node_index).take_snapshot()) {
+      if (to_string_view(block).contains(content)) return index * kBlockBytes;
+    }
+    return std::nullopt;
+  }
+  // Damages one fragment of each chunk, each on another of the disks after the first.
+  void damage_each_chunk(const std::function<void(SimulatedDisk&, uint64_t offset)>& damage) {
+    size_t chunk_index = 0;
+    for (size_t index = 1; index < cluster.get_settings().machine_count && chunk_index < kChunkCount; ++index) {
+      const std::optional<uint64_t> offset = find_data_sector(index, chunk_index);
+      if (!offset) continue;
+      damage(get_disk(index), *offset);
+      ++chunk_index;
+    }
+    ASSERT_GT(chunk_index, kParityFragmentCount);
+  }
+  void flip_bit_in_each_chunk() {
+    damage_each_chunk([](SimulatedDisk& disk, uint64_t offset) { disk.flip_bit(offset); });
+  }
+  void roll_back_first_disk_over_writes() {
+    ASSERT_TRUE(write_blocks(0, 1000, 'z'));
+    SimulatedDisk::Snapshot snapshot = get_disk(0).take_snapshot();
+    write_chunks();
+    simulator.run_for(100ms);
+    crash_nodes({0});
+    get_disk(0).restore_snapshot(std::move(snapshot));
+    start_nodes({0});
+  }
+};
+
+TEST_F(DiskDamageTest, ChunksLostInAnUndetectedRollbackAreRepairedBeforeHealthIsOk) {
+  roll_back_first_disk_over_writes();
+  simulator.run_for(100ms);
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+  EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
+}
+
+TEST_F(DiskDamageTest, RestartOfAllDisksReconcilesNoIntactRange) {
+  write_chunks();
+  simulator.run_for(10s);
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) cluster.crash(node, true);
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    cluster.start(node);
+    simulator.run_for(100ms);
+  }
+  simulator.run_for(5s);
+  EXPECT_EQ(simulator.get_event_count("repair.restarted_disk_checked"), 12);
+  EXPECT_EQ(simulator.get_event_count("repair.restarted_range_queued"), 0);
+}
+
+TEST_F(DiskDamageTest, DamageThatVerificationFindsIsRepaired) {
+  write_chunks();
+  flip_bit_in_each_chunk();
+  const VerifyReport report = cluster.get_admin().run(
+      verify_volumes(cluster.get_admin(), cluster.get_admin_rpc(), cluster.get_admin_controller(),
+                     {cluster.get_volumes().front().id}, {.reports_damage = true}));
+  EXPECT_GT(report.damaged_chunk_count, kParityFragmentCount);
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
+TEST_F(DiskDamageTest, DisksOnAFullFileSystemServeReadsThroughATakeoverAndThenTakeWritesAgain) {
+  write_chunks();
+  for (size_t index = 0; index < 12; ++index) get_disk(index).set_faults({.is_out_of_space = true});
+  EXPECT_FALSE(write_blocks(0, 900, 'y', kChunkBlockCount));
+  expect_readable_chunks();
+  crash_gateway(0);
+  cluster.start_all();
+  simulator.run_for(10s);
+  expect_readable_chunks();
+  for (size_t index = 0; index < 12; ++index) get_disk(index).set_faults({});
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  EXPECT_TRUE(is_success(write_blocks(0, 900, 'y', kChunkBlockCount)));
+  EXPECT_EQ(simulator.get_event_count("controller.disk_failed"), 0);
+}
+
+class RebuildDamageTest : public DiskDamageTest {
+ protected:
+  RebuildDamageTest() : DiskDamageTest(13) {}
+};
+
+TEST_F(RebuildDamageTest, UnreadableSectorsOnMostDisksFailNoDiskAndLoseNothingInARebuild) {
+  write_chunks();
+  damage_each_chunk(&SimulatedDisk::make_unreadable);
+  get_disk(0).set_faults({.is_missing = true});
+  simulator.run_for(5s);
+  expect_readable_chunks();
+  EXPECT_TRUE(is_success(cluster.wait_until([this] { return verify_chunks(cluster); }, 30s)));
+  EXPECT_GT(simulator.get_event_count("disk.sector_unreadable"), kParityFragmentCount);
+  EXPECT_EQ(simulator.get_event_count("controller.disk_failed"), 1);
+}
+
+class ScrubDamageTest : public DiskDamageTest {
+ protected:
+  static constexpr Duration kScrubPeriod = 100s;
+
+  ScrubDamageTest() : DiskDamageTest(12, kScrubPeriod) {}
+};
+
+// The controller hears every node, but no task reaches 8 disks during the first pass.
+TEST_F(ScrubDamageTest, FailedScrubsAreRepeatedByTheNextLeaderBeforeTheNextPass) {
+  write_chunks();
+  flip_bit_in_each_chunk();
+  for (size_t first = 0; first < 6; ++first) {
+    for (size_t second = 6; second < 12; ++second) {
+      simulator.get_network().partition(cluster.get_node(first).process, cluster.get_node(second).process);
+    }
+  }
+  simulator.run_for(kScrubPeriod + 25s);
+  cluster.crash(cluster.find_leader());
+  cluster.start_all();
+  simulator.get_network().heal();
+  simulator.run_for(kScrubPeriod / 4);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
+}  // namespace
+}  // namespace strew

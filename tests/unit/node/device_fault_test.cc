@@ -1,0 +1,129 @@
+// Unreadable sectors, exhausted storage under a sparse device, growth, and the release of a refused device.
+#include "node/disk/disk_io.h"
+#include "tests/unit/node/node_fixture.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+
+class DeviceFaultTest : public NodeTest {
+ protected:
+  uint64_t find_fragment(const Chunk& chunk) { return find_on_disk(make_fragment(chunk).span().first(64)); }
+};
+
+TEST_F(DeviceFaultTest, UnreadableSectorDamagesOneFragmentHoweverOftenItIsRead) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)) && write_fragment(make_chunk(2)));
+  disk.make_unreadable(find_fragment(make_chunk(1)));
+  for (size_t count = 0; count < 2 * DiskIo::kMaxReadErrorCount; ++count) {
+    ASSERT_EQ(get_error_code(check_fragment(make_chunk(1))), ErrorCode::kCorrupt);
+  }
+  EXPECT_TRUE(check_fragment(make_chunk(2)));
+  EXPECT_TRUE(write_fragment(make_chunk(1), 1, wire::TRAFFIC_REPAIR_1_LOST));
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+}
+
+TEST_F(DeviceFaultTest, ManyUnreadableSectorsFailTheDisk) {
+  for (uint32_t sequence = 1; sequence <= DiskIo::kMaxReadErrorCount; ++sequence) {
+    ASSERT_TRUE(write_fragment(make_chunk(sequence)));
+    disk.make_unreadable(find_fragment(make_chunk(sequence)));
+    ASSERT_FALSE(check_fragment(make_chunk(sequence)));
+  }
+  simulator.run_for(1s);
+  EXPECT_THAT(get_report().failure(), HasSubstr("64 locations were unreadable"));
+}
+
+TEST_F(DeviceFaultTest, UnreadableSuperblockCopyIsRewrittenAtStartAndWhileOpen) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)));
+  for (const uint64_t sector : kSuperblockSectors) {
+    disk.make_unreadable(sector * kSectorBytes);
+    restart_node();
+    disk.make_unreadable(sector * kSectorBytes);
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(simulator.get_event_count("disk.superblock_repaired"), 4);
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+}
+
+TEST_F(DeviceFaultTest, UnreadableSectorAfterTheEndOfTheCatalogLogIsIgnored) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)));
+  disk.make_unreadable((areas.logs[0].first_sector + 10) * kSectorBytes);
+  restart_node();
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+  EXPECT_EQ(simulator.get_event_count("disk.sector_unreadable"), 1);
+}
+
+TEST_F(DeviceFaultTest, UnreadableCatalogIsNotLoadedWithoutItsRecords) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)) && write_fragment(make_chunk(2)));
+  disk.make_unreadable((areas.logs[0].first_sector + 1) * kSectorBytes);
+  restart_node();
+  EXPECT_THAT(get_report().failure(), HasSubstr("cannot load the catalog"));
+}
+
+TEST_F(DeviceFaultTest, UnreadableCatalogIsReplacedFromMemoryBeforeTheNextStart) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)) && write_fragment(make_chunk(2)));
+  for (const uint64_t sector : {areas.logs[0].first_sector + 1, areas.checkpoints[1].first_sector}) {
+    disk.make_unreadable(sector * kSectorBytes);
+    simulator.run_for(130s);
+    restart_node();
+    EXPECT_TRUE(check_fragment(make_chunk(1)));
+  }
+  EXPECT_EQ(simulator.get_event_count("catalog.damage_found"), 2);
+}
+
+TEST_F(DeviceFaultTest, UnreadableSectorOfALaneLosesOneSliceAndMarksTheLaneIncomplete) {
+  for (uint64_t sequence = 0; sequence < 3; ++sequence) ASSERT_TRUE(append_slice(1, sequence));
+  disk.make_unreadable(find_on_disk(make_slice(1, 1, 64)));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    const RecoveredLane lane = recover_lane(1).value();
+    EXPECT_THAT(lane.slices, testing::ElementsAre(testing::Key(0), testing::Key(2)));
+    EXPECT_FALSE(lane.is_complete);
+    restart_node();
+  }
+}
+
+TEST_F(DeviceFaultTest, DiskOnAFullFileSystemIsFullAndReturnsTheSpaceOfDeletedFragments) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)) && write_fragment(make_chunk(2)));
+  const uint64_t deleted_block = find_fragment(make_chunk(2)) / kBlockBytes;
+  disk.set_faults({.is_out_of_space = true});
+  EXPECT_EQ(get_error_code(write_fragment(make_chunk(3))), ErrorCode::kNoSpace);
+  EXPECT_EQ(get_error_code(append_slice(1, 0)), ErrorCode::kNoSpace);
+  EXPECT_TRUE(recover_lane(2));
+  EXPECT_TRUE(call(kDeleteChunks, make_delete(make_chunk(2))));
+  simulator.run_for(1s);
+  EXPECT_FALSE(disk.take_snapshot().contains(deleted_block));
+  restart_node();
+  EXPECT_EQ(get_report().used_bytes(), get_report().capacity_bytes());
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+
+  disk.set_faults({});
+  simulator.run_for(1s);
+  EXPECT_TRUE(write_fragment(make_chunk(3)));
+  EXPECT_TRUE(append_slice(1, 0));
+  EXPECT_LT(get_report().used_bytes(), kMiB);
+}
+
+TEST_F(DeviceFaultTest, GrownDeviceIsUsedAtOnceAndAfterARestart) {
+  const uint64_t initial_capacity_bytes = get_report().capacity_bytes();
+  disk.truncate(4 * kDiskBytes);
+  simulator.run_for(1s);
+  EXPECT_EQ(get_report().capacity_bytes(), initial_capacity_bytes + 3 * kDiskBytes);
+  for (uint32_t sequence = 1; sequence <= 40; ++sequence) ASSERT_TRUE(write_fragment(make_chunk(sequence, 128)));
+  restart_node();
+  for (uint32_t sequence = 1; sequence <= 40; ++sequence) EXPECT_TRUE(check_fragment(make_chunk(sequence, 128)));
+}
+
+TEST_F(DeviceFaultTest, RefusedAndFailedDevicesAreClosed) {
+  node_process.crash();
+  disk.erase();
+  disk.write_bytes(64 * kKiB, to_bytes("a file system"));
+  restart_node();
+  EXPECT_TRUE(disk.open());
+  EXPECT_FALSE(other_disk.open());
+  other_disk.set_faults({.read_error_probability = 1});
+  simulator.run_for(2s);
+  EXPECT_TRUE(other_disk.open());
+}
+
+}  // namespace
+}  // namespace strew
