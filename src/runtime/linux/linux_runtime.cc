@@ -2,13 +2,13 @@
 
 #include <openssl/rand.h>
 #include <poll.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <sys/signalfd.h>
 
 #include <ctime>
 
 #include "runtime/linux/linux_device.h"
 #include "runtime/linux/linux_socket.h"
+#include "runtime/linux/log_sink.h"
 
 namespace strew {
 namespace {
@@ -29,10 +29,7 @@ Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(const std::string& na
 }
 
 LinuxRuntime::LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name)
-    : ring_(std::move(ring)),
-      logger_(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()),
-      random_(generate_seed()) {
-  logger_.set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n %v", spdlog::pattern_time_type::utc);
+    : ring_(std::move(ring)), logger_(name, get_log_sink()), random_(generate_seed()) {
   scope_.spawn(run_posted_functions());
 }
 

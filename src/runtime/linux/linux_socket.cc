@@ -14,10 +14,10 @@
 namespace strew {
 namespace {
 
-// An idle connection to a peer that has lost power is closed after 10 + 4 * 5 seconds.
+// A connection is closed when its peer has answered no keepalive probe, or accepted no sent byte, for this long.
+constexpr int kPeerTimeoutMs = 30'000;
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
-constexpr int kKeepaliveProbeCount = 4;
 
 constexpr Duration kAcceptRetryDelay = 50ms;
 
@@ -47,7 +47,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
   return socket;
 }
 
@@ -132,7 +132,7 @@ class LinuxListener final : public Listener {
   // Frees the address at once, although a cancelled accept still holds the descriptor.
   ~LinuxListener() override { ::shutdown(socket_->get(), SHUT_RDWR); }
 
-  // Errors concern one connection or a shortage of descriptors or memory, so they are retried.
+  // A shortage of descriptors or memory is returned after a delay, since the next attempt would fail at once too.
   Task<Result<std::unique_ptr<Socket>>> accept() override {
     IoRing::Request request(ring_, socket_);
     request->returns_descriptor = true;
@@ -144,7 +144,9 @@ class LinuxListener final : public Listener {
         enlarge_unix_send_buffer(socket);
         co_return std::make_unique<LinuxSocket>(ring_, std::move(socket));
       }
-      if (result != -ECONNABORTED) co_await sleep_for(kAcceptRetryDelay);
+      if (result == -ECONNABORTED) continue;
+      co_await sleep_for(kAcceptRetryDelay);
+      co_return make_system_error(ErrorCode::kUnavailable, "accept", "a connection", -result);
     }
   }
 
