@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cli/dashboard/files.h"
+#include "cli/http_listener.h"
 #include "cli/key_file.h"
 #include "cli/metrics.h"
 #include "cli/output.h"
@@ -15,15 +16,13 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMaxBodyBytes = 64 * kKiB;
-constexpr size_t kThreadCount = 16;
+constexpr size_t kMaxBodyBytes = HttpListener::kMaxBodyBytes;
 constexpr Duration kControllerTimeout = 3s;
 // Longer than an election, so that a change of leader is only a delay.
 constexpr Duration kLeaderSearchTimeout = 8s;
 constexpr Duration kTakeoverTimeout = 24s;
 constexpr Duration kLeaderSearchInterval = 100ms;
 constexpr Duration kStopPollInterval = 50ms;
-constexpr Duration kIdleConnectionTimeout = 1s;
 constexpr const char* kJsonType = "application/json";
 constexpr const char* kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
@@ -82,17 +81,6 @@ bool serve_dashboard(const httplib::Request& request, httplib::Response& respons
 // Protobuf string fields must be valid UTF-8.
 bool is_utf8(const std::string& text) { return Json::parse(serialize_json(text), nullptr, false) == text; }
 
-Result<std::unique_ptr<httplib::Server>> create_server(const std::optional<TlsCredentials>& credentials) {
-  if (!credentials) return std::make_unique<httplib::Server>();
-  Result<> configured;
-  auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
-    configured = configure_tls_server(context, *credentials);
-    return configured.has_value();
-  });
-  RETURN_IF_ERROR(configured);
-  return server;
-}
-
 }  // namespace
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
@@ -106,42 +94,24 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
-  ~State() {
-    is_stopping_ = true;
-    // stop() has no effect before the server's thread has started to listen.
-    while (server_thread_.valid() && server_thread_.wait_for(1ms) != std::future_status::ready) server_->stop();
-  }
+  ~State() { is_stopping_ = true; }
 
   Result<> listen(const std::string& address, const std::optional<TlsCredentials>& credentials) {
     ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
     if (parsed.is_unix())
       return make_error(ErrorCode::kInvalidArgument, "the API address {} is not HOST:PORT", address);
-    ASSIGN_OR_RETURN(server_, create_server(credentials));
-    configure_server();
-    // The library listens with a backlog of 5, with which a burst of clients loses connections.
-    if (!server_->bind_to_port(parsed.host, parsed.port) || ::listen(listening_socket_, SOMAXCONN) != 0) {
-      return make_system_error(ErrorCode::kUnavailable, "listen on", address);
+    std::optional<TlsContext> tls_context;
+    if (credentials) {
+      ASSIGN_OR_RETURN(tls_context, TlsContext::create_https_server(*credentials));
     }
-    server_thread_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
-    return {};
+    configure_server();
+    return listener_.listen(address, tls_context, *server_, runtime_.get_logger().name());
   }
 
  private:
   using Reply = Result<wire::ApiResponse>;
 
   void configure_server() {
-    // The library's default is SO_REUSEPORT, with which two clusters would share a port unnoticed.
-    server_->set_socket_options([this](int socket) {
-      listening_socket_ = socket;
-      const int enabled = 1;
-      ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-    });
-    server_->set_tcp_nodelay(true);
-    server_->set_payload_max_length(kMaxBodyBytes);
-    server_->set_keep_alive_timeout(kIdleConnectionTimeout / 1s);
-    // One request per connection: an idle client holds no thread, and an unread body is never parsed as a request.
-    server_->set_keep_alive_max_count(1);
-    server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
     server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       return !serve_dashboard(request, response) && admit_request(request, response)
                  ? httplib::Server::HandlerResponse::Unhandled
@@ -167,11 +137,14 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
         CRYPTO_memcmp(authorization.data(), authorization_.data(), authorization_.size()) != 0) {
       response.set_header("WWW-Authenticate", "Bearer");
       set_error(response, kUnauthorized, "the bearer token is missing or does not match this cluster's key");
-    } else if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding") ||
-               (request.method.starts_with('P') && !request.has_header("Content-Length"))) {
+    } else if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
       set_error(response, kLengthRequired, "a request body needs a Content-Length and no encoding");
     } else if (request.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) {
       set_error(response, kContentTooLarge, fmt::format("a request body has at most {} bytes", kMaxBodyBytes));
+    } else if (!request.params.empty()) {
+      set_error(response, kBadRequest,
+                fmt::format("unknown query parameter '{}'; arguments are fields of the JSON body",
+                            request.params.begin()->first));
     } else {
       return true;
     }
@@ -243,10 +216,9 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   RpcClient rpc_;
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;
-  std::unique_ptr<httplib::Server> server_;
-  int listening_socket_ = -1;
-  std::future<void> server_thread_;
+  std::unique_ptr<HttpRouter> server_ = std::make_unique<HttpRouter>();
   TaskScope scope_;
+  HttpListener listener_;  // Last, because its threads use the other members.
 };
 
 ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses)

@@ -1,6 +1,6 @@
 // The HTTP API of a controller. It only authenticates requests and passes them to the leader as kApi calls.
 //
-// Invariant: a request's body is not read before its token has been checked.
+// Invariant: a request's body is not parsed before its token has been checked.
 #pragma once
 
 #include <memory>

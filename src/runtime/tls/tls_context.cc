@@ -63,6 +63,13 @@ Result<TlsContext> TlsContext::create_server(const TlsCredentials& credentials) 
   return context;
 }
 
+Result<TlsContext> TlsContext::create_https_server(const TlsCredentials& credentials) {
+  TlsContext context(TLS1_2_VERSION);
+  RETURN_IF_ERROR(configure_tls_server(*context.get(), credentials));
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
+  return context;
+}
+
 Result<> configure_tls_server(SSL_CTX& context, const TlsCredentials& credentials) {
   configure_protocol(&context, TLS1_2_VERSION);
   // The clients' copy of a derived authority's certificate differs from this process's in its serial number.

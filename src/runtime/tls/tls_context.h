@@ -19,6 +19,8 @@ class TlsContext {
   static TlsContext create_without_certificate();
   // For a server of TLS 1.2 or 1.3 whose clients have a pre-shared key, or a certificate from credentials.ca_pem.
   static Result<TlsContext> create_server(const TlsCredentials& credentials);
+  // For HTTPS, whose clients authenticate with a token instead. It is the one exception to the invariant.
+  static Result<TlsContext> create_https_server(const TlsCredentials& credentials);
 
   SSL_CTX* get() const { return context_.get(); }
 
@@ -28,7 +30,7 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> context_;
 };
 
-// Selects the protocol versions and ciphers, and installs the certificate. For servers of other libraries too.
+// Selects the protocol versions and ciphers, and installs the certificate.
 Result<> configure_tls_server(SSL_CTX& context, const TlsCredentials& credentials);
 
 }  // namespace strew
