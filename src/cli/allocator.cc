@@ -3,11 +3,13 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 
-#include <csignal>
+#include <atomic>
 #include <span>
 #include <thread>
+#include <vector>
 
 #include "base/units.h"
+#include "runtime/linux/process_setup.h"
 
 namespace strew {
 
@@ -22,32 +24,53 @@ constexpr size_t kSegmentBytes = 32 * kMiB;
 constexpr size_t kSegmentsAhead = 2;
 constexpr Duration kPrefaultPollInterval = 20ms;
 
+std::atomic<bool> is_release_requested = false;
+
 bool is_resident(char* page) {
   unsigned char flags = 0;
   return ::mincore(page, 1, &flags) == 0 && (flags & 1) != 0;
 }
 
-// In a virtual machine the first write to a huge page can take 7 ms, and one chunk needs several
-// (journal/stalls.md). The first page of each segment is left to the allocator, and shows that it has reached the
-// segment.
-void prefault_ahead_of_allocator(std::span<char> heap) {
-  for (size_t index = 0; index < heap.size() / kSegmentBytes; ++index) {
-    char* const awaited_segment = &heap[(std::max(index, kSegmentsAhead) - kSegmentsAhead) * kSegmentBytes];
-    while (!is_resident(awaited_segment)) std::this_thread::sleep_for(kPrefaultPollInterval);
-    // Each call holds the lock of the address space, so it covers one page.
-    for (size_t offset = kHugePageBytes; offset < kSegmentBytes; offset += kHugePageBytes) {
-      if (::madvise(&heap[index * kSegmentBytes + offset], kHugePageBytes, MADV_POPULATE_WRITE) != 0) return;
-    }
+// mimalloc never returns pages of the heap. Allocating its free space, up to untouched_part, gives the right to discard
+// them.
+void discard_free_pages(std::span<char> heap, std::span<char> untouched_part) {
+  constexpr size_t kAllocationBytes = 6 * kMiB;  // Five fill a segment.
+  constexpr size_t kRetainedCount = 10;
+  std::vector<void*> allocations;
+  // Cached segments outside the heap may come first, hence the factor.
+  while (allocations.size() < 4 * heap.size() / kAllocationBytes) {
+    char* const start = static_cast<char*>(mi_malloc_aligned(kAllocationBytes, kBlockBytes));
+    allocations.push_back(start);
+    if (start == nullptr || (start >= untouched_part.data() && start < std::to_address(untouched_part.end()))) break;
+    if (allocations.size() > kRetainedCount) ::madvise(start, kAllocationBytes, MADV_DONTNEED);
+  }
+  for (void* allocation : allocations) mi_free(allocation);
+  mi_collect(/*force=*/true);
+}
+
+// Each call holds the lock of the address space, so it covers one page.
+void prefault_segment(char* segment) {
+  for (size_t offset = kHugePageBytes; offset < kSegmentBytes; offset += kHugePageBytes) {
+    if (::madvise(segment + offset, kHugePageBytes, MADV_POPULATE_WRITE) != 0) return;
   }
 }
 
-void start_prefault_thread(std::span<char> heap) {
-  sigset_t all_signals{};
-  sigset_t previous_signals{};
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread(prefault_ahead_of_allocator, heap).detach();
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+// In a virtual machine the first write to a huge page can take 7 ms, and one chunk needs several
+// (journal/stalls.md). The first page of each segment is left to the allocator, and shows that it has reached the
+// segment.
+[[noreturn]] void maintain_heap(std::span<char> heap) {
+  size_t index = 0;  // Of the next segment to prefault.
+  while (true) {
+    char* const awaited_segment = &heap[(std::max(index, kSegmentsAhead) - kSegmentsAhead) * kSegmentBytes];
+    if (index < heap.size() / kSegmentBytes && is_resident(awaited_segment)) {
+      prefault_segment(&heap[index++ * kSegmentBytes]);
+    } else if (is_release_requested.exchange(false)) {
+      discard_free_pages(heap,
+                         is_resident(awaited_segment) ? heap.last(0) : heap.subspan(awaited_segment - heap.data()));
+    } else {
+      std::this_thread::sleep_for(kPrefaultPollInterval);
+    }
+  }
 }
 
 }  // namespace
@@ -64,8 +87,10 @@ void reserve_huge_page_heap(size_t size_bytes) {
   char* start = static_cast<char*>(mapping) + (round_up(address, kAlignmentBytes) - address);
   ::madvise(start, size_bytes, MADV_HUGEPAGE);
   mi_manage_os_memory(start, size_bytes, /*is_committed=*/true, /*is_large=*/false, /*is_zero=*/true, /*numa_node=*/-1);
-  start_prefault_thread({start, size_bytes});
+  start_background_thread([=] { maintain_heap({start, size_bytes}); });
 }
+
+void release_free_pages() { is_release_requested = true; }
 
 size_t count_allocated_bytes() {
   size_t size_bytes = 0;
@@ -82,6 +107,7 @@ size_t count_allocated_bytes() {
 size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}
+void release_free_pages() {}
 void reserve_huge_page_heap(size_t /*size_bytes*/) {}
 
 #endif

@@ -8,9 +8,12 @@ namespace strew {
 // Keeps freed pages for 2 s, since each page that is returned costs a fault when it is used again.
 void delay_page_release();
 
-// Serves the next allocations from transparent huge pages that are never returned. A thread makes them resident
-// up to 96 MiB ahead of their use. If the address space cannot be mapped, nothing changes.
+// Serves the next allocations from transparent huge pages that only release_free_pages returns. A thread makes them
+// resident up to 96 MiB ahead of their use. If the address space cannot be mapped, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
+
+// Asks the thread of reserve_huge_page_heap to return the free memory of the process to the kernel, except 60 MiB.
+void release_free_pages();
 
 // The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.
 size_t count_allocated_bytes();

@@ -63,7 +63,7 @@ Setting bind_duration(std::string_view name, Duration& field) {
 
 Setting bind_size(std::string_view name, uint64_t& field, uint64_t minimum) {
   const auto parse = [=](std::string_view text) -> Result<uint64_t> {
-    ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(text));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, name.ends_with("bandwidth") ? parse_bandwidth(text) : parse_size(text));
     if (size_bytes >= minimum) return size_bytes;
     return make_error(ErrorCode::kInvalidArgument, "'{}' is less than {}", text, format_size(minimum));
   };
@@ -146,6 +146,8 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_duration("gateway.write_timeout", config.gateway.write_timeout),
       bind_duration("gateway.read_timeout", config.gateway.read_timeout),
       bind_size("gateway.index_memory", config.gateway.volume.index_memory_bytes, kMiB),
+      bind_size("gateway.request_memory", config.gateway.nbd.admission.memory_bytes,
+                nbd::RequestMemory::kMinLimitBytes),
       bind_text("tls.ca_file", config.server_files.ca_file),
       bind_text("tls.certificate_file", config.server_files.certificate_file),
       bind_text("tls.private_key_file", config.server_files.private_key_file),

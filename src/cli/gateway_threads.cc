@@ -28,6 +28,7 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
   for (uint32_t index = 0; index < thread_count; ++index) {
     GatewaySettings& thread = threads[index];
     thread.volume.index_memory_bytes /= thread_count;
+    thread.nbd.admission.memory_bytes /= thread_count;
     if (index == 0) continue;
     thread.name = fmt::format("{}/{}", settings.name, index);
     thread.nbd_listen_address.clear();

@@ -184,6 +184,9 @@ class CommandLine {
       command.add_option("--iops", volume_.iops_limit, "Requests per second; 0 is unlimited")->type_name("N");
       command.add_option("--bandwidth", volume_.bandwidth_limit, "Read and written per second; 0 is unlimited")
           ->type_name("SIZE");
+      command.add_flag_function(
+          "--wait-without-limit", [this](int64_t count) { volume_.waits_without_limit = count > 0; },
+          "Requests wait through an outage instead of failing; =false restores the timeouts");
       return command;
     };
     add_size(add_limits(add_named("create", "Create a thin volume", create_volume)));

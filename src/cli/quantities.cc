@@ -27,7 +27,8 @@ std::optional<unsigned> get_unit_shift(std::string unit) {
   if (unit.empty() || unit == "B") return 0;
   const size_t index = kUnitPrefixes.find(unit.front());
   const std::string suffix = unit.substr(1);
-  if (index == std::string_view::npos || !(suffix.empty() || suffix == "B" || suffix == "IB")) return std::nullopt;
+  if (index == std::string_view::npos || !(suffix.empty() || suffix == "B" || suffix == "I" || suffix == "IB"))
+    return std::nullopt;
   return (index + 1) * kBitsPerPrefix;
 }
 
@@ -55,6 +56,17 @@ Result<uint64_t> parse_size(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "size '{}' is less than one byte", text);
   }
   return static_cast<uint64_t>(size_bytes);
+}
+
+Result<uint64_t> parse_bandwidth(std::string_view text) {
+  std::string size = strip_whitespace(text);
+  if (size.ends_with("/s") || size.ends_with("/S")) {
+    size.resize(size.rfind('/'));
+    if (size.ends_with('b') && !size.ends_with("ib")) {
+      return make_error(ErrorCode::kInvalidArgument, "bandwidth '{}' may mean bits; give bytes, such as 125MB/s", text);
+    }
+  }
+  return parse_size(size);
 }
 
 Result<Duration> parse_duration(std::string_view text) {

@@ -1,5 +1,7 @@
 #include "cli/roles.h"
 
+#include <systemd/sd-daemon.h>
+
 #include <array>
 #include <climits>
 #include <thread>
@@ -137,7 +139,7 @@ Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_oth
 
 // Runs role_task until it returns, or until termination returns and then shut_down.
 Task<Result<>> supervise_role(LinuxRuntime& runtime, Task<Result<>> role_task, Task<> termination,
-                              std::function<Task<>()> shut_down = {}) {
+                              std::function<Task<>()> shut_down = {}, bool notifies_systemd = false) {
   Result<> result;
   Event finished;
   Event stopping;
@@ -147,6 +149,8 @@ Task<Result<>> supervise_role(LinuxRuntime& runtime, Task<Result<>> role_task, T
     finished.set();
     stopping.set();
   });
+  // A gateway listens before its task first suspends.
+  if (notifies_systemd && !finished.is_set()) ::sd_notify(0, "READY=1");
   scope.spawn([&]() -> Task<> {
     co_await termination;
     stopping.set();
@@ -200,8 +204,9 @@ class GatewayProcess {
     if (index == 0) signal_scope.spawn(forward_signals(**runtime));
     const ScopeExit stop_others([this] { stop_threads(); });
     const auto wait_for_stop = [&]() -> Task<> { co_await states_[index].should_stop.wait(); };
-    return (*runtime)->run_until_complete(
-        supervise_role(**runtime, gateway.run(), wait_for_stop(), [&] { return gateway.shut_down(); }));
+    return (*runtime)->run_until_complete(supervise_role(
+        **runtime, gateway.run(), wait_for_stop(), [&] { return gateway.shut_down(); },
+        /*notifies_systemd=*/index == 0));
   }
 
   Task<> forward_signals(LinuxRuntime& runtime) {
@@ -242,6 +247,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
 Result<> run_gateway(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
+  settings.nbd.admission.release_free_pages = release_free_pages;
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
   delay_page_release();

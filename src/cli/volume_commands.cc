@@ -13,8 +13,9 @@ Result<Json> make_limit_fields(const VolumeOptions& options) {
     ASSIGN_OR_RETURN(fields["iops_limit"], parse_count(*options.iops_limit, 0, UINT32_MAX));
   }
   if (options.bandwidth_limit) {
-    ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_size(*options.bandwidth_limit));
+    ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_bandwidth(*options.bandwidth_limit));
   }
+  if (options.waits_without_limit) fields["waits_without_limit"] = *options.waits_without_limit;
   return fields;
 }
 
@@ -48,7 +49,7 @@ Result<> resize_volume(const Config& config, const VolumeOptions& options, Outpu
 
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json body, make_limit_fields(options));
-  if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
+  if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or --wait-without-limit");
   ApiClient api(config);
   return print_reply(api.call_for_volume("PATCH", "volumes", options.name, body), format);
 }

@@ -14,6 +14,7 @@ struct VolumeOptions {
   std::string size;
   std::optional<std::string> iops_limit;
   std::optional<std::string> bandwidth_limit;
+  std::optional<bool> waits_without_limit;
   bool force = false;
 };
 

@@ -15,6 +15,7 @@ void IoLimiter::Bucket::charge_units(uint64_t unit_count, TimePoint start_time) 
 }
 
 void IoLimiter::set_limits(const wire::VolumeLimits& limits, TimePoint now) {
+  waits_without_limit_ = limits.waits_without_limit();
   requests_.set_rate(limits.requests_per_second(), now);
   bytes_.set_rate(limits.bytes_per_second(), now);
 }

@@ -9,12 +9,16 @@
 
 namespace strew {
 
+// The timeout of the requests of a volume that waits without limit. A percentage of it does not overflow.
+inline constexpr Duration kUnlimitedTimeout = std::chrono::days(730);
+
 class IoLimiter {
  public:
   // An idle volume accumulates tokens for this long.
   static constexpr Duration kMaxBurst = 100ms;
 
   bool has_limits() const { return requests_.rate != 0 || bytes_.rate != 0; }
+  bool waits_without_limit() const { return waits_without_limit_; }
   void set_limits(const wire::VolumeLimits& limits, TimePoint now);
   // Charges one request of size_bytes, which is below 2^32, and returns how long it must wait.
   Duration reserve_request(uint64_t size_bytes, TimePoint now);
@@ -30,6 +34,7 @@ class IoLimiter {
 
   Bucket requests_;
   Bucket bytes_;
+  bool waits_without_limit_ = false;
 };
 
 }  // namespace strew

@@ -15,7 +15,7 @@ class Socket;
 
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
 // and within the volume. Destroying a request's task drops the request, unless it already has its position in the
-// journal. A successful write is durable.
+// journal. A successful write is durable. A write alone may be empty: it succeeds once the volume accepts writes.
 //
 // Errors: kTooFewHomes and kNoSpace come after the write timeout and are retryable. After kSessionEnded the connection
 // must close without a reply. All others are I/O errors.

@@ -19,7 +19,7 @@ struct GatewaySettings {
   std::string nbd_advertised_address;
   ClusterKey cluster_key;
   std::vector<std::string> controller_addresses;
-  // How long a write is retried before it fails with a retryable error. The Linux NBD client times out after 30 s.
+  // How long a write is retried before it fails with a retryable error.
   Duration write_timeout = 20s;
   Duration read_timeout = 25s;
   VolumeSettings volume;

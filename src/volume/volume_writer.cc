@@ -130,10 +130,23 @@ uint64_t get_first_part_bytes(const VolumeSettings& settings, uint64_t offset, u
   return has_data ? std::min(whole_bytes, settings.chunk_blocks * kBlockBytes) : whole_bytes;
 }
 
+// Submits nothing, and returns once both the journal and the chunks would accept a write.
+Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, false, deadline));
+    CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
+    VolumeContext& context = volume.get_context();
+    if (context.journal.get_lanes().has_lease() && context.services.chunks.check_writable(wire::TRAFFIC_CLIENT))
+      co_return {};
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint deadline) {
   if (volume.get_phase() != Volume::Phase::kServing) CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
+  if (request.size_bytes == 0) co_return co_await probe_write(volume, deadline);
   const auto tracker = volume.track_write();
   const bool has_data = !request.data.empty();
   if (const Duration delay = reserve_write(volume, request.data.size()); delay > Duration()) co_await sleep_for(delay);

@@ -66,8 +66,8 @@ Result<std::string> find_disk_path(const LocalCluster& cluster, const std::strin
   return make_error(ErrorCode::kNotFound, "the cluster has no disk '{}'; see `strew disk list`", disk);
 }
 
-Result<uint64_t> parse_bandwidth(const std::optional<std::string>& text, uint64_t current_bandwidth) {
-  return text ? parse_size(*text) : current_bandwidth;
+Result<uint64_t> choose_bandwidth(const std::optional<std::string>& text, uint64_t current_bandwidth) {
+  return text ? parse_bandwidth(*text) : current_bandwidth;
 }
 
 Result<std::vector<uint16_t>> find_ports(const LocalCluster& cluster, const std::vector<std::string>& names) {
@@ -143,9 +143,9 @@ Result<> set_local_throttle(const LocalOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(options.directory));
   ASSIGN_OR_RETURN(const auto control, ControlFile::open(cluster.get_layout().get_emulation_path()));
   ASSIGN_OR_RETURN(const uint64_t disk_bandwidth,
-                   parse_bandwidth(options.disk_bandwidth, control->get_disk_bandwidth()));
+                   choose_bandwidth(options.disk_bandwidth, control->get_disk_bandwidth()));
   ASSIGN_OR_RETURN(const uint64_t link_bandwidth,
-                   parse_bandwidth(options.link_bandwidth, control->get_link_bandwidth()));
+                   choose_bandwidth(options.link_bandwidth, control->get_link_bandwidth()));
   control->get_disk_bandwidth() = disk_bandwidth;
   control->get_link_bandwidth() = link_bandwidth;
   const auto describe = [&](uint64_t bandwidth) {

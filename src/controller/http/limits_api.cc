@@ -27,7 +27,15 @@ Json describe_limit(uint64_t limit) { return limit == 0 ? Json() : Json(limit); 
 }  // namespace
 
 Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::VolumeLimits limits) {
-  if (!body.contains(kIopsLimitField) && !body.contains(kBandwidthLimitField)) return std::nullopt;
+  if (!body.contains(kIopsLimitField) && !body.contains(kBandwidthLimitField) && !body.contains(kWaitField)) {
+    return std::nullopt;
+  }
+  const Json waits = body.value(kWaitField, Json(limits.waits_without_limit()));
+  if (!waits.is_boolean()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {} is invalid: it must be true or false", kWaitField,
+                      serialize(waits));
+  }
+  limits.set_waits_without_limit(waits.get<bool>());
   ASSIGN_OR_RETURN(const uint64_t requests_per_second,
                    get_limit_field(body, kIopsLimitField, limits.requests_per_second(), kMinIopsLimit, kMaxIopsLimit));
   ASSIGN_OR_RETURN(const uint64_t bytes_per_second,
@@ -40,7 +48,8 @@ Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::V
 
 Json describe_limits(const wire::VolumeLimits& limits) {
   return {{kIopsLimitField, describe_limit(limits.requests_per_second())},
-          {kBandwidthLimitField, describe_limit(limits.bytes_per_second())}};
+          {kBandwidthLimitField, describe_limit(limits.bytes_per_second())},
+          {kWaitField, limits.waits_without_limit()}};
 }
 
 }  // namespace strew::api

@@ -8,8 +8,9 @@ namespace strew::api {
 
 inline constexpr char kIopsLimitField[] = "iops_limit";
 inline constexpr char kBandwidthLimitField[] = "bandwidth_limit_bytes";
+inline constexpr char kWaitField[] = "waits_without_limit";
 
-// Returns limits with the changes that body asks for, or nothing if body has neither field.
+// Returns limits with the changes that body asks for, or nothing if body has none of the fields.
 Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::VolumeLimits limits);
 Json describe_limits(const wire::VolumeLimits& limits);
 

@@ -42,7 +42,8 @@ Result<uint64_t> get_size_field(Json& body) {
 }
 
 Result<> change_volume(ControlState& state, const wire::ApiRequest& request, const wire::VolumeRecord& record) {
-  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"size_bytes", kIopsLimitField, kBandwidthLimitField}));
+  ASSIGN_OR_RETURN(Json body,
+                   parse_body(request.json(), {"size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField}));
   ASSIGN_OR_RETURN(const auto limits, parse_limits(body, record.limits()));
   if (!limits || body.contains("size_bytes")) {
     ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
@@ -95,8 +96,8 @@ Task<std::string> serialize_volumes(const ControlState& state) {
 }
 
 Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(Json body,
-                   parse_body(request.json(), {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField}));
+  ASSIGN_OR_RETURN(
+      Json body, parse_body(request.json(), {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField}));
   ASSIGN_OR_RETURN(const auto limits, parse_limits(body, {}));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
   if (!body["name"].is_string()) return make_error(ErrorCode::kInvalidArgument, "name must be a string");

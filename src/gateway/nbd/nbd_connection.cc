@@ -55,8 +55,10 @@ Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessio
       admission_(admission),
       settings_(settings),
       negotiation_(std::move(negotiation)),
+      memory_(admission.memory, [this] { evict_client(); }),
+      reply_socket_(socket, memory_),
       reader_(socket, negotiation_ ? Buffer::copy_from(to_bytes(negotiation_->unread_input)) : Buffer()),
-      writer_(socket),
+      writer_(reply_socket_),
       requests_(runtime),
       loops_(runtime) {}
 
@@ -125,6 +127,13 @@ void Connection::drop_requests() {
   is_finished_.set();
 }
 
+void Connection::evict_client() {
+  runtime_.count_event("nbd.client_evicted");
+  runtime_.get_logger().warn("nbd_stalled_client_evicted export={:?} held_bytes={}", export_.name,
+                             memory_.get_total_bytes());
+  drop_requests();
+}
+
 // Returns success on NBD_CMD_DISC. While the connection is closing it reads on and ignores the requests, because
 // closing a TCP socket that has unread input resets it, which may discard replies.
 Task<Result<>> Connection::receive_requests() {
@@ -139,7 +148,7 @@ Task<Result<>> Connection::receive_requests() {
 
     const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
-    if (!has_capacity(transfer_bytes)) co_await wait_for_capacity(transfer_bytes);
+    if (!try_reserve_capacity(transfer_bytes)) co_await reserve_capacity(transfer_bytes);
 
     const bool has_payload = request.get_command() == Command::kWrite;
     if (error) {
@@ -148,19 +157,24 @@ Task<Result<>> Connection::receive_requests() {
       if (!is_closing_.is_set()) send_error(request, *error);
       continue;
     }
+    Buffer payload;
+    if (has_payload) {
+      large_writes_.set_incoming_bytes(transfer_bytes);
+      const bool is_buffered = reader_.get_buffered().size() >= transfer_bytes;
+      CO_ASSIGN_OR_RETURN(payload,
+                          co_await (is_buffered ? reader_.read(transfer_bytes) : receive_payload(transfer_bytes)));
+      large_writes_.set_incoming_bytes(0);
+    }
     // A rate limit bounds the load already, and the requests that it delays must not hold permits.
     std::unique_ptr<AdmissionQueue::Grant> grant;
     if (!session.is_throttled()) {
       AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
       grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, transfer_bytes));
     }
-    Buffer payload;
-    if (has_payload) {
-      large_writes_.set_incoming_bytes(request.size_bytes);
-      CO_ASSIGN_OR_RETURN(payload, co_await reader_.read(request.size_bytes));
-      large_writes_.set_incoming_bytes(0);
+    if (is_closing_.is_set() || session.get_end_event().is_set()) {
+      memory_.finish_request(transfer_bytes, writer_.get_unsent_bytes());
+      continue;
     }
-    if (is_closing_.is_set() || session.get_end_event().is_set()) continue;
     requests_.spawn(execute_request(request, std::move(payload), std::move(grant)));
   }
 }
@@ -191,21 +205,37 @@ Task<> Connection::release_buffer_when_idle() {
 }
 
 // A request above the byte limit runs alone.
-bool Connection::has_capacity(uint64_t size_bytes) const {
-  const uint64_t used_bytes = request_bytes_ + writer_.get_unsent_bytes();
+bool Connection::try_reserve_capacity(uint64_t size_bytes) {
+  const uint64_t used_bytes = memory_.get_request_bytes() + writer_.get_unsent_bytes();
   return requests_.get_task_count() < settings_.max_request_count &&
-         (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes);
+         (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes) && memory_.try_reserve(size_bytes);
 }
 
-Task<> Connection::wait_for_capacity(uint64_t size_bytes) {
+Task<> Connection::reserve_capacity(uint64_t size_bytes) {
   runtime_.count_event("nbd.back_pressure");
-  while (!has_capacity(size_bytes)) {
+  while (!try_reserve_capacity(size_bytes)) {
     if (writer_.get_unsent_bytes() > 0) {
       co_await writer_.drain(writer_.get_unsent_bytes() - 1);
-    } else {
+    } else if (requests_.get_task_count() > 0) {
       co_await requests_.join(requests_.get_task_count() - 1);
+    } else {
+      co_return co_await memory_.wait_and_reserve(size_bytes);
     }
   }
+}
+
+Task<Result<Buffer>> Connection::receive_payload(size_t size_bytes) {
+  if (size_bytes <= RequestMemory::kSliceBytes) {
+    const RequestMemory::Transfer transfer(memory_);
+    co_return co_await reader_.read(size_bytes);
+  }
+  Buffer payload = Buffer::allocate_aligned(size_bytes);
+  for (size_t offset = 0; offset < size_bytes; offset += RequestMemory::kSliceBytes) {
+    const RequestMemory::Transfer transfer(memory_);
+    const size_t slice_bytes = std::min(RequestMemory::kSliceBytes, size_bytes - offset);
+    CO_RETURN_IF_ERROR(co_await reader_.read_into(payload.slice(offset, slice_bytes)));
+  }
+  co_return payload;
 }
 
 Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
@@ -220,12 +250,13 @@ Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
 
 Task<> Connection::execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant) {
   const Command command = request.get_command();
+  const ScopeExit release_bytes(
+      [&] { memory_.finish_request(get_transfer_bytes(request), writer_.get_unsent_bytes()); });
   // Every acknowledged write is durable, so there is nothing to flush. Cache is only a hint.
-  if (command == Command::kFlush || command == Command::kCache || request.size_bytes == 0) {
+  if (command == Command::kFlush || command == Command::kCache ||
+      (request.size_bytes == 0 && command != Command::kWrite)) {
     co_return send_success(request);
   }
-  request_bytes_ += get_transfer_bytes(request);
-  const ScopeExit release_bytes([&] { request_bytes_ -= get_transfer_bytes(request); });
 
   Session& session = *export_.session;
   if (command == Command::kRead) {

@@ -25,12 +25,14 @@ class Connection {
   Task<> watch_session();
   Task<> finish_requests();
   void drop_requests();
+  void evict_client();
 
   Task<Result<>> receive_requests();
   Task<Result<>> receive_header();
   Task<> release_buffer_when_idle();
-  bool has_capacity(uint64_t size_bytes) const;
-  Task<> wait_for_capacity(uint64_t size_bytes);
+  bool try_reserve_capacity(uint64_t size_bytes);
+  Task<> reserve_capacity(uint64_t size_bytes);
+  Task<Result<Buffer>> receive_payload(size_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
   Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
 
@@ -45,13 +47,14 @@ class Connection {
   RequestAdmission& admission_;
   const NbdSettings& settings_;
   std::optional<NbdNegotiation> negotiation_;  // If another server began it.
+  RequestMemory::Account memory_;
+  AccountedSocket reply_socket_;
   StreamReader reader_;
   StreamWriter writer_;
   Export export_;
   LargeWriteBatcher large_writes_;
 
-  uint64_t request_bytes_ = 0;  // The payloads of the requests in progress, in both directions.
-  TimePoint wait_time_;         // When the connection last had no buffered input.
+  TimePoint wait_time_;  // When the connection last had no buffered input.
   bool is_awaiting_header_ = false;
   bool is_buffer_watched_ = false;  // release_buffer_when_idle is running.
   bool has_disconnect_request_ = false;

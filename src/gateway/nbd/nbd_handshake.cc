@@ -8,6 +8,16 @@ namespace strew::nbd {
 namespace {
 
 constexpr size_t kExportNamePaddingBytes = 124;
+// packaging/resume_guests.py recognizes a gateway by it.
+constexpr std::string_view kExportDescription = "Strew volume";
+
+// data is a valid NBD_OPT_INFO or NBD_OPT_GO whose export name has name_bytes.
+bool is_description_requested(Bytes data, size_t name_bytes) {
+  for (size_t offset = sizeof(Uint32) + name_bytes + sizeof(Uint16); offset < data.size(); offset += sizeof(Uint16)) {
+    if (load_structure<Uint16>(data.subspan(offset)) == kInfoDescription) return true;
+  }
+  return false;
+}
 
 class Handshake {
  public:
@@ -169,6 +179,9 @@ class Handshake {
     // The block sizes exclude nothing that a client may assume by default, so they are sent even if not requested.
     send_reply(OptionReply::kInfo, {}, Uint16{kInfoExport}, make_description(**session));
     send_reply(OptionReply::kInfo, {}, Uint16{kInfoBlockSize}, BlockSizes{});
+    if (is_description_requested(data, name->size())) {
+      send_reply(OptionReply::kInfo, kExportDescription, Uint16{kInfoDescription});
+    }
     send_reply(OptionReply::kAck);
     if (option_ == Option::kGo) {
       export_.name = std::move(*name);

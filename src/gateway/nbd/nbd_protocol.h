@@ -79,7 +79,7 @@ enum class OptionReply : uint32_t {
   kTooBig = 0x80000009,
 };
 
-enum InfoType : uint16_t { kInfoExport = 0, kInfoBlockSize = 3 };
+enum InfoType : uint16_t { kInfoExport = 0, kInfoDescription = 2, kInfoBlockSize = 3 };
 
 enum class Command : uint16_t {
   kRead = 0,

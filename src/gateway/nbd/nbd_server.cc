@@ -6,8 +6,9 @@
 namespace strew {
 namespace {
 
-// accept fails at once, again and again, while the process has no file descriptors left.
+// accept fails repeatedly while the process has no file descriptors left.
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kLogInterval = 10s;
 
 }  // namespace
 
@@ -28,9 +29,16 @@ Result<> NbdServer::listen(const std::string& address) {
 
 void NbdServer::serve_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation) {
   if (is_stopping_.is_set() || get_connection_count() >= settings_.max_connection_count) {
-    return runtime_.count_event("nbd.connection_refused");
+    return log_refusal(is_stopping_.is_set() ? "the gateway is stopping" : "the limit of connections is reached");
   }
   connections_.spawn(run_connection(std::move(socket), std::move(negotiation)));
+}
+
+void NbdServer::log_refusal(std::string_view cause) {
+  runtime_.count_event("nbd.connection_refused");
+  if (runtime_.now() < next_log_time_) return;
+  next_log_time_ = runtime_.now() + kLogInterval;
+  runtime_.get_logger().warn("nbd_connection_refused cause={:?} connection_count={}", cause, get_connection_count());
 }
 
 Task<> NbdServer::shut_down() {
@@ -46,7 +54,7 @@ Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
       serve_connection(std::move(*socket));
       continue;
     }
-    runtime_.get_logger().warn("nbd_accept_failed error={:?}", socket.error().message);
+    log_refusal(socket.error().message);
     co_await sleep_for(kAcceptRetryDelay);
   }
 }

@@ -59,6 +59,7 @@ class NbdServer {
   size_t get_connection_count() const { return connections_.get_task_count(); }
 
  private:
+  void log_refusal(std::string_view cause);
   Task<> accept_connections(std::unique_ptr<Listener> listener);
   Task<> run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation);
 
@@ -67,6 +68,7 @@ class NbdServer {
   const NbdSettings settings_;
   VolumeAccess* access_;
   nbd::RequestAdmission admission_;
+  TimePoint next_log_time_ = TimePoint::min();
   Event is_stopping_;
   TaskScope connections_;
   TaskScope listeners_;

@@ -2,7 +2,8 @@
 
 namespace strew::nbd {
 
-AdmissionQueue::AdmissionQueue(Executor& executor, AdmissionSettings settings) : settings_(settings), tasks_(executor) {
+AdmissionQueue::AdmissionQueue(Executor& executor, AdmissionSettings settings)
+    : settings_(std::move(settings)), tasks_(executor) {
   tasks_.spawn(expire_grants());
 }
 

@@ -2,6 +2,7 @@
 // event loop stays responsive to leases and heartbeats (journal/back-pressure.md).
 //
 // Invariants:
+// - A request takes its permit once its payload has arrived, so no permit waits for a client.
 // - A connection waits for one permit at a time, in FIFO order, so connections are served round robin.
 // - Reads and writes have separate budgets, so writes that cannot complete delay no other connection's reads.
 // - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1.
@@ -11,6 +12,7 @@
 
 #include <memory>
 
+#include "gateway/nbd/request_memory.h"
 #include "runtime/task_scope.h"
 
 namespace strew::nbd {
@@ -21,6 +23,9 @@ struct AdmissionSettings {
   // A smaller request is charged this much, which limits a budget to 1,024 requests.
   uint64_t min_charged_bytes = 32 * kKiB;
   Duration expiry_interval = 1s;
+  // The arguments of RequestMemory.
+  uint64_t memory_bytes = kGiB;
+  std::function<void()> release_free_pages;
 };
 
 // For the requests of one direction.
@@ -55,11 +60,14 @@ class AdmissionQueue {
 };
 
 struct RequestAdmission {
-  RequestAdmission(Executor& executor, AdmissionSettings settings)
-      : reads(executor, settings), writes(executor, settings) {}
+  RequestAdmission(Runtime& runtime, const AdmissionSettings& settings)
+      : reads(runtime, settings),
+        writes(runtime, settings),
+        memory(runtime, settings.memory_bytes, settings.release_free_pages) {}
 
   AdmissionQueue reads;
   AdmissionQueue writes;
+  RequestMemory memory;
 };
 
 }  // namespace strew::nbd

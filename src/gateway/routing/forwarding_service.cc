@@ -31,7 +31,9 @@ Result<> validate_request(const Message<wire::ForwardRequest>& request) {
     return make_error(ErrorCode::kInvalidArgument, "forwarded operation {} is unknown", int{body.operation()});
   }
   const uint64_t payload_bytes = get_total_size(request.payload);
-  if (body.size_bytes() == 0 || body.offset() > kByteAddressLimit ||
+  const bool is_write =
+      body.operation() == wire::ForwardRequest::GET_TOKEN || body.operation() == wire::ForwardRequest::WRITE;
+  if ((body.size_bytes() == 0 && !is_write) || body.offset() > kByteAddressLimit ||
       body.size_bytes() > kByteAddressLimit - body.offset() ||
       (payload_bytes != 0 && payload_bytes != body.size_bytes()) ||
       (body.operation() == wire::ForwardRequest::READ && body.size_bytes() > kMaxReadBytes)) {
@@ -77,6 +79,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   const TimePoint now = volume.get_runtime().now();
   ForwardReply reply;
   reply.body.set_has_limits(owned->get_limiter().has_limits());
+  reply.body.set_waits_without_limit(owned->get_limiter().waits_without_limit());
   if (body.operation() == wire::ForwardRequest::RESERVE) {
     reply.body.set_delay_ns(
         owned->get_limiter().reserve_request(std::min(body.size_bytes(), kMaxReadBytes), now).count());
@@ -103,7 +106,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   volume.get_runtime().count_event("forward.request_served");
   owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
-  const TimePoint deadline = now + settings.read_timeout;
+  const TimePoint deadline = now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : settings.read_timeout);
   if (body.operation() == wire::ForwardRequest::READ) {
     CO_ASSIGN_OR_RETURN(reply.payload, co_await read_volume(volume, body.offset(), body.size_bytes(), deadline));
     co_return reply;

@@ -94,6 +94,11 @@ bool RoutedSession::has_ended(TimePoint now) {
   return end_.event.is_set();
 }
 
+Duration RoutedSession::choose_timeout(Duration default_timeout) {
+  if (route_->local != nullptr) route_->waits_without_limit = route_->local->get_limiter().waits_without_limit();
+  return route_->waits_without_limit ? kUnlimitedTimeout : default_timeout;
+}
+
 template <typename T, typename Attempt>
 Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) {
   TimePoint now = runtime_.now();
@@ -126,7 +131,8 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
 
 Task<Result<BufferChain>> RoutedSession::read(uint64_t offset, uint64_t size_bytes) {
   return route_request<BufferChain>(
-      router_.get_settings().read_timeout, [=, this](const Destination& destination, TimePoint deadline) {
+      choose_timeout(router_.get_settings().read_timeout),
+      [=, this](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr ? read_volume(destination.local->get_volume(), offset, size_bytes, deadline)
                                             : forward_read(destination.remote_address, offset, size_bytes, deadline);
       });
@@ -134,7 +140,8 @@ Task<Result<BufferChain>> RoutedSession::read(uint64_t offset, uint64_t size_byt
 
 Task<Result<std::vector<AllocationExtent>>> RoutedSession::get_allocation(uint64_t offset, uint64_t size_bytes) {
   return route_request<std::vector<AllocationExtent>>(
-      router_.get_settings().read_timeout, [=, this](const Destination& destination, TimePoint deadline) {
+      choose_timeout(router_.get_settings().read_timeout),
+      [=, this](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr
                    ? get_volume_allocation(destination.local->get_volume(), offset, size_bytes, deadline)
                    : forward_allocation(destination.remote_address, offset, size_bytes, deadline);
@@ -152,7 +159,7 @@ Task<Result<>> RoutedSession::write_zeros(uint64_t offset, uint64_t size_bytes) 
 
 Task<Result<>> RoutedSession::route_write(WriteRequest request) {
   Result<> result = co_await route_request<void>(
-      router_.get_settings().write_timeout, [&](const Destination& destination, TimePoint deadline) {
+      choose_timeout(router_.get_settings().write_timeout), [&](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr ? write_local(*destination.local, request, deadline)
                                             : forward_write(destination.remote_address, request, deadline);
       });
@@ -222,6 +229,7 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const 
     reply.error().code = ErrorCode::kNotOwner;
   }
   if (reply) route_->has_limits = reply->body.has_limits();
+  if (reply) route_->waits_without_limit = reply->body.waits_without_limit();
   co_return reply;
 }
 

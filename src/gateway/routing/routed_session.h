@@ -44,6 +44,7 @@ class RoutedSession final : public Session {
   // Runs attempt(destination, deadline) until it returns anything but kNotOwner.
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
+  Duration choose_timeout(Duration default_timeout);
   bool has_ended(TimePoint now);
   // Orders all later writes to the volume after those that have been forwarded so far. Returns the foreign token.
   Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline);

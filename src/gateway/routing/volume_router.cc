@@ -102,6 +102,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
   if (route->sessions.empty()) route->needs_lookup = true;
   route->last_use_time = services_.runtime.now();
+  route->waits_without_limit = record.limits().waits_without_limit();
   record.clear_root();
   record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
   if (record.fence_count() >= route->record.fence_count()) route->record = record;

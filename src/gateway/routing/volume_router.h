@@ -24,7 +24,8 @@ struct Route {
   TimePoint locate_time;               // When the last lookup ended.
   bool needs_lookup = true;
   Semaphore lookup_lock{1};
-  bool has_limits = false;  // As last known. It is not used while local is set.
+  bool has_limits = false;           // As last known. It is not used while local is set.
+  bool waits_without_limit = false;  // As last known.
   // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
   Semaphore reservation_slots{16};
   TimePoint reservation_failure_time;

@@ -26,6 +26,15 @@ TEST(QuantitiesTest, AllSpellingsOfASizeAreBinary) {
   EXPECT_EQ(parse_size("1.5k").value_or(0), 1536);
 }
 
+TEST(QuantitiesTest, AcceptsKubernetesUnitsAndBytesPerSecond) {
+  EXPECT_EQ(parse_size("10Gi").value_or(0), 10 * kGiB);
+  for (const char* text : {"125M", "125MB/s", " 125 MiB/s\r\n", "125mib/s", "125m/s"}) {
+    EXPECT_EQ(parse_bandwidth(text).value_or(0), 125 * kMiB) << text;
+  }
+  for (const char* text : {"/s", "1Gb/s", "1Gbit/s", "1M/s/s", "1M/h"}) EXPECT_FALSE(parse_bandwidth(text)) << text;
+  EXPECT_FALSE(parse_size("125MB/s"));
+}
+
 TEST(QuantitiesTest, RefusesMalformedAndOverflowingSizes) {
   for (const char* text : {"", "G", ".", "-1", "1.2.3G", "1X", "1Gi B", "1e3", "0.1", "8E", "99999999999999999999"}) {
     EXPECT_FALSE(parse_size(text)) << text;

@@ -32,6 +32,7 @@ class MemorySession : public Session {
   bool is_throttled() const override { return volume_.is_throttled; }
 
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
+    STREW_CHECK(size_bytes > 0);
     CO_ASSIGN_OR_RETURN(const MutableBytes bytes, co_await access_bytes(offset, size_bytes));
     co_return BufferChain{Buffer::copy_from(bytes.first(size_bytes / 2)),
                           Buffer::copy_from(bytes.subspan(size_bytes / 2))};
@@ -44,6 +45,7 @@ class MemorySession : public Session {
   }
 
   Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override {
+    STREW_CHECK(size_bytes > 0);
     CO_ASSIGN_OR_RETURN(const MutableBytes bytes, co_await access_bytes(offset, size_bytes));
     std::ranges::fill(bytes, 0);
     co_return {};
@@ -51,6 +53,7 @@ class MemorySession : public Session {
 
   // Returns one extent per block, which is allocated if it is not all zeros.
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
+    STREW_CHECK(size_bytes > 0);
     CO_ASSIGN_OR_RETURN(MutableBytes bytes, co_await access_bytes(offset, size_bytes));
     std::vector<AllocationExtent> extents;
     while (!bytes.empty()) {
@@ -63,7 +66,7 @@ class MemorySession : public Session {
 
  private:
   Task<Result<MutableBytes>> access_bytes(uint64_t offset, uint64_t size_bytes) {
-    STREW_CHECK(size_bytes > 0 && offset <= get_size_bytes() && size_bytes <= get_size_bytes() - offset);
+    STREW_CHECK(offset <= get_size_bytes() && size_bytes <= get_size_bytes() - offset);
     ++volume_.started_count;
     co_await volume_.is_running.wait();
     if (volume_.service_time > 0s) {

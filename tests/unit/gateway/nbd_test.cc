@@ -406,6 +406,70 @@ TEST_F(NbdOverloadTest, ClosedConnectionsReturnTheirPermits) {
   EXPECT_EQ(offer_requests(encode_write(0, "a"), kBudgetRequestCount), kBudgetRequestCount);
 }
 
+// The memory limit admits 5 requests of kLargeBytes.
+class NbdSlowClientTest : public NbdTest {
+ protected:
+  static constexpr uint32_t kLargeBytes = 32 * kMiB;
+
+  NbdSlowClientTest() { start_server({.admission = {.memory_bytes = 256 * kMiB}}); }
+
+  void add_stalled_clients(const std::string& input, size_t client_count) {
+    for (size_t index = 0; index < client_count; ++index) {
+      open_export();
+      send(input);
+      sockets.push_back(std::move(socket));
+    }
+    simulator.run_for(10ms);
+    open_export();
+  }
+  Duration time_request(const std::string& request) {
+    const TimePoint start_time = client.now();
+    EXPECT_EQ(execute(request).error, 0);
+    return client.now() - start_time;
+  }
+
+  std::vector<std::unique_ptr<Socket>> sockets;
+};
+
+TEST_F(NbdSlowClientTest, ClientsThatStopInsideAPayloadDelayNoSmallerWrite) {
+  add_stalled_clients(encode_request(kWrite, 0, kLargeBytes) + "partial", 20);
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_LT(time_request(encode_write(0, std::string(kMiB, 'a'))), 50ms);
+    simulator.run_for(500ms);
+  }
+}
+
+TEST_F(NbdSlowClientTest, UnreadRepliesOfAllConnectionsShareOneLimit) {
+  add_stalled_clients(encode_request(kRead, 0, kLargeBytes) + encode_request(kRead, 0, kLargeBytes), 10);
+  EXPECT_EQ(volume.started_count, 4);  // The headers of the replies count too.
+}
+
+TEST_F(NbdSlowClientTest, StalledClientIsEvictedOnlyWhenAnotherNeedsItsMemory) {
+  add_stalled_clients(encode_request(kWrite, 0, kLargeBytes), 5);
+  simulator.run_for(10min);
+  EXPECT_EQ(server->get_connection_count(), 6);
+  EXPECT_LT(time_request(encode_request(kRead, 0, kLargeBytes)), 1s);
+  EXPECT_EQ(server->get_connection_count(), 5);
+}
+
+TEST_F(NbdSlowClientTest, SlowClientsThatMakeProgressAreNotEvicted) {
+  add_stalled_clients(encode_request(kWrite, 0, kLargeBytes), 5);
+  send(encode_request(kRead, 0, kLargeBytes));
+  for (size_t offset = 0; offset < kLargeBytes; offset += kMiB) {
+    simulator.run_for(1s);
+    for (const auto& slow_socket : sockets) ASSERT_TRUE(client.run(slow_socket->send({Buffer::allocate_zeroed(kMiB)})));
+  }
+  EXPECT_EQ(receive_reply().error, 0);
+  EXPECT_EQ(volume.started_count, 6);
+}
+
+TEST_F(NbdTest, EmptyWriteReportsWhetherTheVolumeAcceptsWrites) {
+  open_export();
+  EXPECT_EQ(execute(encode_write(0, "")).error, 0);
+  volume.error = {ErrorCode::kNoSpace, "full"};
+  EXPECT_EQ(execute(encode_write(0, "")).error, 28);
+}
+
 class ReceiveSizeRecorder final : public Socket {
  public:
   ReceiveSizeRecorder(std::unique_ptr<Socket> socket, size_t& size_bytes)
