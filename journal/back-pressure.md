@@ -37,7 +37,7 @@ A volume whose rate limit is delaying requests takes no permits: its load is bou
 
 The times include opening the connections. After the change no read waited for a lease, and no node refused a request.
 
-Replies that a client does not read are still bounded only per connection. Forwarded requests are limited by the gateway
+Permits were later moved behind the payload, and memory got a bound of its own ([slow clients](slow-clients.md)). Forwarded requests are limited by the gateway
 that received them, and not by the owner.
 
 ## The buffer of an idle connection

@@ -1,11 +1,14 @@
 # The Debian package. Paths are relative to the root directory.
 install(TARGETS strew DESTINATION usr/bin)
+install(PROGRAMS resume_guests.py DESTINATION usr/libexec/strew RENAME resume-guests)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY default DESTINATION etc)
 install(FILES strew.bash DESTINATION usr/share/bash-completion/completions RENAME strew)
 install(FILES strew.toml.sample prometheus-alerts.yml DESTINATION usr/share/strew)
-install(FILES ../README.md copyright DESTINATION usr/share/doc/strew)
-install(DIRECTORY ../docs DESTINATION usr/share/doc/strew)
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE copyright DESTINATION usr/share/doc/strew)
+# The manual links to all of these by relative paths.
+install(DIRECTORY ../docs ../journal DESTINATION usr/share/doc/strew)
+install(FILES prometheus-alerts.yml DESTINATION usr/share/doc/strew/packaging)
 
 function(install_compressed name destination)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${name})
@@ -25,7 +28,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Strew serves thin volumes over NBD, and co
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3, python3-libnbd, python3-libvirt")
 # Not recommended, because Debian starts etcd on installation and most machines need none.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, bash-completion, qemu-utils")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

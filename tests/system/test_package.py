@@ -25,6 +25,16 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
         sample_options = set(re.findall(r"--[\w-]+", (root / f"etc/default/strew-{role}").read_text()))
         assert sample_options and sample_options <= set(run_tool(binary, "complete", role).split())
 
+    gateway_unit = (root / "lib/systemd/system/strew-gateway.service").read_text()
+    assert "Type=notify" in gateway_unit and re.search("^Wants=.*strew-resume-guests", gateway_unit, re.MULTILINE)
+    resume_unit = (root / "lib/systemd/system/strew-resume-guests.service").read_text()
+    usage = run_tool(root / re.search(r"ExecStart=/(\S+)", resume_unit).group(1), "--help")
+    assert all(option in usage for option in re.findall(r"--[\w-]+", resume_unit))
+
+    manual = root / "usr/share/doc/strew"
+    assert [(page.name, link) for page in [*manual.glob("*.md"), *manual.glob("docs/**/*.md")]
+            for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text()) if not (page.parent / link).exists()] == []
+
     def complete_words(*words):
         script = 'source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _strew "$1"; echo "${COMPREPLY[@]}"'
         return run_tool("bash", "-c", script, root / "usr/share/bash-completion/completions/strew", binary, *words)

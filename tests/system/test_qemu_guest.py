@@ -2,23 +2,28 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 from urllib.parse import parse_qs, unquote, urlsplit
 
+import libvirt
+import nbd
 import pytest
 
-from bench.fault_injection import kill_and_restart, pause_processes
-from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, wait_until
+from bench.fault_injection import kill_and_restart, partition_network, pause_processes
+from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, REPOSITORY_ROOT, wait_until
 from bench.rebuild_measurement import time_rebuild
-from support import assert_fully_redundant, run_in_background, run_tool
+from support import assert_fully_redundant, connect_nbd, run_in_background, run_tool
 from tcp_proxy import TcpProxy
 
 KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
+RESUME_PROGRAM = REPOSITORY_ROOT / "packaging/resume_guests.py"
 MODULES_IN_LOAD_ORDER = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
                          "virtio_blk"]
 
@@ -62,6 +67,9 @@ class Guest:
         assert "error" not in reply
         return reply["return"]
 
+    def get_run_state(self):
+        return self.run_command("query-status")["status"]
+
     def read_console_until(self, event):
         """Returns the rest of the guest's line for `event`."""
         for line in self.process.stdout:
@@ -93,11 +101,11 @@ class Guest:
 @pytest.fixture
 def start_guest(kernel_path, initramfs_path, data_directory):
     with contextlib.ExitStack() as stack:
-        def start(uri, *options):
+        def start(uri, *options, write_error_policy="report"):
             address = urlsplit(uri)
             drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={address.hostname},"
                      f"file.server.port={address.port},file.export={unquote(address.path[1:])},"
-                     "file.reconnect-delay=120,if=virtio,discard=unmap,werror=report")
+                     f"file.reconnect-delay=120,if=virtio,discard=unmap,werror={write_error_policy}")
             if address.scheme == "nbds":
                 directory = Path(parse_qs(address.query)["tls-psk-file"][0]).parent
                 credentials = f"tls-creds-psk,id=tls0,endpoint=client,dir={directory},username={address.username}"
@@ -214,3 +222,93 @@ def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_
     with kill_and_restart(cluster, ["gateway0"]):
         destination.reboot_and_check_files()
     assert_file_system_is_clean(cluster, uris[0])
+
+
+def try_write(handle):
+    with contextlib.suppress(nbd.Error):
+        handle.pwrite(bytes(4 * KIB), 0)
+        return True
+    return False
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("transport", ["tcp", "tls"])
+def test_only_the_guest_that_a_refused_write_paused_is_resumed(start_cluster, start_guest, data_directory, transport):
+    cluster = start_cluster(settings=("gateway.write_timeout=3s", f"local.nbd_transport={transport}"))
+    qmp_directory = data_directory / "qmp"
+    qmp_directory.mkdir()
+
+    def start_watched_guest(name):
+        return start_guest(cluster.create_volume(name, 128 * MIB), "-qmp",
+                           f"unix:{qmp_directory / name},server=on,wait=off", write_error_policy="stop")
+
+    refused = start_watched_guest("refused")
+    stopped = start_watched_guest("stopped")
+    stopped.run_command("stop")
+    other_client = connect_nbd(cluster.create_volume("other", MIB))
+
+    with run_in_background(RESUME_PROGRAM, "--qmp-directory", qmp_directory):
+        refused.read_console_until("filling")
+        with partition_network(cluster, ["gateway0"], [*cluster.get_pids("node"), *cluster.get_pids("controller")]):
+            wait_until(lambda: refused.get_run_state() == "io-error", "ENOSPC pauses the guest")
+            for _ in range(50):
+                time.sleep(0.1)
+                assert refused.get_run_state() == "io-error"
+        wait_until(lambda: try_write(other_client), "the cluster accepts writes")
+        wait_until(lambda: refused.get_run_state() == "running", "the guest continues", 5)
+        assert stopped.get_run_state() == "paused"
+        refused.reboot_and_check_files()
+    assert_file_system_is_clean(cluster, cluster.get_uri("refused"))
+
+
+@pytest.fixture
+def libvirt_uri(data_directory):
+    """A private session daemon. Under root it runs as nobody, since it would otherwise manage the whole machine."""
+    home = data_directory / "libvirt"
+    home.mkdir()
+    (home / "qemu.conf").write_text('stdio_handler = "file"\n')
+    user = "nobody" if os.geteuid() == 0 else None
+    for directory in (data_directory, home) if user else ():
+        shutil.chown(directory, user)
+    environment = dict.fromkeys(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"], str(data_directory))
+    with run_in_background("/usr/sbin/libvirtd", user=user, cwd=home, env=environment | {"PATH": os.defpath}):
+        wait_until((home / "libvirt-sock").exists, "libvirtd listens")
+        yield f"qemu+unix:///session?socket={home}/libvirt-sock"
+
+
+@pytest.mark.slow
+def test_libvirt_guest_is_resumed_unless_an_operator_paused_it(start_cluster, libvirt_uri, kernel_path, initramfs_path,
+                                                               data_directory):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=3s",))
+    readable_kernel_path = shutil.copy(kernel_path, data_directory)
+    other_uri = cluster.create_volume("other", MIB, "gateway0")
+    with contextlib.ExitStack() as stack:
+        def start_domain(name):
+            address = urlsplit(cluster.create_volume(name, 128 * MIB, "gateway0"))
+            domain = libvirt.open(libvirt_uri).createXML(f"""
+                <domain type='qemu'><name>{name}</name><memory unit='MiB'>256</memory><features><acpi/></features>
+                  <os><type>hvm</type><kernel>{readable_kernel_path}</kernel><initrd>{initramfs_path}</initrd>
+                    <cmdline>console=ttyS0 no_timer_check</cmdline></os>
+                  <devices><serial type='null'/><disk type='network'><driver type='raw' error_policy='stop'/>
+                    <source protocol='nbd' name='{unquote(address.path[1:])}'>
+                      <host name='{address.hostname}' port='{address.port}'/></source>
+                    <target dev='vda' bus='virtio'/></disk></devices></domain>""")
+            stack.callback(domain.destroy)
+            return domain
+
+        refused, stopped = start_domain("refused"), start_domain("stopped")
+        stopped.suspend()
+        stack.enter_context(run_in_background(RESUME_PROGRAM, "--qmp-directory", data_directory / "qmp",
+                                              "--libvirt-uri", libvirt_uri))
+        wait_until(lambda: refused.blockStatsFlags("vda")["wr_bytes"] > 4 * MIB, "the guest writes", 300)
+        others = ["gateway1", *cluster.get_pids("node"), *cluster.get_pids("controller")]
+        with partition_network(cluster, ["gateway0"], others):
+            wait_until(lambda: refused.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_IOERROR],
+                       "ENOSPC pauses the guest")
+            wait_until(lambda: cluster.query_object("volume", "show", "refused")["gateway"] == "gateway1",
+                       "a takeover ends the guest's connection")
+            written_bytes = refused.blockStatsFlags("vda")["wr_bytes"]
+        wait_until(lambda: try_write(connect_nbd(other_uri)), "the cluster accepts writes")
+        wait_until(lambda: refused.state()[0] == libvirt.VIR_DOMAIN_RUNNING
+                   and refused.blockStatsFlags("vda")["wr_bytes"] > written_bytes, "the guest continues", 5)
+        assert stopped.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
