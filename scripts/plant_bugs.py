@@ -59,6 +59,8 @@ BUGS = (
         "response.set_is_capturing(captures_.contains(id));", ""),
     Bug("attach-forgets-snapshots", "src/gateway/ownership/journal_owner.cc",
         "owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());", ""),
+    Bug("execute-abandoned-write", "src/gateway/routing/routed_session.cc",
+        "if (client_->get_peer_state() != PeerState::kConnected) {", "if (false) {"),
     Bug("skip-repair-fence", "src/node/repair/repair_inventory.cc",
         "request.set_disk(disk.id());", "request.set_disk(disk.id()); request.set_list_only(true);"),
 )

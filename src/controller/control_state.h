@@ -5,6 +5,7 @@
 #include "controller/repair/placement_service.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
+#include "controller/volumes/owner_monitor.h"
 #include "controller/volumes/snapshot_catalog.h"
 
 namespace strew {
@@ -39,6 +40,7 @@ struct ControlState {
   CredentialCatalog credentials;
   ClientCatalog clients{catalog};
   JournalTable journals;
+  OwnerMonitor owner_monitor{runtime, journals, catalog};
   PlacementService placement;
 };
 

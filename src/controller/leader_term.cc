@@ -100,6 +100,7 @@ Task<> LeaderTerm::load_and_tick() {
     co_await sleep_for(FailureDetector::kTickInterval);
     state_.detector.tick(is_serving());
     state_.journals.tick();
+    state_.owner_monitor.tick();
     if (runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
     recorded_at = runtime_.now();

@@ -182,6 +182,7 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
     });
   }
   co_await calls.join();
+  if (success_count >= kWriteQuorum) write_quorum_time_ = services_.runtime.now();
 }
 
 Task<> LaneSet::renew_periodically() {

@@ -51,6 +51,9 @@ class LaneSet {
 
   bool has_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
   Task<Result<>> wait_for_lease(TimePoint deadline);
+  // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts
+  // healthy.
+  bool has_reached_write_quorum() const { return services_.runtime.now() < write_quorum_time_ + kLeaseDuration; }
   // True if the lease has long expired although the controller shows enough of the active lane's disks as up.
   bool is_isolated() const;
   Event& get_fenced_event() { return fenced_; }
@@ -81,6 +84,7 @@ class LaneSet {
   TimePoint last_healthy_time_;  // When three lanes were last fully healthy, or an addition was last requested.
   uint64_t truncation_ = 0;
   TimePoint lease_expiry_;
+  TimePoint write_quorum_time_ = services_.runtime.now();
   Condition lease_changed_;
   Event fenced_;
 };

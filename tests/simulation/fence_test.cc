@@ -26,7 +26,7 @@ struct Connection {
 
 class ClientTest : public SessionFixture {
  protected:
-  ClientTest() : SessionFixture({.volume_count = 1}) {}
+  ClientTest() : SessionFixture({.machine_count = 12, .volume_count = 1}) {}
 
   // By default the client runs on the operator's host, and uses the current export name.
   Result<Connection> connect(size_t gateway_index, std::string name = "", SimulatedProcess* host = nullptr) {
@@ -58,6 +58,12 @@ class ClientTest : public SessionFixture {
       if (!is_retryable || simulator.get_time() > deadline) return std::unexpected(reply.error());
       simulator.run_for(100ms);
     }
+  }
+
+  // With 12 machines, the gateway can then read but not write.
+  void partition_from_three_nodes(const SimulatedProcess& gateway) {
+    for (size_t index = 0; index < 3; ++index)
+      simulator.get_network().partition(gateway, cluster.get_node(index).process);
   }
 
   void restart_members(Role role) {
@@ -202,7 +208,7 @@ TEST_F(ReconnectingClientTest, ThatNoControllerKnewCannotReconnectAfterARollback
   EXPECT_TRUE(has_error(connect(1), ErrorCode::kConflict));
 }
 
-enum class Fault : uint8_t { kNone, kPause, kIsolation, kPartitionFromControllers };
+enum class Fault : uint8_t { kNone, kPause, kIsolation, kPartitionFromControllers, kPartitionFromThreeNodes };
 
 // The parameters are the fault, and the gateway of the old client. Gateway 0 owns the volume.
 class FenceTest : public ClientTest, public testing::WithParamInterface<std::tuple<Fault, int>> {};
@@ -215,6 +221,7 @@ TEST_P(FenceTest, OldClientCanNeitherWriteNorReconnect) {
   ASSERT_TRUE(old_connection.write_block('a'));
   if (fault == Fault::kPause) old_gateway.pause();
   if (fault == Fault::kPartitionFromControllers) partition_from_controllers(old_gateway);
+  if (fault == Fault::kPartitionFromThreeNodes) partition_from_three_nodes(old_gateway);
   for (const ClusterMember& member : cluster.get_members()) {
     if (fault == Fault::kIsolation) simulator.get_network().partition(old_gateway, member.process);
   }
@@ -242,8 +249,39 @@ TEST_P(FenceTest, OldClientCanNeitherWriteNorReconnect) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, FenceTest,
                          testing::Combine(testing::Values(Fault::kNone, Fault::kPause, Fault::kIsolation,
-                                                          Fault::kPartitionFromControllers),
+                                                          Fault::kPartitionFromControllers,
+                                                          Fault::kPartitionFromThreeNodes),
                                           testing::Values(0, 1)));
+
+using UnwritableOwnerTest = ClientTest;
+
+TEST_F(UnwritableOwnerTest, LosesItsVolumeToTheGatewayOfItsClientAndDoesNotGetItBack) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 2));
+  partition_from_three_nodes(get_gateway(0));
+  EXPECT_FALSE(write_blocks(0, 0, 'b'));
+  // A write that is in progress during the takeover ends its session, and the client reconnects.
+  if (const Result<> written = write_blocks(1, 0, 'c'); !written) {
+    ASSERT_EQ(written.error().code, ErrorCode::kSessionEnded) << written.error().message;
+    ASSERT_TRUE(is_success(write_blocks(1, 0, 'c')));
+  }
+  EXPECT_EQ(read_block(1, 1), 'a');
+  const uint64_t journal = locate_volume(0).journal();
+  for (int count = 0; count < 20; ++count) {
+    simulator.run_for(700ms);
+    ASSERT_TRUE(is_success(write_blocks(0, 0, 'd')));
+  }
+  EXPECT_EQ(locate_volume(0).journal(), journal);
+}
+
+TEST_F(UnwritableOwnerTest, KeepsItsVolumeIfNoGatewayCanWrite) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  const Connection connection = connect(1).value();
+  crash_nodes({0, 1, 2});
+  simulator.run_for(15s);
+  start_nodes({0, 1, 2});
+  simulator.run_for(15s);
+  EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 0);
+}
 
 TEST_F(ClientTest, FenceEndsIdleSessionsOnEveryGateway) {
   const std::array connections{connect(0).value(), connect(1).value()};

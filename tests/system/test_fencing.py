@@ -9,7 +9,7 @@ import time
 import nbd
 import pytest
 
-from bench.fault_injection import kill_and_restart, pause_processes
+from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
 from support import assert_refused, connect_nbd, run_in_background
 
@@ -118,3 +118,14 @@ def test_fence_excludes_the_client_of_an_unresponsive_gateway(cluster, inject_fa
     assert connect_nbd(cluster.get_uri("volume", "gateway0")).pread(BLOCK_BYTES, 0) == b"n" * BLOCK_BYTES
     with pytest.raises(nbd.Error):
         connect_nbd(old_uri)
+
+
+def test_volume_follows_its_client_from_a_gateway_that_cannot_write(cluster):
+    connect_nbd(cluster.get_uri("volume", "gateway0")).pwrite(b"a" * 2 * BLOCK_BYTES, 0)
+    with partition_network(cluster, ["gateway0"], ["node0", "node1", "node2"]):
+        uri = cluster.get_uri("volume", "gateway1")
+        with contextlib.suppress(nbd.Error):  # The takeover closes a connection whose write is in progress.
+            connect_nbd(uri).pwrite(b"n" * BLOCK_BYTES, 0)
+        handle = connect_nbd(uri)
+        handle.pwrite(b"n" * BLOCK_BYTES, 0)
+        assert handle.pread(2 * BLOCK_BYTES, 0) == b"n" * BLOCK_BYTES + b"a" * BLOCK_BYTES

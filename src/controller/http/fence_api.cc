@@ -36,8 +36,9 @@ Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
   const Result<> sent = co_await send_fence(state, address, make_fence_request(volume));
   // An owner that reaches the nodes but no controller keeps its lease, and would serve the fenced clients indefinitely.
+  // One that cannot write would never decide their last writes.
   const auto journal = state.journals.get_open_journal(std::to_underlying(id));
-  if (!sent && journal && !state.journals.is_gateway_up(**journal)) {
+  if (!sent && journal && (!state.journals.is_gateway_up(**journal) || state.owner_monitor.is_replaceable(id))) {
     CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
   }
   co_return sent;

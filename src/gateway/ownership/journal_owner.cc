@@ -199,6 +199,13 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
   }
 }
 
+bool JournalOwner::is_writable() {
+  Journal& journal = engine_.get_journal();
+  const LaneSet& lanes = journal.get_lanes();
+  return lanes.has_lease() && lanes.has_reached_write_quorum() && !journal.is_stalled() &&
+         lanes.count_healthy(*lanes.get_active()) >= kWriteQuorum;
+}
+
 wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   Journal& journal = engine_.get_journal();
   LaneSet& lanes = journal.get_lanes();
@@ -209,8 +216,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
                           std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
   for (const DiskId disk : lanes.get_needed_disks()) request.add_journal_disks(std::to_underlying(disk));
-  request.set_is_writable(lanes.has_lease() && !journal.is_stalled() &&
-                          lanes.count_healthy(*lanes.get_active()) >= kWriteQuorum);
+  request.set_is_writable(is_writable());
   request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);

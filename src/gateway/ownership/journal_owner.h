@@ -25,6 +25,7 @@ class JournalOwner {
   Task<> run();
 
   JournalId get_journal_id() { return engine_.get_journal().get_id(); }
+  bool is_writable();
   // Returns null unless the volume is served here.
   std::shared_ptr<OwnedVolume> find_volume(VolumeId id) const;
   std::shared_ptr<OwnedVolume> find_volume(const std::string& name) const;

@@ -104,7 +104,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
     co_return reply;
   }
   volume.get_runtime().count_event("forward.request_served");
-  owner->offer_handoff(owned);
+  if (!body.declines_handoff()) owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
   const TimePoint deadline = now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : settings.read_timeout);
   if (body.operation() == wire::ForwardRequest::READ) {

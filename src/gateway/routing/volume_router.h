@@ -57,6 +57,7 @@ class VolumeRouter final : public SessionProvider {
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
 
+  bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable(); }
   ClientRegistry& get_clients() { return clients_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }

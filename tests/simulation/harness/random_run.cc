@@ -51,6 +51,8 @@ WorkloadSettings generate_workload_settings(SeededRandom& random, size_t volume_
   settings.large_request_probability = random.generate_bool(0.5) ? 0.005 : 0.03;
   settings.hot_block_probability = random.generate_bool(0.5) ? 0.1 : 0.6;
   settings.session_duration.max = random.generate_bool(0.5) ? 4s : 40s;
+  settings.abandon_probability = random.generate_bool(0.5) ? 0.1 : 0.6;
+  settings.has_fences = random.generate_bool(0.3);
   return settings;
 }
 

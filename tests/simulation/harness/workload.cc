@@ -16,6 +16,8 @@ constexpr uint64_t kHotBytes = 8 * kBlockBytes;
 constexpr uint64_t kMaxRequestBytes = kMiB + (512 * kKiB);
 constexpr uint64_t kScanBytes = 32 * kMiB;  // The largest request that NBD allows.
 constexpr DurationRange kReconnectDelay{10ms, 1s};
+constexpr DurationRange kQueueDelay{0ms, 500ms};
+constexpr DurationRange kFenceInterval{1s, 40s};
 constexpr Duration kResponseTimeout = 120s;
 constexpr uint64_t kFillerWriteBytes = kMiB;
 
@@ -27,6 +29,7 @@ Workload::~Workload() {
 
 Result<> Workload::start() {
   RETURN_IF_ERROR(cluster_.bring_up(std::bind_front(&Workload::run_gateway_clients, this)));
+  if (settings_.has_fences) operator_tasks_.spawn(fence_volumes());
   resume();
   return {};
 }
@@ -104,9 +107,12 @@ Task<> Workload::run_volume_client(SimulatedProcess& process, SessionProvider& s
   while (true) {
     co_await sleep_for(cluster_.get_simulator().get_random().generate_duration(kReconnectDelay));
     if (!is_enabled_.is_set() && !volumes_to_scan_.contains(volume.id)) continue;
-    const auto session = co_await sessions.open_session(volume.export_name);
-    if (session) {
-      co_await use_session({process, **session, volume.id});
+    RemoteClient client(history_, export_names_.try_emplace(volume.id, volume.export_name).first->second,
+                        cluster_.get_simulator().get_random().generate_bool(settings_.abandon_probability));
+    clients_.push_back(client);
+    const auto session = co_await sessions.open_session(client.get_export_name());
+    if (session && co_await (*session)->attach_client(client)) {
+      co_await use_session({process, **session, volume.id, client});
     } else {
       process.count_event("client.session_refused");
       process.get_logger().debug("client_session_refused volume={} error={}", volume.id, session.error().message);
@@ -114,8 +120,32 @@ Task<> Workload::run_volume_client(SimulatedProcess& process, SessionProvider& s
   }
 }
 
+Task<> Workload::fence_volumes() {
+  SeededRandom& random = cluster_.get_simulator().get_random();
+  while (true) {
+    co_await sleep_for(random.generate_duration(kFenceInterval));
+    if (!is_enabled_.is_set() || !settings_.has_fences) continue;
+    const TestVolume volume = random.choose_element(cluster_.get_volumes());
+    wire::ApiRequest request;
+    request.set_method("POST");
+    request.set_path(fmt::format("/v1/volumes/{}/fence", volume.name));
+    request.set_request_id(random.generate());
+    Result<wire::ApiResponse> reply = co_await cluster_.get_admin_controller().call(kApi, request);
+    while (!reply) {
+      co_await sleep_for(100ms);
+      reply = co_await cluster_.get_admin_controller().call(kApi, request);
+    }
+    std::string& export_name = export_names_.try_emplace(volume.id, volume.export_name).first->second;
+    cluster_.get_admin().get_logger().info("client_fenced export={}", export_name);
+    for (RemoteClient& client : clients_) {
+      if (client.get_export_name() == export_name) client.record_fence();
+    }
+    export_name = nlohmann::json::parse(reply->json()).at("export_name");
+  }
+}
+
 Task<> Workload::use_session(Connection connection) {
-  auto& [process, session, volume] = connection;
+  auto& [process, session, volume, client] = connection;
   process.count_event("client.session_opened");
   process.get_logger().debug("client_session_opened volume={}", volume);
   SeededRandom& random = cluster_.get_simulator().get_random();
@@ -145,13 +175,20 @@ Task<> Workload::use_session(Connection connection) {
       co_await write.join();
     });
   }
+  TaskScope client_tasks(cluster_.get_admin());
+  if (client.has_queue()) {
+    client_tasks.spawn([&]() -> Task<> {
+      co_await sleep_for(random.generate_duration({0s, 3s}));
+      client.close_connection();
+    });
+  }
   co_await is_finished.wait();
 }
 
 Task<> Workload::send_requests(Connection connection, TimePoint end_time) {
-  auto& [process, session, volume] = connection;
+  auto& [process, session, volume, client] = connection;
   SeededRandom& random = cluster_.get_simulator().get_random();
-  while (process.now() < end_time && !session.get_end_event().is_set()) {
+  while (process.now() < end_time && !session.get_end_event().is_set() && !client.has_closed()) {
     Result<> result;
     if (volumes_to_scan_.contains(volume)) {
       for (uint64_t offset = 0; result && offset < session.get_size_bytes(); offset += kScanBytes) {
@@ -179,7 +216,8 @@ Task<> Workload::send_requests(Connection connection, TimePoint end_time) {
 
 Task<> Workload::poll_hot_blocks(Connection connection, TimePoint end_time) {
   SeededRandom& random = cluster_.get_simulator().get_random();
-  while (connection.process.now() < end_time && !connection.session.get_end_event().is_set()) {
+  while (connection.process.now() < end_time && !connection.session.get_end_event().is_set() &&
+         !connection.client.has_closed()) {
     if (is_enabled_.is_set()) {
       const uint64_t offset = kBlockBytes * random.generate_below(kHotBytes / kBlockBytes);
       const Result<> result = co_await execute_read(connection, {Kind::kRead, connection.volume, offset, kBlockBytes});
@@ -259,19 +297,24 @@ Task<Result<>> Workload::execute_read(Connection connection, ClientRequest reque
 Task<Result<>> Workload::execute_write(Connection connection, ClientRequest request) {
   Runtime& runtime = connection.process;
   Session& session = connection.session;
-  history_.record_start(request);
+  if (connection.client.has_closed()) co_return make_error(ErrorCode::kSessionEnded, "the client has closed");
+  const bool is_fenced = connection.client.is_fenced();
+  connection.client.record_write_start(request);
   cluster_.get_durability_monitor().record_write_start(request);
   ++outstanding_count_;
   bool is_acknowledged = false;
   const ScopeExit finish([&] {
     --outstanding_count_;
-    history_.record_write_end(request, is_acknowledged);
+    connection.client.record_write_end(request, is_acknowledged);
     cluster_.get_durability_monitor().record_write_end(request, is_acknowledged);
     runtime.count_event(is_acknowledged ? "client.write_acknowledged" : "client.write_unacknowledged");
     runtime.get_logger().debug("client_write request={} volume={} offset={} size={} is_zeros={} is_acknowledged={}",
                                request.id, request.volume, request.offset, request.size_bytes,
                                request.kind == Kind::kWriteZeros, is_acknowledged);
   });
+  if (connection.client.has_queue()) {
+    co_await sleep_for(cluster_.get_simulator().get_random().generate_duration(kQueueDelay));
+  }
   const Result<> result =
       co_await (request.kind == Kind::kWrite ? session.write(request.offset, generate_write_data(request))
                                              : session.write_zeros(request.offset, request.size_bytes));
@@ -280,6 +323,8 @@ Task<Result<>> Workload::execute_write(Connection connection, ClientRequest requ
     co_return result;
   }
   is_acknowledged = true;
+  if (is_fenced)
+    cluster_.report_violation(fmt::format("request={} was sent after a fence and acknowledged", request.id));
   ++counts_.write_count;
   if (request.kind == Kind::kWrite) counts_.written_bytes += request.size_bytes;
   successes_.insert({request.volume, request.kind});

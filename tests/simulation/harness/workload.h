@@ -8,6 +8,7 @@
 
 #include "tests/simulation/harness/cluster.h"
 #include "tests/simulation/harness/history.h"
+#include "tests/simulation/harness/remote_client.h"
 
 namespace strew {
 
@@ -23,6 +24,9 @@ struct WorkloadSettings {
   double disconnect_probability = 0.3;
   // Each session also reads a hot block this often, so that reads go on while all of its writes are blocked.
   DurationRange poll_interval{50ms, 500ms};
+  // Of a session whose writes wait in a queue, and whose client closes the connection unnoticed.
+  double abandon_probability = 0;
+  bool has_fences = false;  // An operator fences a volume from time to time.
 };
 
 struct WorkloadCounts {
@@ -67,11 +71,13 @@ class Workload {
     SimulatedProcess& process;
     Session& session;
     VolumeId volume;
+    RemoteClient& client;
   };
 
   Task<> run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions);
   Task<> run_volume_client(SimulatedProcess& process, SessionProvider& sessions, TestVolume volume);
   Task<> use_session(Connection connection);
+  Task<> fence_volumes();
   Task<> send_requests(Connection connection, TimePoint end_time);
   Task<> poll_hot_blocks(Connection connection, TimePoint end_time);
   Task<> fill_cluster(SessionProvider& sessions);
@@ -92,6 +98,9 @@ class Workload {
   std::string filler_export_name_;  // Empty while there is no filler volume.
   uint64_t filler_offset_ = 0;
   std::set<std::pair<VolumeId, ClientRequest::Kind>> successes_;
+  std::map<VolumeId, std::string> export_names_;
+  IntrusiveList<RemoteClient> clients_;
+  TaskScope operator_tasks_{cluster_.get_admin()};
 };
 
 }  // namespace strew
