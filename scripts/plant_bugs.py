@@ -27,7 +27,7 @@ class Bug:
     path: str
     original_text: str
     planted_text: str
-    test_filter: str = "Takeover*:RepairRace*:StaleWriter*"
+    test_filter: str = "Takeover*:DiskRollback*:RepairRace*:StaleWriter*"
     test_program: str = "simulation_test"
 
 
@@ -49,8 +49,13 @@ BUGS = (
     Bug("erased-disk-counts-as-absent", "src/journal/recovery/journal_recovery.cc",
         "const Result<> added = page ? add_page(",
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"
-        "page->body.set_is_complete(true); }"
+        "page->body.set_is_complete(true); page->body.set_first_sequence_since_open(0); }"
         "const Result<> added = page ? add_page("),
+    Bug("restarted-disk-proves-absence", "src/journal/recovery/recovery_decision.cc",
+        "sequence >= member.first_sequence_since_open", "true"),
+    Bug("registration-restores-no-fence", "src/node/lanes/lane_store.cc",
+        "find_or_create_lane(LaneId{id})) lane->record.is_fenced = true;",
+        "find_or_create_lane(LaneId{id})) (void)lane;"),
     Bug("gc-overwrites-newer-write", "src/volume/gc/relocation.cc",
         "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
     Bug("sweep-ignores-snapshots", "src/volume/index/index_scan.cc",

@@ -98,7 +98,13 @@ void Journal::seal_batch(Batch& batch) {
 
 Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
   Duration delay = std::clamp(8 * mean_quorum_latency_, kMinResendDelay, kMaxResendDelay);
-  while (true) {
+  while (!batch->quorum_time) {
+    if (!lanes_.get_active()->has_write_quorum()) {
+      services_.runtime.count_event("journal.batch_withheld");
+      co_await sleep_for(kMinResendDelay);
+      lanes_.select_active();
+      continue;
+    }
     const size_t attempt_index = send_missing_slices(batch);
     const std::shared_ptr<Lane> lane = batch->attempts[attempt_index].lane;
     const TimePoint deadline = services_.runtime.now() + delay;

@@ -2,6 +2,7 @@
 //
 // Invariants:
 // - A batch's sequence and content never change, and it is resent until it is acknowledged or the journal is fenced.
+// - No batch is sent on a lane in which the latest probes have reached fewer than 10 members.
 // - A batch is acknowledged when 10 slices are durable within one lane on distinct machines, and all earlier batches
 //   are acknowledged. Only then are its records passed to the observer.
 #pragma once

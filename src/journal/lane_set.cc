@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kPreferredLaneCount = 3;
 constexpr size_t kMaxLaneCount = 8;
 constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kUnleasedRenewalInterval = 100ms;
+constexpr Duration kUrgentRenewalInterval = 100ms;
 constexpr Duration kRenewalTimeout = 1500ms;
 constexpr Duration kUnhealthyPeriod = 1s;
 constexpr Duration kUpdateInterval = 100ms;
@@ -17,6 +17,10 @@ constexpr Duration kReplacementDelay = 2s;
 constexpr Duration kRecordRefreshInterval = 20s;
 
 }  // namespace
+
+bool Lane::has_write_quorum() const {
+  return std::cmp_greater_equal(std::ranges::count_if(members, &Member::is_reachable), kWriteQuorum);
+}
 
 wire::LaneTarget make_lane_target(uint64_t journal, const wire::Lane& lane, size_t index) {
   const wire::Lane::Member& member = lane.members(static_cast<int>(index));
@@ -85,12 +89,13 @@ size_t LaneSet::count_failed(const Lane& lane) const {
 }
 
 void LaneSet::select_active() {
-  size_t best_count = count_healthy(*active_);
-  if (best_count == kFragmentCount) return;
+  const auto get_rank = [&](const Lane& lane) { return std::pair(lane.has_write_quorum(), count_healthy(lane)); };
+  auto best_rank = get_rank(*active_);
+  if (best_rank.first && best_rank.second == kFragmentCount) return;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
-    const size_t count = count_healthy(*lane);
-    if (count <= best_count) continue;
-    best_count = count;
+    const auto rank = get_rank(*lane);
+    if (rank <= best_rank) continue;
+    best_rank = rank;
     active_ = lane;
     services_.runtime.count_event("journal.lane_switched");
   }
@@ -166,13 +171,21 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
   TaskScope calls(services_.runtime);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     calls.spawn([&, index]() -> Task<> {
+      Lane::Member& member = lane->members[index];
       wire::RenewLeaseRequest request;
-      *request.mutable_target() = lane->members[index].target;
+      *request.mutable_target() = member.target;
       request.set_truncation(truncation_);
+      request.set_open_id(member.open_id);
+      request.set_unsent_sequence(lane->end_sequence);
       const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
       if (disk == nullptr) co_return;
       const auto reply =
           co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
+      if (start_time >= member.probe_time) {
+        member.probe_time = start_time;
+        member.is_reachable = reply.has_value();
+        if (reply) member.open_id = reply->body.open_id();
+      }
       if (!reply) {
         report_failure(*lane, index, reply.error().code);
       } else if (++success_count == kLeaseQuorum) {
@@ -189,7 +202,7 @@ Task<> LaneSet::renew_periodically() {
   TaskScope renewals(services_.runtime);
   while (true) {
     for (const std::shared_ptr<Lane>& lane : lanes_) renewals.spawn(renew_lease(lane));
-    co_await sleep_for(has_lease() ? kRenewalInterval : kUnleasedRenewalInterval);
+    co_await sleep_for(has_lease() && active_->has_write_quorum() ? kRenewalInterval : kUrgentRenewalInterval);
   }
 }
 

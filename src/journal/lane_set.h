@@ -4,6 +4,7 @@
 // - A lane is used only after the controller has recorded it, and never after its retirement was requested.
 // - A lane is retired only when the truncation watermark is past every batch that was sent on it.
 // - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
+// - Every member of every lane is probed by each renewal, whatever the controller says of its disk.
 #pragma once
 
 #include <array>
@@ -25,7 +26,14 @@ struct Lane {
     wire::LaneTarget target;
     TimePoint unhealthy_until;
     uint64_t outstanding_bytes = 0;
+    // The outcome of the latest renewal that has ended, and when that one was sent.
+    bool is_reachable = true;
+    TimePoint probe_time = TimePoint::min();
+    uint64_t open_id = 0;
   };
+
+  // A batch that is sent without this can be neither acknowledged nor, perhaps, discarded by a takeover.
+  bool has_write_quorum() const;
 
   LaneId id{};
   std::array<Member, kFragmentCount> members;
@@ -43,7 +51,7 @@ class LaneSet {
   Task<> run();
 
   const std::shared_ptr<Lane>& get_active() const { return active_; }
-  // Moves to a strictly healthier lane, if there is one.
+  // Moves to a strictly better lane, if there is one: one with a write quorum, and then a healthier one.
   void select_active();
   size_t count_healthy(const Lane& lane) const;
   // Counts the member as unhealthy for a while. kFenced fences the journal.

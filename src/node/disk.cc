@@ -10,13 +10,6 @@ constexpr Duration kOpenGracePeriod = 1s;
 constexpr Duration kFirstOpenRetryDelay = 100ms;
 constexpr Duration kOpenRetryDelay = 2s;
 
-LaneFloor parse_lane_floor(const wire::NodeHeartbeatResponse& reply, const wire::NodeHeartbeatResponse::Disk& entry) {
-  LaneFloor floor{.next_lane = LaneId{reply.next_lane()}};
-  for (const uint64_t lane : entry.live_lanes()) floor.live_lanes.push_back(LaneId{lane});
-  std::ranges::sort(floor.live_lanes);
-  return floor;
-}
-
 }  // namespace
 
 Disk::Stores::Stores(Disk& disk, std::unique_ptr<Device> device)
@@ -180,7 +173,7 @@ void Disk::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                  .incarnation = std::max(assignment_.incarnation, entry.incarnation()),
                  .min_generation = std::max(assignment_.min_generation, entry.min_generation()),
                  .control_version = std::max(assignment_.control_version, reply.control_version())};
-  stores_->lanes.raise_floor(parse_lane_floor(reply, entry));
+  stores_->lanes.apply_heartbeat_reply(reply, entry);
   if (has_unstored_assignment()) assignment_changed_.notify_all();
 }
 

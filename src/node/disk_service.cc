@@ -108,10 +108,11 @@ Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Messa
   co_return response;
 }
 
-Task<Result<Message<wire::Empty>>> DiskService::renew_lease(Message<wire::RenewLeaseRequest> request) {
+Task<Result<Message<wire::RenewLeaseResponse>>> DiskService::renew_lease(Message<wire::RenewLeaseRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, find_lane_member(request.body.target()));
-  CO_RETURN_IF_ERROR(disk->get_lanes().renew_lease(request.body));
-  co_return Message<wire::Empty>{};
+  Message<wire::RenewLeaseResponse> response;
+  CO_ASSIGN_OR_RETURN(response.body, disk->get_lanes().renew_lease(request.body));
+  co_return response;
 }
 
 Task<Result<Message<wire::RecoverLaneResponse>>> DiskService::recover_lane(Message<wire::RecoverLaneRequest> request) {

@@ -29,7 +29,7 @@ class DiskService : public LocalFragmentService {
   Task<Result<Message<wire::Empty>>> drop_fragments(Message<wire::DropFragmentsRequest> request);
   Task<Result<Message<wire::MeasureRangesResponse>>> measure_ranges(Message<wire::MeasureRangesRequest> request);
   Task<Result<Message<wire::AppendSliceResponse>>> append_slice(Message<wire::AppendSliceRequest> request);
-  Task<Result<Message<wire::Empty>>> renew_lease(Message<wire::RenewLeaseRequest> request);
+  Task<Result<Message<wire::RenewLeaseResponse>>> renew_lease(Message<wire::RenewLeaseRequest> request);
   Task<Result<Message<wire::RecoverLaneResponse>>> recover_lane(Message<wire::RecoverLaneRequest> request);
   Result<Disk*> find_lane_member(const wire::LaneTarget& target) const;
 

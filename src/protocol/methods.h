@@ -16,7 +16,7 @@ inline constexpr Method<wire::FenceRangeRequest, wire::FenceRangeResponse> kFenc
 inline constexpr Method<wire::DropFragmentsRequest, wire::Empty> kDropFragments{104};
 inline constexpr Method<wire::MeasureRangesRequest, wire::MeasureRangesResponse> kMeasureRanges{105};
 inline constexpr Method<wire::AppendSliceRequest, wire::AppendSliceResponse> kAppendSlice{106};
-inline constexpr Method<wire::RenewLeaseRequest, wire::Empty> kRenewLease{107};
+inline constexpr Method<wire::RenewLeaseRequest, wire::RenewLeaseResponse> kRenewLease{107};
 inline constexpr Method<wire::RecoverLaneRequest, wire::RecoverLaneResponse> kRecoverLane{108};
 inline constexpr Method<wire::ReconcileRequest, wire::ReconcileResponse> kReconcile{109};
 inline constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeResponse> kProbeNode{110};

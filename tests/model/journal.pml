@@ -13,6 +13,7 @@
 #define HAS(set, position) (((set) & BIT(position)) != 0)
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define ALL_BLOCKS BELOW(BATCH_COUNT)
+#define UNBOUNDED (BATCH_COUNT + 1)
 #define MEMBER(lane, index) column[index].member[lane]
 #define FOR(variable, count) for (variable : 0 .. (count) - 1)
 
@@ -23,8 +24,9 @@
 /* The condition of a disk. */
 #define INTACT 0
 #define CORRUPT 1
-#define ROLLED_BACK 2
-#define ERASED 3
+#define ROLLED_BACK_UNDETECTED 2
+#define ROLLED_BACK 3
+#define ERASED 4
 
 /* wire::JournalState. */
 #define OPEN 0
@@ -48,6 +50,7 @@ typedef Member {
   bool is_fenced;
   byte stored;     /* The slices that the disk holds. */
   byte confirmed;  /* The slices for which it has sent a successful reply. */
+  byte unproven;   /* The batches below first_sequence_since_open. */
   byte truncation;
 #if HAS_SPARES
   byte spares;       /* The indexes of the spare slices that the disk holds. */
@@ -58,6 +61,7 @@ typedef Member {
   bool is_final;
   bool is_complete;
   byte sequences;
+  byte known_unproven;
   byte known_truncation
 }
 
@@ -69,6 +73,7 @@ typedef View { byte readable; byte written }
 
 Column column[MEMBER_COUNT];
 byte fault_count;
+byte undetected_count;  /* The faults that are undetected rollbacks. */
 
 /* The owner. */
 byte sealed_count;
@@ -87,7 +92,8 @@ byte journal_state = OPEN;
 byte created_lane_count = 1;
 byte recorded_lanes = 1;
 byte recorded_truncation;
-byte recorded_end;
+byte recorded_kept_end;
+byte recorded_end = UNBOUNDED;
 
 /* The recoverers. */
 byte recoverer_count;
@@ -100,15 +106,14 @@ bool is_replaced_recoverer_serving;
 byte observed_blocks;
 bool has_new_write;
 bool is_loss_reported;
-bool had_all_answers;  /* When the decision was recorded. */
 
 /* Temporaries, which are not part of the state. */
 hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks;
 hidden byte result, is_decided, has_possible_loss, slice_count, possible_slice_count, is_held, is_possible;
-hidden byte lost_index, slice_indexes, is_durable;
+hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
-hidden byte is_takeover_blocked, is_kept_batch_fragile;
+hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
 
 #if defined(WEAKEN_ROLLED_BACK_DISK_ACCEPTS)
 #define HAS_VALID_INCARNATION(member) (member.condition != ERASED)
@@ -123,13 +128,25 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile;
 
 /* Properties */
 
-/* The one exception: more disks lost an acknowledged batch than its code tolerates, and the recoverer reported that. */
-#define IS_LOSS_PERMITTED \
-  (is_loss_reported && first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
+/* More disks lost an acknowledged batch than its code tolerates, and the recoverer reported that. */
+#define IS_BEYOND_TOLERANCE (first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
+#define IS_LOSS_PERMITTED (is_loss_reported && IS_BEYOND_TOLERANCE)
+
+/* Undetected rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. */
+inline check_first_discarded_stripe() {
+  is_stripe_intact = !(IS_BEYOND_TOLERANCE && undetected_count > 0);
+  FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).confirmed, recorded_end));
+    result = count >= WRITE_QUORUM;
+    COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).stored, recorded_end));
+    is_stripe_intact = is_stripe_intact || (result && count >= DATA_COUNT)
+  }
+}
 
 inline check_reads() {
+  check_first_discarded_stripe();
   if
-  :: !IS_LOSS_PERMITTED ->
+  :: !IS_LOSS_PERMITTED && is_stripe_intact ->
      is_acknowledged_write_missing = (view.readable & BELOW(first_unacknowledged) & ~view.written) != 0;
      assert(!is_acknowledged_write_missing);
      has_read_value_disappeared = (view.readable & observed_blocks & ~view.written) != 0;
@@ -160,22 +177,6 @@ inline check_fenced() {
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_known_fenced);
     result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM)
-  }
-}
-
-inline check_never_acknowledged(quorum) {
-#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
-  result = false;
-#else
-  result = true;
-#endif
-  FOR(each_lane, LANE_COUNT) {
-    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_complete && !HAS(MEMBER(each_lane, each_index).sequences, sequence));
-#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
-    result = result || count >= quorum
-#else
-    result = result && (!HAS(recovered_lanes, each_lane) || count >= quorum)
-#endif
   }
 }
 
@@ -223,9 +224,54 @@ inline count_slices() {
   possible_slice_count = count;
 #if !defined(WEAKEN_SILENT_DISK_HAS_NO_SPARES)
   COUNT_MEMBERS(!MEMBER(0, each_index).is_final);
-  possible_slice_count = (journal_state == DECIDED && count > 0 -> MEMBER_COUNT : possible_slice_count)
+  possible_slice_count = (sequence < recorded_kept_end && count > 0 -> MEMBER_COUNT : possible_slice_count)
 #endif
 #endif
+}
+
+#define IS_ABSENT(member) \
+  (member.is_complete && !HAS(member.sequences, sequence) && !(needs_proof && HAS(member.known_unproven, sequence)))
+
+inline check_discardable() {
+  count_slices();
+#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
+  result = false;
+#else
+  result = true;
+#endif
+  FOR(each_lane, LANE_COUNT) {
+    count = 0;
+    FOR(each_index, MEMBER_COUNT) {
+      is_held = HAS_SPARES && sequence == 0 && HAS(slice_indexes, each_index);
+      FOR(held_lane, LANE_COUNT) { is_held = is_held || HAS(MEMBER(held_lane, each_index).sequences, sequence) }
+      count = count + (is_held || !MEMBER(each_lane, each_index).is_final)
+    }
+#if defined(WEAKEN_RESTARTED_DISK_PROVES_ABSENCE)
+    needs_proof = false;
+#elif defined(WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF)
+    needs_proof = true;
+#else
+    needs_proof = count >= DATA_COUNT;
+#endif
+    COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
+#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
+    result = result || count >= ABSENCE_QUORUM
+#else
+    result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
+#endif
+  }
+  result = result && slice_count < DATA_COUNT
+}
+
+inline check_beyond_fault_bound() {
+  result = false;
+  needs_proof = false;
+  FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
+    is_possible = count < ABSENCE_QUORUM;
+    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final && !MEMBER(each_lane, each_index).is_complete);
+    result = result || (is_possible && count > MEMBER_COUNT - DATA_COUNT)
+  }
 }
 
 /* A loss may be reported only for a batch that has fewer than DATA_COUNT slices on the disks. */
@@ -240,7 +286,7 @@ inline check_loss_is_real() {
   }
 #if HAS_SPARES
   if
-  :: journal_state == DECIDED -> lost_index = MEMBER_COUNT; COUNT_INDEXES(stored, spares)
+  :: sequence < recorded_kept_end -> lost_index = MEMBER_COUNT; COUNT_INDEXES(stored, spares)
   :: else
   fi;
 #endif
@@ -263,20 +309,15 @@ inline check_progress() {
   assert(!is_takeover_blocked)
 }
 
-/* A batch that was kept with every answer known tolerates at most one fault fewer than an acknowledged one.
- * With spare slices, every kept batch tolerates as many. */
+/* With spare slices, every kept batch tolerates as many faults as an acknowledged one. */
 inline check_kept_batches() {
-#if HAS_SPARES
-  is_kept_batch_fragile = lost_blocks != 0 && fault_count <= WRITE_QUORUM - DATA_COUNT;
-#else
-  is_kept_batch_fragile = had_all_answers && lost_blocks != 0 && fault_count < WRITE_QUORUM - DATA_COUNT;
-#endif
+  is_kept_batch_fragile = HAS_SPARES && lost_blocks != 0 && fault_count <= WRITE_QUORUM - DATA_COUNT;
   assert(!is_kept_batch_fragile)
 }
 
 inline find_watermarks() {
   first = recorded_truncation;
-  commit = recorded_end;
+  commit = recorded_kept_end;
   known_batches = 0;
   FOR(each_lane, LANE_COUNT) {
     FOR(each_index, MEMBER_COUNT) {
@@ -299,7 +340,7 @@ inline find_watermarks() {
   }
 }
 
-/* Sets first, end, commit, is_decided, has_possible_loss and lost_blocks. */
+/* Sets first, end, max_end, commit, is_decided, has_possible_loss and lost_blocks. */
 inline decide_recovery() {
   find_watermarks();
   is_decided = true;
@@ -307,10 +348,9 @@ inline decide_recovery() {
   lost_blocks = 0;
   sequence = first;
   do
-  :: journal_state == DECIDED && sequence >= recorded_end -> break
+  :: sequence >= recorded_end -> break
   :: else ->
-     count_slices();
-     check_never_acknowledged((slice_count >= DATA_COUNT -> DECODABLE_ABSENCE_QUORUM : ABSENCE_QUORUM));
+     check_discardable();
      if
      :: sequence >= commit && result -> break
      :: else
@@ -322,14 +362,29 @@ inline decide_recovery() {
         :: possible_slice_count >= DATA_COUNT || (sequence < commit && slice_count == 0) -> is_decided = false; break
         :: else -> check_loss_is_real()
         fi;
+        check_beyond_fault_bound();
         if
-        :: sequence >= commit -> has_possible_loss = true; break
+        :: sequence >= commit && (slice_count == 0 || !result) -> has_possible_loss = true; break
         :: else -> lost_blocks = lost_blocks | header_blocks[sequence]
         fi
      fi;
      sequence++
   od;
-  end = sequence
+  end = sequence;
+  do
+  :: is_decided -> break
+  :: else ->
+     check_discardable();
+     result = sequence == recorded_end || (sequence >= commit && result);
+     if
+     :: result -> break
+     :: !result && !HAS(known_batches, sequence) -> sequence = UNBOUNDED; break
+     :: else -> sequence++
+     fi
+  od;
+  max_end = sequence;
+  is_loss_reported_without_damage = has_possible_loss && fault_count == undetected_count;
+  assert(!is_loss_reported_without_damage)
 }
 
 inline replay_batches() {
@@ -341,27 +396,24 @@ inline replay_batches() {
 }
 
 inline serve_undecided() {
-#if !defined(WEAKEN_UNDECIDED_REPLAYS_DECODABLE)
-  end = (commit < first -> first : (commit < end -> commit : end));
-#endif
   replay_batches();
 #if !defined(WEAKEN_UNDECIDED_BLOCKS_ARE_READABLE)
-  sequence = end;
-  do
-  :: check_never_acknowledged(ABSENCE_QUORUM);
-     if
-     :: (journal_state == DECIDED -> sequence >= recorded_end : sequence >= commit && result) -> break
-     :: else
-     fi;
-     if
-     :: !HAS(known_batches, sequence) -> view.readable = 0; break
-     :: else -> view.readable = view.readable & ~header_blocks[sequence]
-     fi;
-     sequence++
-  od;
+  FOR(sequence, BATCH_COUNT) {
+    view.readable = view.readable & ~(sequence >= end && sequence < max_end -> header_blocks[sequence] : 0)
+  }
+  view.readable = (max_end == UNBOUNDED -> 0 : view.readable);
 #endif
   phase = SERVING_UNDECIDED
 }
+
+#define CLAMP(value, low, high) ((value) < (low) -> (low) : ((value) > (high) -> (high) : (value)))
+#define IS_DECISION_RECORDED \
+  (journal_state == DECIDED && (recorded_kept_end == recorded_end || (end <= recorded_kept_end && max_end >= recorded_end)))
+#if defined(WEAKEN_UNDECIDED_BOUNDS_ARE_NOT_RECORDED)
+#define MAY_SERVE_UNDECIDED true
+#else
+#define MAY_SERVE_UNDECIDED IS_DECISION_RECORDED
+#endif
 
 inline record_decision() {
   is_durable = true;
@@ -371,10 +423,9 @@ inline record_decision() {
   if
   :: is_durable || end == 0 ->
      journal_state = DECIDED;
-     recorded_end = end;
-     is_loss_reported = has_possible_loss;
-     check_all_answered();
-     had_all_answers = result
+     recorded_kept_end = CLAMP(end, recorded_kept_end, recorded_end);
+     recorded_end = CLAMP(max_end, recorded_kept_end, recorded_end);
+     is_loss_reported = has_possible_loss
   :: else
   fi
 }
@@ -470,7 +521,8 @@ proctype run_lane(byte lane) {
 /* A disk: node/lanes/lane_store.cc, and its answer as read by journal/recovery/journal_recovery.cc */
 
 #define SELF MEMBER(lane, index)
-#define CAN_FAIL (fault_count < MAX_FAULT_COUNT && SELF.condition == INTACT && lane < created_lane_count)
+#define IS_BELOW_FAULT_LIMIT (fault_count < MAX_FAULT_COUNT && SELF.condition == INTACT && lane < created_lane_count)
+#define CAN_FAIL (HAS_DETECTED_FAULTS && IS_BELOW_FAULT_LIMIT)
 #define CAN_ANSWER (HAS(recovered_lanes, lane) && !SELF.is_final && phase != SERVING_DECIDED)
 
 proctype run_slice(byte lane; byte index; byte batch) {
@@ -501,7 +553,33 @@ proctype run_slice(byte lane; byte index; byte batch) {
        SELF.truncation = 0;
        finish_step()
      }
+  :: d_step {  /* The same with an unchanged incarnation. The disk registers again, and so learns of a closed journal. */
+       HAS_UNDETECTED_ROLLBACKS && IS_BELOW_FAULT_LIMIT ->
+       fault_count++;
+       undetected_count++;
+       SELF.condition = ROLLED_BACK_UNDETECTED;
+       CLEAR_SPARES
+       SELF.stored = SELF.stored & BELOW(batch);
+       SELF.unproven = SELF.unproven | SELF.confirmed;  /* The smallest possible set, which allows the most discards. */
+#if defined(WEAKEN_REGISTRATION_RESTORES_NO_FENCE)
+       SELF.is_fenced = false;
+#else
+       SELF.is_fenced = journal_state != OPEN;
+#endif
+       SELF.truncation = 0;
+       finish_step()
+     }
   od
+}
+
+/* Every disk restarts, and no renewal follows. */
+proctype run_power_loss() {
+  d_step {
+    FOR(each_lane, LANE_COUNT) {
+      FOR(each_index, MEMBER_COUNT) { MEMBER(each_lane, each_index).unproven = BELOW(UNBOUNDED) }
+    }
+    finish_step()
+  }
 }
 
 #if defined(WEAKEN_ROLLED_BACK_COUNTS_AS_ABSENT)
@@ -509,7 +587,7 @@ proctype run_slice(byte lane; byte index; byte batch) {
 #elif defined(WEAKEN_CORRUPT_COUNTS_AS_ABSENT)
 #define IS_COMPLETE (SELF.condition != ROLLED_BACK)
 #else
-#define IS_COMPLETE (SELF.condition == INTACT)
+#define IS_COMPLETE (SELF.condition == INTACT || SELF.condition == ROLLED_BACK_UNDETECTED)
 #endif
 
 proctype run_member(byte lane; byte index) {
@@ -537,6 +615,7 @@ proctype run_member(byte lane; byte index) {
        SELF.is_final = true;
        SELF.is_complete = IS_COMPLETE;
        SELF.sequences = SELF.stored;
+       SELF.known_unproven = SELF.unproven;
 #if HAS_SPARES
        SELF.known_spares = SELF.spares;
 #endif
@@ -563,12 +642,12 @@ proctype run_member(byte lane; byte index) {
 proctype run_spare(byte lane; byte index; byte spare_index) {
   do
   :: d_step {
-       journal_state == RECOVERING && phase >= DECIDING && SELF.is_known_fenced && HAS_VALID_INCARNATION(SELF) &&
+       recorded_kept_end == 0 && phase >= DECIDING && SELF.is_known_fenced && HAS_VALID_INCARNATION(SELF) &&
        !HAS(SELF.known_spares | (SELF.sequences << index), spare_index) ->
        decide_recovery();
        check_durable();
        if
-       :: is_decided && end > 0 && !is_durable ->
+       :: end > 0 && !is_durable ->
           SELF.spares = SELF.spares | BIT(spare_index);
           SELF.known_spares = SELF.known_spares | BIT(spare_index)
        :: else
@@ -588,6 +667,7 @@ inline clear_evidence() {
       MEMBER(each_lane, each_index).is_final = false;
       MEMBER(each_lane, each_index).is_complete = false;
       MEMBER(each_lane, each_index).sequences = 0;
+      MEMBER(each_lane, each_index).known_unproven = 0;
 #if HAS_SPARES
       MEMBER(each_lane, each_index).known_spares = 0;
 #endif
@@ -603,7 +683,8 @@ proctype run_takeover() {
        recoverer_count++;
 #if defined(WEAKEN_DECISION_IS_NOT_RECORDED)
        journal_state = RECOVERING;
-       recorded_end = 0;
+       recorded_kept_end = 0;
+       recorded_end = UNBOUNDED;
 #else
        journal_state = MAX(journal_state, RECOVERING);
 #endif
@@ -640,15 +721,15 @@ proctype run_takeover() {
        check_progress();
        check_kept_batches();
        if
-       :: is_decided && journal_state == DECIDED -> replay_batches(); clear_evidence(); phase = SERVING_DECIDED
-       :: is_decided && journal_state != DECIDED -> record_decision()
-       :: !is_decided && phase == DECIDING -> serve_undecided()
+       :: is_decided && IS_DECISION_RECORDED -> replay_batches(); clear_evidence(); phase = SERVING_DECIDED
+       :: !is_decided && MAY_SERVE_UNDECIDED && phase == DECIDING -> serve_undecided()
+       :: !IS_DECISION_RECORDED && (is_decided || (!MAY_SERVE_UNDECIDED && phase == DECIDING)) -> record_decision()
        :: else
        fi;
        finish_step()
      }
-  :: d_step {  /* The recoverer adopts the volume and overwrites it. Its own journal is another instance of this model. */
-       phase == SERVING_DECIDED && !has_new_write ->
+  :: d_step {  /* The recoverer adopts a volume and overwrites it. Its own journal is another instance of this model. */
+       phase >= SERVING_UNDECIDED && !has_new_write ->
        has_new_write = true;
        finish_step()
      }
@@ -660,6 +741,9 @@ init {
   atomic {
     run run_owner();
     run run_takeover();
+#if HAS_POWER_LOSS
+    run run_power_loss();
+#endif
     FOR(lane, LANE_COUNT) {
       run run_lane(lane);
       FOR(index, MEMBER_COUNT) {

@@ -15,6 +15,7 @@ STALE_READ = "is_read_stale"
 DECODABLE_BATCH_LOST = "is_decodable_batch_lost"
 TAKEOVER_BLOCKED = "is_takeover_blocked"
 KEPT_BATCH_FRAGILE = "is_kept_batch_fragile"
+LOSS_REPORTED_WITHOUT_DAMAGE = "is_loss_reported_without_damage"
 
 
 def make_quorums(member_count, data_count, write_quorum):
@@ -24,7 +25,6 @@ def make_quorums(member_count, data_count, write_quorum):
         "DATA_COUNT": data_count,
         "WRITE_QUORUM": write_quorum,
         "ABSENCE_QUORUM": member_count - write_quorum + 1,
-        "DECODABLE_ABSENCE_QUORUM": member_count - write_quorum + 2,
         "LEASE_QUORUM": data_count,
         "FENCE_QUORUM": member_count - data_count + 1,
     }
@@ -32,13 +32,12 @@ def make_quorums(member_count, data_count, write_quorum):
 
 FULL = make_quorums(12, 8, 10)
 SCALED = make_quorums(5, 3, 4)
-TWO_SPARE_SLICES = make_quorums(6, 3, 5)
 MINIMAL = make_quorums(3, 2, 2)
 
 
 def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, truncation=False, resending=True,
-                       spares=False):
-    """Without resending, batch s is sent only on lane s."""
+                       spares=False, detected=True, undetected=False, power_loss=False):
+    """Without resending, batch s is sent only on lane s. detected and undetected select the kinds of disk faults."""
     return quorums | {
         "LANE_COUNT": lanes,
         "BATCH_COUNT": batches,
@@ -47,13 +46,17 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "HAS_TRUNCATION": int(truncation),
         "HAS_RESENDING": int(resending),
         "HAS_SPARES": int(spares),
+        "HAS_DETECTED_FAULTS": int(detected),
+        "HAS_UNDETECTED_ROLLBACKS": int(undetected),
+        "HAS_POWER_LOSS": int(power_loss),
     }
 
 
 CONFIGURATIONS = {
     "full_size": make_configuration(FULL, recoverers=2),
     "disk_faults": make_configuration(SCALED, faults=2, recoverers=2),
-    "kept_batches": make_configuration(TWO_SPARE_SLICES, faults=1, recoverers=2),
+    "undetected_rollbacks": make_configuration(SCALED, faults=4, recoverers=2, detected=False, undetected=True),
+    "power_loss": make_configuration(SCALED, faults=1, undetected=True, power_loss=True),
     "spare_slices": make_configuration(make_quorums(3, 2, 3), faults=1, recoverers=2, spares=True),
     "two_batches": make_configuration(SCALED, batches=2, recoverers=2),
     "truncation": make_configuration(MINIMAL, batches=2, faults=1, recoverers=2, truncation=True),
@@ -61,6 +64,11 @@ CONFIGURATIONS = {
     "lane_retirement": make_configuration(MINIMAL, lanes=2, batches=2, truncation=True, resending=False),
 }
 DEEP_CONFIGURATIONS = {
+    "full_size_rollbacks": make_configuration(FULL, faults=4, detected=False, undetected=True),
+    "mixed_faults": make_configuration(SCALED, faults=2, recoverers=2, undetected=True),
+    "truncation_with_rollbacks": make_configuration(MINIMAL, batches=2, faults=2, recoverers=2, truncation=True,
+                                                    detected=False, undetected=True),
+    "two_lanes_with_rollback": make_configuration(MINIMAL, lanes=2, faults=1, detected=False, undetected=True),
     "full_size_disk_faults": make_configuration(FULL, faults=2, recoverers=2),
     "many_disk_faults": make_configuration(SCALED, faults=5, recoverers=2),
     "full_size_two_batches": make_configuration(FULL, batches=2),
@@ -75,7 +83,6 @@ WEAKENED_RULES = [
     ("lease_one_fewer", "full_size", {"LEASE_QUORUM": 7}, STALE_READ),
     ("acknowledge_one_fewer", "full_size", {"WRITE_QUORUM": 9}, ACKNOWLEDGED_WRITE_MISSING),
     ("absent_one_fewer", "full_size", {"ABSENCE_QUORUM": 2}, ACKNOWLEDGED_WRITE_MISSING),
-    ("keep_every_decodable_batch", "kept_batches", {"DECODABLE_ABSENCE_QUORUM": 7}, KEPT_BATCH_FRAGILE),
 ] + [
     (rule, configuration, {f"WEAKEN_{rule.upper()}": 1}, violation)
     for rule, configuration, violation in [
@@ -84,12 +91,15 @@ WEAKENED_RULES = [
         ("rolled_back_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("corrupt_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("rolled_back_disk_accepts", "disk_faults", STALE_READ),
+        ("restarted_disk_proves_absence", "undetected_rollbacks", ACKNOWLEDGED_WRITE_MISSING),
+        ("registration_restores_no_fence", "undetected_rollbacks", STALE_READ),
+        ("discard_always_needs_proof", "power_loss", LOSS_REPORTED_WITHOUT_DAMAGE),
         ("silent_counts_as_destroyed", "disk_faults", DECODABLE_BATCH_LOST),
         ("end_is_recorded_before_spares", "spare_slices", KEPT_BATCH_FRAGILE),
         ("silent_disk_has_no_spares", "spare_slices", DECODABLE_BATCH_LOST),
         ("decision_is_not_recorded", "full_size", READ_VALUE_DISAPPEARED),
         ("recoverer_is_replaced_at_once", "full_size", STALE_READ),
-        ("undecided_replays_decodable", "two_batches", READ_VALUE_DISAPPEARED),
+        ("undecided_bounds_are_not_recorded", "two_batches", READ_VALUE_DISAPPEARED),
         ("undecided_blocks_are_readable", "two_batches", READ_VALUE_DISAPPEARED),
         ("truncated_counts_as_absent", "truncation", TAKEOVER_BLOCKED),
         ("truncate_before_acknowledgement", "truncation", ACKNOWLEDGED_WRITE_MISSING),

@@ -15,7 +15,8 @@ using testing::HasSubstr;
 
 class TakeoverTest : public SessionFixture {
  protected:
-  TakeoverTest() : SessionFixture({.machine_count = 12, .gateway_count = 3, .volume_count = 1}) {}
+  explicit TakeoverTest(size_t volume_count = 1)
+      : SessionFixture({.machine_count = 12, .gateway_count = 3, .volume_count = volume_count}) {}
 
   void SetUp() override {
     SessionFixture::SetUp();
@@ -26,6 +27,19 @@ class TakeoverTest : public SessionFixture {
   void isolate_owner() {
     for (ClusterMember& member : cluster.get_members())
       simulator.get_network().partition(get_gateway(0), member.process);
+  }
+  void partition_owner_from_node(size_t index) {
+    simulator.get_network().partition(get_gateway(0), cluster.get_node(index).process);
+  }
+  // Crashes the owner after one attempt to send the write, so that it reaches no second lane.
+  void crash_owner_during_write(uint64_t block, char value) {
+    {
+      const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+      TaskScope write(get_gateway(0));
+      write.spawn(session->write(block * kBlockBytes, make_block(value)));
+      simulator.run_for(10ms);
+    }
+    crash_gateway(0);
   }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
 
@@ -79,15 +93,8 @@ TEST_F(TakeoverTest, ClockJumpDoesNotShortenTheWaitForTheLease) {
 }
 
 TEST_F(TakeoverTest, KeptBatchWithEightSlicesSurvivesTwoDiskLossesBeforeItsAdoption) {
-  // Silent nodes and an early crash keep the batch from being sent on a second lane.
   for (size_t index = 0; index < 4; ++index) cluster.crash(cluster.get_node(index), true);
-  {
-    const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
-    TaskScope write(get_gateway(0));
-    write.spawn(session->write(0, make_block('b')));
-    simulator.run_for(10ms);
-  }
-  crash_gateway(0);
+  crash_owner_during_write(0, 'b');
   ASSERT_EQ(read_block(1, 0).value_or(0), 'b');
   ASSERT_EQ(simulator.get_event_count("volume.adopted"), 0);
 
@@ -184,6 +191,173 @@ TEST_F(TakeoverTest, BatchOfANewerFormatLeavesTheJournalUndecided) {
   EXPECT_FALSE(read_block(1, 0));
   EXPECT_EQ(simulator.get_event_count("recovery.newer_format"), kFragmentCount);
   EXPECT_EQ(simulator.get_event_count("controller.journal_decided"), 0);
+}
+
+TEST_F(TakeoverTest, BatchIsNotSentOnALaneWithoutAWriteQuorum) {
+  crash_nodes({0, 1, 2, 3});
+  simulator.run_for(2s);
+  partition_owner_from_node(4);
+  crash_owner_during_write(0, 'b');
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 0);
+}
+
+// The copies are so recent that the controller detects no rollback.
+class DiskRollbackTest : public TakeoverTest {
+ protected:
+  DiskRollbackTest() : TakeoverTest(2) {}
+
+  void TearDown() override {
+    EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
+    EXPECT_EQ(simulator.get_event_count("recovery.possible_loss"), 0);
+    TakeoverTest::TearDown();
+  }
+
+  SimulatedDisk& get_disk(size_t index) { return SimulatedCluster::get_disk(cluster.get_node(index), 0); }
+  void copy_disks(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) copies[index] = get_disk(index).take_snapshot();
+  }
+  void restart_nodes_on_copies() {
+    for (const auto& [index, copy] : copies) {
+      cluster.crash(cluster.get_node(index), true);
+      get_disk(index).restore_snapshot(copy);
+      cluster.start(cluster.get_node(index));
+    }
+  }
+  // Cuts the power of all machines when only the first slice_count nodes have stored a write of 'b' to block 0.
+  void cut_power_during_write(size_t slice_count) {
+    for (size_t index = slice_count; index < kFragmentCount; ++index) cluster.crash(cluster.get_node(index), true);
+    crash_owner_during_write(0, 'b');
+    for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
+  }
+  Result<> write_second_volume(size_t gateway_index) {
+    ASSIGN_OR_RETURN(const auto session, open_session(get_gateway(gateway_index), 1));
+    return get_gateway(gateway_index).run(session->write(0, make_block('x')));
+  }
+
+  std::map<size_t, SimulatedDisk::Snapshot> copies;
+};
+
+TEST_F(DiskRollbackTest, FourOldDisksDoNotDiscardAWrite) {
+  copy_disks({0, 1, 2, 3});
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  simulator.run_for(20ms);
+  crash_gateway(0);
+  restart_nodes_on_copies();
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
+}
+
+TEST_F(DiskRollbackTest, CopiesFromAControllerOutageDoNotDiscardWrites) {
+  for (ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(controller);
+  copy_disks({0, 1, 2, 3});
+  for (char value = 'b'; value <= 'z'; ++value) {
+    ASSERT_TRUE(write_blocks(0, 0, value));
+    simulator.run_for(1s);
+  }
+  crash_gateway(0);
+  restart_nodes_on_copies();
+  cluster.start_all();
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'z');
+}
+
+TEST_F(DiskRollbackTest, OneOldDiskAndTwoPausedNodesDoNotDiscardAWriteWithTenSlices) {
+  for (const size_t index : {0, 1}) partition_owner_from_node(index);
+  copy_disks({2});
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  cluster.crash(cluster.get_member(ClusterMember::Role::kGateway, 0), true);
+  restart_nodes_on_copies();
+  ASSERT_TRUE(wait_for_event("controller.takeover_started"));
+  for (const size_t index : {3, 4}) cluster.get_node(index).process.pause();
+  simulator.run_for(8s);
+  for (const size_t index : {3, 4}) cluster.get_node(index).process.resume();
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
+}
+
+TEST_F(DiskRollbackTest, PausedOwnerStaysFencedAfterFourFencedDisksRollBack) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  partition_from_controllers(get_gateway(0));
+  get_gateway(0).pause();
+  // The recoverer fences only the first 8 disks.
+  for (size_t index = 8; index < kFragmentCount; ++index) {
+    for (const size_t gateway : {1, 2}) {
+      simulator.get_network().partition(get_gateway(gateway), cluster.get_node(index).process);
+    }
+  }
+  for (size_t index = 0; index < 4; ++index) partition_from_controllers(cluster.get_node(index).process);
+  copy_disks({0, 1, 2, 3});
+  ASSERT_TRUE(wait_for_event("controller.journal_decided"));
+  simulator.run_for(100ms);
+  crash_gateway(1);
+  crash_gateway(2);
+  restart_nodes_on_copies();
+  simulator.get_network().heal();
+  partition_from_controllers(get_gateway(0));
+  for (const size_t index : {4, 5, 6, 7}) partition_owner_from_node(index);
+  simulator.run_for(3s);
+  get_gateway(0).resume();
+  EXPECT_FALSE(get_gateway(0).run(session->read(0, kBlockBytes)));
+}
+
+TEST_F(DiskRollbackTest, TotalPowerLossDiscardsAPartialBatchWithoutAReport) {
+  cut_power_during_write(7);
+  cluster.start_all();
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_TRUE(wait_for_health(cluster, "ok"));
+}
+
+TEST_F(DiskRollbackTest, TotalPowerLossThatDestroysFourMachinesLeavesTheVolumeReadable) {
+  cut_power_during_write(3);
+  cluster.start_all();
+  crash_nodes({8, 9, 10, 11});
+  ASSERT_TRUE(wait_for_event("controller.journal_decided"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+}
+
+TEST_F(DiskRollbackTest, DisksThatRestartedBeforeABatchProveItsAbsence) {
+  crash_nodes({7, 8, 9});
+  start_nodes({7, 8, 9});
+  simulator.run_for(5s);
+  for (const size_t index : {7, 8, 9}) partition_owner_from_node(index);
+  for (const size_t index : {10, 11}) cluster.crash(cluster.get_node(index), true);
+  crash_owner_during_write(0, 'b');
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 0);
+}
+
+TEST_F(DiskRollbackTest, RemedyInStatusEndsAnUndecidedBatch) {
+  cut_power_during_write(7);
+  cluster.start_all();
+  crash_nodes({11});
+  ASSERT_TRUE(wait_for_event("recovery.undecided"));
+  ASSERT_TRUE(wait_for_health(cluster, "degraded"));
+  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+  const std::string machine = cluster.get_node(11).process.name;
+  const int id = std::ranges::find_if(disks, [&](const auto& disk) { return disk.at("machine") == machine; })->at("id");
+  EXPECT_THAT(get_problems(), HasSubstr(fmt::format("wait for disk {} on {}: ", id, machine)));
+  EXPECT_THAT(get_problems(), HasSubstr("strew disk remove ID --force"));
+  ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/disks/{}", id), {{"force", true}}));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_TRUE(write_blocks(1, 0, 'c'));
+}
+
+TEST_F(DiskRollbackTest, UndecidedBatchBlocksNoOtherReadOrVolumeUntilItsDiskAnswers) {
+  ASSERT_TRUE(write_second_volume(0));
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
+  cut_power_during_write(7);
+  cluster.start_all();
+  crash_nodes({11});
+  ASSERT_TRUE(wait_for_event("recovery.undecided"));
+  EXPECT_TRUE(write_second_volume(1));
+  EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
+  EXPECT_FALSE(read_block(1, 0));
+  // The next recoverer continues from the recorded bounds.
+  crash_gateway(0);
+  EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
+  start_nodes({11});
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_TRUE(write_blocks(1, 0, 'd'));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <functional>
 #include <ranges>
 
+#include "controller/journals/recovery_remedy.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
@@ -201,8 +202,9 @@ class HealthAssessment {
     const std::string& name = journal.record.gateway_name();
     if (!journal.is_open()) {
       const JournalTable::Journal* recoverer = state_.journals.find_serving_journal(journal.get_id());
-      add_consequence(Health::kDegraded, "journal {} of gateway {} is being recovered by {}", journal.get_id(), name,
-                      recoverer != nullptr ? "gateway " + recoverer->record.gateway_name() : "no gateway: start one");
+      add_consequence(Health::kDegraded, "journal {} of gateway {} is being recovered by {}{}", journal.get_id(), name,
+                      recoverer != nullptr ? "gateway " + recoverer->record.gateway_name() : "no gateway: start one",
+                      describe_recovery_remedy(journal.record, state_.disks));
       return;
     }
     const bool has_volumes = state_.catalog.has_volumes(journal.get_id());

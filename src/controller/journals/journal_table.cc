@@ -36,6 +36,21 @@ Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t call
   return {};
 }
 
+// Returns whether the record has changed. A batch that is recorded as kept or as discarded stays so.
+bool narrow_end(wire::JournalRecord& record, const wire::DecideJournalRequest& request) {
+  uint64_t end = request.end_sequence();
+  uint64_t kept_end = end - request.undecided_count();
+  if (record.state() == wire::JOURNAL_DECIDED) {
+    kept_end = std::clamp(kept_end, record.end_sequence() - record.undecided_count(), record.end_sequence());
+    end = std::clamp(end, kept_end, record.end_sequence());
+    if (end - kept_end == record.undecided_count()) return false;
+  }
+  record.set_state(wire::JOURNAL_DECIDED);
+  record.set_end_sequence(end);
+  record.set_undecided_count(end - kept_end);
+  return true;
+}
+
 }  // namespace
 
 JournalTable::JournalTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
@@ -56,7 +71,7 @@ Task<Result<>> JournalTable::load() {
   if (!counters.empty()) counters_ = counters.front();
   for (const wire::JournalRecord& record : records) {
     const Journal& journal = journals_[JournalId{record.id()}] = {record};
-    if (!journal.is_open()) closed_journals_.insert(journal.get_id());
+    if (!journal.is_open()) index_closed_journal(journal);
     for (const wire::Lane& lane : record.lanes()) {
       const auto is_known = [&](const wire::Lane::Member& member) { return disks_.find_disk(DiskId{member.disk()}); };
       if (!std::ranges::all_of(lane.members(), is_known)) {
@@ -168,6 +183,10 @@ Result<wire::JournalRecord> JournalTable::update_lanes(const wire::UpdateLanesRe
 
 Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJournalRequest& request) {
   ASSIGN_OR_RETURN(const Journal* caller, get_open_journal(request.caller_journal()));
+  if (request.undecided_count() > request.end_sequence()) {
+    return make_error(ErrorCode::kInvalidArgument, "undecided_count {} exceeds end_sequence {}",
+                      request.undecided_count(), request.end_sequence());
+  }
   const JournalId id{request.journal()};
   if (!journals_.contains(id) && request.journal() != 0 && request.journal() <= counters_.last_journal()) {
     wire::JournalRecord deleted;
@@ -175,16 +194,15 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
     deleted.set_state(wire::JOURNAL_DECIDED);
     deleted.set_recoverer(request.caller_journal());
     deleted.set_end_sequence(request.end_sequence());
+    deleted.set_undecided_count(request.undecided_count());
     return deleted;
   }
   if (!journals_.contains(id) || journals_.at(id).record.recoverer() != request.caller_journal()) {
     return make_error(ErrorCode::kFenced, "journal {} is not the recoverer of journal {}", caller->get_id(), id);
   }
   Journal& journal = journals_.at(id);
-  if (journal.record.state() == wire::JOURNAL_DECIDED) return journal.record;
+  if (!narrow_end(journal.record, request)) return journal.record;
 
-  journal.record.set_state(wire::JOURNAL_DECIDED);
-  journal.record.set_end_sequence(request.end_sequence());
   ChangeGroup group;
   if (!request.possible_loss().empty()) {
     stored::PossibleLoss& loss = possible_losses_[id];
@@ -195,8 +213,10 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
     runtime_.get_logger().error("possible_loss journal={} description=\"{}\"", id, loss.description());
   }
   save_journal(journal, std::move(group));
-  runtime_.count_event("controller.journal_decided");
-  runtime_.get_logger().info("journal_decided journal={} end_sequence={}", id, request.end_sequence());
+  runtime_.count_event(journal.record.undecided_count() == 0 ? "controller.journal_decided"
+                                                             : "controller.journal_partly_decided");
+  runtime_.get_logger().info("journal_decided journal={} end_sequence={} undecided_count={}", id,
+                             journal.record.end_sequence(), journal.record.undecided_count());
   for (const JournalId closed : closed_journals_) {
     if (journals_.at(closed).record.recoverer() == request.journal()) assign_recoverer(journals_.at(closed), *caller);
   }
@@ -279,7 +299,10 @@ void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& reques
       found->second.renewed_at[MachineId{response.machine()}] = detector_.get_observed_time();
   }
   for (wire::NodeHeartbeatResponse::Disk& disk : *response.mutable_disks()) {
-    for (const uint64_t lane : lanes_.get_live_lanes(DiskId{disk.id()})) disk.add_live_lanes(lane);
+    for (const uint64_t lane : lanes_.get_live_lanes(DiskId{disk.id()})) {
+      disk.add_live_lanes(lane);
+      if (closed_lanes_.contains(lane)) disk.add_closed_lanes(lane);
+    }
   }
   response.set_next_lane(counters_.last_lane() + 1);
 }
@@ -355,15 +378,23 @@ void JournalTable::assign_recoverer(Journal& journal, const Journal& recoverer, 
                              recoverer.record.gateway_name());
   if (journal.is_open()) journal.record.set_state(wire::JOURNAL_RECOVERING);
   journal.record.set_recoverer(recoverer.record.id());
-  closed_journals_.insert(journal.get_id());
+  index_closed_journal(journal);
   save_journal(journal, std::move(group));
+}
+
+void JournalTable::index_closed_journal(const Journal& journal) {
+  closed_journals_.insert(journal.get_id());
+  for (const wire::Lane& lane : journal.record.lanes()) closed_lanes_.insert(lane.id());
 }
 
 void JournalTable::delete_if_finished(JournalId id) {
   const wire::JournalRecord& record = journals_.at(id).record;
   if (record.state() != wire::JOURNAL_DECIDED || catalog_.has_volumes(id)) return;
   runtime_.get_logger().info("journal_deleted journal={}", id);
-  for (const wire::Lane& lane : record.lanes()) lanes_.remove_lane(lane);
+  for (const wire::Lane& lane : record.lanes()) {
+    lanes_.remove_lane(lane);
+    closed_lanes_.erase(lane.id());
+  }
   store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
   catalog_.transfer_changes(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);

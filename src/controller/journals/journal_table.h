@@ -70,6 +70,7 @@ class JournalTable {
   bool has_lost_lease(const Journal& journal) const;
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
+  void index_closed_journal(const Journal& journal);
   void delete_if_finished(JournalId id);
   void save_journal(Journal& journal, ChangeGroup group);
   void save_gateway(const std::string& name, const std::string& address, const std::string& nbd_address);
@@ -84,6 +85,7 @@ class JournalTable {
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;
   std::set<JournalId> closed_journals_;  // Those that are not open.
+  std::set<uint64_t> closed_lanes_;      // Their lanes.
   std::map<std::string, stored::Gateway> gateways_;
   std::map<JournalId, stored::PossibleLoss> possible_losses_;
 };

@@ -151,10 +151,11 @@ Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
   spdlog::logger& logger = services_.runtime.get_logger();
   logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
   auto recovery = std::make_unique<JournalRecovery>(services_, record, get_journal_id());
-  const std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
+  std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
   RecoveredJournal journal;
   TaskScope loads(services_.runtime);
-  while (!journal.is_decided) {
+  TaskScope undecided_loads(services_.runtime);
+  while (true) {
     Result<RecoveredJournal> recovered = co_await recovery->recover();
     if (!recovered) {
       logger.warn("takeover_ended journal={} cause=\"{}\"", record.id(), recovered.error().message);
@@ -162,10 +163,15 @@ Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
       if (recovered.error().code == ErrorCode::kFenced) engine_.get_journal().get_lanes().fence();
       co_return;
     }
-    loads.cancel_all();
+    undecided_loads.cancel_all();
     journal = std::move(*recovered);
     logger.info("journal_recovered journal={} decided={} volumes={}", record.id(), journal.is_decided, volumes.size());
-    for (const wire::VolumeRecord& volume : volumes) loads.spawn(recover_volume(volume, journal));
+    for (const wire::VolumeRecord& volume : std::exchange(volumes, {})) {
+      const bool is_decided = journal.is_volume_decided(VolumeId{volume.id()});
+      if (!is_decided) volumes.push_back(volume);
+      (is_decided ? loads : undecided_loads).spawn(recover_volume(volume, journal));
+    }
+    if (volumes.empty()) break;
   }
   recovery.reset();
   journal.records.clear();
@@ -176,7 +182,7 @@ Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
 // journal is not used after the first suspension.
 Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal& journal) {
   const VolumeId id{record.id()};
-  const bool is_decided = journal.is_decided;
+  const bool is_decided = journal.is_volume_decided(id);
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
   Volume& volume = owned->get_volume();
   catalog_changed_.set();  // The volume may have been deleted since it was listed.

@@ -10,7 +10,7 @@ constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kSpareTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
-// How long an undecided journal waits for more disks before it is served read-only.
+// How long an undecided journal waits for more disks before its decided part is served.
 constexpr Duration kUndecidedDelay = 2s;
 // How long the node of a failed disk must deny having it before its slices count as destroyed.
 constexpr Duration kDestroyedDelay = 60s;
@@ -31,7 +31,7 @@ Task<> wait_for_lease_expiry(Runtime& runtime) {
 JournalRecovery::JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer)
     : services_(services), record_(std::move(record)), recoverer_(recoverer), readers_(services.runtime) {
   evidence_.recorded_truncation = record_.truncation();
-  if (record_.state() == wire::JOURNAL_DECIDED) evidence_.recorded_end = record_.end_sequence();
+  if (record_.state() == wire::JOURNAL_DECIDED) adopt_recorded_end(record_);
   evidence_.lanes.resize(record_.lanes_size());
   for (size_t lane_index = 0; lane_index < evidence_.lanes.size(); ++lane_index) {
     for (size_t index = 0; index < kFragmentCount; ++index) readers_.spawn(read_member(lane_index, index));
@@ -69,6 +69,10 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
       continue;
     }
     is_complete = is_complete && page->body.is_complete();
+    // The disk may have restarted between two pages.
+    member.first_sequence_since_open =
+        std::max(member.first_sequence_since_open,
+                 page->body.has_first_sequence_since_open() ? page->body.first_sequence_since_open() : UINT64_MAX);
     member.is_fenced = true;
     member.machine = disk->machine();
     member.is_final = !page->body.has_more();
@@ -120,26 +124,31 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
       has_returned_undecided_ ? kNoDeadline : services_.runtime.now() + kUndecidedDelay;
   while (true) {
     const RecoveryDecision decision = decide_recovery(evidence_);
-    if (decision.is_decided && evidence_.recorded_end) co_return co_await collect_records(decision);
-    if (decision.is_decided) {
-      if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
-        co_await store_spare_slice(*write);
-      } else {
-        CO_RETURN_IF_ERROR(co_await record_decision(decision));
-      }
-    } else if (!co_await evidence_changed_.wait(undecided_deadline)) {
-      has_returned_undecided_ = true;
-      services_.runtime.count_event("recovery.undecided");
-      co_return co_await collect_records(decide_recovery(evidence_));
+    if (!decision.is_decided && services_.runtime.now() < undecided_deadline) {
+      co_await evidence_changed_.wait(undecided_deadline);
+    } else if (is_decision_recorded(evidence_, decision)) {
+      has_returned_undecided_ = !decision.is_decided;
+      if (has_returned_undecided_) services_.runtime.count_event("recovery.undecided");
+      co_return co_await collect_records(decision);
+    } else if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
+      co_await store_spare_slice(*write);
+    } else {
+      CO_RETURN_IF_ERROR(co_await record_decision(decision));
     }
   }
+}
+
+void JournalRecovery::adopt_recorded_end(const wire::JournalRecord& record) {
+  evidence_.recorded_end = record.end_sequence();
+  evidence_.recorded_kept_end = record.end_sequence() - record.undecided_count();
 }
 
 Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision) {
   wire::DecideJournalRequest request;
   request.set_journal(record_.id());
   request.set_caller_journal(std::to_underlying(recoverer_));
-  request.set_end_sequence(decision.end_sequence);
+  request.set_end_sequence(decision.get_max_end());
+  request.set_undecided_count(decision.get_max_end() - decision.end_sequence);
   if (decision.lost_batch_count > 0) {
     request.set_possible_loss(
         fmt::format("{} acknowledged batches of journal {} have fewer than 8 slices; their addresses return EIO",
@@ -155,7 +164,7 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
       // Counted only now, because a replaced recoverer finds the lanes retired and empty.
       if (decision.lost_batch_count > 0) services_.runtime.count_event("recovery.batch_lost");
       if (decision.has_possible_loss) services_.runtime.count_event("recovery.possible_loss");
-      evidence_.recorded_end = decided->end_sequence();
+      adopt_recorded_end(*decided);
       co_return {};
     }
     if (decided.error().code == ErrorCode::kFenced) co_return std::unexpected(decided.error());
@@ -186,8 +195,7 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
 }
 
 Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
-  // An undecided result is served as undecided even if evidence arrived meanwhile, because nothing is recorded yet.
-  RecoveredJournal journal{.is_decided = decision.is_decided && evidence_.recorded_end};
+  RecoveredJournal journal{.is_decided = decision.is_decided};
   for (uint64_t sequence = decision.first_sequence; sequence < decision.end_sequence; ++sequence) {
     const BatchSlices& batch = evidence_.batches.at(sequence);
     if (batch.is_decodable()) {

@@ -16,6 +16,9 @@ struct RecoveredJournal {
   // When undecided: the addresses whose content is unknown, or all addresses of all volumes.
   std::map<VolumeId, BlockSet> undecided_blocks;
   bool is_all_undecided = false;
+
+  // If true, the volume's records are final, and it may be adopted.
+  bool is_volume_decided(VolumeId volume) const { return !is_all_undecided && !undecided_blocks.contains(volume); }
 };
 
 class JournalRecovery {
@@ -30,6 +33,7 @@ class JournalRecovery {
   Task<> read_member(size_t lane_index, size_t index);
   Result<> add_page(MemberEvidence& member, size_t index, const Message<wire::RecoverLaneResponse>& page);
   Task<Result<>> record_decision(const RecoveryDecision& decision);
+  void adopt_recorded_end(const wire::JournalRecord& record);
   Task<> store_spare_slice(SpareWrite write);
   Task<RecoveredJournal> collect_records(RecoveryDecision decision);
 

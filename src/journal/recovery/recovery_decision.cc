@@ -6,39 +6,64 @@ namespace strew {
 namespace {
 
 constexpr size_t kAbsenceQuorum = kFragmentCount - kWriteQuorum + 1;
-// Keeping a batch with only 8 slices would let one disk failure hide the acknowledged data under it. Dropping a
-// decodable batch takes one more answer than the proof needs, so that one undetected rollback cannot cause it.
-constexpr size_t kDecodableAbsenceQuorum = kAbsenceQuorum + 1;
 
-bool is_never_acknowledged(const JournalEvidence& evidence, uint64_t sequence, size_t quorum = kAbsenceQuorum) {
-  const auto is_absent = [&](const MemberEvidence& member) {
-    return member.is_complete && !member.sequences.contains(sequence);
-  };
-  return std::ranges::all_of(evidence.lanes, [&](const auto& lane) {
-    return static_cast<size_t>(std::ranges::count_if(lane, is_absent)) >= quorum;
+using LaneEvidence = std::array<MemberEvidence, kFragmentCount>;
+
+FragmentSet get_present_indexes(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto batch = evidence.batches.find(sequence);
+  return batch == evidence.batches.end() ? FragmentSet() : batch->second.get_indexes();
+}
+
+FragmentSet get_unanswered_indexes(const LaneEvidence& lane) {
+  FragmentSet indexes;
+  for (size_t index = 0; index < kFragmentCount; ++index) indexes[index] = !lane[index].is_final;
+  return indexes;
+}
+
+size_t count_absent(const LaneEvidence& lane, uint64_t sequence, bool needs_proof) {
+  return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
+    return member.is_complete && !member.sequences.contains(sequence) &&
+           (!needs_proof || sequence >= member.first_sequence_since_open);
   });
 }
 
-bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence, FragmentSet indexes) {
-  const bool may_depend_on_spares = evidence.recorded_end && sequence >= evidence.get_commit_watermark();
-  for (const auto& lane : evidence.lanes) {
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (lane[index].is_final) continue;
-      if (may_depend_on_spares) return true;
-      indexes.set(index);
-    }
-  }
-  return indexes.count() >= kDataFragmentCount;
+// True if the batch cannot be decoded, no lane can hold 8 slices of it after an acknowledgement, and no known fault
+// explains that.
+bool is_discardable(const JournalEvidence& evidence, uint64_t sequence) {
+  const FragmentSet present = get_present_indexes(evidence, sequence);
+  return present.count() < kDataFragmentCount &&
+         std::ranges::all_of(
+             evidence.lanes,
+             [&](const LaneEvidence& lane) {
+               const bool needs_proof = (present | get_unanswered_indexes(lane)).count() >= kDataFragmentCount;
+               return count_absent(lane, sequence, needs_proof) >= kAbsenceQuorum;
+             });
 }
 
-// Only batches below the commit watermark are certain to be kept by every later recovery, so only they are replayed.
-RecoveryDecision leave_undecided(const JournalEvidence& evidence, RecoveryDecision decision, uint64_t commit) {
-  decision.end_sequence = std::clamp(commit, decision.first_sequence, decision.end_sequence);
-  for (uint64_t sequence = decision.end_sequence;; ++sequence) {
-    const bool is_end = evidence.recorded_end ? sequence >= *evidence.recorded_end
-                                              : sequence >= commit && is_never_acknowledged(evidence, sequence);
-    if (is_end) decision.undecided_end = sequence;
-    if (is_end || !evidence.batches.contains(sequence)) return decision;
+// True if the batch may have been acknowledged in a lane that has lost more disks than any stripe tolerates. Then the
+// older data under it is not promised either, and an error is better than a value that may be stale.
+bool is_beyond_fault_bound(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto is_damaged = [](const MemberEvidence& member) { return member.is_final && !member.is_complete; };
+  return std::ranges::any_of(evidence.lanes, [&](const LaneEvidence& lane) {
+    return count_absent(lane, sequence, false) < kAbsenceQuorum &&
+           std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
+  });
+}
+
+bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence) {
+  FragmentSet unanswered;
+  for (const LaneEvidence& lane : evidence.lanes) unanswered |= get_unanswered_indexes(lane);
+  const bool may_depend_on_spares =
+      sequence < evidence.recorded_kept_end && sequence >= evidence.get_commit_watermark();
+  return (may_depend_on_spares && unanswered.any()) ||
+         (get_present_indexes(evidence, sequence) | unanswered).count() >= kDataFragmentCount;
+}
+
+std::optional<uint64_t> find_undecided_end(const JournalEvidence& evidence, uint64_t first_sequence, uint64_t commit) {
+  for (uint64_t sequence = first_sequence;; ++sequence) {
+    if (sequence == evidence.recorded_end || (sequence >= commit && is_discardable(evidence, sequence)))
+      return sequence;
+    if (!evidence.batches.contains(sequence)) return std::nullopt;
   }
 }
 
@@ -58,7 +83,7 @@ uint64_t JournalEvidence::get_commit_watermark() const {
 
 RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   uint64_t truncation = std::max<uint64_t>(evidence.recorded_truncation, 1);
-  const uint64_t commit = std::max(evidence.recorded_end.value_or(0), evidence.get_commit_watermark());
+  const uint64_t commit = std::max(evidence.recorded_kept_end, evidence.get_commit_watermark());
   for (const auto& lane : evidence.lanes) {
     for (const MemberEvidence& member : lane) truncation = std::max(truncation, member.truncation);
   }
@@ -69,17 +94,15 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   RecoveryDecision decision{.first_sequence = truncation, .end_sequence = truncation};
   for (; decision.end_sequence < evidence.recorded_end.value_or(UINT64_MAX); ++decision.end_sequence) {
     const uint64_t sequence = decision.end_sequence;
-    const auto batch = evidence.batches.find(sequence);
-    const FragmentSet indexes = batch == evidence.batches.end() ? FragmentSet() : batch->second.get_indexes();
-    const bool is_decodable = indexes.count() >= kDataFragmentCount;
-    const size_t absence_quorum = is_decodable ? kDecodableAbsenceQuorum : kAbsenceQuorum;
-    if (sequence >= commit && is_never_acknowledged(evidence, sequence, absence_quorum)) break;
-    if (is_decodable) continue;
+    const FragmentSet indexes = get_present_indexes(evidence, sequence);
+    if (indexes.count() >= kDataFragmentCount) continue;
+    if (sequence >= commit && is_discardable(evidence, sequence)) break;
     // Without a header, the addresses of a lost batch are unknown, so nothing can be served.
-    if (can_become_decodable(evidence, sequence, indexes) || (sequence < commit && indexes.none())) {
-      return leave_undecided(evidence, decision, commit);
+    if (can_become_decodable(evidence, sequence) || (sequence < commit && indexes.none())) {
+      decision.undecided_end = find_undecided_end(evidence, sequence, commit);
+      return decision;
     }
-    if (sequence >= commit) {
+    if (sequence >= commit && (indexes.none() || !is_beyond_fault_bound(evidence, sequence))) {
       decision.has_possible_loss = true;
       break;
     }
@@ -87,6 +110,12 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   }
   decision.is_decided = true;
   return decision;
+}
+
+bool is_decision_recorded(const JournalEvidence& evidence, const RecoveryDecision& decision) {
+  if (!evidence.recorded_end) return false;
+  return evidence.recorded_kept_end == *evidence.recorded_end ||
+         (decision.end_sequence <= evidence.recorded_kept_end && decision.get_max_end() >= *evidence.recorded_end);
 }
 
 }  // namespace strew

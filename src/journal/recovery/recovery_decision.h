@@ -1,4 +1,7 @@
 // Decides, from the answers of fenced disks, which batches belong to a journal. No I/O.
+//
+// A disk may have been rolled back whenever it was opened, and nothing has to show that. So its answer that it lacks a
+// batch is a proof only if the batch cannot have been sent before that time. See journal/disk-rollback.md.
 #pragma once
 
 #include <map>
@@ -13,8 +16,9 @@ namespace strew {
 
 struct MemberEvidence {
   bool is_fenced = false;
-  bool is_final = false;     // It has returned all that it has, or it is known to be destroyed.
-  bool is_complete = false;  // It is final, and it never acknowledged a slice that is not in sequences.
+  bool is_final = false;                   // It has returned all that it has, or it is known to be destroyed.
+  bool is_complete = false;                // It is final, and knows of no acknowledged slice that is not in sequences.
+  uint64_t first_sequence_since_open = 0;  // No undetected rollback can have removed a slice from here on.
   uint64_t truncation = 0;
   std::set<uint64_t> sequences;                   // Corrupt slices included.
   std::map<uint64_t, FragmentSet> spare_indexes;  // By sequence. See spare_slices.h.
@@ -25,6 +29,8 @@ struct MemberEvidence {
 
 struct JournalEvidence {
   uint64_t recorded_truncation = 0;
+  // From an earlier decision: the batches below recorded_kept_end are kept, and those from recorded_end on are not.
+  uint64_t recorded_kept_end = 0;
   std::optional<uint64_t> recorded_end;
   std::vector<std::array<MemberEvidence, kFragmentCount>> lanes;
   std::map<uint64_t, BatchSlices> batches;  // Each has at least one valid slice.
@@ -43,11 +49,16 @@ struct RecoveryDecision {
   // When undecided: the end of the batches that may have been acknowledged. Unset if one of them has no known header.
   std::optional<uint64_t> undecided_end;
   size_t lost_batch_count = 0;
-  // The batch at end_sequence can never be decoded, but it cannot be shown that it was never acknowledged.
+  // The batch at end_sequence can never be decoded, and disks that are known to have lost data may have held it.
   bool has_possible_loss = false;
+
+  // No batch from this one on is kept.
+  uint64_t get_max_end() const { return is_decided ? end_sequence : undecided_end.value_or(UINT64_MAX); }
 };
 
 // Requires evidence.is_fenced().
 RecoveryDecision decide_recovery(const JournalEvidence& evidence);
+// Whether recording the decision would add nothing to the recorded bounds.
+bool is_decision_recorded(const JournalEvidence& evidence, const RecoveryDecision& decision);
 
 }  // namespace strew

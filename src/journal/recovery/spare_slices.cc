@@ -63,8 +63,10 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
 }  // namespace
 
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision) {
-  const uint64_t first_sequence = std::max(decision.first_sequence, evidence.get_commit_watermark());
+  const uint64_t first_sequence =
+      std::max({decision.first_sequence, evidence.get_commit_watermark(), evidence.recorded_kept_end});
   for (uint64_t sequence = first_sequence; sequence < decision.end_sequence; ++sequence) {
+    if (!evidence.batches.at(sequence).is_decodable()) continue;
     if (const std::optional<SpareWrite> write = choose_for_batch(evidence, sequence)) return write;
   }
   return std::nullopt;

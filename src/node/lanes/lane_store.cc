@@ -25,6 +25,7 @@ LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
       scope_(io.get_runtime()) {}
 
 Task<Result<>> LaneStore::open() {
+  open_id_ = io_.generate_nonce();
   floor_ = catalog_.get_state().lane_floor;
   for (const auto& [id, record] : catalog_.get_state().lanes) lanes_[id].record = record;
   CO_RETURN_IF_ERROR(co_await log_.open([this] { record_damaged_segment(); }));
@@ -37,6 +38,19 @@ void LaneStore::record_damaged_segment() {
   io_.get_runtime().count_event("lanes.damaged_segment");
   io_.get_runtime().get_logger().warn("lane_segment_damaged");
   catalog_.append(LaneDamageRecord{kAllLanes});
+}
+
+void LaneStore::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
+                                      const wire::NodeHeartbeatResponse::Disk& entry) {
+  LaneFloor floor{.next_lane = LaneId{reply.next_lane()}};
+  for (const uint64_t lane : entry.live_lanes()) floor.live_lanes.push_back(LaneId{lane});
+  std::ranges::sort(floor.live_lanes);
+  raise_floor(floor);
+  if (first_lane_since_open_) return;
+  first_lane_since_open_ = floor.next_lane;
+  for (const uint64_t id : entry.closed_lanes()) {
+    if (Lane* lane = find_or_create_lane(LaneId{id})) lane->record.is_fenced = true;
+  }
 }
 
 void LaneStore::raise_floor(const LaneFloor& floor) {
@@ -63,7 +77,10 @@ LaneStore::Lane* LaneStore::find_lane(LaneId id) {
 // Returns null for a retired lane.
 LaneStore::Lane* LaneStore::find_or_create_lane(LaneId id) {
   if (Lane* lane = find_lane(id)) return lane;
-  return floor_.is_retired(id) ? nullptr : &(lanes_[id] = {.record = {.lane = id}});
+  if (floor_.is_retired(id)) return nullptr;
+  Lane& lane = lanes_[id] = {.record = {.lane = id}};
+  if (first_lane_since_open_ && id >= *first_lane_since_open_) lane.first_sequence_since_open = 0;
+  return &lane;
 }
 
 Result<LaneStore::Lane*> LaneStore::admit_to_lane(const wire::LaneTarget& target, uint64_t truncation,
@@ -108,12 +125,17 @@ Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer
   co_return {};
 }
 
-Result<> LaneStore::renew_lease(const wire::RenewLeaseRequest& request) {
+Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRequest& request) {
   ASSIGN_OR_RETURN(Lane * lane, admit_to_lane(request.target(), request.truncation()));
   if (io_.get_scheduler().is_hung()) return make_error(ErrorCode::kBusy, "the device is hung");
   lane->journal = JournalId{request.target().journal()};
   lane->renewal_time = io_.get_runtime().now();
-  return {};
+  if (request.open_id() == open_id_ && !lane->first_sequence_since_open) {
+    lane->first_sequence_since_open = request.unsent_sequence();
+  }
+  wire::RenewLeaseResponse response;
+  response.set_open_id(open_id_);
+  return response;
 }
 
 Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::RecoverLaneRequest& request) {
@@ -131,6 +153,7 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::
   std::vector<std::pair<SliceKey, SliceLocation>> page;
   if (const Lane* lane = find_lane(id)) {
     response.body.set_truncation(lane->record.truncation);
+    if (lane->first_sequence_since_open) response.body.set_first_sequence_since_open(*lane->first_sequence_since_open);
     uint64_t page_bytes = 0;
     auto slice = lane->slices.lower_bound(request.first_sequence());
     for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < settings_.max_listing_count;

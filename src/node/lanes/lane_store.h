@@ -4,6 +4,8 @@
 // - A lane's truncation, fence and retirement take effect in memory at once. They are appended to the catalog before
 //   any segment is deleted, and are durable before a reply depends on them.
 // - A lane is complete only if no damage that could have held one of its slices was ever found.
+// - Any open may follow a rollback. So fences are taken again from the controller, and the store tells a recoverer
+//   from which sequence on it has seen every append.
 // - The caller checks the target's disk and incarnation.
 #pragma once
 
@@ -22,12 +24,12 @@ class LaneStore {
   LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
 
   Task<Result<>> open();
-  // The first floor after open must know of every lane that existed before. The reply to a registration does, because
-  // the controller commits the registration before it replies.
-  void raise_floor(const LaneFloor& floor);
+  // The first reply after open must know of every lane that existed or was fenced before. The reply to a registration
+  // does, because the controller commits the registration before it replies.
+  void apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply, const wire::NodeHeartbeatResponse::Disk& entry);
 
   Task<Result<>> append(const wire::AppendSliceRequest& request, Buffer slice);
-  Result<> renew_lease(const wire::RenewLeaseRequest& request);
+  Result<wire::RenewLeaseResponse> renew_lease(const wire::RenewLeaseRequest& request);
   Task<Result<Message<wire::RecoverLaneResponse>>> recover(const wire::RecoverLaneRequest& request);
 
   std::vector<JournalId> list_journals_renewed_since(TimePoint time) const;
@@ -38,6 +40,7 @@ class LaneStore {
     absl::btree_map<uint64_t, SliceLocation> slices;  // The durable ones at or above the truncation, by sequence.
     JournalId journal{};
     TimePoint renewal_time = TimePoint::min();
+    std::optional<uint64_t> first_sequence_since_open;
   };
 
   struct SegmentUsage {
@@ -45,6 +48,7 @@ class LaneStore {
     TimePoint creation_time;
   };
 
+  void raise_floor(const LaneFloor& floor);
   Lane* find_lane(LaneId id);
   Lane* find_or_create_lane(LaneId id);
   Result<Lane*> admit_to_lane(const wire::LaneTarget& target, uint64_t truncation, bool ignores_fence = false);
@@ -63,6 +67,8 @@ class LaneStore {
   DiskIo& io_;
   Catalog& catalog_;
   const DiskSettings& settings_;
+  uint64_t open_id_ = 0;
+  std::optional<LaneId> first_lane_since_open_;  // Set by the first heartbeat reply.
   LaneFloor floor_;
   std::map<LaneId, Lane> lanes_;                    // None is retired.
   absl::btree_map<uint64_t, SegmentUsage> usages_;  // By the nonce of each segment that has indexed slices.

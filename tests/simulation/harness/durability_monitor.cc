@@ -65,17 +65,17 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
     if (request.is_spare()) return;
     Stripe& stripe = batches_[{request.target().journal(), request.sequence(), request.target().lane()}];
-    if (stripe.is_durable) return;
+    if (stripe.is_complete) return;
     stripe.journal = JournalId{request.target().journal()};
     stripe.sequence = request.sequence();
-    stripe.slices.push_back(payload);
+    if (!stripe.is_durable) stripe.slices.push_back(payload);
     first_send_times_.try_emplace({stripe.journal, stripe.sequence}, events_.get_time());
     pending_slices_[machine_index].push_back({&stripe, payload, events_.get_time()});
   } else if (method_number == kWriteFragment.number) {
     wire::WriteFragmentRequest request;
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
     sent_fragments_[from_wire(request.chunk().id())].push_back(
-        {request.fragment_index(), {machine_index, get_last_nonzero_word(payload.span())}});
+        {request.fragment_index(), {machine_index, get_last_nonzero_word(payload.span())}, events_.get_time()});
   }
 }
 
@@ -83,7 +83,7 @@ void DurabilityMonitor::observe_device_write(size_t machine_index, const Simulat
   durable_fragments_.emplace(machine_index, get_last_nonzero_word(data));
   std::erase_if(pending_slices_[machine_index], [&](const PendingSlice& slice) {
     Stripe& stripe = *slice.stripe;
-    if (stripe.is_durable) return true;
+    if (stripe.is_complete) return true;
     if (!contains_slice(data, slice.data.span())) return events_.get_time() - slice.send_time > kSliceTimeout;
     add_durable_slice(stripe, machine_index, disk);
     return true;
@@ -101,19 +101,41 @@ void DurabilityMonitor::observe_disk_move(size_t machine_index, const SimulatedD
 void DurabilityMonitor::add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk) {
   stripe.machines_by_disk[&disk].insert(machine_index);
   if (stripe.machines_by_disk.size() < kPromisedMachineCount) return;
-  if (count_matched_machines(stripe.machines_by_disk) < kPromisedMachineCount) return;
-  stripe.is_durable = true;
-  stripe.machines_by_disk.clear();
+  const size_t machine_count = count_matched_machines(stripe.machines_by_disk);
+  stripe.is_complete = machine_count == kFragmentCount;
+  if (stripe.is_complete) stripe.machines_by_disk.clear();
+  if (machine_count < kPromisedMachineCount || std::exchange(stripe.is_durable, true)) return;
   process_durable_batch(stripe);
   stripe.slices.clear();
 }
 
-void DurabilityMonitor::check_durable_chunk(VolumeId volume, const ChunkId& chunk) {
+size_t DurabilityMonitor::count_durable_machines(const std::vector<SentFragment>& fragments) const {
   std::map<uint32_t, std::set<size_t>> machines_by_index;
-  for (const auto& [index, signature] : sent_fragments_[chunk]) {
+  for (const auto& [index, signature, send_time] : fragments) {
     if (durable_fragments_.contains(signature)) machines_by_index[index].insert(signature.first);
   }
-  const size_t machine_count = count_matched_machines(machines_by_index);
+  return count_matched_machines(machines_by_index);
+}
+
+Result<> DurabilityMonitor::check_stripes_complete(Duration start_time) const {
+  std::set<std::pair<JournalId, uint64_t>> complete_batches;
+  for (const auto& [key, stripe] : batches_) {
+    if (stripe.is_complete) complete_batches.emplace(stripe.journal, stripe.sequence);
+  }
+  for (const auto& [batch, send_time] : first_send_times_) {
+    if (send_time < start_time || complete_batches.contains(batch)) continue;
+    return make_error(ErrorCode::kBusy, "journal={} sequence={} is incomplete", batch.first, batch.second);
+  }
+  for (const auto& [chunk, fragments] : sent_fragments_) {
+    if (fragments.empty() || fragments.front().send_time < start_time) continue;
+    if (count_durable_machines(fragments) == kFragmentCount) continue;
+    return make_error(ErrorCode::kBusy, "chunk serial={} is incomplete", chunk.get_serial());
+  }
+  return {};
+}
+
+void DurabilityMonitor::check_durable_chunk(VolumeId volume, const ChunkId& chunk) {
+  const size_t machine_count = count_durable_machines(sent_fragments_[chunk]);
   if (machine_count >= kPromisedMachineCount) return;
   report_violation_(fmt::format("P1 violated: volume={} refers to chunk serial={}, durable on {} machines", volume,
                                 chunk.get_serial(), machine_count));

@@ -37,6 +37,8 @@ class DurabilityMonitor {
 
   void record_write_start(const ClientRequest& request);
   void record_write_end(const ClientRequest& request, bool is_acknowledged);
+  // Succeeds if every batch and chunk that was first sent since start_time has been durable on 12 machines.
+  Result<> check_stripes_complete(Duration start_time) const;
 
  private:
   // A batch on one lane.
@@ -44,6 +46,7 @@ class DurabilityMonitor {
     // The machines that each disk has been in since it stored its slice. The order of the disks has no effect.
     std::map<const SimulatedDisk*, std::set<size_t>> machines_by_disk;
     bool is_durable = false;
+    bool is_complete = false;
     std::vector<Buffer> slices;  // Until the stripe is durable.
     JournalId journal{};
     uint64_t sequence = 0;
@@ -69,10 +72,12 @@ class DurabilityMonitor {
   struct SentFragment {
     uint32_t index;
     FragmentSignature signature;
+    Duration send_time;
   };
 
   void observe_frames(size_t machine_index, const Buffer& data, PartialRequests& requests);
   void observe_request(size_t machine_index, uint16_t method_number, Bytes body, const Buffer& payload);
+  size_t count_durable_machines(const std::vector<SentFragment>& fragments) const;
   void check_durable_chunk(VolumeId volume, const ChunkId& chunk);
   void add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk);
   void process_durable_batch(const Stripe& stripe);

@@ -52,12 +52,15 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
     const bool is_chosen = random_.generate_bool(probability) && !excluded_kinds.contains(std::string(kind.name));
     if (is_chosen || kind.inject == &FaultSchedule::crash_process) kinds_.push_back(kind);
   }
+  rolls_back_four_disks_ = random_.generate_bool(0.3) && !excluded_kinds.contains("fault.four_disk_rollback");
 }
 
 void FaultSchedule::run_phase(size_t fault_count) {
+  phase_start_time_ = simulator_.get_time();
   take_snapshots();
   if (random_.generate_bool(0.3)) operator_.change_limits();
   simulator_.run_for(kMinSnapshotAge);
+  if (rolls_back_four_disks_) roll_back_four_disks();
   for (size_t injected_count = 0; injected_count < fault_count * density_ && cluster_.check_no_violation();) {
     ClusterMember& member = wait_for_target();
     const FaultKind& kind = random_.choose_element(kinds_);
@@ -419,14 +422,6 @@ bool FaultSchedule::erase_disk(ClusterMember& /*member*/) {
   ClusterMember& node = choose_data_loss_node();
   if (!stop_temporarily(node, true, generate_duration())) return false;
   cluster_.replace_disk(node, choose_disk_index());
-  return true;
-}
-
-bool FaultSchedule::roll_back_disk(ClusterMember& /*member*/) {
-  ClusterMember& node = choose_data_loss_node();
-  SimulatedDisk& disk = SimulatedCluster::get_disk(node, choose_disk_index());
-  if (!disk_snapshots_.contains(&disk) || !stop_temporarily(node, true, generate_duration())) return false;
-  disk.restore_snapshot(disk_snapshots_.at(&disk));
   return true;
 }
 

@@ -4,7 +4,7 @@
 // - Any number of processes and links may fail temporarily.
 // - Within one phase, only the disks of two machines lose data, because a write is acknowledged at 10 of 12 and 8
 //   suffice. The caller confirms full redundancy before the next phase.
-// - A disk is rolled back only by more than the few seconds that the system documents as undetectable.
+// - Two more machines may be rolled back with them before a phase's other faults, while every stripe is complete.
 #pragma once
 
 #include <array>
@@ -69,6 +69,8 @@ class FaultSchedule {
   bool change_membership(ClusterMember& /*member*/) { return operator_.change_membership(); }
 
   bool damage_blocks(void (SimulatedDisk::*damage_block)(), uint64_t max_count);
+  void roll_back_four_disks();
+  void interrupt_gateways();
   void take_snapshots();
   void replace_removed_disks();
   void replace_unreadable_disks();
@@ -99,7 +101,9 @@ class FaultSchedule {
   std::map<const SimulatedDisk*, SimulatedDisk::Snapshot> disk_snapshots_;
   SimulatedMetadataStore::Snapshot metadata_snapshot_;
   std::set<std::pair<size_t, size_t>> corrupt_disks_;  // An index into data_loss_nodes_, and a disk index.
+  Duration phase_start_time_{};
   bool has_moved_disks_ = false;
+  bool rolls_back_four_disks_ = false;
 };
 
 }  // namespace strew

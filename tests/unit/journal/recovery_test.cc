@@ -64,6 +64,10 @@ class RecoveryDecisionTest : public testing::Test {
     }
   }
 
+  static MemberEvidence make_restarted_member() {
+    return {.is_fenced = true, .is_final = true, .is_complete = true, .first_sequence_since_open = 2};
+  }
+
   void replace_last_members(size_t lane_index, size_t count, const MemberEvidence& member) {
     std::fill_n(evidence.lanes[lane_index].rbegin(), count, member);
   }
@@ -96,12 +100,62 @@ TEST_F(RecoveryDecisionTest, KeepsCommittedEightSlicesAndEndsAtAnAbsentBatch) {
   EXPECT_FALSE(decision.has_possible_loss);
 }
 
-TEST_F(RecoveryDecisionTest, UnacknowledgedBatchWithoutRedundancyIsDropped) {
-  store_batch(1, 1, 9);
-  store_batch(2, 1, 8);
+TEST_F(RecoveryDecisionTest, BatchWithEightSlicesIsKeptAndGetsSpareSlices) {
+  store_batch(1, 1, 8);
   EXPECT_EQ(decide_recovery(evidence).end_sequence, 2);
-  replace_last_members(0, 2, {});
-  EXPECT_EQ(decide_recovery(evidence).end_sequence, 3);
+  EXPECT_EQ(store_spare_slices(), 2);
+}
+
+// Covers every split of a lane into disks that hold the batch, are unanswered, have restarted, or prove its absence.
+TEST_F(RecoveryDecisionTest, RestartedDisksNeitherDiscardADecodableBatchNorReportALoss) {
+  const JournalEvidence initial_evidence = evidence;
+  for (size_t present_count = 0; present_count <= kFragmentCount; ++present_count) {
+    const size_t missing_count = kFragmentCount - present_count;
+    for (size_t unanswered_count = 0; unanswered_count <= std::min<size_t>(missing_count, 7); ++unanswered_count) {
+      for (size_t proof_count = 0; proof_count <= missing_count - unanswered_count; ++proof_count) {
+        SCOPED_TRACE(fmt::format("present={} unanswered={} proofs={}", present_count, unanswered_count, proof_count));
+        evidence = initial_evidence;
+        store_batch(1, 1, present_count);
+        replace_last_members(0, missing_count - proof_count, make_restarted_member());
+        replace_last_members(0, unanswered_count, {});
+        const RecoveryDecision decision = decide_recovery(evidence);
+        ASSERT_EQ(decision.end_sequence, present_count >= 8 ? 2 : 1);
+        ASSERT_EQ(decision.is_decided, present_count >= 8 || present_count + unanswered_count < 8 || proof_count >= 3);
+        ASSERT_FALSE(decision.has_possible_loss);
+      }
+    }
+  }
+}
+
+TEST_F(RecoveryDecisionTest, UnansweredDisksOfDifferentLanesDoNotAddUp) {
+  for (auto& lane : evidence.lanes) lane.fill(make_restarted_member());
+  replace_last_members(0, 4, {});
+  std::fill_n(evidence.lanes[1].begin(), 4, MemberEvidence());
+  EXPECT_TRUE(decide_recovery(evidence).is_decided);
+}
+
+TEST_F(RecoveryDecisionTest, RecordedBoundsLimitTheUndecidedBatches) {
+  store_batch(1, 1, 8);
+  store_batch(2, 1, 6);
+  store_batch(3, 1, 6);
+  replace_last_members(0, 4, {});
+  EXPECT_EQ(decide_recovery(evidence).end_sequence, 2);
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 4);
+  evidence.recorded_kept_end = 1;
+  evidence.recorded_end = 3;
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 3);
+  EXPECT_FALSE(is_decision_recorded(evidence, decide_recovery(evidence)));
+  evidence.recorded_kept_end = 2;
+  EXPECT_TRUE(is_decision_recorded(evidence, decide_recovery(evidence)));
+}
+
+TEST_F(RecoveryDecisionTest, LastBatchOnALaneWithFiveDamagedDisksIsLost) {
+  store_batch(1, 1, 7);
+  replace_last_members(0, 5, {.is_fenced = true, .is_final = true});
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_EQ(decision.end_sequence, 2);
+  EXPECT_EQ(decision.lost_batch_count, 1);
+  EXPECT_EQ(store_spare_slices(), 0);
 }
 
 TEST_F(RecoveryDecisionTest, OnlyAKeptBatchWithoutAKnownQuorumGetsSpareSlices) {
@@ -135,7 +189,7 @@ TEST_F(RecoveryDecisionTest, FullDisksDoNotBlockTheDecision) {
 TEST_F(RecoveryDecisionTest, RecordedBatchIsNotLostWhileASilentDiskMayHoldSpareSlices) {
   store_batch(1, 1, 6);
   replace_last_members(0, 1, {});
-  evidence.recorded_end = 2;
+  evidence.recorded_end = evidence.recorded_kept_end = 2;
   EXPECT_FALSE(decide_recovery(evidence).is_decided);
 }
 
@@ -179,7 +233,7 @@ TEST_F(RecoveryDecisionTest, CommittedBatchBelowEightSlicesIsLostAndLaterOnesAre
 TEST_F(RecoveryDecisionTest, StartsAtTheHighestTruncationAndObeysARecordedEnd) {
   for (uint64_t sequence = 3; sequence < 7; ++sequence) store_batch(sequence, sequence, 12);
   evidence.lanes[1][4].truncation = 3;
-  evidence.recorded_end = 6;
+  evidence.recorded_end = evidence.recorded_kept_end = 6;
   const RecoveryDecision decision = decide_recovery(evidence);
   EXPECT_EQ(decision.first_sequence, 3);
   EXPECT_EQ(decision.end_sequence, 6);

@@ -148,7 +148,7 @@ class NodeHarness {
                                                           uint64_t truncation = 0) {
     return client_process.run(send_append(lane, sequence, size, truncation));
   }
-  Result<Message<wire::Empty>> renew_lease(uint64_t lane, uint64_t truncation = 0) {
+  Result<Message<wire::RenewLeaseResponse>> renew_lease(uint64_t lane, uint64_t truncation = 0) {
     auto request = make_lane_request<wire::RenewLeaseRequest>(lane);
     request.set_truncation(truncation);
     return call(kRenewLease, request);
