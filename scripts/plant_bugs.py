@@ -32,6 +32,10 @@ class Bug:
 
 
 BUGS = (
+    Bug("reply-before-holders-have-the-change", "src/controller/store/leader_store.cc",
+        "copied_version_ >= *required_version && confirmed_round_ >= round", "true", test_filter="ControlRecovery*"),
+    Bug("trust-seven-holders", "src/protocol/control_log.cc",
+        "excluded_count < std::min(", "excluded_count <= std::min(", test_filter="ControlRecovery*"),
     Bug("acknowledge-batch-at-9", "src/journal/journal.cc",
         "attempt.machines.size() < kWriteQuorum", "attempt.machines.size() < kWriteQuorum - 1"),
     Bug("acknowledge-chunk-at-9", "src/chunk/write/write_attempt.cc",

@@ -7,6 +7,7 @@
 #include "cli/key_file.h"
 #include "cli/local/local_commands.h"
 #include "cli/membership_commands.h"
+#include "cli/recover_command.h"
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
 #include "cli/status_commands.h"
@@ -312,6 +313,9 @@ class CommandLine {
         ->delimiter(',');
     init.add_option("--machines", init_.machine_count, "Machines to wait for before data is placed [default: 12]")
         ->type_name("N");
+    add_command(app_, "recover", "Refill an empty or outdated etcd from the running nodes",
+                bind_config(recover_cluster, membership_.force, format_))
+        .add_flag("--force", membership_.force, "Also if more than 4 holders of the control state will not return");
     add_command(app_, "ca-certificate", "Print the CA certificate with which clients verify the API and the gateways",
                 bind_config(print_ca_certificate, format_));
     add_command(app_, "etcd-certificate", "Write a certificate for the members in cluster.etcd_endpoints",

@@ -1,6 +1,8 @@
 // The components of one leadership term, each after those that it uses.
 #pragma once
 
+#include "controller/control_log/holder_manager.h"
+#include "controller/control_log/state_verifier.h"
 #include "controller/journals/journal_table.h"
 #include "controller/repair/placement_service.h"
 #include "controller/volumes/client_catalog.h"
@@ -12,10 +14,11 @@ namespace strew {
 
 struct ControlState {
   ControlState(Runtime& process_runtime, const ControllerSettings& controller_settings, MetadataStore& metadata,
-               RpcClient& rpc_client, Leadership leadership)
+               RpcClient& rpc_client, NodeDirectory& node_directory, Leadership leadership)
       : runtime(process_runtime),
         rpc(rpc_client),
         settings(controller_settings),
+        nodes(node_directory),
         store(runtime, metadata, std::move(leadership)),
         registry(runtime, store, disks),
         detector(runtime, settings, rpc, registry, disks),
@@ -25,14 +28,20 @@ struct ControlState {
         journals(runtime, settings, store, disks, detector, catalog),
         placement(runtime, store, disks, rpc, settings.placement) {}
 
-  bool is_disk_needed(DiskId disk) const { return placement.holds_data(disk) || journals.uses_disk(disk); }
+  bool is_disk_needed(DiskId disk) const {
+    return placement.holds_data(disk) || journals.uses_disk(disk) || holders.is_holder(disk);
+  }
 
   Runtime& runtime;
   RpcClient& rpc;
   const ControllerSettings& settings;
+  NodeDirectory& nodes;
   LeaderStore store;
   DiskTable disks;
   DiskRegistry registry;
+  LogReplicator replicator{runtime, rpc, store, registry, nodes};
+  StateVerifier verifier{runtime, store, replicator};
+  HolderManager holders{runtime, store, registry, disks, nodes, replicator};
   FailureDetector detector;
   SweepRecordTable sweep_records;
   VolumeCatalog catalog;

@@ -1,6 +1,8 @@
 #include "controller/controller.h"
 
 #include "base/scope_exit.h"
+#include "controller/control_log/state_recovery.h"
+#include "controller/http/recovery_api.h"
 #include "controller/leader_term.h"
 #include "controller/store/election.h"
 #include "rpc/server.h"
@@ -8,7 +10,7 @@
 namespace strew {
 namespace {
 
-// A leader without any node heartbeat for this long may be partitioned, and resigns.
+// A leader without any node heartbeat, or without a quorum of holders, for this long may be partitioned, and resigns.
 constexpr Duration kIsolationTimeout = 10s;
 
 }  // namespace
@@ -34,6 +36,13 @@ class Controller::State {
       const Error cause = co_await lead(std::move(leadership));
       runtime_.get_logger().warn("term_ended cause=\"{}\"", cause.message);
       if (cause.code == ErrorCode::kCorrupt) co_return std::unexpected(cause);
+      if (pending_recovery_) {
+        recovery_result_ = co_await run_recovery(pending_recovery_->is_forced);
+        pending_recovery_.reset();
+        if (!recovery_result_)
+          runtime_.get_logger().error("recovery_failed cause={:?}", recovery_result_.error().message);
+        continue;
+      }
       co_await sleep_for(cause.code == ErrorCode::kClosed ? 2 * kLeaderTimeout : kRenewalInterval);
     }
   }
@@ -46,17 +55,59 @@ class Controller::State {
   template <typename Request, typename Response>
   void add_handler(Method<Request, Response> method) {
     server_.add_handler(method, [this](Message<Request> request) -> Task<Result<Message<Response>>> {
-      if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) may_resign_ = true;
-      if (!is_leader()) co_return make_error(ErrorCode::kNotLeader, "controller {} is not the leader", settings_.name);
-      co_return co_await term_->serve<Response>(std::move(request.body));
+      if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) {
+        may_resign_ = true;
+        if (validate_heartbeat(request.body)) nodes_.record_heartbeat(request.body);
+      } else if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
+        if (api::is_recovery_request(request.body)) return handle_recovery_request(std::move(request.body));
+      }
+      return serve_request<Response>(std::move(request.body));
     });
+  }
+
+  template <typename Response, typename Request>
+  Task<Result<Message<Response>>> serve_request(Request request) {
+    if (is_leader()) co_return co_await term_->serve<Response>(std::move(request));
+    const std::string failure = election_.get_recent_failure();
+    co_return make_error(ErrorCode::kNotLeader, "controller {} is not the leader{}{}", settings_.name,
+                         failure.empty() ? "" : ": ", failure);
+  }
+
+  // A recovery starts only if the leader cannot serve the request, so repeating the request is harmless.
+  Task<Result<Message<wire::ApiResponse>>> handle_recovery_request(wire::ApiRequest request) {
+    CO_ASSIGN_OR_RETURN(const api::RecoveryOptions options, api::parse_recovery_request(request));
+    if (const Result<> result = std::exchange(recovery_result_, {}); !result && !options.should_reload) {
+      co_return make_error(ErrorCode::kConflict, "cannot recover: {}", result.error().message);
+    }
+    if (!pending_recovery_ && options.should_reload && is_leader()) {
+      term_->end({ErrorCode::kUnavailable, "the operator has asked for etcd to be read again"});
+    } else if (!pending_recovery_) {
+      auto reply = co_await serve_request<wire::ApiResponse>(std::move(request));
+      if (!has_error(reply, ErrorCode::kUnavailable) || !term_) co_return reply;
+      pending_recovery_ = options;
+      term_->end({ErrorCode::kUnavailable, "the operator has started a recovery"});
+    }
+    Message<wire::ApiResponse> response;
+    response.body.set_json(api::serialize(api::describe_running_recovery()));
+    co_return response;
+  }
+
+  // Runs in a term of its own, which keeps the other controllers out.
+  Task<Result<>> run_recovery(bool is_forced) {
+    CO_ASSIGN_OR_RETURN(Leadership leadership,
+                        co_await await_with_deadline(election_.campaign(), runtime_.now() + kLeaderTimeout));
+    LeaderStore store(runtime_, metadata_, std::move(leadership));
+    TaskScope scope(runtime_);
+    scope.spawn(store.run());
+    CO_RETURN_IF_ERROR(co_await store.open());
+    co_return co_await recover_control_state(runtime_, rpc_, nodes_, store, is_forced);
   }
 
   Task<Error> lead(Leadership leadership) {
     runtime_.count_event("controller.term_started");
     runtime_.get_logger().info("term_started term={} control_version={}", leadership.record.term(),
                                leadership.record.control_version());
-    term_.emplace(runtime_, settings_, metadata_, rpc_, std::move(leadership));
+    term_.emplace(runtime_, settings_, metadata_, rpc_, nodes_, std::move(leadership));
     const ScopeExit destroy_term([this] { term_.reset(); });
     TaskScope scope(runtime_);
     if (settings_.controller_addresses.size() > 1) scope.spawn(resign_when_isolated());
@@ -68,8 +119,7 @@ class Controller::State {
     while (!may_resign_ || term_->get_isolation_duration() < kIsolationTimeout) co_await sleep_for(1s);
     may_resign_ = false;
     runtime_.count_event("controller.resigned");
-    term_->end(
-        {ErrorCode::kClosed, fmt::format("no node sent a heartbeat for {:.0f} s", to_seconds(kIsolationTimeout))});
+    term_->end({ErrorCode::kClosed, fmt::format("too few nodes answered for {:.0f} s", to_seconds(kIsolationTimeout))});
   }
 
   Runtime& runtime_;
@@ -78,6 +128,9 @@ class Controller::State {
   Election election_;
   RpcClient rpc_;
   RpcServer server_;
+  NodeDirectory nodes_{runtime_};
+  std::optional<api::RecoveryOptions> pending_recovery_;
+  Result<> recovery_result_;  // An error is kept until one request has returned it.
   bool may_resign_ = true;
   std::optional<LeaderTerm> term_;  // Destroyed before the server, whose handlers wait for it.
 };

@@ -14,7 +14,7 @@ class Controller {
   Controller(Runtime& runtime, MetadataStore& metadata, ControllerSettings settings);
   ~Controller();
 
-  // Returns only on a fatal error: the address is in use, or the control state is unreadable or was rolled back.
+  // Returns only on a fatal error: the address is in use, or the control state is of an unknown format.
   Task<Result<>> run();
 
   bool is_leader() const;

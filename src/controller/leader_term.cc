@@ -6,6 +6,7 @@
 
 #include "controller/http/api.h"
 #include "controller/text.h"
+#include "protocol/control_log.h"
 
 namespace strew {
 namespace {
@@ -15,23 +16,34 @@ constexpr size_t kMaxUuidBytes = 64;
 constexpr size_t kMaxTextBytes = 4096;
 constexpr size_t kMaxFailureBytes = 512;
 constexpr Duration kRegistrationProbeTimeout = 1s;
-// More than the machines that may have been down, or restored, together with etcd.
-constexpr size_t kMinWitnessCount = 5;
-constexpr Duration kWitnessTimeout = 750ms;
+// Both are below the callers' timeouts, so that waiting requests do not accumulate.
+constexpr Duration kAdmissionTimeout = 750ms;
+constexpr Duration kQueryQuorumTimeout = 250ms;
+constexpr Duration kMapPollInterval = 20ms;
+// An outdated state is read again after this time, in case the operator has repaired etcd.
+constexpr Duration kOutdatedReloadInterval = 10s;
 
-Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request, const std::string& cluster_id) {
+// A node with a new name is identified by its disks, which store the control version that it reports.
+std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
+                                               const wire::NodeHeartbeatRequest& request) {
+  if (const DiskRegistry::Machine* machine = registry.find_machine(request.machine_name())) {
+    return MachineId{machine->record.id()};
+  }
+  for (const DiskRegistry::DiskReport& report : request.disks()) {
+    if (const DiskRegistry::Disk* disk = registry.find_disk(report.uuid())) return disk->get_machine();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request) {
   if (request.machine_name().empty() || request.address().empty() ||
       std::max(request.machine_name().size(), request.address().size()) > kMaxTextBytes) {
     return make_error(ErrorCode::kInvalidArgument, "machine_name and address must have 1 to {} bytes", kMaxTextBytes);
   }
   if (request.rack().size() > kMaxTextBytes) {
     return make_error(ErrorCode::kInvalidArgument, "rack has more than {} bytes", kMaxTextBytes);
-  }
-  if (!request.cluster_id().empty() && request.cluster_id() != cluster_id) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the disks of machine {} belong to cluster {}, but etcd holds cluster {}", request.machine_name(),
-                      absl::BytesToHexString(request.cluster_id().substr(0, kMaxUuidBytes)),
-                      absl::BytesToHexString(cluster_id));
   }
   if (request.disks_size() > kMaxDisksPerMachine) {
     return make_error(ErrorCode::kInvalidArgument, "machine {} has {} disks; the limit is {}", request.machine_name(),
@@ -51,26 +63,13 @@ Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request, const std
   return {};
 }
 
-// A node with a new name is identified by its disks, which store the control version that it reports.
-std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
-                                               const wire::NodeHeartbeatRequest& request) {
-  if (const DiskRegistry::Machine* machine = registry.find_machine(request.machine_name())) {
-    return MachineId{machine->record.id()};
-  }
-  for (const DiskRegistry::DiskReport& report : request.disks()) {
-    if (const DiskRegistry::Disk* disk = registry.find_disk(report.uuid())) return disk->get_machine();
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, MetadataStore& metadata, RpcClient& rpc,
-                       Leadership leadership)
+                       NodeDirectory& nodes, Leadership leadership)
     : runtime_(runtime),
       rpc_(rpc),
       initial_control_version_(leadership.record.control_version()),
-      state_(runtime, settings, metadata, rpc, std::move(leadership)),
+      state_(runtime, settings, metadata, rpc, nodes, std::move(leadership)),
+      synced_at_(runtime.now()),
       tasks_(runtime) {}
 
 Task<Error> LeaderTerm::run() {
@@ -85,29 +84,64 @@ void LeaderTerm::end(Error cause) {
   ended_.set();
 }
 
+Duration LeaderTerm::get_isolation_duration() const {
+  const bool needs_holders = is_loaded_ && has_map() && state_.store.check_current();
+  return std::max(state_.detector.get_isolation_duration(),
+                  needs_holders ? runtime_.now() - synced_at_ : Duration::zero());
+}
+
 Task<> LeaderTerm::load_and_tick() {
-  const Result<> loaded = co_await load();
-  // The prefixes are read at different revisions, which are consistent only if no other leader wrote in between.
-  if (!co_await state_.store.confirm_leadership()) co_return;
-  if (!loaded) co_return end(loaded.error());
+  if (const Result<> loaded = co_await load(); !loaded) co_return end(loaded.error());
   is_loaded_ = true;
+  synced_at_ = runtime_.now();
   state_.detector.tick(false);
-  tasks_.spawn([this]() -> Task<> {
-    co_await has_enough_witnesses_.wait();  // Repair on a rolled-back map would reuse range versions.
-    co_await state_.placement.run();
-  });
-  for (TimePoint recorded_at = runtime_.now();;) {
+  if (state_.store.is_state_intact()) tasks_.spawn(verify_and_lead());
+  for (TimePoint recorded_at = runtime_.now(); state_.store.check_current();) {
     co_await sleep_for(FailureDetector::kTickInterval);
     state_.detector.tick(is_serving());
     state_.journals.tick();
     state_.owner_monitor.tick();
-    if (runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
+    if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
     recorded_at = runtime_.now();
   }
+  co_await sleep_for(kOutdatedReloadInterval);
+  end(state_.store.check_current().error());
+}
+
+Task<> LeaderTerm::verify_and_lead() {
+  if (!has_map()) state_.store.start_commits();
+  co_await state_.verifier.run();
+  state_.store.start_commits();
+  tasks_.spawn(state_.placement.run());
+  while (!has_map()) co_await sleep_for(kMapPollInterval);
+  map_created_.set();
+  (void)co_await state_.holders.run();
+}
+
+Task<Result<>> LeaderTerm::admit_request(RequestKind kind) {
+  if (kind == RequestKind::kStatus) co_return {};
+  CO_RETURN_IF_ERROR(state_.store.check_current());
+  if (kind != RequestKind::kNeedsMap || has_map()) co_return {};
+  if (co_await map_created_.wait(runtime_.now() + kAdmissionTimeout)) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "the cluster is waiting for {} machines to register; {} have",
+                       state_.settings.initial_machine_count, state_.disks.get_machines().size());
+}
+
+Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind) {
+  if (kind == RequestKind::kStatus || kind == RequestKind::kQuery) {
+    if (co_await state_.store.confirm_leadership(kQueryQuorumTimeout)) co_return {};
+    CO_RETURN_IF_ERROR(co_await state_.store.confirm_election());
+    co_return co_await admit_request(kind);
+  }
+  CO_RETURN_IF_ERROR(co_await state_.store.sync(kHolderQuorumTimeout));
+  synced_at_ = runtime_.now();
+  co_return {};
 }
 
 Task<Result<>> LeaderTerm::load() {
+  CO_RETURN_IF_ERROR(co_await state_.store.open());
+  if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id()));
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
@@ -116,13 +150,15 @@ Task<Result<>> LeaderTerm::load() {
 
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeatRequest& request) {
   Result<wire::NodeHeartbeatResponse> response = co_await apply_heartbeat(request);
-  if (!response)
+  if (!response && response.error().code != ErrorCode::kUnavailable) {
     state_.detector.record_refusal(truncate_text(request.address(), kMaxTextBytes), response.error().message);
+  }
   co_return response;
 }
 
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
-  CO_RETURN_IF_ERROR(validate_heartbeat(request, state_.registry.get_cluster_id()));
+  CO_RETURN_IF_ERROR(validate_heartbeat(request));
+  CO_RETURN_IF_ERROR(check_cluster_id(request));
   CO_RETURN_IF_ERROR(co_await check_control_version(request));
   CO_RETURN_IF_ERROR(co_await delay_registration(request));
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
@@ -136,12 +172,31 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   wire::NodeHeartbeatResponse response;
   state_.registry.apply_heartbeat(request, response);
   state_.detector.record_heartbeat(request, is_registration);
-  add_witness(response.machine());
+  state_.verifier.add_checked_machine(MachineId{response.machine()});
   state_.journals.apply_node_heartbeat(request, response);
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
-  CO_RETURN_IF_ERROR(co_await state_.store.sync());
-  response.set_control_version(state_.store.get_control_version());
+  if (has_map() || state_.disks.get_machines().size() >= kFragmentCount) has_enough_machines_.set();
+  if (!co_await has_enough_machines_.wait(runtime_.now() + kAdmissionTimeout)) {
+    co_return make_error(ErrorCode::kUnavailable, "a new cluster needs {} machines; {} have registered", kFragmentCount,
+                         state_.disks.get_machines().size());
+  }
+  CO_RETURN_IF_ERROR(co_await state_.store.sync(kHolderQuorumTimeout));
+  response.set_control_version(state_.store.get_copied_version());
   co_return response;
+}
+
+Result<> LeaderTerm::check_cluster_id(const wire::NodeHeartbeatRequest& request) {
+  if (request.cluster_id().empty() || request.cluster_id() == state_.registry.get_cluster_id()) return {};
+  const std::string cluster_name = absl::BytesToHexString(request.cluster_id().substr(0, kMaxUuidBytes));
+  const size_t node_count = std::ranges::count_if(
+      state_.nodes.list_nodes(), [&](const auto& entry) { return entry.second.cluster_id == request.cluster_id(); });
+  if (!has_map() && node_count >= kHolderWriteQuorum) {
+    state_.store.declare_outdated(fmt::format(
+        "the disks of at least {} machines belong to cluster {}, which etcd lacks", node_count, cluster_name));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the disks of machine {} belong to cluster {}, but etcd holds cluster {}", request.machine_name(),
+                    cluster_name, absl::BytesToHexString(state_.registry.get_cluster_id()));
 }
 
 // A node that this term has not answered cannot know a version after the term's first. So the check does not weaken as
@@ -156,39 +211,22 @@ Task<Result<>> LeaderTerm::check_control_version(const wire::NodeHeartbeatReques
   }
   const uint64_t expected_version = is_answered ? state_.store.get_control_version() : initial_control_version_;
   if (request.control_version() <= expected_version) co_return {};
-  // The version may instead come from a later leader.
-  CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership());
-  runtime_.count_event("controller.metadata_rolled_back");
-  end({ErrorCode::kCorrupt,
-       fmt::format("etcd has lost committed writes: machine {} has seen control version {}, but etcd has {}; restore "
-                   "the newest etcd data before starting a controller",
-                   request.machine_name(), request.control_version(), expected_version)});
-  co_return make_error(ErrorCode::kNotLeader, "{}", end_cause_->message);
-}
-
-Task<bool> LeaderTerm::wait_for_witnesses() {
-  if (has_enough_witnesses_.is_set() || !state_.placement.get_summary().has_map) co_return true;
-  runtime_.count_event("controller.witnesses_awaited");
-  co_return co_await has_enough_witnesses_.wait(runtime_.now() + kWitnessTimeout);
-}
-
-void LeaderTerm::add_witness(uint32_t machine) {
-  if (has_enough_witnesses_.is_set()) return;
-  witnesses_.insert(machine);
-  if (witnesses_.size() >= kMinWitnessCount) has_enough_witnesses_.set();
+  state_.store.declare_outdated(fmt::format("machine {} has seen control version {}, but etcd has {}",
+                                            request.machine_name(), request.control_version(), expected_version));
+  co_return state_.store.check_current();
 }
 
 // A term on a rolled-back etcd would give a new disk an ID that is in use. It would also accept a rolled-back disk,
 // which then advances its generation, so that the restored etcd could no longer detect that rollback.
 Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& request) {
-  if (has_enough_witnesses_.is_set() || !state_.registry.is_registration(request)) co_return {};
+  if (state_.verifier.is_verified() || !has_map() || !state_.registry.is_registration(request)) co_return {};
   // The machine counts already, because every machine may be registering.
   if (const std::optional<MachineId> machine = find_recorded_machine(state_.registry, request)) {
-    add_witness(std::to_underlying(*machine));
+    state_.verifier.add_checked_machine(*machine);
   }
-  if (co_await wait_for_witnesses()) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "registration waits until {} machines have reported to the new leader",
-                       kMinWitnessCount);
+  runtime_.count_event("controller.verification_awaited");
+  if (co_await state_.verifier.get_verified_event().wait(runtime_.now() + kAdmissionTimeout)) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "{}", state_.verifier.describe_missing_proof());
 }
 
 // A UUID that another machine still reports as working is a copy of that disk, or has just been moved.
@@ -258,7 +296,7 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportDamageRequest& re
 // A deposed leader must not answer that a change was refused or needless: its state may be outdated.
 template <typename Response>
 Task<Result<Response>> LeaderTerm::confirm_response(Result<Response> response) {
-  CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership());
+  CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership(kHolderQuorumTimeout));
   co_return response;
 }
 
@@ -277,8 +315,6 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequ
 
 Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(const wire::GatewayHeartbeatRequest& request) {
   auto response = state_.journals.apply_gateway_heartbeat(request);
-  // If etcd is rolled back, this number will be used again, and the gateway has to see that as a new term.
-  if (response && !has_enough_witnesses_.is_set()) response->clear_term();
   if (response) co_return response;
   co_return co_await confirm_response(std::move(response));
 }
@@ -321,7 +357,14 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& r
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
-  co_return co_await confirm_response(co_await api::handle_request(state_, request));
+  Result<wire::ApiResponse> response = co_await api::handle_request(state_, request);
+  if (request.method() == "GET") co_return response;
+  co_return co_await confirm_response(std::move(response));
+}
+
+LeaderTerm::RequestKind LeaderTerm::classify_request(const wire::ApiRequest& request) {
+  if (request.method() != "GET") return RequestKind::kAllowedWithoutMap;
+  return request.path() == "/v1/status" ? RequestKind::kStatus : RequestKind::kQuery;
 }
 
 }  // namespace strew

@@ -1,11 +1,14 @@
 // All that a controller holds while it leads. It is loaded from the metadata store alone, and destroying it ends the
 // term and every request in flight.
 //
-// Invariant: a reply, an error too, is sent only after everything that was staged before it has committed.
+// Invariants:
+// - A reply, an error too, is sent only after everything that was staged before it is committed and copied. The API's
+//   GET requests wait only briefly for that, so that the operator can see why it does not happen.
+// - A state without a placement map may be an erased etcd. It tells gateways nothing, and gives its cluster ID to no
+//   disk before 12 machines have registered.
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
@@ -13,16 +16,20 @@
 
 namespace strew {
 
+// Checks the sizes and the uniqueness of the fields.
+Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request);
+
 class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, const ControllerSettings& settings, MetadataStore& metadata, RpcClient& rpc,
-             Leadership leadership);
+             NodeDirectory& nodes, Leadership leadership);
 
   // Returns why the term ended. kCorrupt is fatal to the controller.
   Task<Error> run();
 
   bool is_serving() const { return is_loaded_ && !end_cause_ && state_.store.has_lease(); }
-  Duration get_isolation_duration() const { return state_.detector.get_isolation_duration(); }
+  // The time for which no node has been heard, or too few holders have.
+  Duration get_isolation_duration() const;
   void end(Error cause);
 
   // The term may be destroyed while this is suspended, but the caller's task may not be destroyed before the term.
@@ -32,14 +39,16 @@ class LeaderTerm {
     Event finished;
     tasks_.spawn([&]() -> Task<> {
       const ScopeExit notify([&] { finished.set(); });
-      if (needs_current_state(request) && !co_await wait_for_witnesses()) {
-        response = make_error(ErrorCode::kUnavailable,
-                              "too few machines have reported in term {} to rule out a rollback of etcd",
-                              state_.store.get_term());
-        co_return;
+      Result<> permission = co_await admit_request(classify_request(request));
+      if (permission) {
+        Result<Response> uncommitted = co_await handle(request);
+        // kUnavailable says nothing about the state.
+        if (!has_error(uncommitted, ErrorCode::kUnavailable)) {
+          permission = co_await wait_until_reply_is_safe(classify_request(request));
+        }
+        if (permission) response = std::move(uncommitted);
       }
-      Result<Response> uncommitted = co_await handle(request);
-      if (co_await state_.store.sync()) response = std::move(uncommitted);
+      if (!permission) response = std::unexpected(permission.error());
     });
     co_await finished.wait();
     if (!response) co_return std::unexpected(std::move(response.error()));
@@ -47,16 +56,24 @@ class LeaderTerm {
   }
 
  private:
-  // True if an answer from a rolled-back etcd could give a volume two owners, declare it deleted, or leave old
-  // disk states in a view: the restored etcd uses this term number again, so the view would not be sent anew.
-  static bool needs_current_state(const wire::ApiRequest& request) { return request.method() != "GET"; }
-  static bool needs_current_state(const wire::NodeHeartbeatRequest& /*request*/) { return false; }
-  static bool needs_current_state(const wire::GatewayHeartbeatRequest& /*request*/) { return false; }
-  static bool needs_current_state(const google::protobuf::MessageLite& /*request*/) { return true; }
+  enum class RequestKind : uint8_t { kStatus, kQuery, kAllowedWithoutMap, kNeedsMap };
 
-  // Returns false unless enough machines have confirmed, within a timeout, that etcd is not behind them.
-  Task<bool> wait_for_witnesses();
-  void add_witness(uint32_t machine);
+  static RequestKind classify_request(const wire::ApiRequest& request);
+  static RequestKind classify_request(const wire::NodeHeartbeatRequest& /*request*/) {
+    return RequestKind::kAllowedWithoutMap;
+  }
+  static RequestKind classify_request(const wire::OpenJournalRequest& /*request*/) {
+    return RequestKind::kAllowedWithoutMap;
+  }
+  static RequestKind classify_request(const google::protobuf::MessageLite& /*request*/) {
+    return RequestKind::kNeedsMap;
+  }
+
+  bool has_map() const { return state_.placement.get_summary().has_map; }
+  Task<Result<>> admit_request(RequestKind kind);
+  Task<Result<>> wait_until_reply_is_safe(RequestKind kind);
+  Task<> verify_and_lead();
+  Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
   Task<> load_and_tick();
   Task<Result<>> load();
@@ -88,8 +105,9 @@ class LeaderTerm {
   RpcClient& rpc_;
   const uint64_t initial_control_version_;
   ControlState state_;
-  std::set<uint32_t> witnesses_;  // The machines whose control version this term has checked.
-  Event has_enough_witnesses_;
+  TimePoint synced_at_;  // When a reply last had its quorum of holders.
+  Event has_enough_machines_;
+  Event map_created_;
   bool is_loaded_ = false;
   std::optional<Error> end_cause_;
   Event ended_;

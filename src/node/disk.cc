@@ -53,6 +53,7 @@ Task<Result<>> Disk::open_stores() {
   has_identity_ = true;
   start_generation_ = stores_->superblock.get().generation;
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open());
+  CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
   CO_RETURN_IF_ERROR(co_await stores_->lanes.open());
   is_open_ = true;
   runtime_.get_logger().info(
@@ -158,6 +159,7 @@ void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   report.set_incarnation(superblock->incarnation);
   if (!is_open_) return;
   report.set_used_bytes(stores_->fragments.get_used_bytes());
+  report.set_control_log_bytes(stores_->control_log.get_used_bytes());
   report.set_is_slow(get_scheduler().is_slow());
   report.set_is_out_of_space(stores_->io.is_out_of_space());
   report.set_repair_read_bytes(stores_->fragments.get_repair_read_bytes());

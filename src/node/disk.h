@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "node/control_log/control_log_store.h"
 #include "node/fragments/fragment_store.h"
 #include "node/lanes/lane_store.h"
 
@@ -35,12 +36,17 @@ class Disk {
 
   // Null unless the superblock was read and the disk was not refused.
   const Superblock* find_superblock() const { return has_identity_ ? &stores_->superblock.get() : nullptr; }
+  // The highest that is stored or was received. Precondition: find_superblock() is not null.
+  uint64_t get_control_version() const {
+    return std::max(find_superblock()->control_version, assignment_.control_version);
+  }
   const std::string& get_path() const { return path_; }
   MachineId get_machine() const { return assignment_.machine; }
   // Precondition: the disk is open.
   DiskScheduler& get_scheduler() { return stores_->io.get_scheduler(); }
   FragmentStore& get_fragments() { return stores_->fragments; }
   LaneStore& get_lanes() { return stores_->lanes; }
+  ControlLogStore& get_control_log() { return stores_->control_log; }
 
  private:
   struct Stores {
@@ -51,6 +57,7 @@ class Disk {
     Catalog catalog;
     FragmentStore fragments;
     LaneStore lanes;
+    ControlLogStore control_log{io, catalog};
   };
 
   // The controller's latest answer.

@@ -93,8 +93,8 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   for (const auto& disk : disks_.get_disks()) {
     if (belongs_to_other_cluster(*disk, cluster_id)) continue;
     disk->fill_heartbeat(*request.add_disks());
-    if (const Superblock* superblock = disk->find_superblock()) {
-      request.set_control_version(std::max(request.control_version(), superblock->control_version));
+    if (disk->find_superblock() != nullptr) {
+      request.set_control_version(std::max(request.control_version(), disk->get_control_version()));
     }
     if (!disk->check_open()) continue;
     for (const JournalId journal :

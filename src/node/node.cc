@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "node/control_log/control_log_service.h"
 #include "node/disk_service.h"
 #include "node/disk_set.h"
 #include "node/heartbeat_sender.h"
@@ -57,6 +58,7 @@ Node::~Node() = default;
 Task<Result<>> Node::run() {
   State& state = *state_;
   state.disk_service.add_handlers(state.server);
+  add_control_log_handlers(state.server, state.disks);
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));
   state.server.add_handler(kProbeNode, std::bind_front(&State::probe_node, &state));
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/control_epoch.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"
 
@@ -22,6 +23,9 @@ class ControllerClient {
     for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
       const size_t index = (first_index + attempt) % addresses_.size();
       auto reply = co_await rpc_.call(method, addresses_[index], request, {.timeout = timeout});
+      if (reply && !accept_epoch(reply->body)) {
+        reply = make_error(ErrorCode::kNotLeader, "its state is from before the recovery of epoch {}", epoch_);
+      }
       if (reply || !is_routing_error(reply.error().code)) {
         leader_index_ = index;
         if (!reply) co_return std::unexpected(std::move(reply.error()));
@@ -38,9 +42,19 @@ class ControllerClient {
     return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
   }
 
+  template <typename Response>
+  bool accept_epoch(const Response& response) {
+    uint64_t epoch = epoch_;
+    if constexpr (requires { response.term(); }) epoch = get_control_epoch(response.term());
+    if constexpr (requires { response.control_version(); }) epoch = get_control_epoch(response.control_version());
+    epoch_ = std::max(epoch_, epoch);
+    return epoch == epoch_;
+  }
+
   RpcClient& rpc_;
   std::vector<std::string> addresses_;
   size_t leader_index_ = 0;
+  uint64_t epoch_ = 0;
 };
 
 }  // namespace strew

@@ -1,6 +1,7 @@
 // The table of RPC methods. The .proto files state each method's contract.
 #pragma once
 
+#include "protocol/control_log.pb.h"
 #include "protocol/controller.pb.h"
 #include "protocol/gateway.pb.h"
 #include "protocol/node.pb.h"
@@ -20,6 +21,12 @@ inline constexpr Method<wire::RenewLeaseRequest, wire::RenewLeaseResponse> kRene
 inline constexpr Method<wire::RecoverLaneRequest, wire::RecoverLaneResponse> kRecoverLane{108};
 inline constexpr Method<wire::ReconcileRequest, wire::ReconcileResponse> kReconcile{109};
 inline constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeResponse> kProbeNode{110};
+
+// Node, as a holder of the control log.
+inline constexpr Method<wire::OpenControlLogRequest, wire::ControlLogStatus> kOpenControlLog{150};
+inline constexpr Method<wire::AppendControlLogRequest, wire::AppendControlLogResponse> kAppendControlLog{151};
+inline constexpr Method<wire::ReadControlLogRequest, wire::ReadControlLogResponse> kReadControlLog{152};
+inline constexpr Method<wire::DropControlLogRequest, wire::Empty> kDropControlLog{153};
 
 // Controller.
 inline constexpr Method<wire::NodeHeartbeatRequest, wire::NodeHeartbeatResponse> kNodeHeartbeat{200};

@@ -19,7 +19,7 @@ SECTOR_PAYLOAD_BYTES = 8 * 494
 FRAGMENT_RECORD, DELETED_FRAGMENT_RECORD = 0, 1
 # By record type: the fixed fields, of which the last is the length of a list, and the size of a list item.
 RECORD_FORMATS = {0: ("<16sHxB4xH", 8), 1: ("<16sB", 0), 2: ("<72xB", 5), 3: ("<9xH", 8), 4: ("<17xB", 0),
-                  5: ("<8xH", 8), 6: ("<Q", 0)}
+                  5: ("<8xH", 8), 6: ("<Q", 0), 7: ("<16xH", 8)}
 
 
 def read_superblock(descriptor):

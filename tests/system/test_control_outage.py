@@ -1,13 +1,12 @@
-"""Attached volumes do not need the control plane, and a control plane that has lost state does no harm."""
+"""Attached volumes do not need the control plane."""
 
-import shutil
 import time
 
 import pytest
 
 from bench.fault_injection import kill_and_restart
-from bench.load_generator import MIXED_LOAD, LoadGenerator
-from bench.local_cluster import MIB, wait_until
+from bench.load_generator import MIXED_LOAD
+from bench.local_cluster import MIB
 from inspection import find_log_events, get_repair_written_bytes
 from support import assert_fully_redundant, connect_nbd, create_filled_load
 
@@ -35,40 +34,3 @@ def test_two_minutes_without_controllers_and_etcd_majority_cause_no_error_and_no
     assert find_log_events(cluster, "gateway", "takeover_started") == []
     # A rebuild of any disk would write 14 MiB. A fragment that was late for its write may be repaired.
     assert get_repair_written_bytes(cluster) < 4 * MIB
-
-
-def copy_etcd_directories(source_parent, destination_parent, members):
-    for member in members:
-        shutil.rmtree(destination_parent / member, ignore_errors=True)
-        shutil.copytree(source_parent / member, destination_parent / member)
-
-
-def test_etcd_restored_from_old_directories_stops_the_controllers_and_serves_nothing_stale(start_cluster,
-                                                                                           data_directory):
-    cluster = start_cluster(gateway_count=2)
-    members, controllers = list(cluster.get_pids("etcd")), list(cluster.get_pids("controller"))
-    uris = [cluster.create_volume("volume", 32 * MIB, "gateway0"), cluster.get_uri("volume", "gateway1")]
-    with kill_and_restart(cluster, members):  # In this copy the volume is empty and detached.
-        copy_etcd_directories(cluster.directory, data_directory / "old", members)
-    load = LoadGenerator([uris[0]], data_directory / "load")
-    load.fill_volumes("--reconnect")
-    assert_fully_redundant(cluster)
-
-    load.uris = [",".join(uris)]
-    with load.start("--reconnect", "--rate", 300, *MIXED_LOAD, allow_errors=True) as run:
-        run.wait_for_increase("write_count", 1000)
-        with kill_and_restart(cluster, ["gateway1", *controllers, *members]):
-            copy_etcd_directories(cluster.directory, data_directory / "new", members)
-            copy_etcd_directories(data_directory / "old", cluster.directory, members)
-        wait_until(lambda: not cluster.get_pids("controller"), "all controllers have exited")
-        assert len(find_log_events(cluster, "controller", "etcd has lost committed writes")) >= len(controllers)
-        run.wait_for_increase("write_count")
-
-        with kill_and_restart(cluster, members):
-            copy_etcd_directories(data_directory / "new", cluster.directory, members)
-        cluster.start_processes(controllers)
-        cluster.wait_for_health("ok")
-        run.wait_for_increase("write_count")
-        run.stop()
-    assert_fully_redundant(cluster)
-    load.verify_volumes()

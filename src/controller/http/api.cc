@@ -6,6 +6,7 @@
 #include "controller/http/credential_api.h"
 #include "controller/http/health.h"
 #include "controller/http/membership_api.h"
+#include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/volume_api.h"
 
@@ -23,7 +24,7 @@ Json describe_status(const ControlState& state) {
     ++disk_counts[get_disk_state_name(state, disk)];
     if (disk.state == wire::DISK_FAILED) continue;
     capacity_bytes += disk.capacity_bytes;
-    used_bytes += disk.used_bytes;
+    used_bytes += disk.used_bytes - state.registry.get_disks().at(id).progress.control_log_bytes();
   }
   return {{"health", format_as(report.health)},
           {"problems", report.problems},
@@ -32,6 +33,7 @@ Json describe_status(const ControlState& state) {
           {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
           {"leader", state.settings.name},
           {"term", state.store.get_term()},
+          {"control_copy_count", state.holders.count_copies()},
           {"machine_count", std::ranges::count_if(state.registry.get_machines(),
                                                   [](const auto& entry) { return !entry.second.disks.empty(); })},
           {"disk_counts", disk_counts},
@@ -64,6 +66,7 @@ Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& re
   if (method == "GET" && path == "/v1/status") co_return describe_status(state);
   if (method == "GET" && path == "/v1/repair") co_return state.placement.describe_repair();
   if (method == "GET" && path == "/v1/gateways") co_return describe_gateways(state);
+  if (is_recovery_request(request)) co_return describe_completed_recovery(state);
   if (method == "POST" && path == "/v1/volumes") co_return create_volume(state, request);
   if (path.starts_with(kVolumePathPrefix)) co_return co_await handle_volume_request(state, request);
   if (path.starts_with(kSnapshotPathPrefix)) co_return co_await handle_snapshot_request(state, request);

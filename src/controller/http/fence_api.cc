@@ -24,7 +24,7 @@ wire::ForwardRequest make_fence_request(const Volume& volume) {
 }
 
 Task<Result<>> send_fence(ControlState& state, std::string address, wire::ForwardRequest request) {
-  CO_RETURN_IF_ERROR(co_await state.store.sync());
+  CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
   CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
   co_return {};
 }

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "controller/journals/recovery_remedy.h"
+#include "protocol/control_log.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
@@ -20,7 +21,11 @@ class HealthAssessment {
   explicit HealthAssessment(const ControlState& state) : state_(state) {}
 
   HealthReport assess() {
+    if (const Result<> current = state_.store.check_current(); !current) {
+      return {.health = Health::kUnavailable, .problems = {current.error().message}, .fault_count = 1};
+    }
     check_machine_counts();
+    check_control_log();
     check_placement();
     for (const auto& [id, machine] : state_.registry.get_machines()) check_machine(id, machine);
     for (const auto& [id, journal] : state_.journals.get_journals()) check_journal(journal);
@@ -103,6 +108,17 @@ class HealthAssessment {
       add_problem(Health::kDegraded,
                   "so many machines are silent that silence starts no repair: check the network and the power, and run "
                   "`strew machine fail` for those that will not return");
+    }
+  }
+
+  void check_control_log() {
+    if (!summary_.has_map) return;
+    for (const std::string& problem : state_.holders.list_problems()) add_problem(Health::kDegraded, "{}", problem);
+    if (!state_.verifier.is_verified()) {
+      add_consequence(Health::kDegraded, "{}", state_.verifier.describe_missing_proof());
+    } else if (const size_t copy_count = state_.holders.count_copies(); copy_count < kHolderCount) {
+      add_consequence(Health::kDegraded, "{} of {} machines have a copy of the control state, and changes need {}",
+                      copy_count, kHolderCount, kHolderWriteQuorum);
     }
   }
 

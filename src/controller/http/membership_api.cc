@@ -50,7 +50,8 @@ Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>&
           {"incarnation", disk.record.incarnation()},
           {"weight", static_cast<double>(entry.get_weight_bytes()) / kGiB},
           {"capacity_bytes", disk.record.capacity_bytes()},
-          {"used_bytes", disk.progress.used_bytes()},
+          {"used_bytes", disk.progress.used_bytes() - disk.progress.control_log_bytes()},
+          {"control_log_bytes", disk.progress.control_log_bytes()},
           {"repair_read_bytes", disk.progress.repair_read_bytes()},
           {"repair_written_bytes", disk.progress.repair_written_bytes()},
           {"lane_indexes", lane_indexes}};

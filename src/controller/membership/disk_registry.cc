@@ -5,7 +5,6 @@
 namespace strew {
 namespace {
 
-constexpr char kClusterKey[] = "cluster";
 constexpr char kMachinePrefix[] = "machine/";
 constexpr char kDiskPrefix[] = "disk/";
 constexpr char kProgressPrefix[] = "progress/";
@@ -27,7 +26,7 @@ Id get_next_id(const std::map<Id, Value>& entries) {
 }  // namespace
 
 Task<Result<>> DiskRegistry::load() {
-  CO_ASSIGN_OR_RETURN(auto clusters, co_await store_.load<stored::Cluster>(kClusterKey));
+  CO_ASSIGN_OR_RETURN(auto clusters, co_await store_.load<stored::Cluster>(std::string(kClusterIdKey)));
   CO_ASSIGN_OR_RETURN(const auto machines, co_await store_.load<stored::Machine>(kMachinePrefix));
   CO_ASSIGN_OR_RETURN(const auto disks, co_await store_.load<stored::Disk>(kDiskPrefix));
   CO_ASSIGN_OR_RETURN(const auto pages, co_await store_.load<stored::ProgressPage>(kProgressPrefix));
@@ -35,7 +34,7 @@ Task<Result<>> DiskRegistry::load() {
     std::array<uint8_t, kClusterIdBytes> id{};
     runtime_.fill_secure_random(id);
     clusters.emplace_back().set_id(id.data(), id.size());
-    store_.stage_put(kClusterKey, clusters.front());
+    store_.stage_put(kClusterIdKey, clusters.front());
   }
   cluster_id_ = clusters.front().id();
 
@@ -60,6 +59,7 @@ Task<Result<>> DiskRegistry::load() {
     DiskReport recorded_progress;
     recorded_progress.set_generation(record.min_generation());
     recorded_progress.set_used_bytes(disk.progress.used_bytes());
+    recorded_progress.set_control_log_bytes(disk.progress.control_log_bytes());
     update_progress(disk, recorded_progress);
     disks_by_uuid_[record.uuid()] = disk.get_id();
     if (!record.is_removed()) machine->second.disks.insert(disk.get_id());
@@ -247,7 +247,10 @@ void DiskRegistry::update_progress(Disk& disk, const DiskReport& report) {
   };
   const auto previous_fields = get_fields();
   progress.set_generation(std::max(progress.generation(), report.generation()));
-  if (report.failure().empty()) progress.set_used_bytes(report.used_bytes());
+  if (report.failure().empty()) {
+    progress.set_used_bytes(report.used_bytes());
+    progress.set_control_log_bytes(std::min(report.control_log_bytes(), report.used_bytes()));
+  }
   progress.set_repair_read_bytes(
       std::max(progress.repair_read_bytes(), disk.record.earlier_repair_read_bytes() + report.repair_read_bytes()));
   progress.set_repair_written_bytes(std::max(

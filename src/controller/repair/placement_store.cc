@@ -41,8 +41,6 @@ Task<Result<>> PlacementStore::load() {
     if (!entry.ranges().empty()) log_versions_.push_back(entry.ranges(0).version());
     log_range_count_ += entry.ranges_size();
   }
-  // The reads above are not one snapshot, so the checkpoint of a newer leader can invalidate them.
-  CO_RETURN_IF_ERROR(co_await store_.confirm_leadership());
   if (!map_.is_complete()) {
     co_return make_error(ErrorCode::kCorrupt, "the {} pages of placement map generation {} do not cover the ring",
                          header.page_count(), header.generation());

@@ -8,6 +8,7 @@ namespace strew {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kFailureLogInterval = 10s;
 
 }  // namespace
 
@@ -15,7 +16,7 @@ Task<Result<Leadership>> read_leadership(MetadataStore& metadata) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await metadata.list(std::string(kLeaderKey)));
   Leadership leadership;
   if (entries.empty()) co_return leadership;
-  CO_RETURN_IF_ERROR(decode_stored_value(entries.front(), leadership.record));
+  CO_RETURN_IF_ERROR(decode_stored_value(kLeaderKey, entries.front().value, leadership.record));
   leadership.revision = entries.front().revision;
   co_return leadership;
 }
@@ -42,10 +43,28 @@ Task<Result<Leadership>> Election::campaign() {
     const int64_t revision = current ? current->revision : 0;
     unchanged_duration = current && revision == observed_revision ? unchanged_duration + elapsed : Duration::zero();
     observed_revision = revision;
-    if (!current) continue;
+    if (!current) {
+      log_failure(current.error());
+      continue;
+    }
     if (revision != 0 && !is_own_record(current->record) && unchanged_duration < kLeaderTimeout) continue;
-    if (Result<Leadership> claimed = co_await claim(std::move(*current))) co_return claimed;
+    Result<Leadership> claimed = co_await claim(std::move(*current));
+    if (claimed) co_return claimed;
+    if (claimed.error().code != ErrorCode::kConflict) log_failure(claimed.error());
   }
+}
+
+void Election::log_failure(const Error& error) {
+  failure_ = error.message;
+  failed_at_ = runtime_.now();
+  if (failed_at_ < next_log_time_) return;
+  next_log_time_ = failed_at_ + kFailureLogInterval;
+  runtime_.count_event("controller.etcd_failure_logged");
+  runtime_.get_logger().error("etcd_request_failed cause={:?}", failure_);
+}
+
+std::string Election::get_recent_failure() const {
+  return runtime_.now() < failed_at_ + 2 * kLeaderTimeout ? failure_ : "";
 }
 
 // A restarted controller need not wait for its former process. It uses that shortcut once, so that two controllers

@@ -33,16 +33,22 @@ class Election {
 
   // Returns when this controller has begun a new term, or with kCorrupt if the leader key is unreadable.
   Task<Result<Leadership>> campaign();
+  // Returns why the metadata store failed a request in the last few seconds, or an empty string.
+  std::string get_recent_failure() const;
 
  private:
   bool is_own_record(const stored::Leader& record) const;
   Task<Result<Leadership>> claim(Leadership current);
+  void log_failure(const Error& error);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
   std::string name_;
   uint64_t process_id_ = 0;
   bool has_led_ = false;
+  std::string failure_;
+  TimePoint failed_at_{};
+  TimePoint next_log_time_ = TimePoint::min();
 };
 
 }  // namespace strew

@@ -1,4 +1,4 @@
-// The leader's write path to the metadata store, for one term.
+// The leader's control state and its write path to the metadata store, for one term.
 //
 // A component changes its memory and stages the matching changes in the same step, without suspending. Memory is thus
 // ahead of the metadata store, and nothing read from it may leave the process before a later sync() has succeeded:
@@ -9,6 +9,8 @@
 //   caller has anything to undo.
 // - Each transaction is conditional on the leader key's revision and rewrites that key. So it commits only in this
 //   term, at most once, and never after a later transaction.
+// - sync() succeeds only when a write quorum of the holders has the changes too, unless the state names no holders.
+// - No group commits, and no sync() succeeds, before start_commits() or after declare_outdated().
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -20,6 +22,7 @@
 #include <vector>
 
 #include "controller/store/election.h"
+#include "controller/store/stored_state.h"
 #include "controller/store/stored_value.h"
 #include "runtime/metadata_store.h"
 #include "runtime/runtime.h"
@@ -27,13 +30,14 @@
 
 namespace strew {
 
-inline constexpr std::string_view kStateKeyPrefix = "strew/state/";
+// For requests: below the callers' timeouts, so that they do not accumulate while too few holders answer.
+inline constexpr Duration kHolderQuorumTimeout = 1500ms;
 
 // Changes that commit together. Keys are relative to the cluster's prefix.
 class ChangeGroup {
  public:
-  // One operation and a little space of each transaction belong to the leader key.
-  static constexpr size_t kMaxChangeCount = MetadataTransaction::kMaxOperationCount - 1;
+  // Two operations and a little space of each transaction belong to the leader key and the history.
+  static constexpr size_t kMaxChangeCount = MetadataTransaction::kMaxOperationCount - 2;
   static constexpr size_t kMaxBytes = MetadataTransaction::kMaxBytes - 4 * kKiB;
 
   ChangeGroup& put(std::string_view key, const google::protobuf::MessageLite& value);
@@ -41,6 +45,8 @@ class ChangeGroup {
 
  private:
   friend class LeaderStore;
+
+  ChangeGroup& add_change(MetadataTransaction::Change change);
 
   std::vector<MetadataTransaction::Change> changes_;
   size_t size_bytes_ = 0;
@@ -55,15 +61,20 @@ class LeaderStore {
 
   // Commits staged groups and renews the leadership. Returns the reason when the term has ended.
   Task<Error> run();
+  // Reads the state, which precedes every use of it. A state that is not intact makes the store outdated.
+  Task<Result<>> open();
+  // Commits the term's first version, and from then on what is staged.
+  void start_commits();
 
-  // Returns the committed values under the prefix, in key order. Returns kCorrupt for an unknown format.
+  // Returns the committed values under the prefix, in key order. Precondition: none of them is being changed.
   template <typename Record>
   Task<Result<std::vector<Record>>> load(std::string prefix) {
-    CO_ASSIGN_OR_RETURN(const auto entries, co_await metadata_.list(std::string(kStateKeyPrefix) + prefix));
-    std::vector<Record> records(entries.size());
-    for (size_t index = 0; index < entries.size(); ++index) {
-      CO_RETURN_IF_ERROR(decode_stored_value(entries[index], records[index]));
-      if (index % kRecordsPerYield == kRecordsPerYield - 1) co_await yield_to_io();
+    prefix = make_state_key(prefix);
+    std::vector<Record> records;
+    const auto& values = state_.image.get_values();
+    for (auto entry = values.lower_bound(prefix); entry != values.end() && entry->first.starts_with(prefix); ++entry) {
+      CO_RETURN_IF_ERROR(decode_stored_value(entry->first, entry->second, records.emplace_back()));
+      if (records.size() % kRecordsPerYield == 0) co_await yield_to_io();
     }
     co_return records;
   }
@@ -73,32 +84,78 @@ class LeaderStore {
   void stage_put(std::string_view key, const google::protobuf::MessageLite& value);
   void stage_erase(std::string_view key) { stage(std::move(ChangeGroup().erase(key))); }
 
-  // Waits until all that is staged now has committed. Returns kNotLeader if the term ends first.
-  Task<Result<>> sync();
+  // Waits until all that is staged now is committed and copied. Returns kNotLeader if the term ends first, and
+  // kUnavailable if the store is outdated or has waited for holders for longer than holder_timeout.
+  Task<Result<>> sync(std::optional<Duration> holder_timeout = std::nullopt);
   // As sync(), and also proves that this controller still led at some time after the call.
-  Task<Result<>> confirm_leadership();
+  Task<Result<>> confirm_leadership(std::optional<Duration> holder_timeout = std::nullopt);
+  // Proves only that the metadata store still named this controller at some time after the call.
+  Task<Result<>> confirm_election();
+
+  // Records evidence that the metadata store lacks changes that were committed.
+  void declare_outdated(std::string_view evidence);
+  // Returns kUnavailable, with the evidence and the remedy, once the store is outdated.
+  Result<> check_current() const { return currency_; }
+  // Ends this term, and makes the next one higher than term.
+  void skip_terms(uint64_t term);
+  // Makes the metadata store hold image, the state at source, as the first version of an epoch. It ends the term.
+  // Precondition: start_commits() was not called.
+  Task<Result<>> replace_state(const StateImage& image, const wire::ControlPosition& source, uint64_t first_term);
+
+  // For the replicator. A round is confirmed by the holders that accept this leader after it was requested.
+  Condition& get_copy_condition() { return copy_requested_; }
+  uint64_t get_requested_round() const { return requested_round_; }
+  void record_copies(uint64_t version, uint64_t round);
 
   // False while commits are so late that another controller may lead. No safety property depends on it.
   bool has_lease() const;
-  uint64_t get_term() const { return leadership_.record.term(); }
-  // Committed. Advances with each transaction that changes the control state.
+  uint64_t get_term() const { return term_; }
+  bool is_state_intact() const { return is_intact_; }
+  // These four are committed in the metadata store. The version advances with each term and each change.
+  const StoredState& get_state() const { return state_; }
+  const wire::ControlHolders& get_holders() const { return holders_; }
+  wire::ControlPosition get_position() const { return get_control_position(leadership_.record); }
   uint64_t get_control_version() const { return leadership_.record.control_version(); }
+  // The highest version that survives the loss of the metadata store.
+  uint64_t get_copied_version() const { return copied_version_; }
 
  private:
+  using Changes = std::vector<MetadataTransaction::Change>;
+
   static constexpr size_t kRecordsPerYield = 4096;
 
-  std::vector<MetadataTransaction::Change> take_batch();
-  Task<Result<>> commit_batch(std::vector<MetadataTransaction::Change> changes);
+  static Changes take_batch(std::deque<ChangeGroup>& groups);
+  bool has_committable_group() const { return are_commits_started_ && currency_ && !queue_.empty(); }
+  Result<> check_term() const;
+  uint64_t request_round();
+  Task<Result<>> wait_for_copies(uint64_t round, std::optional<Duration> holder_timeout);
+  Task<Result<>> commit_next_version();
+  Task<Result<>> renew_leadership();
+  Task<Result<>> commit_transaction(stored::Leader record, Changes changes);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
   Leadership leadership_;
+  const uint64_t term_;
+  StoredState state_;
+  wire::ControlHolders holders_;
+  Result<> currency_;
   std::deque<ChangeGroup> queue_;
   uint64_t staged_count_ = 0;
   uint64_t committed_count_ = 0;
+  uint64_t copied_version_ = 0;
+  uint64_t requested_round_ = 0;
+  uint64_t committed_round_ = 0;
+  uint64_t confirmed_round_ = 0;
+  uint64_t skipped_term_ = 0;
+  bool is_intact_ = false;
+  bool are_commits_started_ = false;
+  bool is_outdated_state_logged_ = false;
   bool has_ended_ = false;
-  Condition group_staged_;
-  Condition batch_committed_;
+  Semaphore transaction_mutex_{1};
+  Condition commit_requested_;
+  Condition copy_requested_;
+  Condition progress_made_;
 };
 
 }  // namespace strew

@@ -3,7 +3,7 @@
 namespace strew {
 namespace {
 
-constexpr char kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -13,16 +13,18 @@ std::string encode_stored_value(const google::protobuf::MessageLite& message) {
   return value;
 }
 
-Result<> decode_stored_value(const MetadataEntry& entry, google::protobuf::MessageLite& message) {
-  if (!entry.value.starts_with(kFormatVersion)) {
-    return make_error(ErrorCode::kCorrupt, "etcd key {} has format version {}, and this program reads version {}",
-                      entry.key, entry.value.empty() ? 0 : static_cast<uint8_t>(entry.value.front()),
-                      int{kFormatVersion});
-  }
-  if (!message.ParseFromArray(entry.value.data() + 1, static_cast<int>(entry.value.size() - 1))) {
-    return make_error(ErrorCode::kCorrupt, "the value of etcd key {} is not a {}", entry.key, message.GetTypeName());
-  }
-  return {};
+Result<> check_stored_format(std::string_view key, std::string_view value) {
+  const uint8_t version = value.empty() ? 0 : static_cast<uint8_t>(value.front());
+  if (version >= 1 && version <= kFormatVersion) return {};
+  return make_error(ErrorCode::kCorrupt, "etcd key {} has format version {}, and this program reads versions 1 to {}",
+                    key, version, kFormatVersion);
+}
+
+Result<> decode_stored_value(std::string_view key, std::string_view value, google::protobuf::MessageLite& message) {
+  RETURN_IF_ERROR(check_stored_format(key, value));
+  value.remove_prefix(1);
+  if (message.ParseFromArray(value.data(), static_cast<int>(value.size()))) return {};
+  return make_error(ErrorCode::kCorrupt, "the value of etcd key {} is not a {}", key, message.GetTypeName());
 }
 
 }  // namespace strew

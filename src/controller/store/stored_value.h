@@ -5,12 +5,13 @@
 
 #include <string>
 
-#include "runtime/metadata_store.h"
+#include "base/result.h"
 
 namespace strew {
 
 std::string encode_stored_value(const google::protobuf::MessageLite& message);
-// Returns kCorrupt for another format version too.
-Result<> decode_stored_value(const MetadataEntry& entry, google::protobuf::MessageLite& message);
+// Both return kCorrupt for an unknown format version. key is used only in messages.
+Result<> check_stored_format(std::string_view key, std::string_view value);
+Result<> decode_stored_value(std::string_view key, std::string_view value, google::protobuf::MessageLite& message);
 
 }  // namespace strew

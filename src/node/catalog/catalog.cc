@@ -102,6 +102,7 @@ Task<Result<CommitRegion>> Catalog::replay_region(DiskExtent area, Superblock::R
 Task<Result<>> Catalog::rebuild_allocator() {
   ExtentSorter sorter(areas_.data.get_end_sector());
   for (const auto& [nonce, segment] : state_.segments) sorter.add(segment.extents);
+  for (const auto& [sequence, segment] : state_.control_segments) sorter.add(segment.extents);
   for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor; co_await yield_to_io()) {
     size_t count = 0;
     cursor = state_.fragments.visit_from(*cursor, [&](const FragmentEntry& entry) {

@@ -108,6 +108,17 @@ bool decode_fields(ByteReader& reader, LaneDamageRecord& record) {
   return true;
 }
 
+void encode_fields(const ControlSegmentRecord& record, Output& output) {
+  append_values(output, record.sequence, record.nonce);
+  encode_extents(record.extents, output);
+}
+
+bool decode_fields(ByteReader& reader, ControlSegmentRecord& record) {
+  record.sequence = reader.read<uint64_t>();
+  record.nonce = reader.read<uint64_t>();
+  return decode_extents(reader, record.extents) && count_sectors(record.extents) <= kMaxSegmentSectors;
+}
+
 template <size_t Index = 0>
 bool decode_alternative(size_t type, ByteReader& reader, CatalogRecord& record) {
   if constexpr (Index == std::variant_size_v<CatalogRecord>) {

@@ -86,9 +86,16 @@ struct LaneDamageRecord {
   LaneId end_lane{};
 };
 
+// A segment of the control log. Without extents, it deletes the segment. Fewer extents than before cut it.
+struct ControlSegmentRecord {
+  uint64_t sequence = 0;
+  uint64_t nonce = 0;
+  DiskExtents extents;
+};
+
 // The index of the alternative is the record's type on the disk.
-using CatalogRecord =
-    std::variant<FragmentRecord, FragmentKey, FenceRecord, SegmentRecord, LaneRecord, LaneFloor, LaneDamageRecord>;
+using CatalogRecord = std::variant<FragmentRecord, FragmentKey, FenceRecord, SegmentRecord, LaneRecord, LaneFloor,
+                                   LaneDamageRecord, ControlSegmentRecord>;
 
 void encode_record(const CatalogRecord& record, std::vector<uint8_t>& output);
 // Returns kCorrupt for a malformed record.

@@ -42,17 +42,21 @@ DiskExtents apply_fields(CatalogState& state, const LaneDamageRecord& record) {
   return {};
 }
 
+DiskExtents apply_fields(CatalogState& state, const ControlSegmentRecord& record) {
+  const ControlSegmentRecord previous = std::exchange(state.control_segments[record.sequence], record);
+  if (record.extents.empty()) state.control_segments.erase(record.sequence);
+  return slice_extents(previous.extents, count_sectors(record.extents));
+}
+
 bool is_within_area(const CatalogRecord& record, DiskExtent area) {
   const auto is_within = [&](const DiskExtent& extent) {
     return extent.first_sector >= area.first_sector && extent.get_end_sector() <= area.get_end_sector();
   };
-  if (const auto* fragment = std::get_if<FragmentRecord>(&record)) {
-    return std::ranges::all_of(fragment->extents, is_within);
-  }
-  if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
-    return std::ranges::all_of(segment->extents, is_within);
-  }
-  return true;
+  const auto has_valid_extents = [&](const auto& fields) {
+    if constexpr (requires { fields.extents; }) return std::ranges::all_of(fields.extents, is_within);
+    return true;
+  };
+  return std::visit(has_valid_extents, record);
 }
 
 }  // namespace
@@ -77,6 +81,7 @@ std::vector<CatalogRecord> CatalogState::make_snapshot_without_fragments() const
   std::vector<CatalogRecord> records = {lane_floor, lane_damage};
   for (const auto& [id, lane] : lanes) records.emplace_back(lane);
   for (const auto& [nonce, segment] : segments) records.emplace_back(segment);
+  for (const auto& [sequence, segment] : control_segments) records.emplace_back(segment);
   for (const auto& [last, fence] : fences.get_pieces()) records.emplace_back(fence);
   return records;
 }

@@ -25,6 +25,7 @@ struct CatalogState {
   absl::btree_map<LaneId, LaneRecord> lanes;          // None is retired.
   LaneFloor lane_floor;
   LaneDamageRecord lane_damage;
+  absl::btree_map<uint64_t, ControlSegmentRecord> control_segments;  // By sequence.
 };
 
 }  // namespace strew

@@ -90,22 +90,30 @@ class EtcdStore::Client {
 
   Result<std::vector<MetadataEntry>> list(const std::string& prefix) {
     Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string(1, '\0') : prefix)},
-                    {"range_end", absl::Base64Escape(get_prefix_end(prefix))},
-                    {"limit", settings_.first_page_entry_count}};
+                    {"range_end", absl::Base64Escape(get_prefix_end(prefix))}};
     std::vector<MetadataEntry> entries;
-    while (true) {
+    for (size_t entry_count = settings_.first_page_entry_count;;) {
+      request["limit"] = entry_count;
       const bool is_first_page = entries.empty();
       const Duration timeout = is_first_page ? settings_.request_timeout : settings_.page_timeout;
-      ASSIGN_OR_RETURN(const Json page, call("/v3/kv/range", request, Repetition::kSafe, timeout));
+      Result<Json> response = call("/v3/kv/range", request, Repetition::kSafe, timeout);
+      if (has_error(response, ErrorCode::kNoSpace) && entry_count > 1) {
+        entry_count = std::min(entry_count / 2, settings_.first_page_entry_count);
+        continue;
+      }
+      ASSIGN_OR_RETURN(const Json page, std::move(response));
       ASSIGN_OR_RETURN(const int64_t revision, parse_header_revision(page));
       const Json& items = get_field(page, "kvs");
+      size_t max_entry_bytes = 1;
       for (const Json& item : items) {
         ASSIGN_OR_RETURN(entries.emplace_back(), parse_entry(item));
+        max_entry_bytes = std::max(max_entry_bytes, entries.back().key.size() + entries.back().value.size());
       }
       if (items.empty() || get_field(page, "more") != true) return entries;
       if (is_first_page) request["revision"] = std::to_string(revision);
       request["key"] = absl::Base64Escape(entries.back().key + '\0');
-      request["limit"] = settings_.page_entry_count;
+      entry_count = std::clamp<size_t>(settings_.page_bytes / max_entry_bytes, 1,
+                                       std::min(4 * entry_count, settings_.page_entry_count));
     }
   }
 
@@ -132,7 +140,8 @@ class EtcdStore::Client {
     HttpRequest request{.method = "POST",
                         .headers = {"Content-Type: application/json", "Grpc-Metadata-Hasleader: true", "Accept:"},
                         .body = body.dump(),
-                        .timeout = timeout};
+                        .timeout = timeout,
+                        .max_response_bytes = settings_.max_response_bytes};
     std::unique_ptr<HttpClient> http = acquire_http_client();
     const ScopeExit release([&] { release_http_client(std::move(http)); });
     std::string causes;
@@ -142,6 +151,7 @@ class EtcdStore::Client {
       request.url = settings_.endpoints[index] + std::string(path);
       const Result<HttpResponse> response = http->send(request);
       if (response && response->status == kHttpOk) return Json::parse(response->body, nullptr, false);
+      if (has_error(response, ErrorCode::kNoSpace)) return std::unexpected(response.error());
       const std::string cause = response ? fmt::format("{}: status {}: {}", request.url, response->status,
                                                        response->body.substr(0, kMaxQuotedErrorBytes))
                                          : response.error().message;

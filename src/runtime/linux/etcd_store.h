@@ -22,8 +22,12 @@ struct EtcdSettings {
   TlsCredentials tls_credentials;
   Duration request_timeout = 2s;
   // The first page of a list is small, so that a short timeout detects an endpoint that does not answer.
-  size_t first_page_entry_count = 64;
-  size_t page_entry_count = 4096;
+  size_t first_page_entry_count = 16;
+  // etcd limits a page only by its count. That count follows the size of the latest entries, and a response above
+  // max_response_bytes is abandoned and requested again with fewer entries.
+  size_t page_entry_count = 1024;
+  size_t page_bytes = 4 * kMiB;
+  size_t max_response_bytes = 24 * kMiB;
   Duration page_timeout = 10s;
   // History is kept for one to two intervals of this many committed bytes.
   uint64_t compaction_interval_bytes = 64 * kMiB;

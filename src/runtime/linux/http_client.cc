@@ -11,12 +11,16 @@ namespace strew {
 namespace {
 
 constexpr Duration kConnectTimeout = 1s;
-constexpr size_t kMaxResponseBytes = kGiB;
+
+struct ResponseSink {
+  std::string& body;
+  size_t max_bytes;
+};
 
 size_t append_to_body(char* data, size_t /*item_size*/, size_t size, void* context) {
-  std::string& body = *static_cast<std::string*>(context);
-  if (body.size() + size > kMaxResponseBytes) return 0;
-  body.append(data, size);
+  const ResponseSink& sink = *static_cast<ResponseSink*>(context);
+  if (sink.body.size() + size > sink.max_bytes) return 0;
+  sink.body.append(data, size);
   return size;
 }
 
@@ -62,6 +66,7 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   });
 
   HttpResponse response;
+  ResponseSink sink{response.body, request.max_response_bytes};
   transmission_count_ = 0;
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
@@ -73,7 +78,7 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeout / 1ms);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max(request.timeout / 1ms, 1L));
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &sink);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, count_transmission);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transmission_count_);
   if (request.url.starts_with("https:")) {
@@ -86,6 +91,10 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   }
 
   const CURLcode code = curl_easy_perform(handle);
+  if (code == CURLE_WRITE_ERROR) {
+    return make_error(ErrorCode::kNoSpace, "{}: the response exceeds {} bytes", request.url,
+                      request.max_response_bytes);
+  }
   if (code != CURLE_OK) {
     const char* cause = error_detail.front() != '\0' ? error_detail.data() : curl_easy_strerror(code);
     return make_error(code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}: {}",

@@ -17,6 +17,7 @@ struct HttpRequest {
   std::vector<std::string> headers;  // Each is "Name: value".
   std::string body;
   Duration timeout = 5s;
+  size_t max_response_bytes = kGiB;
 };
 
 struct HttpResponse {
@@ -30,7 +31,7 @@ class HttpClient {
   // For https, it trusts only credentials.ca_pem, and presents the certificate if there is one.
   explicit HttpClient(TlsCredentials credentials = {});
 
-  // Returns kUnavailable or kTimeout if no response arrives.
+  // Returns kUnavailable or kTimeout if no response arrives, and kNoSpace if it exceeds max_response_bytes.
   Result<HttpResponse> send(const HttpRequest& request);
   // False only if the last request certainly did not reach the server.
   bool was_sent() const { return transmission_count_ > 0; }

@@ -238,7 +238,6 @@ Task<> SimulatedCluster::run_controller(ClusterMember& member) {
 void SimulatedCluster::handle_exit(ClusterMember& member, const Result<>& result) {
   member.is_running = false;
   admin_.count_event("cluster.process_exit");
-  if (member.role == Role::kController && is_controller_exit_allowed_) return;
   report_violation(fmt::format("{} exited: {}", member.process.name, result ? "no error" : result.error().message));
 }
 

@@ -81,8 +81,6 @@ class SimulatedCluster {
   void insert_disk(ClusterMember& node, size_t disk_index);
   // Exchanges the first disks of two stopped nodes.
   void swap_disks(ClusterMember& first_node, ClusterMember& second_node);
-  // While set, a controller that stops with an error is not a violation.
-  void allow_controller_exit(bool is_allowed) { is_controller_exit_allowed_ = is_allowed; }
 
   Result<nlohmann::json> call_api(std::string method, std::string path, const nlohmann::json& body = {});
   // Runs the simulation until the check succeeds. Returns its last error after the timeout, or the first violation.
@@ -128,7 +126,6 @@ class SimulatedCluster {
   std::deque<ClusterMember> members_;
   std::vector<TestVolume> volumes_;
   std::deque<GatewayClient> clients_;
-  bool is_controller_exit_allowed_ = false;
   Result<> violation_;
   SimulatedProcess& admin_;
   RpcClient admin_rpc_;

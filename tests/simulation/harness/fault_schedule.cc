@@ -1,5 +1,7 @@
 #include "tests/simulation/harness/fault_schedule.h"
 
+#include "tests/simulation/harness/metadata_loss.h"
+
 namespace strew {
 namespace {
 
@@ -7,6 +9,7 @@ using Role = ClusterMember::Role;
 
 // Long enough for a disk's generation to advance and be recorded, and for the nodes to store the control version.
 constexpr Duration kMinSnapshotAge = 10s;
+constexpr Duration kMetadataRecoveryTimeout = 600s;
 constexpr Duration kMaxTriggerWait = 4s;
 constexpr Duration kFailureReportDelay = 10s;
 
@@ -30,6 +33,7 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.connection_reset", &FaultSchedule::reset_connections},
       {"fault.metadata_errors", &FaultSchedule::inject_metadata_errors},
       {"fault.metadata_rollback", &FaultSchedule::roll_back_metadata},
+      {"fault.metadata_loss", &FaultSchedule::lose_metadata},
       {"fault.slow_disk", &FaultSchedule::slow_disk},
       {"fault.hung_disk", &FaultSchedule::hang_disk},
       {"fault.full_disk", &FaultSchedule::fill_disk},
@@ -341,11 +345,29 @@ bool FaultSchedule::roll_back_metadata(ClusterMember& /*member*/) {
     cluster_.start_all();
     return replaced_state;
   };
-  cluster_.allow_controller_exit(true);
   const SimulatedMetadataStore::Snapshot current_state = restart_controllers(metadata_snapshot_);
   simulator_.run_for(generate_duration());
   restart_controllers(current_state);
-  cluster_.allow_controller_exit(false);
+  return true;
+}
+
+// Other faults continue, so they interrupt the recovery. Half of the time the controllers keep running.
+bool FaultSchedule::lose_metadata(ClusterMember& member) {
+  if (std::exchange(is_recovering_metadata_, true)) return false;
+  damage_metadata(cluster_, metadata_snapshot_);
+  if (random_.generate_bool(0.25)) {
+    crash_all(member);
+  } else if (random_.generate_bool(1.0 / 3)) {
+    for (ClusterMember& controller : cluster_.list_members(Role::kController)) stop_temporarily(controller, false, 1s);
+  }
+  ++active_count_;
+  cluster_.get_admin().spawn([this]() -> Task<> {
+    co_await sleep_for(generate_duration());
+    const Result<> result = co_await run_recover_command(cluster_, kMetadataRecoveryTimeout);
+    if (!result) cluster_.report_violation(result.error().message);
+    is_recovering_metadata_ = false;
+    --active_count_;
+  });
   return true;
 }
 

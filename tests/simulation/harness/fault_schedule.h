@@ -53,6 +53,7 @@ class FaultSchedule {
   bool reset_connections(ClusterMember& member);
   bool inject_metadata_errors(ClusterMember& member);
   bool roll_back_metadata(ClusterMember& member);
+  bool lose_metadata(ClusterMember& member);
   bool slow_disk(ClusterMember& member);
   bool hang_disk(ClusterMember& member);
   bool fill_disk(ClusterMember& member);
@@ -100,6 +101,7 @@ class FaultSchedule {
   std::array<ClusterMember*, 2> data_loss_nodes_{};  // Those whose disks may lose data in this phase.
   std::map<const SimulatedDisk*, SimulatedDisk::Snapshot> disk_snapshots_;
   SimulatedMetadataStore::Snapshot metadata_snapshot_;
+  bool is_recovering_metadata_ = false;
   std::set<std::pair<size_t, size_t>> corrupt_disks_;  // An index into data_loss_nodes_, and a disk index.
   Duration phase_start_time_{};
   bool has_moved_disks_ = false;

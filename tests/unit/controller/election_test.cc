@@ -68,17 +68,29 @@ TEST_F(ElectionTest, LostAndDelayedCommitsLoseNoAcknowledgedWriteAndRepeatNone) 
   EXPECT_GT(count_events("commit_retried"), 0);
 }
 
-TEST_F(ElectionTest, RolledBackMetadataStoreStopsEveryController) {
+TEST_F(ElectionTest, LeaderOfARolledBackMetadataStoreChangesNothingAndNamesTheRemedy) {
   start_cluster();
   const SimulatedMetadataStore::Snapshot snapshot = metadata.take_snapshot();
   create_volume("a");
   simulator.run_for(1s);
   metadata.restore_snapshot(snapshot);
   simulator.run_for(20s);
-  for (const ScriptedController& controller : controllers) {
-    ASSERT_TRUE(controller.fatal_error);
-    EXPECT_THAT(controller.fatal_error->message, HasSubstr("etcd has lost committed writes"));
+  EXPECT_EQ(get_health(), "unavailable");
+  EXPECT_THAT(get_problems(), testing::AllOf(HasSubstr("etcd has lost committed writes"), HasSubstr("strew recover")));
+  EXPECT_THAT(call_api("GET", "/v1/volumes"), has_error_code(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_api("POST", "/v1/volumes", {{"name", "b"}, {"size_bytes", kGiB}}),
+              has_error_code(ErrorCode::kUnavailable));
+  for (const ScriptedNode& node : nodes) EXPECT_THAT(node.reply, has_error_code(ErrorCode::kUnavailable));
+  for (const auto& [key, entry] : metadata.take_snapshot().entries) {
+    EXPECT_TRUE(key == kLeaderKey || entry.revision <= snapshot.revision) << key;
   }
+}
+
+TEST_F(ElectionTest, FailingMetadataStoreIsLoggedAtALimitedRateAndNamedInReplies) {
+  metadata.set_faults({.is_unavailable = true});
+  start_cluster();
+  EXPECT_EQ(count_events("etcd_failure_logged"), controllers.size());
+  EXPECT_THAT(call_api("GET", "/v1/status").error().message, HasSubstr("the metadata store is unavailable"));
 }
 
 TEST_F(ElectionTest, RolledBackLeaderAttachesNoVolumeAndSendsNoViewBeforeTheNodesHaveReported) {
@@ -166,17 +178,19 @@ TEST(LeaderStoreTest, GroupsCommitInOrderInFewTransactions) {
   SimulatedProcess& process = simulator.add_process("c0");
   LeaderStore store(process, metadata, process.run(Election(process, metadata, "c0").campaign()).value());
   process.spawn(store.run());
+  ASSERT_TRUE(process.run(store.open()));
+  store.start_commits();
   stored::VolumeCounter value;
   for (uint32_t index = 0; index < 1000; ++index) {
     value.set_last_volume(index);
     store.stage(std::move(ChangeGroup().put(make_numbered_key("key/", index), value).put("last", value)));
   }
   EXPECT_TRUE(process.run(store.sync()));
-  EXPECT_EQ(store.get_control_version(), 8);
+  EXPECT_EQ(store.get_control_version(), 9);
   EXPECT_EQ(process.run(store.load<stored::VolumeCounter>("key/")).value().size(), 1000);
   EXPECT_EQ(process.run(store.load<stored::VolumeCounter>("last")).value().at(0).last_volume(), 999);
   simulator.run_for(5s);
-  EXPECT_EQ(store.get_control_version(), 8) << "renewals must not hide a rollback";
+  EXPECT_EQ(store.get_control_version(), 9) << "renewals must not hide a rollback";
   process.crash();
 }
 

@@ -76,6 +76,7 @@ TEST_F(JournalTableTest, OpenNeedsEightUpMachinesAndIsIdempotent) {
   simulator.run_for(1s);
   const wire::JournalRecord record = call(kOpenJournal, request).value();
   EXPECT_EQ(record.lanes(2).members_size(), 12);
+  for (const int index : {1, 2}) restart_node(nodes[index]);  // A new leader needs 8 holders of the control state.
   restart_controllers();
   EXPECT_EQ(call(kOpenJournal, request).value().SerializeAsString(), record.SerializeAsString());
 }

@@ -20,6 +20,21 @@ Task<Result<Message<wire::ProbeNodeResponse>>> answer_probe(ScriptedNode& node, 
   co_return Message<wire::ProbeNodeResponse>{response};
 }
 
+void add_holder_handlers(RpcServer& server, ScriptedNode& node) {
+  server.add_handler(kOpenControlLog, [&node](auto request) {
+    const bool has_disk =
+        std::ranges::count(node.heartbeat.disks(), request.body.disk(), &wire::NodeHeartbeatRequest::Disk::uuid) != 0;
+    wire::ControlLogStatus status = has_disk ? node.control_logs[request.body.disk()] : wire::ControlLogStatus();
+    status.set_session(1);
+    return respond(status);
+  });
+  server.add_handler(kAppendControlLog, [&node](auto request) {
+    const wire::ControlRecord& record = request.body.record();
+    if (record.has_position()) *node.control_logs[request.body.disk()].mutable_position() = record.position();
+    return respond(wire::AppendControlLogResponse());
+  });
+}
+
 void apply_reply(wire::NodeHeartbeatRequest& heartbeat, const wire::NodeHeartbeatResponse& reply) {
   heartbeat.set_cluster_id(reply.cluster_id());
   heartbeat.set_control_version(std::max(heartbeat.control_version(), reply.control_version()));
@@ -90,6 +105,7 @@ Task<> ControllerTest::run_node(ScriptedNode& node) {
   ControllerClient client(rpc, controller_settings.controller_addresses);
   RpcServer server(*node.process, {});
   server.add_handler(kProbeNode, [&](auto request) { return answer_probe(node, rpc, request.body.address()); });
+  add_holder_handlers(server, node);
   server.add_handler(kMeasureRanges, [](auto) { return respond(wire::MeasureRangesResponse()); });
   server.add_handler(kDropFragments, [](auto) { return respond(wire::Empty()); });
   server.add_handler(kReconcile, [](auto) {

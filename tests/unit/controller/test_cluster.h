@@ -18,6 +18,7 @@ struct ScriptedNode {
   SimulatedProcess* process = nullptr;
   wire::NodeHeartbeatRequest heartbeat;  // Tests edit it. A disk's generation advances unless it is slow or failed.
   Result<wire::NodeHeartbeatResponse> reply;
+  std::map<std::string, wire::ControlLogStatus> control_logs;  // By UUID. Only the positions are kept.
 
   wire::NodeHeartbeatRequest::Disk& get_disk(int index = 0) { return *heartbeat.mutable_disks(index); }
 };

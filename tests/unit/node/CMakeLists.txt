@@ -1,1 +1,1 @@
-strew_add_test(node strew_node strew_simulator)
+strew_add_test(node strew_node strew_controller strew_simulator)

@@ -85,7 +85,9 @@ Task<> RepairCluster::run_leader() {
   leader.table.set_ready_for_initial_map(true);
   TaskScope scope(leader_process_);
   scope.spawn(leader.store.run());
+  STREW_CHECK((co_await leader.store.open()).has_value());
   STREW_CHECK((co_await leader.service.load()).has_value());
+  leader.store.start_commits();
   leader_ = &leader;
   co_await leader.service.run();
 }

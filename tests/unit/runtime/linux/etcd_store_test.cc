@@ -107,6 +107,23 @@ TEST_F(EtcdStoreTest, PagesOfAListShowOneRevisionWhileKeysChange) {
   EXPECT_THAT(entries, testing::Each(testing::Field(&MetadataEntry::revision, entries.front().revision)));
 }
 
+TEST_F(EtcdStoreTest, LargeValuesAfterSmallOnesAreListedInResponsesOfBoundedSize) {
+  settings.page_bytes = 128 * kKiB;
+  settings.max_response_bytes = 512 * kKiB;
+  start_members(1);
+  for (size_t batch_index = 0; batch_index < 12; ++batch_index) {
+    MetadataTransaction transaction;
+    for (size_t index = 0; index < 20; ++index) {
+      transaction.changes.push_back(
+          {fmt::format("k{:02}-{:02}", batch_index, index), std::string(batch_index < 6 ? 1 : 35 * kKiB, 'v')});
+    }
+    ASSERT_TRUE(run(store->commit(transaction)));
+  }
+  EXPECT_THAT(get_value(run(store->list("k"))), testing::SizeIs(240));
+  ASSERT_TRUE(run(put("z", std::string(settings.max_response_bytes, 'v'))));
+  EXPECT_TRUE(has_error(run(store->list("z")), ErrorCode::kNoSpace));
+}
+
 TEST_F(EtcdStoreTest, StoresAndListsTransactionsOfTheMaximumSize) {
   start_members(1);
   const std::string value(MetadataTransaction::kMaxBytes, 'v');

@@ -1,0 +1,167 @@
+#include "controller/control_log/log_replicator.h"
+
+#include "controller/control_log/record_stream.h"
+#include "protocol/control_epoch.h"
+#include "protocol/control_log.h"
+#include "protocol/methods.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kHolderTimeout = 5s;
+constexpr Duration kReopenDelay = 100ms;
+// An idle leader learns this soon that a holder has restarted, failed or been fenced.
+constexpr Duration kSessionCheckInterval = 500ms;
+constexpr uint64_t kMinCompactedBytes = 256 * kKiB;
+
+uint64_t get_compaction_threshold_bytes(const StateImage& image) {
+  return 2 * image.get_size_bytes() + kMinCompactedBytes;
+}
+
+// The log at its threshold, the next checkpoint, and the changes that arrive meanwhile.
+uint64_t get_log_reserve_bytes(const StateImage& image) {
+  return round_up(get_compaction_threshold_bytes(image) + image.get_size_bytes() * 5 / 4 + kMinCompactedBytes,
+                  kMinCompactedBytes);
+}
+
+}  // namespace
+
+LogReplicator::LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry,
+                             NodeDirectory& directory)
+    : runtime_(runtime), rpc_(rpc), store_(store), registry_(registry), directory_(directory) {
+  writer_.set_term(store.get_term());
+  writer_.set_id(runtime.generate_random());
+}
+
+void LogReplicator::set_targets(const std::set<std::string>& disks) {
+  std::erase_if(targets_, [&](const auto& entry) { return !disks.contains(entry.first); });
+  for (const std::string& disk : disks) {
+    const auto [entry, is_new] = targets_.try_emplace(disk, runtime_);
+    if (is_new) entry->second.scope.spawn(run_target(disk, entry->second.progress));
+  }
+}
+
+const LogReplicator::Progress* LogReplicator::find_progress(const std::string& disk) const {
+  const auto found = targets_.find(disk);
+  return found == targets_.end() ? nullptr : &found->second.progress;
+}
+
+bool LogReplicator::has_copy(const std::string& disk) const {
+  const Progress* progress = find_progress(disk);
+  return progress != nullptr && progress->copied_version != 0;
+}
+
+Task<Result<>> LogReplicator::drop_copy(std::string address, std::string disk) {
+  wire::DropControlLogRequest request;
+  request.set_disk(std::move(disk));
+  *request.mutable_writer() = writer_;
+  *request.mutable_max_position() = store_.get_position();
+  CO_RETURN_IF_ERROR(co_await rpc_.call(kDropControlLog, address, request, {.timeout = kHolderTimeout}));
+  co_return {};
+}
+
+Task<> LogReplicator::run_target(std::string disk, Progress& progress) {
+  for (uint64_t attempt = 0; store_.check_current(); ++attempt) {
+    const std::string address = choose_address(disk, attempt);
+    const Error error = (co_await run_session(address, disk, progress)).error();
+    progress.copied_version = 0;
+    progress.failure = error.message;
+    if (!progress.failing_since) progress.failing_since = runtime_.now();
+    progress_changed_.notify_all();
+    // A log that cannot hold a second checkpoint starts again, provided that a write quorum remains.
+    const auto count_copy = [&](const std::string& holder) { return has_copy(holder) ? 1 : 0; };
+    if (error.code == ErrorCode::kNoSpace && get_write_quorum_value(store_.get_holders(), count_copy) != 0) {
+      runtime_.count_event("control_log.no_space");
+      (void)co_await drop_copy(address, disk);
+    }
+    co_await sleep_for(kReopenDelay);
+  }
+}
+
+// A node cannot register a new address without the holders, and a heartbeat may be a dead process's, so both are tried.
+std::string LogReplicator::choose_address(const std::string& disk, uint64_t attempt) {
+  const DiskRegistry::Disk* record = registry_.find_disk(disk);
+  std::string address = record == nullptr ? "" : registry_.get_machines().at(record->get_machine()).record.address();
+  return attempt % 2 == 0 ? directory_.find_address(disk).value_or(address) : address;
+}
+
+Task<Result<wire::ControlLogStatus>> LogReplicator::open_session(const std::string& address, const std::string& disk,
+                                                                 Progress& progress) {
+  wire::OpenControlLogRequest request;
+  request.set_disk(disk);
+  *request.mutable_writer() = writer_;
+  *request.mutable_max_position() = store_.get_position();
+  const auto reply = co_await rpc_.call(kOpenControlLog, address, request, {.timeout = kHolderTimeout});
+  if (has_error(reply, ErrorCode::kNotFound)) progress.answer = std::max(progress.answer, Answer::kNoCopy);
+  if (!reply) co_return std::unexpected(reply.error());
+  const wire::ControlLogStatus& status = reply->body;
+  if (is_before(store_.get_position(), status.position()) || status.node_version() > store_.get_control_version() ||
+      get_control_epoch(status.writer().term()) > get_control_epoch(writer_.term())) {
+    store_.declare_outdated(
+        fmt::format("the node at {} has seen term {} and control version {}, but etcd has {} and {}", address,
+                    status.writer().term(), std::max(status.position().version(), status.node_version()),
+                    writer_.term(), store_.get_control_version()));
+  }
+  CO_RETURN_IF_ERROR(store_.check_current());
+  if (status.session() == 0) {
+    // Either a later leader exists, or etcd has lost only elections.
+    store_.skip_terms(status.writer().term());
+    co_return make_error(ErrorCode::kFenced, "the disk has a writer of term {}", status.writer().term());
+  }
+  progress.answer = std::max(progress.answer, status.has_position() ? Answer::kNotAhead : Answer::kNoCopy);
+  progress_changed_.notify_all();
+  co_return status;
+}
+
+Task<Result<>> LogReplicator::run_session(const std::string& address, const std::string& disk, Progress& progress) {
+  CO_ASSIGN_OR_RETURN(const wire::ControlLogStatus status, co_await open_session(address, disk, progress));
+  while (store_.get_position().term() != writer_.term()) co_await store_.get_copy_condition().wait();
+  RecordStream stream(status);
+  Semaphore::Permit compaction_slot;
+  for (uint64_t size_bytes = status.size_bytes();;) {
+    CO_RETURN_IF_ERROR(store_.check_current());
+    const StoredState& state = store_.get_state();
+    if (stream.is_idle() && size_bytes > get_compaction_threshold_bytes(state.image) &&
+        compaction_slots_.get_available() > 0) {
+      compaction_slot = co_await compaction_slots_.acquire();
+      runtime_.count_event("control_log.compacted");
+      stream.start_checkpoint();
+    }
+    const uint64_t round = store_.get_requested_round();
+    const wire::ControlPosition position = store_.get_position();
+    wire::AppendControlLogRequest request;
+    request.set_disk(disk);
+    request.set_session(status.session());
+    if (std::optional<wire::ControlRecord> record = stream.make_record(state, position)) {
+      *record->mutable_writer() = writer_;
+      record->set_reserved_bytes(get_log_reserve_bytes(state.image));
+      *request.mutable_record() = std::move(*record);
+    }
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await rpc_.call(kAppendControlLog, address, request, {.timeout = kHolderTimeout}));
+    size_bytes = reply.body.size_bytes();
+    if (!request.has_record() || request.record().has_position()) {
+      if (std::exchange(progress.copied_version, position.version()) == 0) progress_changed_.notify_all();
+      progress.confirmed_round = round;
+      progress.failing_since.reset();
+      publish_quorum();
+    }
+    if (!stream.is_idle()) continue;
+    compaction_slot = {};
+    if (position.version() == store_.get_control_version() && round == store_.get_requested_round()) {
+      co_await store_.get_copy_condition().wait(runtime_.now() + kSessionCheckInterval);
+    }
+  }
+}
+
+void LogReplicator::publish_quorum() {
+  const auto get_quorum_value = [&](uint64_t Progress::* field) {
+    return get_write_quorum_value(store_.get_holders(), [&](const std::string& disk) -> uint64_t {
+      const Progress* progress = find_progress(disk);
+      return progress == nullptr ? 0 : progress->*field;
+    });
+  };
+  store_.record_copies(get_quorum_value(&Progress::copied_version), get_quorum_value(&Progress::confirmed_round));
+}
+
+}  // namespace strew

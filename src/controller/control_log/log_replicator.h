@@ -1,0 +1,72 @@
+// Copies the committed control state to the holders, and tells the store what a write quorum of them has.
+//
+// Invariants:
+// - Each holder has its own task, with one append in flight, so a slow holder delays no other.
+// - Nothing is copied before this term has committed, which it does only once its state is proved current.
+// - A holder that is ahead of etcd, or in a later epoch, makes the store outdated.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "controller/control_log/node_directory.h"
+#include "controller/membership/disk_registry.h"
+#include "rpc/client.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class LogReplicator {
+ public:
+  // What a disk answered in this term, before anything was copied to it.
+  enum class Answer : uint8_t { kNone, kNoCopy, kNotAhead };
+
+  struct Progress {
+    Answer answer = Answer::kNone;
+    uint64_t copied_version = 0;  // 0 unless the current session has stored a position.
+    uint64_t confirmed_round = 0;
+    std::optional<TimePoint> failing_since;
+    std::string failure;
+  };
+
+  LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry,
+                NodeDirectory& directory);
+
+  // Copies to these disks, by UUID, and to no others.
+  void set_targets(const std::set<std::string>& disks);
+  // Returns null unless the disk is a target.
+  const Progress* find_progress(const std::string& disk) const;
+  bool has_copy(const std::string& disk) const;
+  Task<Result<>> drop_copy(std::string address, std::string disk);
+  // Is notified when a target answers, gets its copy or fails.
+  Condition& get_progress_condition() { return progress_changed_; }
+
+ private:
+  struct Target {
+    explicit Target(Runtime& runtime) : scope(runtime) {}
+
+    Progress progress;
+    TaskScope scope;
+  };
+
+  Task<> run_target(std::string disk, Progress& progress);
+  std::string choose_address(const std::string& disk, uint64_t attempt);
+  Task<Result<wire::ControlLogStatus>> open_session(const std::string& address, const std::string& disk,
+                                                    Progress& progress);
+  // Returns only with an error.
+  Task<Result<>> run_session(const std::string& address, const std::string& disk, Progress& progress);
+  void publish_quorum();
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  LeaderStore& store_;
+  const DiskRegistry& registry_;
+  NodeDirectory& directory_;
+  wire::ControlWriter writer_;
+  Condition progress_changed_;
+  Semaphore compaction_slots_{2};  // So that the other holders form a quorum at full speed.
+  std::map<std::string, Target> targets_;
+};
+
+}  // namespace strew

@@ -1,0 +1,200 @@
+#include "controller/control_log/state_recovery.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "controller/control_log/record_stream.h"
+#include "protocol/control_epoch.h"
+#include "protocol/control_log.h"
+#include "protocol/methods.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+namespace {
+
+// Every running node sends two heartbeats in this time.
+constexpr Duration kDiscoveryPeriod = 1200ms;
+constexpr Duration kStatusTimeout = 3s;
+constexpr Duration kSegmentReadTimeout = 20s;
+
+struct HolderCopy {
+  std::string address;
+  std::string disk;
+  wire::ControlLogStatus status;
+};
+
+class StateRecovery {
+ public:
+  StateRecovery(Runtime& runtime, RpcClient& rpc, NodeDirectory& directory, LeaderStore& store, bool is_forced)
+      : runtime_(runtime), rpc_(rpc), directory_(directory), store_(store), is_forced_(is_forced) {}
+
+  Task<Result<>> run() {
+    co_await sleep_for(kDiscoveryPeriod);
+    CO_RETURN_IF_ERROR(find_copies());
+    // The first pass changes nothing, so that a refused recovery disturbs no leader.
+    co_await open_copies(std::nullopt);
+    CO_RETURN_IF_ERROR(check_copies());
+
+    wire::ControlWriter writer;
+    writer.set_term(choose_epoch() * kControlEpochStride);
+    writer.set_id(runtime_.generate_random());
+    co_await open_copies(writer);
+    CO_RETURN_IF_ERROR(check_copies());
+    runtime_.count_event("control_recovery.holders_fenced");
+
+    const wire::ControlPosition source = get_source_position();
+    StateImage image;
+    if (is_etcd_newest()) {
+      image = store_.get_state().image;
+    } else {
+      CO_ASSIGN_OR_RETURN(image, co_await read_newest_state());
+    }
+    runtime_.count_event("control_recovery.state_read");
+    // Without a quorum, the next leader could neither verify its state nor replace the holders.
+    if (!has_quorum(read_holders(image))) image.set_value(make_state_key(kHoldersKey), std::nullopt);
+    CO_RETURN_IF_ERROR(co_await store_.replace_state(image, source, writer.term()));
+    runtime_.count_event("control_recovery.completed");
+    runtime_.get_logger().warn("control_state_recovered epoch={} control_version={} key_count={} holder_count={}",
+                               get_control_epoch(writer.term()), source.version(), image.get_values().size(),
+                               copies_.size());
+    co_return {};
+  }
+
+ private:
+  // Chooses the cluster that most nodes belong to.
+  Result<> find_copies() {
+    std::map<std::string, size_t> node_counts;
+    for (const auto& [address, node] : directory_.list_nodes()) {
+      if (!node.cluster_id.empty()) ++node_counts[node.cluster_id];
+    }
+    if (node_counts.empty()) return make_error(ErrorCode::kConflict, "no node with data has reported: start the nodes");
+    cluster_id_ = std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })->first;
+    const std::string stored_id = read_cluster_id(store_.get_state().image);
+    if (!stored_id.empty() && stored_id != cluster_id_ && !store_.get_holders().disks().empty()) {
+      return make_error(ErrorCode::kConflict, "etcd holds cluster {}, but the nodes belong to {}: use an empty etcd",
+                        absl::BytesToHexString(stored_id), absl::BytesToHexString(cluster_id_));
+    }
+    for (const auto& [address, node] : directory_.list_nodes()) {
+      if (node.cluster_id != cluster_id_) continue;
+      for (const std::string& disk : node.control_log_disks) copies_.push_back({address, disk});
+    }
+    return {};
+  }
+
+  // Keeps the copies that have a whole state and accept the writer, the newest first.
+  Task<> open_copies(std::optional<wire::ControlWriter> writer) {
+    TaskScope scope(runtime_);
+    for (HolderCopy& copy : copies_) {
+      scope.spawn([&]() -> Task<> {
+        wire::OpenControlLogRequest request;
+        request.set_disk(copy.disk);
+        if (writer) {
+          *request.mutable_writer() = *writer;
+          request.mutable_max_position()->set_term(writer->term());
+        }
+        const auto reply = co_await rpc_.call(kOpenControlLog, copy.address, request, {.timeout = kStatusTimeout});
+        copy.status = reply ? reply->body : wire::ControlLogStatus();
+      });
+    }
+    co_await scope.join();
+    std::erase_if(copies_, [&](const HolderCopy& copy) {
+      return !copy.status.has_position() || (writer && copy.status.session() == 0);
+    });
+    std::ranges::stable_sort(copies_, [](const HolderCopy& first, const HolderCopy& second) {
+      return is_before(second.status.position(), first.status.position());
+    });
+  }
+
+  bool is_etcd_newest() const {
+    return is_forced_ && store_.is_state_intact() && read_cluster_id(store_.get_state().image) == cluster_id_ &&
+           (copies_.empty() || is_before(copies_.front().status.position(), store_.get_position()));
+  }
+
+  wire::ControlPosition get_source_position() const {
+    return is_etcd_newest() ? store_.get_position() : copies_.front().status.position();
+  }
+
+  bool has_copy(const std::string& disk) const { return std::ranges::count(copies_, disk, &HolderCopy::disk) != 0; }
+
+  bool has_quorum(const wire::ControlHolders& holders) const {
+    return is_read_quorum(holders, std::bind_front(&StateRecovery::has_copy, this));
+  }
+
+  Result<> check_copies() {
+    if (copies_.empty() && !is_etcd_newest()) {
+      return make_error(ErrorCode::kConflict, "no running node has a copy of the control state: start the nodes");
+    }
+    if (!is_forced_ && !has_quorum(copies_.front().status.holders())) {
+      const std::set<std::string> disks = list_holder_disks(copies_.front().status.holders());
+      return make_error(ErrorCode::kConflict,
+                        "only {} of the {} holders of control version {} are running and intact, so a later version "
+                        "may exist: start the other nodes, or use --force if they will not return",
+                        std::ranges::count_if(disks, std::bind_front(&StateRecovery::has_copy, this)), disks.size(),
+                        get_source_position().version());
+    }
+    for (const HolderCopy& copy : copies_)
+      RETURN_IF_ERROR(check_node_version(copy.address, copy.status.node_version()));
+    for (const auto& [address, node] : directory_.list_nodes()) {
+      if (node.cluster_id == cluster_id_) RETURN_IF_ERROR(check_node_version(node.machine_name, node.control_version));
+    }
+    return {};
+  }
+
+  // A state that lacks a change on which a node has acted would reuse IDs, and have live data swept.
+  Result<> check_node_version(const std::string& node_name, uint64_t node_version) const {
+    if (node_version <= get_source_position().version()) return {};
+    return make_error(ErrorCode::kConflict,
+                      "node {} has seen control version {}, but the newest copy has {}: start the other nodes",
+                      node_name, node_version, get_source_position().version());
+  }
+
+  uint64_t choose_epoch() const {
+    uint64_t term = store_.get_term();
+    for (const HolderCopy& copy : copies_) term = std::max(term, copy.status.writer().term());
+    return get_control_epoch(term) + 1;
+  }
+
+  Task<Result<StateImage>> read_newest_state() {
+    Result<StateImage> image;
+    for (const HolderCopy& copy : copies_) {
+      if (!is_same_position(copy.status.position(), copies_.front().status.position())) break;
+      image = co_await read_copy(copy);
+      if (image) break;
+      runtime_.get_logger().warn("control_log_unreadable address={} cause={:?}", copy.address, image.error().message);
+    }
+    co_return image;
+  }
+
+  Task<Result<StateImage>> read_copy(const HolderCopy& copy) {
+    wire::ReadControlLogRequest request;
+    request.set_disk(copy.disk);
+    request.set_session(copy.status.session());
+    RecordReplay replay;
+    for (bool has_more = true; has_more; request.set_segment_index(request.segment_index() + 1)) {
+      CO_ASSIGN_OR_RETURN(auto page,
+                          co_await rpc_.call(kReadControlLog, copy.address, request, {.timeout = kSegmentReadTimeout}));
+      for (wire::ControlRecord& record : *page.body.mutable_records()) replay.apply_record(std::move(record));
+      has_more = page.body.has_more();
+    }
+    co_return replay.take_image(copy.status.position());
+  }
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  NodeDirectory& directory_;
+  LeaderStore& store_;
+  bool is_forced_;
+  std::string cluster_id_;
+  std::vector<HolderCopy> copies_;
+};
+
+}  // namespace
+
+Task<Result<>> recover_control_state(Runtime& runtime, RpcClient& rpc, NodeDirectory& directory, LeaderStore& store,
+                                     bool is_forced) {
+  StateRecovery recovery(runtime, rpc, directory, store, is_forced);
+  co_return co_await recovery.run();
+}
+
+}  // namespace strew

@@ -1,0 +1,268 @@
+// The control state survives on the disks, and a leader whose etcd lacks some of it changes nothing.
+#include <gmock/gmock.h>
+
+#include "controller/store/stored_state.h"
+#include "protocol/control_epoch.h"
+#include "tests/simulation/harness/metadata_loss.h"
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+using MetadataSnapshot = SimulatedMetadataStore::Snapshot;
+
+constexpr uint64_t kJournaledBlock = 512;
+
+class ControlRecoveryTest : public SessionFixture {
+ protected:
+  explicit ControlRecoveryTest(ClusterSettings settings = {.machine_count = 16})
+      : SessionFixture(std::move(settings)) {}
+
+  void SetUp() override {
+    SessionFixture::SetUp();
+    ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+    backup = cluster.get_metadata().take_snapshot();
+    ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', 256)));
+    ASSERT_TRUE(is_success(write_blocks(0, kJournaledBlock, 'b')));
+    ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  }
+
+  void restart_controllers(MetadataSnapshot state) {
+    for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
+    simulator.run_for(10ms);  // A commit in flight belongs to the replaced state.
+    cluster.get_metadata().restore_snapshot(std::move(state));
+    for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.start(member);
+  }
+  void cut_all_power() {
+    for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
+    simulator.get_network().reset_connections(cluster.get_admin());  // Its requests are not retried.
+  }
+  Result<> run_recovery(bool force = false) {
+    return cluster.get_admin().run(run_recover_command(cluster, 30s, force));
+  }
+  nlohmann::json get_status() { return cluster.call_api("GET", "/v1/status").value(); }
+  std::vector<nlohmann::json> list_holder_disks() {
+    std::vector<nlohmann::json> disks = cluster.call_api("GET", "/v1/disks").value();
+    std::erase_if(disks, [](const nlohmann::json& disk) { return disk.at("control_log_bytes") == 0; });
+    return disks;
+  }
+  std::vector<ClusterMember*> list_holder_nodes() {
+    simulator.run_for(1s);
+    std::vector<ClusterMember*> nodes;
+    for (const nlohmann::json& disk : list_holder_disks()) {
+      nodes.push_back(&cluster.find_member(disk.at("machine").get<std::string>()));
+    }
+    return nodes;
+  }
+  void expect_unchanged_state(const MetadataSnapshot& expected) {
+    for (const auto& [key, entry] : cluster.get_metadata().take_snapshot().entries) {
+      EXPECT_TRUE(!key.starts_with(kStateKeyPrefix) || entry.revision <= expected.revision) << key;
+    }
+  }
+  void expect_whole_cluster() {
+    EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
+    EXPECT_EQ(read_block(0, 0), 'a');
+    EXPECT_EQ(read_block(1, kJournaledBlock), 'b');
+    EXPECT_TRUE(is_success(write_blocks(1, 1, 'c')));
+    EXPECT_TRUE(is_success(verify_chunks(cluster)));
+  }
+
+  MetadataSnapshot backup;  // From before the first volume was attached.
+};
+
+TEST_F(ControlRecoveryTest, ErasedEtcdAndFourErasedHoldersLoseNothingThatWasAcknowledged) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  ASSERT_EQ(holders.size(), 12);
+  // The last change reaches exactly 5 holders, and 4 of those are erased.
+  for (ClusterMember* holder : holders | std::views::drop(5)) holder->process.pause();
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  cut_all_power();
+  for (ClusterMember* holder : holders | std::views::take(4)) cluster.replace_disk(*holder, 0);
+  restart_controllers({});
+  // The erased machines start first, and must not join the cluster that the empty etcd would create.
+  for (ClusterMember* holder : holders | std::views::take(4)) cluster.start(*holder);
+  simulator.run_for(10s);
+  cluster.start_all();
+  ASSERT_TRUE(is_success(run_recovery()));
+  EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes/last"));
+  expect_whole_cluster();
+  EXPECT_EQ(get_status().at("disk_counts").at("up"), 16);
+}
+
+TEST_F(ControlRecoveryTest, ChangeIsNotAcknowledgedWithFourHolders) {
+  for (ClusterMember* holder : list_holder_nodes() | std::views::drop(4)) holder->process.pause();
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  simulator.run_for(5s);
+  EXPECT_THAT(get_status().at("problems").dump(), HasSubstr("4 of 12 machines have a copy of the control state"));
+}
+
+TEST_F(ControlRecoveryTest, EmptyAndOldEtcdAndTheirRecoveryFenceNoJournal) {
+  const auto session = open_session(get_gateway(0), 0).value();
+  const auto write_for = [&](Duration duration) {
+    for (const Duration end = simulator.get_time() + duration; simulator.get_time() < end; simulator.run_for(500ms)) {
+      ASSERT_TRUE(is_success(get_gateway(0).run(session->write(kBlockBytes, make_block('x')))));
+    }
+  };
+  for (const MetadataSnapshot& state : {MetadataSnapshot(), backup}) {
+    restart_controllers(state);
+    write_for(25s);
+    EXPECT_THAT(get_status().at("problems").dump(), HasSubstr("strew recover"));
+    if (!state.entries.empty()) expect_unchanged_state(state);
+    ASSERT_TRUE(is_success(run_recovery()));
+    write_for(10s);
+  }
+  EXPECT_EQ(get_control_epoch(get_status().at("term")), 2);
+  EXPECT_EQ(simulator.get_event_count("gateway.journal_fenced"), 0);
+  EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 0);
+}
+
+TEST_F(ControlRecoveryTest, MissingVolumeKeyDeletesNoData) {
+  MetadataSnapshot state = cluster.get_metadata().take_snapshot();
+  ASSERT_EQ(state.entries.erase("strew/state/volume/0000000000000001"), 1);
+  restart_controllers(state);
+  simulator.run_for(60s);
+  EXPECT_EQ(simulator.get_event_count("fragments.swept"), 0);
+  expect_unchanged_state(state);
+  ASSERT_TRUE(is_success(run_recovery()));
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, KeyThatIsDeletedUnderARunningLeaderIsRecovered) {
+  const std::string key = "strew/state/journal/0000000000000001";
+  ASSERT_TRUE(cluster.get_admin().run(cluster.get_metadata().commit({.changes = {{.key = key}}})));
+  ASSERT_TRUE(is_success(run_recovery()));
+  EXPECT_TRUE(cluster.get_metadata().take_snapshot().entries.contains(key));
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, RecoveryOfACurrentEtcdStartsNoEpoch) {
+  ASSERT_TRUE(is_success(run_recovery()));
+  EXPECT_EQ(simulator.get_event_count("control_recovery.holders_fenced"), 0);
+}
+
+TEST_F(ControlRecoveryTest, SevenHoldersThatAreAsOldAsEtcdProveNothing) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.crash(*holder);
+  const MetadataSnapshot state = cluster.get_metadata().take_snapshot();
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  cut_all_power();
+  restart_controllers(state);
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.start(*holder);
+  simulator.run_for(5s);
+  EXPECT_THAT(get_status().at("problems").dump(), HasSubstr("only 7 of the 12 holders"));
+  EXPECT_THAT(is_success(run_recovery()).message(), HasSubstr("only 7 of the 12 holders"));
+  expect_unchanged_state(state);
+  cluster.start_all();
+  ASSERT_TRUE(is_success(run_recovery()));
+  EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes/last"));
+}
+
+TEST_F(ControlRecoveryTest, ForcedRecoveryIsRefusedIfANodeKnowsALaterVersion) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.crash(*holder);
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  simulator.run_for(1s);
+  for (ClusterMember* holder : holders | std::views::drop(7)) cluster.crash(*holder);
+  restart_controllers({});
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.start(*holder);
+  EXPECT_THAT(is_success(run_recovery(true)).message(), HasSubstr("but the newest copy has"));
+}
+
+TEST_F(ControlRecoveryTest, ForcedRecoveryReplacesHoldersThatWillNotReturn) {
+  for (ClusterMember* holder : list_holder_nodes() | std::views::take(5)) cluster.crash(*holder);
+  restart_controllers(cluster.get_metadata().take_snapshot());
+  ASSERT_TRUE(is_success(run_recovery(true)));
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  simulator.run_for(10s);
+  EXPECT_EQ(get_status().at("control_copy_count"), 11);
+  cluster.start_all();
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, RecoveryThatIsInterruptedAtEachStepIsRepeated) {
+  for (const char* step : {"control_recovery.holders_fenced", "control_recovery.state_read",
+                           "control_recovery.batch_written", "control_recovery.completed"}) {
+    restart_controllers({});
+    const uint64_t previous_count = simulator.get_event_count(step);
+    {
+      TaskScope command(cluster.get_admin());
+      command.spawn(run_recover_command(cluster, 30s));
+      ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count(step) > previous_count; }, 30s)) << step;
+    }
+    cut_all_power();
+    restart_controllers(cluster.get_metadata().take_snapshot());
+    cluster.start_all();
+    simulator.run_for(8s);
+    ASSERT_TRUE(is_success(run_recovery())) << step;
+    expect_whole_cluster();
+  }
+}
+
+TEST_F(ControlRecoveryTest, LeaderOfAnEarlierEpochWithItsOwnEtcdChangesNothing) {
+  SimulatedMetadataStore other_metadata(simulator);
+  for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
+  simulator.run_for(10ms);
+  other_metadata.restore_snapshot(cluster.get_metadata().take_snapshot());
+  SimulatedProcess& process = simulator.add_process("former");
+  process.spawn([&]() -> Task<> {
+    Controller controller(process, other_metadata,
+                          {.name = "former", .listen_address = "former:1", .cluster_key = kSimulatedClusterKey});
+    (void)co_await controller.run();
+  });
+  const auto locate_missing_volume = [&] {
+    wire::LocateVolumeRequest request;
+    request.set_name("last");
+    return cluster.get_admin().run(cluster.get_admin_rpc().call(kLocateVolume, "former:1", request)).error().code;
+  };
+  restart_controllers({});
+  simulator.run_for(4s);
+  EXPECT_EQ(locate_missing_volume(), ErrorCode::kNotFound);
+  process.pause();
+  EXPECT_TRUE(is_success(run_recovery()));
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  process.resume();
+  for (int attempt = 0; attempt < 30; ++attempt, simulator.run_for(500ms)) {
+    EXPECT_NE(locate_missing_volume(), ErrorCode::kNotFound);
+  }
+  expect_whole_cluster();
+  process.crash();
+}
+
+class HolderReplacementTest : public ControlRecoveryTest {
+ protected:
+  HolderReplacementTest() : ControlRecoveryTest({.machine_count = 16, .disks_per_machine = 2, .rack_count = 4}) {}
+};
+
+TEST_F(HolderReplacementTest, RecoveryWorksAfterEveryOriginalHolderWasReplaced) {
+  simulator.run_for(1s);
+  std::map<std::string, int> counts_by_rack;
+  std::set<uint32_t> original_disks;
+  for (const nlohmann::json& disk : list_holder_disks()) {
+    ++counts_by_rack[disk.at("rack")];
+    original_disks.insert(disk.at("id").get<uint32_t>());
+  }
+  EXPECT_THAT(counts_by_rack, testing::Each(testing::Pair(testing::_, 3)));
+  for (const uint32_t id : original_disks) {
+    ASSERT_TRUE(cluster.call_api("PATCH", fmt::format("/v1/disks/{}", id), {{"is_draining", true}}));
+  }
+  simulator.run_for(30s);
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  for (const nlohmann::json& disk : list_holder_disks()) EXPECT_FALSE(original_disks.contains(disk.at("id")));
+
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  ASSERT_EQ(holders.size(), 12);
+  cut_all_power();
+  for (ClusterMember* holder : holders | std::views::take(4)) {
+    for (const size_t disk_index : {0, 1}) cluster.replace_disk(*holder, disk_index);
+  }
+  restart_controllers(backup);
+  cluster.start_all();
+  simulator.run_for(15s);
+  expect_unchanged_state(backup);
+  ASSERT_TRUE(is_success(run_recovery()));
+  expect_whole_cluster();
+}
+
+}  // namespace
+}  // namespace strew
