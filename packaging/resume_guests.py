@@ -10,11 +10,11 @@ import functools
 import json
 import logging
 import socket
-import stat
 import threading
 import time
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -24,19 +24,24 @@ import libvirt_qemu
 import nbd
 
 POLL_INTERVAL_SECONDS = 1
-QMP_TIMEOUT_SECONDS = 5
 PROBE_TIMEOUT_SECONDS = 60
 LOG_INTERVAL_SECONDS = 3600
+RECONNECT_DELAY_SECONDS = 0.5
+MAX_RESUME_ATTEMPTS = 3
 MAX_QMP_LINE_BYTES = 16 << 20
 EXPORT_DESCRIPTION = "Strew volume"
 
 JsonObject = dict[str, Any]
 CommandSender = Callable[[str], JsonObject]  # Maps a serialized QMP command to its reply.
-MonitorOpener = Callable[[], contextlib.AbstractContextManager[CommandSender]]
+GuestTasks = dict[str, Callable[[], None]]  # By the name of the guest.
 
 
 class QmpError(Exception):
     """QEMU refused a command."""
+
+
+class ProbeError(Exception):
+    """An NBD server is unresponsive, or is not a Strew gateway."""
 
 
 @dataclass(frozen=True)
@@ -53,32 +58,25 @@ class Credentials:
     psk_username: str | None  # None for a certificate.
 
 
-def run_command(send_command: CommandSender, command: str, **arguments: str) -> Any:
-    reply = send_command(json.dumps({"execute": command, "arguments": arguments}))
-    if "return" not in reply:
-        raise QmpError(f"{command} failed: {reply}")
-    return reply["return"]
+@dataclass(frozen=True)
+class Guest:
+    name: str
+    send_command: CommandSender
+    # For each block node that has paused the guest since it last resumed, whether its first error was ENOSPC.
+    node_errors: dict[str, bool] = field(default_factory=dict)
+
+    def run_command(self, command: str, **arguments: str) -> Any:
+        reply = self.send_command(json.dumps({"execute": command, "arguments": arguments}))
+        if "return" not in reply:
+            raise QmpError(f"{command} failed: {reply}")
+        return reply["return"]
 
 
-@contextlib.contextmanager
-def open_socket_monitor(path: Path) -> Iterator[CommandSender]:
-    with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as replies:
-        def send_command(command: str) -> JsonObject:
-            connection.sendall(command.encode() + b"\n")
-            while True:
-                message: JsonObject = json.loads(replies.readline(MAX_QMP_LINE_BYTES))
-                if "event" not in message and "QMP" not in message:
-                    return message
-
-        connection.settimeout(QMP_TIMEOUT_SECONDS)
-        connection.connect(str(path))
-        run_command(send_command, "qmp_capabilities")
-        yield send_command
-
-
-@contextlib.contextmanager
-def open_libvirt_monitor(domain: libvirt.virDomain) -> Iterator[CommandSender]:
-    yield lambda command: dict(json.loads(libvirt_qemu.qemuMonitorCommand(domain, command, 0)))
+def record_event(node_errors: dict[str, bool], event: str, data: JsonObject) -> None:
+    if event == "RESUME":
+        node_errors.clear()
+    elif event == "BLOCK_IO_ERROR" and data["action"] == "stop":
+        node_errors.setdefault(data.get("node-name", ""), data.get("nospace", False))
 
 
 def parse_export(filename: str) -> Export | None:
@@ -96,25 +94,23 @@ def parse_export(filename: str) -> Export | None:
     return Export(options.get("export", ""), server.get("path"), server.get("host"), server.get("port"))
 
 
-def list_refusing_exports(send_command: CommandSender) -> list[Export]:
-    """Returns the exports whose ENOSPC keeps the guest paused, or none if there is any other cause."""
-    if run_command(send_command, "query-status")["status"] != "io-error":
-        return []
-    exports = []
-    for disk in run_command(send_command, "query-block"):
-        if disk.get("io-status", "ok") == "ok":
-            continue
-        export = parse_export(disk["inserted"]["file"])
-        if disk["io-status"] != "nospace" or export is None:
-            return []
-        exports.append(export)
-    return exports
+def list_failed_nodes(guest: Guest) -> dict[str, bool]:
+    """Maps each block node that keeps the guest paused to whether its error was ENOSPC."""
+    if guest.run_command("query-status")["status"] != "io-error":
+        return {}
+    # QEMU never resets the io-status of a -blockdev disk, so it serves only for a pause before this program started.
+    return dict(guest.node_errors) or {disk["inserted"]["node-name"]: disk["io-status"] == "nospace"
+                                       for disk in list_disks(guest) if disk.get("io-status", "ok") != "ok"}
 
 
-def list_credentials(send_command: CommandSender) -> list[Credentials]:
+def list_disks(guest: Guest) -> list[JsonObject]:
+    return [disk for disk in guest.run_command("query-block") if "inserted" in disk]
+
+
+def list_credentials(guest: Guest) -> list[Credentials]:
     credentials = []
-    for entry in run_command(send_command, "qom-list", path="/objects"):
-        get_property = functools.partial(run_command, send_command, "qom-get", path=f"/objects/{entry['name']}")
+    for entry in guest.run_command("qom-list", path="/objects"):
+        get_property = functools.partial(guest.run_command, "qom-get", path=f"/objects/{entry['name']}")
         is_psk = entry["type"] == "child<tls-creds-psk>"
         if (is_psk or entry["type"] == "child<tls-creds-x509>") and get_property(property="endpoint") == "client":
             username = get_property(property="username") if is_psk else None
@@ -125,7 +121,7 @@ def list_credentials(send_command: CommandSender) -> list[Credentials]:
 def poll_until(handle: nbd.NBD, predicate: Callable[[], object]) -> None:
     while not predicate():
         if handle.poll(PROBE_TIMEOUT_SECONDS * 1000) == 0:
-            raise TimeoutError(f"the NBD server sent nothing for {PROBE_TIMEOUT_SECONDS} s")
+            raise ProbeError(f"the NBD server sent nothing for {PROBE_TIMEOUT_SECONDS} s")
 
 
 def connect_export(export: Export, credentials: Credentials | None) -> nbd.NBD:
@@ -161,7 +157,7 @@ def wait_until_writable(export: Export, guest_credentials: list[Credentials]) ->
     handle = connect_with_any_credentials(export, guest_credentials)
     try:
         if handle.get_export_description() != EXPORT_DESCRIPTION:
-            raise ValueError(f"export {export.name} is not a Strew volume")
+            raise ProbeError(f"export {export.name} is not a Strew volume")
         cookie = handle.aio_pwrite(nbd.Buffer(0), 0)
         poll_until(handle, lambda: handle.aio_command_completed(cookie))
     finally:
@@ -178,60 +174,113 @@ def log_failure(message: str) -> None:
     log_once(message, time.monotonic() // LOG_INTERVAL_SECONDS)
 
 
-def resume_guest(name: str, open_monitor: MonitorOpener) -> None:
+def resume_if_refused(guest: Guest) -> None:
+    failed_nodes = list_failed_nodes(guest)
+    if not failed_nodes or not all(failed_nodes.values()):
+        return
+    filenames = {disk["inserted"]["node-name"]: disk["inserted"]["file"] for disk in list_disks(guest)}
+    for node in failed_nodes:
+        if not (export := parse_export(filenames.get(node, ""))):
+            return
+        wait_until_writable(export, list_credentials(guest))
+    if list_failed_nodes(guest) != failed_nodes:
+        return
+    logging.info("guest_resumed guest=%r", guest.name)
+    # If the outage has closed a connection without reconnect-delay, the first retry fails while QEMU reconnects.
+    for _ in range(MAX_RESUME_ATTEMPTS):
+        guest.run_command("cont")
+        time.sleep(RECONNECT_DELAY_SECONDS)
+        new_failed_nodes = list_failed_nodes(guest)
+        if not new_failed_nodes or new_failed_nodes.keys() - failed_nodes.keys():
+            return
+
+
+def check_guest(guest: Guest) -> None:
     try:
-        with open_monitor() as send_command:
-            exports = list_refusing_exports(send_command)
-            if not exports:
-                return
-            credentials = list_credentials(send_command)
-        for export in exports:
-            wait_until_writable(export, credentials)
-        with open_monitor() as send_command:
-            if list_refusing_exports(send_command) == exports:
-                run_command(send_command, "cont")
-                logging.info("guest_resumed guest=%r", name)
-    except (ConnectionRefusedError, FileNotFoundError):
-        pass  # QEMU has exited.
-    except (OSError, ValueError, QmpError, nbd.Error, libvirt.libvirtError) as error:
-        log_failure(f"guest_not_resumed guest={name!r} error={str(error)!r}")
+        resume_if_refused(guest)
+    except (ProbeError, QmpError, nbd.Error, libvirt.libvirtError) as error:
+        log_failure(f"guest_not_resumed guest={guest.name!r} error={str(error)!r}")
 
 
-def list_socket_guests(directory: Path) -> dict[str, MonitorOpener]:
-    guests: dict[str, MonitorOpener] = {}
-    for path in directory.glob("*"):
-        with contextlib.suppress(FileNotFoundError):
-            if stat.S_ISSOCK(path.lstat().st_mode):
-                guests[str(path)] = functools.partial(open_socket_monitor, path)
-    return guests
+def watch_monitor_socket(path: Path) -> None:
+    """Returns when the connection fails, as after QEMU has exited."""
+    with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as messages:
+        def send_command(command: str) -> JsonObject:
+            connection.sendall(command.encode() + b"\n")
+            while line := messages.readline(MAX_QMP_LINE_BYTES):
+                message: JsonObject = json.loads(line)
+                if "event" in message:
+                    record_event(guest.node_errors, message["event"], message.get("data", {}))
+                elif "QMP" not in message:
+                    return message
+            raise ConnectionResetError("QEMU closed its monitor")
+
+        guest = Guest(str(path), send_command)
+        try:
+            connection.connect(str(path))
+            guest.run_command("qmp_capabilities")
+            while True:
+                check_guest(guest)
+                time.sleep(POLL_INTERVAL_SECONDS)
+        except (OSError, ValueError, QmpError) as error:
+            log_failure(f"monitor_unavailable guest={guest.name!r} error={str(error)!r}")
 
 
-@functools.cache
-def connect_libvirt(uri: str) -> libvirt.virConnect:
-    return libvirt.open(uri)
+def list_socket_tasks(directory: Path) -> GuestTasks:
+    return {str(path): functools.partial(watch_monitor_socket, path)
+            for path in directory.glob("*") if path.is_socket() and not path.is_symlink()}
 
 
-def list_libvirt_guests(uri: str) -> dict[str, MonitorOpener]:
-    guests: dict[str, MonitorOpener] = {}
-    try:
-        for domain in connect_libvirt(uri).listAllDomains(libvirt.VIR_CONNECT_LIST_DOMAINS_PAUSED):
-            # libvirt marks a domain as tainted when its monitor is used, so others are left alone.
-            if domain.state()[1] == libvirt.VIR_DOMAIN_PAUSED_IOERROR and "nbd" in domain.XMLDesc():
-                guests[domain.name()] = functools.partial(open_libvirt_monitor, domain)
-    except libvirt.libvirtError as error:
-        connect_libvirt.cache_clear()
-        log_failure(f"libvirt_unavailable error={str(error)!r}")
-    return guests
+class LibvirtGuests:
+    """The paused guests of one libvirt daemon, which may be absent or restart."""
+
+    def __init__(self, uri: str) -> None:
+        self._uri = uri
+        self._connection: libvirt.virConnect | None = None
+        self._node_errors: defaultdict[str, dict[str, bool]] = defaultdict(dict)  # By the name of the domain.
+        libvirt.registerErrorHandler(lambda context, error: None, None)  # The default prints each exception again.
+        libvirt.virEventRegisterDefaultImpl()
+        threading.Thread(target=self._dispatch_events, daemon=True).start()
+
+    def list_tasks(self) -> GuestTasks:
+        try:
+            if not self._connection or not self._connection.isAlive():
+                self._node_errors.clear()
+                self._connection = libvirt.open(self._uri)
+                for event in ("BLOCK_IO_ERROR", "RESUME"):
+                    libvirt_qemu.qemuMonitorEventRegister(self._connection, None, event, self._handle_event, None)
+            # libvirt marks a domain as tainted when a command is sent to its monitor, so only candidates get one.
+            return {domain.name(): functools.partial(self._check_domain, domain)
+                    for domain in self._connection.listAllDomains(libvirt.VIR_CONNECT_LIST_DOMAINS_PAUSED)
+                    if domain.state()[1] == libvirt.VIR_DOMAIN_PAUSED_IOERROR and "nbd" in domain.XMLDesc()}
+        except libvirt.libvirtError as error:
+            log_failure(f"libvirt_unavailable error={str(error)!r}")
+            return {}
+
+    def _check_domain(self, domain: libvirt.virDomain) -> None:
+        def send_command(command: str) -> JsonObject:
+            return dict(json.loads(libvirt_qemu.qemuMonitorCommand(domain, command, 0)))
+
+        check_guest(Guest(domain.name(), send_command, self._node_errors[domain.name()]))
+
+    def _handle_event(self, connection: libvirt.virConnect, domain: libvirt.virDomain, event: str, seconds: int,
+                      microseconds: int, details: str | None, context: None) -> None:
+        record_event(self._node_errors[domain.name()], event, json.loads(details or "{}"))
+
+    @staticmethod
+    def _dispatch_events() -> None:
+        while True:
+            libvirt.virEventRunDefaultImpl()
 
 
-def watch_guests(list_guests: Callable[[], dict[str, MonitorOpener]]) -> None:
-    """Checks each guest on a thread of its own, so that a hung QEMU or gateway delays no other guest."""
+def run_guest_tasks(list_tasks: Callable[[], GuestTasks]) -> None:
+    """Gives each guest a thread of its own, so that a hung QEMU or gateway delays no other guest."""
     threads: dict[str, threading.Thread] = {}
     while True:
         threads = {name: thread for name, thread in threads.items() if thread.is_alive()}
-        for name, open_monitor in list_guests().items():
+        for name, task in list_tasks().items():
             if name not in threads:
-                threads[name] = threading.Thread(target=resume_guest, args=(name, open_monitor), daemon=True)
+                threads[name] = threading.Thread(target=task, daemon=True)
                 threads[name].start()
         time.sleep(POLL_INTERVAL_SECONDS)
 
@@ -242,11 +291,10 @@ def main() -> None:
     parser.add_argument("--libvirt-uri", help="also watch the guests of this libvirt daemon")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s")
-    libvirt.registerErrorHandler(lambda context, error: None, None)  # The default prints each exception again.
     if options.libvirt_uri:
-        threading.Thread(target=watch_guests, args=(functools.partial(list_libvirt_guests, options.libvirt_uri),),
-                         daemon=True).start()
-    watch_guests(functools.partial(list_socket_guests, options.qmp_directory))
+        libvirt_guests = LibvirtGuests(options.libvirt_uri)
+        threading.Thread(target=run_guest_tasks, args=(libvirt_guests.list_tasks,), daemon=True).start()
+    run_guest_tasks(functools.partial(list_socket_tasks, options.qmp_directory))
 
 
 if __name__ == "__main__":

@@ -312,3 +312,11 @@ def test_libvirt_guest_is_resumed_unless_an_operator_paused_it(start_cluster, li
         wait_until(lambda: refused.state()[0] == libvirt.VIR_DOMAIN_RUNNING
                    and refused.blockStatsFlags("vda")["wr_bytes"] > written_bytes, "the guest continues", 5)
         assert stopped.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
+
+        # Without reconnect-delay a restart gives EIO, while QEMU still reports the disk's earlier ENOSPC.
+        time.sleep(2)
+        cluster.restart_processes(["gateway0"])
+        wait_until(lambda: refused.state()[0] == libvirt.VIR_DOMAIN_PAUSED, "EIO pauses the guest")
+        wait_until(lambda: try_write(connect_nbd(other_uri)), "the cluster accepts writes")
+        time.sleep(5)
+        assert refused.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_IOERROR]
