@@ -8,7 +8,6 @@ import re
 import signal
 import socket
 import struct
-import time
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
@@ -17,7 +16,7 @@ import pytest
 
 from bench.local_cluster import KIB, MIB, wait_until
 from inspection import find_log_events
-from support import connect_nbd, run_in_background, run_tool
+from support import assert_refused, connect_nbd, run_in_background, run_tool
 
 READ, WRITE = 0, 1
 MAX_REQUEST_BYTES = 32 * MIB
@@ -122,13 +121,18 @@ def test_api_accepts_a_post_without_a_body_and_refuses_query_parameters(cluster)
 
 @pytest.mark.long
 def test_client_that_dies_during_a_reply_does_not_block_volume_delete(cluster):
+    def get_connection_count():
+        return cluster.query_object("volume", "show", "volume")["connection_count"]
+
     with open_raw_connection(cluster.create_volume("volume", MAX_REQUEST_BYTES)) as connection:
-        wait_until(lambda: cluster.query_object("volume", "show", "volume")["connection_count"], "it is reported")
+        wait_until(get_connection_count, "the connection is reported")
         # The filter `ret 0` drops every packet to this socket, as a machine without power does.
         instruction = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
         connection.sendall(encode_large_request(READ))
         connection.recv(1)
         connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction)))
-        time.sleep(5)
-        assert cluster.try_command("volume", "delete", "volume").returncode == 1
-        wait_until(lambda: cluster.try_command("volume", "delete", "volume").returncode == 0, "it can be deleted", 45)
+        assert_refused(cluster, "has client connections", "volume", "delete", "volume")
+        cluster.run_command("snapshot", "create", "volume", "snapshot")
+        wait_until(lambda: get_connection_count() == 0, "the connection times out", 45)
+        assert_refused(cluster, "may reconnect", "snapshot", "rollback", "volume", "snapshot")
+        cluster.run_command("volume", "delete", "volume")

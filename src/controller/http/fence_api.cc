@@ -86,13 +86,13 @@ Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_i
   co_return {};
 }
 
-Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, bool is_fenced) {
+Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored) {
   const TimePoint deadline = state.runtime.now() + kDisconnectTimeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
     const ClientReports reports(state, id);
-    const std::vector<std::string> gateways = is_fenced ? std::vector<std::string>() : reports.list_gateways(id);
-    const std::vector<std::string> clients = ClientCatalog::list_clients(*volume);
+    const std::vector<std::string> gateways = ignored.fenced ? std::vector<std::string>() : reports.list_gateways(id);
+    const std::vector<std::string> clients = ClientCatalog::list_clients(*volume, ignored.unreachable);
     const bool has_timed_out = state.runtime.now() >= deadline;
     if (gateways.empty() && clients.empty() && (reports.is_complete() || has_timed_out)) co_return {};
     if (has_timed_out && !gateways.empty()) {

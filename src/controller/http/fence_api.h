@@ -17,8 +17,14 @@ Result<std::string> find_owner_address(const ControlState& state, const VolumeCa
 // Until then it returns kBusy, and the HTTP server repeats it.
 Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_id);
 
+struct IgnoredClients {
+  bool fenced = false;  // Connections from before a fence.
+  // Clients that TCP has timed out. A deletion ignores them, because they cannot reconnect after it.
+  bool unreachable = false;
+};
+
 // Returns kConflict if a client is connected to the volume, or has lost its connection and may reconnect. It first
-// waits for reports that are on their way. With is_fenced, connections from before the fence do not count.
-Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, bool is_fenced = false);
+// waits for reports that are on their way.
+Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored = {});
 
 }  // namespace strew::api

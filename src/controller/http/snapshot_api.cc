@@ -118,7 +118,7 @@ Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest&
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
   if (force == true) CO_RETURN_IF_ERROR(co_await fence_volume(state, id, request.request_id()));
   while (true) {
-    const Result<> unused = co_await check_no_clients(state, id, force == true);
+    const Result<> unused = co_await check_no_clients(state, id, {.fenced = force == true});
     CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
     const std::string name = volume->get_record().name();
     CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, snapshot_name));

@@ -57,7 +57,7 @@ Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& re
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
   CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
   const VolumeId id = volume->get_id();
-  if (force != true) CO_RETURN_IF_ERROR(co_await check_no_clients(state, id));
+  if (force != true) CO_RETURN_IF_ERROR(co_await check_no_clients(state, id, {.unreachable = true}));
   CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
   const std::string name = volume->get_record().name();
   Json description = describe_volume(state, *volume);

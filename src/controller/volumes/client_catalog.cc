@@ -29,6 +29,7 @@ void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
     if (volume == nullptr || volume->get_record().fence_count() != entry.fence_count()) continue;
     client.set_identity(truncate_text(entry.identity(), kMaxNameBytes));
     client.set_uses_volume_name(entry.uses_volume_name());
+    client.set_is_unreachable(entry.is_unreachable());
     update_client(*volume, client, entry.has_disconnected());
   }
 }
@@ -53,9 +54,10 @@ void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, const sto
   });
 }
 
-std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume& volume) {
+std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume& volume, bool ignores_unreachable) {
   std::vector<std::string> descriptions;
   for (const stored::VolumeClient& client : volume.durable.clients()) {
+    if (ignores_unreachable && client.is_unreachable()) continue;
     descriptions.push_back(fmt::format("{} on gateway {}", client.identity(), client.gateway_name()));
   }
   if (volume.durable.has_unlisted_clients()) {

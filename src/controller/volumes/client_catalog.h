@@ -13,7 +13,7 @@ class ClientCatalog {
 
   void apply_report(const wire::ReportClientsRequest& request);
   // Returns a description of each client that has not disconnected.
-  static std::vector<std::string> list_clients(const VolumeCatalog::Volume& volume);
+  static std::vector<std::string> list_clients(const VolumeCatalog::Volume& volume, bool ignores_unreachable = false);
 
  private:
   struct ReportPosition {

@@ -31,7 +31,7 @@ Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count)
     --client.interrupted_count;
   }
   ++client.connection_count;
-  if (is_new) schedule_report(key);
+  if (std::exchange(client.is_unreachable, false) || is_new) schedule_report(key);
   return {};
 }
 
@@ -49,11 +49,14 @@ void ClientRegistry::remove_closed_connection(const Key& key) {
   schedule_report(key);
 }
 
-void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count) {
+void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count,
+                                                   bool is_unreachable) {
   Client& client = clients_.at(key);
   --client.connection_count;
   ++client.interrupted_count;
   if (used_rollback_count) client.used_rollback_count = used_rollback_count;
+  client.is_unreachable = is_unreachable && client.connection_count == 0;
+  if (client.is_unreachable) schedule_report(key);
 }
 
 void ClientRegistry::schedule_report(const Key& key) {
@@ -76,6 +79,7 @@ Task<> ClientRegistry::send_reports() {
       client.set_identity(key.identity);
       client.set_uses_volume_name(key.uses_volume_name);
       client.set_has_disconnected(!clients_.contains(key));
+      client.set_is_unreachable(clients_.contains(key) && clients_.at(key).is_unreachable);
     }
     has_report_failed_ = !co_await controller_.call(kReportClients, request, kReportTimeout);
     if (has_report_failed_) changed_keys_.merge(keys_in_flight_);

@@ -34,7 +34,7 @@ class ClientRegistry {
   Task<> wait_until_reported(Key key);
   void remove_closed_connection(const Key& key);
   // used_rollback_count is the session's, if any of its requests has succeeded.
-  void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count);
+  void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
   bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
 
  private:
@@ -42,6 +42,7 @@ class ClientRegistry {
     size_t connection_count = 0;
     size_t interrupted_count = 0;  // Connections that the client has neither closed nor replaced.
     std::optional<uint32_t> used_rollback_count;
+    bool is_unreachable = false;  // Its last connection has ended with a TCP timeout.
   };
 
   void schedule_report(const Key& key);

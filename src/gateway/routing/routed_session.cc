@@ -36,7 +36,8 @@ RoutedSession::~RoutedSession() {
     clients.remove_closed_connection(client_key_);
   } else {
     clients.remove_interrupted_connection(client_key_,
-                                          has_served_request_ ? std::optional(rollback_count_) : std::nullopt);
+                                          has_served_request_ ? std::optional(rollback_count_) : std::nullopt,
+                                          client_->get_peer_state() == PeerState::kUnreachable);
   }
 }
 
