@@ -88,6 +88,16 @@ Result<> FailureDetector::check_identity_is_unused(const wire::NodeHeartbeatRequ
     return make_error(ErrorCode::kConflict, "its disks are copies of those that are in use on machine {} at {}",
                       machine->record.name(), machine->record.address());
   }
+  const auto is_pending = [](const auto& report) { return DiskRegistry::is_opening(report) || report.is_absent(); };
+  if (registry_.find_machine(request) != nullptr || request.disks().empty() ||
+      !std::ranges::all_of(request.disks(), is_pending)) {
+    return {};
+  }
+  for (const auto& [id, machine] : registry_.get_machines()) {
+    if (machine.record.address() != request.address() || machine.disks.empty()) continue;
+    return make_error(ErrorCode::kConflict, "it has the address of machine {}, and none of its disks is open yet",
+                      machine.record.name());
+  }
   return {};
 }
 

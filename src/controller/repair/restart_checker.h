@@ -23,7 +23,7 @@ class RestartChecker {
   Task<Result<>> load();
   Task<> run();
   void add_restarted_disk(DiskId disk);
-  // Whether a disk that has not failed awaits its first pass.
+  // Whether a reachable disk awaits its first pass.
   bool has_unchecked_disks() const;
 
  private:

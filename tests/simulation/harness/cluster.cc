@@ -13,6 +13,11 @@ std::vector<std::string> list_controller_addresses(const ClusterSettings& settin
   return addresses;
 }
 
+std::string get_process_name(const nlohmann::json& disk) {
+  const std::string machine_name = disk.at("machine");
+  return machine_name.substr(0, machine_name.find('.'));
+}
+
 NodeSettings make_small_node_settings() {
   NodeSettings settings;
   settings.sweep_interval = 3s;
@@ -215,6 +220,7 @@ Task<> SimulatedCluster::run_node(ClusterMember& member) {
     settings.disk_paths.push_back(get_disk_path(index));
   }
   if (settings_.rack_count != 0) settings.rack = fmt::format("rack{}", member.process.index % settings_.rack_count);
+  if (member.rename_count != 0) settings.name += fmt::format(".{}", member.rename_count);
   Node node(member.process, std::move(settings));
   handle_exit(member, co_await node.run());
 }

@@ -49,7 +49,11 @@ struct ClusterMember {
   Role role;
   SimulatedProcess& process;
   bool is_running = false;
+  uint32_t rename_count = 0;  // A renamed node has the machine name "PROCESS_NAME.COUNT".
 };
+
+// Returns the process name of the node that has a disk of GET /v1/disks.
+std::string get_process_name(const nlohmann::json& disk);
 
 struct TestVolume {
   VolumeId id{};

@@ -16,7 +16,7 @@ constexpr uint64_t kFinalTruncation = UINT32_MAX;
 Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration) {
   ASSIGN_OR_RETURN(const nlohmann::json disks, cluster_.call_api("GET", "/v1/disks"));
   const auto disk = std::ranges::find_if(disks, [&](const nlohmann::json& entry) {
-    return entry.at("machine") == node.process.name && entry.at("state") == "up";
+    return get_process_name(entry) == node.process.name && entry.at("state") == "up";
   });
   if (disk == disks.end()) return make_error(ErrorCode::kNotFound, "{} has no disk that is up", node.process.name);
   ASSIGN_OR_RETURN(const VolumeId volume, create_deleted_volume());

@@ -35,6 +35,8 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.metadata_rollback", &FaultSchedule::roll_back_metadata},
       {"fault.metadata_loss", &FaultSchedule::lose_metadata},
       {"fault.slow_disk", &FaultSchedule::slow_disk},
+      {"fault.late_device", &FaultSchedule::restart_with_late_device},
+      {"fault.renamed_node", &FaultSchedule::rename_node},
       {"fault.hung_disk", &FaultSchedule::hang_disk},
       {"fault.full_disk", &FaultSchedule::fill_disk},
       {"fault.transient_eio", &FaultSchedule::fail_disk_temporarily},
@@ -92,7 +94,7 @@ void FaultSchedule::replace_removed_disks() {
   if (!disks) return cluster_.report_violation(disks.error().message);
   for (ClusterMember* node : data_loss_nodes_) {
     const auto is_registered = [&](const nlohmann::json& disk) {
-      return disk.at("machine") == node->process.name && disk.at("path") == SimulatedCluster::get_disk_path(0) &&
+      return get_process_name(disk) == node->process.name && disk.at("path") == SimulatedCluster::get_disk_path(0) &&
              disk.at("state") != "failed";
     };
     if (std::ranges::any_of(*disks, is_registered)) continue;
@@ -114,7 +116,7 @@ void FaultSchedule::replace_unreadable_disks() {
   for (const auto& [node_index, disk_index] : std::exchange(corrupt_disks_, {})) {
     ClusterMember& node = *data_loss_nodes_.at(node_index);
     const auto is_working = [&](const nlohmann::json& disk) {
-      return disk.at("machine") == node.process.name &&
+      return get_process_name(disk) == node.process.name &&
              disk.at("path") == SimulatedCluster::get_disk_path(disk_index) && disk.at("state") == "up";
     };
     if (disks && std::ranges::any_of(*disks, is_working)) continue;
@@ -385,6 +387,19 @@ bool FaultSchedule::set_disk_faults(ClusterMember& member, DiskFaults faults, bo
 
 bool FaultSchedule::slow_disk(ClusterMember& member) {
   return set_disk_faults(member, {.extra_latency = random_.generate_bool(0.5) ? 30ms : 1000ms}, false);
+}
+
+bool FaultSchedule::restart_with_late_device(ClusterMember& member) {
+  if (!set_disk_faults(member, {.is_missing = true}, false)) return false;
+  cluster_.crash(member, true);
+  cluster_.start(member);
+  return true;
+}
+
+bool FaultSchedule::rename_node(ClusterMember& member) {
+  if (member.role != Role::kNode || !crash_process(member)) return false;
+  ++member.rename_count;
+  return true;
 }
 
 bool FaultSchedule::hang_disk(ClusterMember& member) { return set_disk_faults(member, {.is_hung = true}, false); }

@@ -55,6 +55,8 @@ class FaultSchedule {
   bool roll_back_metadata(ClusterMember& member);
   bool lose_metadata(ClusterMember& member);
   bool slow_disk(ClusterMember& member);
+  bool restart_with_late_device(ClusterMember& member);
+  bool rename_node(ClusterMember& member);
   bool hang_disk(ClusterMember& member);
   bool fill_disk(ClusterMember& member);
   bool fail_disk_temporarily(ClusterMember& member);

@@ -82,12 +82,17 @@ Result<Json> OperatorSchedule::call_until_answered(const std::string& method, co
 Result<> OperatorSchedule::finish_changes(Duration location_delay) {
   has_forced_removal_ = false;
   if (!std::exchange(has_changes_, false)) return {};
-  ASSIGN_OR_RETURN(const Json machines, call_until_answered("GET", "/v1/machines"));
-  for (const Json& machine : machines) {
-    if (machine.at("is_in_maintenance") == false) continue;
-    RETURN_IF_ERROR(call_until_answered("PATCH", "/v1/machines/" + machine.at("name").get<std::string>(),
+  // The listing is repeated too, because a machine may be renamed after it.
+  const auto end_maintenance = [this]() -> Result<> {
+    ASSIGN_OR_RETURN(const Json machines, cluster_.call_api("GET", "/v1/machines"));
+    for (const Json& machine : machines) {
+      if (machine.at("is_in_maintenance") == false) continue;
+      RETURN_IF_ERROR(cluster_.call_api("PATCH", "/v1/machines/" + machine.at("name").get<std::string>(),
                                         {{"is_in_maintenance", false}}));
-  }
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(cluster_.wait_until(end_maintenance, kTimeout));
   // A failed disk may return, and one that is still marked as draining would not take data.
   ASSIGN_OR_RETURN(const Json disks, call_until_answered("GET", "/v1/disks"));
   std::vector<std::string> drained_paths;
@@ -125,7 +130,7 @@ Result<> OperatorSchedule::finish_drain(const std::string& disk_path) {
   RETURN_IF_ERROR(call_until_answered("DELETE", disk_path));
   cluster_.get_admin().count_event("operator.drained_disk_removed");
   cluster_.get_simulator().run_for(random_.generate_duration({0s, 2s}));
-  ClusterMember& node = cluster_.find_member(disk.at("machine").get<std::string>());
+  ClusterMember& node = cluster_.find_member(get_process_name(disk));
   cluster_.replace_disk(node, disk_index);
   cluster_.start(node);
   return {};

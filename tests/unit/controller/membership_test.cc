@@ -102,6 +102,18 @@ TEST_F(MembershipTest, RenamedMachineKeepsItsIdDisksAndAddedDevices) {
   EXPECT_EQ(count_events("disk_failed") + count_events("disk_moved"), 0);
 }
 
+TEST_F(MembershipTest, RenamedNodeRegistersOnlyWhenADiskIdentifiesIt) {
+  start_cluster(14, 1);
+  const uint32_t machine_id = nodes[0].reply.value().machine();
+  const std::string uuid = std::exchange(*nodes[0].get_disk().mutable_uuid(), "");
+  nodes[0].heartbeat.set_machine_name("renamed");
+  restart_node(nodes[0]);
+  simulator.run_for(4s);
+  nodes[0].get_disk().set_uuid(uuid);
+  simulator.run_for(1s);
+  EXPECT_EQ(nodes[0].reply.value().machine(), machine_id);
+}
+
 TEST_F(MembershipTest, MachinesThatExchangeNamesKeepTheirDisks) {
   start_cluster();
   nodes[0].heartbeat.mutable_machine_name()->swap(*nodes[1].heartbeat.mutable_machine_name());
