@@ -19,12 +19,12 @@ Disk::Stores::Stores(Disk& disk, std::unique_ptr<Device> device)
       fragments(io, catalog, disk.settings_),
       lanes(io, catalog, disk.settings_) {}
 
-Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, bool force_format,
+Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
            std::function<void(Disk&)> on_change)
     : runtime_(runtime),
       path_(std::move(path)),
       settings_(settings),
-      force_format_(force_format),
+      foreign_data_policy_(foreign_data_policy),
       on_change_(std::move(on_change)),
       scope_(runtime) {}
 
@@ -49,7 +49,11 @@ Task<std::unique_ptr<Device>> Disk::open_device() {
 
 Task<Result<>> Disk::open_stores() {
   const TimePoint start_time = runtime_.now();
-  CO_RETURN_IF_ERROR(co_await stores_->superblock.open(force_format_));
+  Result<> opened = co_await stores_->superblock.open(foreign_data_policy_ == ForeignDataPolicy::kFormat);
+  if (has_error(opened, ErrorCode::kConflict) && foreign_data_policy_ == ForeignDataPolicy::kSuggestForce) {
+    opened.error().message += ", or start the node with --force";
+  }
+  CO_RETURN_IF_ERROR(opened);
   has_identity_ = true;
   start_generation_ = stores_->superblock.get().generation;
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open());

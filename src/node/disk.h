@@ -15,10 +15,13 @@
 
 namespace strew {
 
+// What happens to a device that holds foreign data. The node's --force applies only to the devices in its arguments.
+enum class ForeignDataPolicy : uint8_t { kRefuse, kSuggestForce, kFormat };
+
 class Disk {
  public:
   // Starts to open the device. on_change is called when the disk has opened, registered or failed.
-  Disk(Runtime& runtime, std::string path, const DiskSettings& settings, bool force_format,
+  Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
        std::function<void(Disk&)> on_change);
   void start() { scope_.spawn(run()); }
 
@@ -81,7 +84,7 @@ class Disk {
   Runtime& runtime_;
   std::string path_;
   const DiskSettings& settings_;
-  bool force_format_;
+  ForeignDataPolicy foreign_data_policy_;
   std::function<void(Disk&)> on_change_;
   std::optional<Stores> stores_;
   std::string failure_;

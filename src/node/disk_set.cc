@@ -5,12 +5,13 @@
 namespace strew {
 
 DiskSet::DiskSet(Runtime& runtime, const NodeSettings& settings) : runtime_(runtime), settings_(settings) {
-  for (const std::string& path : settings.disk_paths) add_disk(path, settings.force_format);
+  const auto policy = settings.force_format ? ForeignDataPolicy::kFormat : ForeignDataPolicy::kSuggestForce;
+  for (const std::string& path : settings.disk_paths) add_disk(path, policy);
 }
 
-Disk& DiskSet::add_disk(const std::string& path, bool force_format) {
-  return *disks_.emplace_back(std::make_unique<Disk>(runtime_, path, settings_.disk, force_format,
-                                                     std::bind_front(&DiskSet::handle_change, this)));
+Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy) {
+  return *disks_.emplace_back(
+      std::make_unique<Disk>(runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this)));
 }
 
 void DiskSet::retire_disk(std::string path) {
@@ -45,7 +46,7 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
       retire_if_failed(path);
     }
     // An API request must not be able to destroy foreign data, so force_format does not apply.
-    if (std::ranges::count(disks_, path, &Disk::get_path) == 0) add_disk(path, false).start();
+    if (std::ranges::count(disks_, path, &Disk::get_path) == 0) add_disk(path, ForeignDataPolicy::kRefuse).start();
   }
 }
 

@@ -29,7 +29,7 @@ class DiskSet {
   Event& get_change_event() { return changed_; }
 
  private:
-  Disk& add_disk(const std::string& path, bool force_format);
+  Disk& add_disk(const std::string& path, ForeignDataPolicy policy);
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
   void handle_change(Disk& disk);

@@ -82,7 +82,7 @@ def test_refused_device_can_be_erased_and_added_without_a_restart(cluster):
     path = cluster.directory / "foreign"
     path.write_bytes(b"a file system")
     os.truncate(path, 64 * MIB)
-    assert_refused(cluster, "write zeros", "disk", "add", "node3", path)
+    assert_refused(cluster, "write zeros to its first and last 128 KiB\n", "disk", "add", "node3", path)
     with path.open("r+b") as file:
         file.write(bytes(128 * KIB))
     assert cluster.query_object("disk", "add", "node3", path)["state"] == "up"
