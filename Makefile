@@ -7,7 +7,7 @@ PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 :
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
-LONGEST_TESTS := ChurnTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
+LONGEST_TESTS := ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
 CHECK_BASE ?= HEAD
 PROFILE ?= small
 # About a minute on up to 10 cores.

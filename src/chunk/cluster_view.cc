@@ -1,5 +1,7 @@
 #include "chunk/cluster_view.h"
 
+#include <algorithm>
+
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -52,6 +54,10 @@ Task<Result<>> ClusterView::fetch_changes() {
 
 Result<> ClusterView::apply_changes(const wire::GetClusterViewResponse& changes) {
   for (const wire::DiskInfo& disk : changes.disks()) disks_[DiskId{disk.id()}] = disk;
+  const ptrdiff_t up_count =
+      std::ranges::count_if(disks_, [](const auto& entry) { return entry.second.state() == wire::DISK_UP; });
+  journals_per_disk_ = static_cast<double>(changes.journal_count() * kFragmentCount) /
+                       static_cast<double>(std::max<size_t>(up_count, kFragmentCount));
   cursor_.set_term(changes.term());
   cursor_.set_disk_cursor(changes.disk_cursor());
   // The cursor is not the map's version, which apply_range can raise past changes that are still to be fetched.

@@ -25,6 +25,8 @@ class ClusterView {
   const wire::DiskInfo* find_disk(DiskId id) const;
   const std::map<DiskId, wire::DiskInfo>& get_disks() const { return disks_; }
   const PlacementMap& get_map() const { return map_; }
+  // The mean number of journals that append to a disk.
+  double get_journals_per_disk() const { return journals_per_disk_; }
 
   // Adopts a range that a node returned with a refusal, if it is newer than the map.
   void apply_range(const Range& range);
@@ -38,6 +40,7 @@ class ClusterView {
   const Duration poll_interval_;
   std::map<DiskId, wire::DiskInfo> disks_;
   PlacementMap map_;
+  double journals_per_disk_ = 0;
   wire::GetClusterViewRequest cursor_;
   Event is_loaded_;
 

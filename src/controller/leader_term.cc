@@ -285,6 +285,7 @@ Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClu
   response.set_term(state_.store.get_term());
   state_.disks.fill_view(request.term() == response.term() ? request.disk_cursor() : 0, response);
   state_.placement.fill_view(request.range_version(), response);
+  response.set_journal_count(state_.journals.get_journals().size());
   co_return response;
 }
 

@@ -112,7 +112,10 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
 }  // namespace
 
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
-  const uint32_t chunk_blocks = volume.get_context().settings.chunk_blocks;
+  VolumeContext& context = volume.get_context();
+  // Blocks that only fill up a chunk take space that the truncation does not return.
+  const bool is_full = has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
+  const uint32_t chunk_blocks = is_full ? 1 : context.settings.chunk_blocks;
   co_return co_await flush_blocks(
       volume, select_blocks(volume.get_state().get_memtable(), target_sequence, chunk_blocks), std::nullopt);
 }

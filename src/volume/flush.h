@@ -5,7 +5,8 @@
 
 namespace strew {
 
-// Writes the blocks of the batches below the target into chunks, filling those up with the next oldest blocks.
+// Writes the blocks of the batches below the target into chunks. Unless the cluster is full, it fills those up with the
+// next oldest blocks.
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence);
 
 using ExtentObserver = absl::FunctionRef<void(std::span<const Extent>)>;

@@ -22,7 +22,17 @@ constexpr Duration kFailureDelay = 100ms;
 }  // namespace
 
 void JournalTruncator::notify_growth() {
-  if (context_.journal.get_length_bytes() > context_.journal.get_length_limit() / 2) has_work_.notify_all();
+  if (context_.journal.get_length_bytes() > context_.journal_budget.get_length_limit() / 2) has_work_.notify_all();
+}
+
+void JournalTruncator::update_budget() {
+  context_.journal_budget.update_limits(
+      {.disk_capacity_bytes = context_.journal.get_lanes().get_min_disk_capacity(),
+       .free_fraction = context_.services.chunks.get_free_fraction(),
+       .journals_per_disk = context_.services.view.get_journals_per_disk(),
+       // The roots of the volumes cannot be flushed.
+       .min_length_bytes = context_.settings.journal.max_batch_bytes + volumes_.size() * kBlockBytes,
+       .max_length_bytes = context_.journal.get_length_limit()});
 }
 
 uint64_t JournalTruncator::truncate() {
@@ -35,7 +45,7 @@ uint64_t JournalTruncator::truncate() {
   if (watermark > context_.journal.get_lanes().get_truncation()) {
     context_.journal.truncate(watermark);
     // Thousands of writes may be waiting, and each would only find the journal still full.
-    if (context_.journal.get_length_bytes() < context_.journal.get_length_limit())
+    if (context_.journal.get_length_bytes() < context_.journal_budget.get_length_limit())
       context_.journal_truncated.notify_all();
   }
   return memtable_bytes;
@@ -43,12 +53,16 @@ uint64_t JournalTruncator::truncate() {
 
 JournalTruncator::Target JournalTruncator::choose_target(uint64_t memtable_bytes) const {
   const Journal& journal = context_.journal;
-  const uint64_t limit = journal.get_length_limit();
+  const uint64_t limit = context_.journal_budget.get_length_limit();
+  const uint64_t length_bytes = journal.get_length_bytes();
+  // A flush or a carry-forward takes space before the truncation frees any. So a journal above its limit shrinks in
+  // steps, which fit in the free space even if all journals take one at the same time.
+  const uint64_t max_target = journal.find_truncation_for_length(length_bytes - std::min(length_bytes, limit / 2));
   const uint64_t redundancy_target = journal.get_redundancy_target();
   const uint64_t length_target = journal.find_truncation_for_length(limit / 2);
-  if (redundancy_target > length_target) return {redundancy_target, true};
-  // Carrying everything forward shortens the journal only by what is not in a memtable.
-  return {length_target, journal.get_length_bytes() > std::max(limit, memtable_bytes + limit / 2)};
+  if (redundancy_target > length_target) return {std::min(redundancy_target, max_target), true};
+  // Carrying forward shortens the journal only by what the memtables, with their headers and padding, do not need.
+  return {std::min(length_target, max_target), length_bytes > std::max(limit, memtable_bytes / 4 * 5 + limit / 2)};
 }
 
 // The more has been carried in the current length of the journal, the smaller a further carry-forward must be.
@@ -56,7 +70,7 @@ bool JournalTruncator::reserve_carry(uint64_t size_bytes, uint64_t target_sequen
   for (; !carries_.empty() && carries_.front().first < target_sequence; carries_.pop_front()) {
     carried_bytes_ -= carries_.front().second;
   }
-  const uint64_t budget_bytes = context_.journal.get_length_limit() / 8;
+  const uint64_t budget_bytes = context_.journal_budget.get_length_limit() / 8;
   const uint64_t remaining_bytes = budget_bytes - std::min(budget_bytes, carried_bytes_);
   if (size_bytes > remaining_bytes ||
       size_bytes * budget_bytes > context_.settings.max_carried_bytes * remaining_bytes) {
@@ -69,7 +83,7 @@ bool JournalTruncator::reserve_carry(uint64_t size_bytes, uint64_t target_sequen
 
 // When the journal grows in spite of truncation, throughput matters more than short pauses.
 Semaphore::Awaiter JournalTruncator::reserve_carry_slots(uint64_t cost_bytes) {
-  const bool is_behind = context_.journal.get_length_bytes() > context_.journal.get_length_limit() / 8 * 5;
+  const bool is_behind = context_.journal.get_length_bytes() > context_.journal_budget.get_length_limit() / 8 * 5;
   return carry_slots_.acquire(is_behind ? cost_bytes / 8 : cost_bytes);
 }
 
@@ -87,8 +101,9 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
     if (should_flush) has_failed = !co_await flush_memtable(*volume, target.sequence);
     if (!should_flush || (has_failed && target.must_advance)) {
       const Semaphore::Permit permit = co_await reserve_carry_slots(state.get_memtable().size() * kBlockBytes);
-      // All blocks move together, so that the volume is due only once per length of the journal.
-      (void)co_await carry_memtable_forward(*volume, context_.journal.get_first_unacknowledged());
+      // A small memtable moves as a whole, so that the volume is due only once per length of the journal.
+      const uint64_t end_sequence = should_flush ? target.sequence : context_.journal.get_first_unacknowledged();
+      (void)co_await carry_memtable_forward(*volume, end_sequence);
     }
   }
   if (state.get_index_sequence() < target.sequence) {
@@ -111,6 +126,7 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
 Task<> JournalTruncator::run() {
   TaskScope jobs(context_.services.runtime);
   while (true) {
+    update_budget();
     const Target target = choose_target(truncate());
     std::vector<std::shared_ptr<Volume>> due;
     std::vector<std::shared_ptr<Volume>> idle;

@@ -26,9 +26,10 @@ class JournalTruncator {
 
   struct Target {
     uint64_t sequence = 0;
-    bool must_advance = false;  // If a flush fails, everything is carried forward instead.
+    bool must_advance = false;  // If a flush fails, its blocks are carried forward instead.
   };
 
+  void update_budget();
   // Truncates as far as the volumes allow, and returns the bytes in their memtables.
   uint64_t truncate();
   Target choose_target(uint64_t memtable_bytes) const;

@@ -11,6 +11,7 @@
 #include "base/scope_exit.h"
 #include "journal/journal.h"
 #include "volume/chunk_write_group.h"
+#include "volume/journal_budget.h"
 #include "volume/read_ahead.h"
 #include "volume/settings.h"
 #include "volume/snapshot/shared_chunks.h"
@@ -31,6 +32,7 @@ struct VolumeContext {
   IndexCache index_cache{settings.index_memory_bytes};
   ReadAhead read_ahead{services};
   WritePacer pacer;
+  JournalBudget journal_budget;
   Condition journal_truncated;
   Semaphore flush_slots{16};
   Buffer zeros = Buffer::allocate_zeroed(256 * kKiB);

@@ -18,7 +18,11 @@ Result<> check_admission(VolumeContext& context, bool is_trim) {
   }
   const Result<> writable = is_trim ? Result<>() : context.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
   if (has_error(writable, ErrorCode::kNoSpace)) return writable;
-  if (journal.get_length_bytes() < journal.get_length_limit() * (is_trim ? 2 : 1)) return {};
+  if (journal.get_length_bytes() < context.journal_budget.get_length_limit() * (is_trim ? 2 : 1)) return {};
+  // The budget may have fallen faster than flushes could follow.
+  if (is_trim && journal.get_length_bytes() < 2 * journal.get_length_limit()) {
+    return context.services.chunks.check_writable(wire::TRAFFIC_GC);
+  }
   RETURN_IF_ERROR(writable);
   return make_error(ErrorCode::kNoSpace, "the journal is full, because flushes do not keep up");
 }
@@ -29,8 +33,8 @@ Duration reserve_write(Volume& volume, uint64_t size_bytes) {
   volume.set_last_write_time(now);
   if (size_bytes == 0) return {};
   VolumeContext& context = volume.get_context();
-  const double journal_fill =
-      static_cast<double>(context.journal.get_length_bytes()) / static_cast<double>(context.journal.get_length_limit());
+  const double journal_fill = static_cast<double>(context.journal.get_length_bytes()) /
+                              static_cast<double>(context.journal_budget.get_length_limit());
   const Duration delay = context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), journal_fill, now);
   if (delay > Duration()) volume.get_runtime().count_event("volume.write_paced");
   return delay;
@@ -38,11 +42,13 @@ Duration reserve_write(Volume& volume, uint64_t size_bytes) {
 
 Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadline) {
   VolumeContext& context = volume.get_context();
-  Result<> admission = make_error(ErrorCode::kTooFewHomes, "the write timed out before it was submitted");
   while (true) {
     const TimePoint now = volume.get_runtime().now();
-    if (now >= deadline) co_return admission;
-    admission = check_admission(context, is_trim);
+    Result<> admission = check_admission(context, is_trim);
+    if (now >= deadline) {
+      CO_RETURN_IF_ERROR(admission);
+      co_return make_error(ErrorCode::kTooFewHomes, "the write timed out before it was submitted");
+    }
     if (admission || volume.get_phase() == Volume::Phase::kClosed) co_return {};
     volume.get_runtime().count_event("volume.write_delayed");
     co_await context.journal_truncated.wait(std::min(deadline, now + kRetryDelay));
@@ -51,6 +57,8 @@ Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadli
 
 Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadline) {
   const bool is_trim = record.type != RecordType::kData;
+  Semaphore::Permit permit;
+  if (!is_trim) permit = co_await volume.get_context().journal_budget.acquire_window(record.payload.size());
   if (volume.get_runtime().now() >= deadline || !check_admission(volume.get_context(), is_trim)) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, is_trim, deadline));
   }
@@ -73,6 +81,8 @@ Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, Buffer data, Ti
 // Builds on the block's latest submitted content, with no suspension between that lookup and its own submission.
 Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoint deadline) {
   const uint64_t block = request.offset / kBlockBytes;
+  Semaphore::Permit permit;
+  if (!request.data.empty()) permit = co_await volume.get_context().journal_budget.acquire_window(kBlockBytes);
   Extent fetched_extent;
   Buffer content;
   while (true) {

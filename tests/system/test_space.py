@@ -3,7 +3,8 @@
 import pytest
 
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import MIB, wait_until
+from bench.local_cluster import GIB, MIB, wait_until
+from bench.process_metrics import read_event_counts
 from inspection import get_used_bytes
 from support import assert_fully_redundant, create_filled_load
 
@@ -34,4 +35,21 @@ def test_deleted_volume_frees_its_space_and_leaves_others_intact(cluster):
     wait_until(lambda: get_used_bytes(cluster) < used_bytes - 1.4 * volume_bytes, "the deleted volume's space is free")
     assert_fully_redundant(cluster)
     assert [volume["name"] for volume in cluster.query_list("volume", "list")] == ["volume0"]
+    load.verify_volumes()
+
+
+@pytest.mark.long
+def test_cluster_stays_writable_after_16_gateways_overload_its_disks(start_cluster):
+    cluster = start_cluster(machine_count=13, disk_size_bytes=GIB, gateway_count=16)
+    load = create_filled_load(cluster, 64, 48 * MIB)
+    cluster.set_throttle(12 * MIB, 0)
+    # The clients queue more than the disks can write within the write timeout.
+    report = load.run("--duration", 70, "--depth", 128, "--pattern", "uniform", "--write-percent", 100,
+                      "--sizes", "4K,64K,256K,1M", allow_errors=True)
+    assert set(report["total"]["errors"]) <= {"write ENOSPC"}
+    assert read_event_counts(cluster, cluster.get_pids("node"))["lanes.no_space"] == 0
+    cluster.set_throttle(0, 0)
+    assert_fully_redundant(cluster)
+    load.verify_volumes()
+    load.fill_volumes("--depth", 2)
     load.verify_volumes()

@@ -31,6 +31,8 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
     auto attempt = std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class,
                                                   get_codec(chunk.code).encode_chunk(chunk, data));
     const Result<> result = co_await run_attempt(std::move(attempt), traffic_class);
+    // GC checks after its write whether that has reached the reserve.
+    if (traffic_class == wire::TRAFFIC_GC) chooser_.expire_predictions();
     if (result) co_return chunk;
     context_.runtime.count_event("chunk.write_attempt_failed");
     if (attempt_count >= context_.settings.max_write_attempts) co_return std::unexpected(result.error());

@@ -149,6 +149,10 @@ Result<> PositionChooser::check_writable(wire::TrafficClass traffic_class) {
   return state.prediction;
 }
 
+void PositionChooser::expire_predictions() {
+  for (ClassState& state : class_states_) state.prediction_expiry = TimePoint::min();
+}
+
 double PositionChooser::get_free_fraction() {
   if (const TimePoint now = context_.runtime.now(); now >= free_fraction_expiry_) {
     free_fraction_ = compute_free_fraction();

@@ -25,6 +25,8 @@ class PositionChooser {
   // These two cache their results for 100 ms. ChunkStore describes them.
   Result<> check_writable(wire::TrafficClass traffic_class);
   double get_free_fraction();
+  // Makes the next check_writable of each class use the latest replies of the disks.
+  void expire_predictions();
 
  private:
   class Search;

@@ -154,7 +154,13 @@ Task<Result<>> SimulatedDisk::submit(bool is_write, uint64_t offset, BufferChain
 }
 
 void SimulatedDisk::schedule_completion(uint64_t operation_id) {
-  const Duration latency = events_.get_random().generate_duration(latency_) + faults_.extra_latency;
+  Duration latency = events_.get_random().generate_duration(latency_) + faults_.extra_latency;
+  if (faults_.bytes_per_second > 0 && pending_.contains(operation_id)) {
+    const uint64_t size_bytes = get_total_size(pending_.at(operation_id)->data);
+    busy_end_time_ = std::max(busy_end_time_, events_.get_time()) +
+                     std::chrono::microseconds(size_bytes * 1'000'000 / faults_.bytes_per_second);
+    latency += busy_end_time_ - events_.get_time();
+  }
   events_.schedule(latency, [this, operation_id] { complete(operation_id); });
 }
 

@@ -26,7 +26,8 @@ struct DiskFaults {
   bool is_missing = false;             // Opening, presence checks and all I/O fail.
   bool is_hung = false;                // No I/O completes until this is cleared.
   Duration extra_latency{};
-  bool is_out_of_space = false;  // A write fails unless all of its blocks are stored or preallocated.
+  bool is_out_of_space = false;   // A write fails unless all of its blocks are stored or preallocated.
+  uint64_t bytes_per_second = 0;  // Operations queue for this bandwidth. 0 is unlimited.
 };
 
 class SimulatedDisk {
@@ -89,6 +90,7 @@ class SimulatedDisk {
   DurationRange latency_;
   DiskFaults faults_;
   bool is_open_ = false;
+  Duration busy_end_time_{};
   Snapshot blocks_;
   std::set<uint64_t> unreadable_blocks_;
   std::set<uint64_t> preallocated_blocks_;

@@ -10,13 +10,22 @@
 namespace strew {
 namespace {
 
+bool is_full_for(Volume& volume, wire::TrafficClass traffic_class) {
+  return has_error(volume.get_context().services.chunks.check_writable(traffic_class), ErrorCode::kNoSpace);
+}
+
 // Writes one chunk, and moves to it the blocks that are still where they were read from.
-Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved) {
+Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved, bool can_use_reserve) {
   BufferChain data;
   data.reserve(volume.get_context().settings.chunk_blocks);
   for (LiveExtent& live : moved) std::ranges::move(live.data, std::back_inserter(data));
   volume.get_runtime().count_event("gc.blocks_written", get_total_size(data) / kBlockBytes);
   CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_GC));
+  if (!can_use_reserve && is_full_for(volume, wire::TRAFFIC_FLUSH)) {
+    volume.get_runtime().count_event("gc.reserve_returned");
+    volume.abandon_chunk(written.chunk);
+    co_return {};
+  }
 
   const BlockSet pending = volume.get_state().get_pending_index_changes();
   std::vector<Extent> extents;
@@ -71,21 +80,25 @@ bool CollectionPass::is_finished() const {
 }
 
 // Half a chunk is the shortest that a rebuild reads no more for than for a full one.
-uint64_t CollectionPass::choose_step_blocks() {
+uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
   uint64_t live_blocks = 0;
   for (size_t index = 0; index < victims_.size(); ++index) {
     if (index == refreshed_count_) refresh_extents(*locked_->volume, victims_[refreshed_count_++].extents);
+    const uint64_t previous_blocks = live_blocks;
     for (const Extent& extent : victims_[index].extents) live_blocks += extent.blocks.get_count();
+    if (can_use_reserve && previous_blocks > 0 && live_blocks > chunk_blocks) return previous_blocks;
     if (live_blocks >= kChunksPerStep * chunk_blocks) return kChunksPerStep * chunk_blocks;
   }
   has_remainder_only_ = true;
-  const bool should_round = can_leave_remainder_ && (has_stepped_ || live_blocks >= chunk_blocks / 2);
+  const bool should_round =
+      !can_use_reserve && can_leave_remainder_ && (has_stepped_ || live_blocks >= chunk_blocks / 2);
   return should_round ? live_blocks - live_blocks % (chunk_blocks / 2) : live_blocks;
 }
 
 CollectionPass::Step CollectionPass::take_step() {
-  const uint64_t moved_blocks = choose_step_blocks();
+  const bool can_use_reserve = is_full_for(*locked_->volume, wire::TRAFFIC_CLIENT);
+  const uint64_t moved_blocks = choose_step_blocks(can_use_reserve);
   has_stepped_ = true;
   std::vector<LiveExtent> live;
   std::vector<ChunkId> emptied_chunks;
@@ -108,11 +121,12 @@ CollectionPass::Step CollectionPass::take_step() {
     if (extent.blocks.get_count() == 0) victim.extents.pop_back();
   }
   locked_->volume->get_runtime().count_event("gc.chunks_collected", emptied_chunks.size());
-  return {std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live))};
+  return {std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live), can_use_reserve)};
 }
 
 // A victim whose blocks cannot all be moved is selected again later.
-Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live) {
+Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
+                                    bool can_use_reserve) {
   Volume& volume = *locked->volume;
   co_await read_live_extents(volume, live);
   std::erase_if(live, [](const LiveExtent& entry) { return entry.data.empty(); });
@@ -120,7 +134,7 @@ Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::v
   std::vector<Task<Result<>>> relocations;
   for (std::vector<LiveExtent>& moved :
        split_into_groups(std::move(live), volume.get_context().settings.chunk_blocks)) {
-    relocations.push_back(relocate_extents(volume, std::move(moved)));
+    relocations.push_back(relocate_extents(volume, std::move(moved), can_use_reserve));
   }
   co_await await_all(std::move(relocations));
 }

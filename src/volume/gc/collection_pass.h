@@ -2,6 +2,9 @@
 //
 // One scan of the index finds the blocks. The pass and its steps hold the base lock, so the overlay shows every change
 // since. The oldest victims go first, which keeps blocks of similar age together.
+//
+// Invariant: only a step that frees what it takes keeps a chunk in GC's reserve. Such a step moves whole victims into
+// one chunk, so it depends on no other write. Otherwise the partial steps of many gateways could use up the reserve.
 #pragma once
 
 #include <deque>
@@ -40,8 +43,8 @@ class CollectionPass {
     std::vector<Extent> extents;  // The lowest offset last.
   };
 
-  static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live);
-  uint64_t choose_step_blocks();
+  static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live, bool can_use_reserve);
+  uint64_t choose_step_blocks(bool can_use_reserve);
 
   std::shared_ptr<LockedVolume> locked_;
   std::deque<Victim> victims_;

@@ -161,9 +161,7 @@ Task<Result<CollectionPass>> GarbageCollector::start_pass(std::shared_ptr<Volume
 }
 
 Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selection& selection, TaskScope& steps) {
-  // On a full cluster every step must free space.
-  const bool can_leave_remainder = selection.has_more && context_.services.chunks.get_free_fraction() > 0;
-  Result<CollectionPass> pass = co_await start_pass(volume, selection.victims, can_leave_remainder);
+  Result<CollectionPass> pass = co_await start_pass(volume, selection.victims, selection.has_more);
   if (!pass) {
     for (const ChunkUsage& usage : selection.victims) defer_chunk(usage.chunk.id);
     co_return;
@@ -183,8 +181,8 @@ Task<> GarbageCollector::merge_short_chunks() {
     merger_.remove_detached_volumes(volumes_);
     std::vector<std::pair<std::shared_ptr<Volume>, std::vector<ChunkUsage>>> merges;
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
-      std::vector<ChunkUsage> victims =
-          can_collect(*volume) ? merger_.find_victims(*volume) : std::vector<ChunkUsage>();
+      const bool can_merge = can_collect(*volume) && context_.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
+      std::vector<ChunkUsage> victims = can_merge ? merger_.find_victims(*volume) : std::vector<ChunkUsage>();
       if (!victims.empty()) merges.emplace_back(volume, std::move(victims));
     });
     for (auto& [volume, victims] : merges) {

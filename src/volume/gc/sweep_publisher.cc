@@ -26,7 +26,11 @@ Task<Result<wire::SweepRecord>> make_sweep_record(Volume& volume) {
 }  // namespace
 
 bool SweepPublisher::is_due(const Volume& volume) const {
-  if (volume.get_phase() != Volume::Phase::kServing) return false;
+  // An adoption may need the space of the chunks that the former owner never committed. It submits records only once
+  // the end of the former journal is recorded, and the volume's content is final from then on.
+  const bool is_being_adopted =
+      volume.get_phase() == Volume::Phase::kRecovered && volume.get_needed_sequence() == kRecoveredSequence;
+  if (volume.get_phase() != Volume::Phase::kServing && !is_being_adopted) return false;
   const auto entry = publications_.find(volume.get_id());
   if (entry == publications_.end() || entry->second.epoch != volume.get_epoch()) return true;
   const Publication& last = entry->second;

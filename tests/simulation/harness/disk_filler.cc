@@ -13,18 +13,21 @@ constexpr uint64_t kFinalTruncation = UINT32_MAX;
 
 }  // namespace
 
-Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration) {
+Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration, std::optional<ChunkId> first_id) {
   ASSIGN_OR_RETURN(const nlohmann::json disks, cluster_.call_api("GET", "/v1/disks"));
   const auto disk = std::ranges::find_if(disks, [&](const nlohmann::json& entry) {
     return get_process_name(entry) == node.process.name && entry.at("state") == "up";
   });
   if (disk == disks.end()) return make_error(ErrorCode::kNotFound, "{} has no disk that is up", node.process.name);
-  ASSIGN_OR_RETURN(const VolumeId volume, create_deleted_volume());
+  if (!first_id) {
+    ASSIGN_OR_RETURN(const VolumeId volume, create_deleted_volume());
+    first_id = {.volume = volume, .epoch = 1};
+  }
   wire::LaneTarget target;
   target.set_disk(disk->at("id"));
   target.set_incarnation(disk->at("incarnation"));
   target.set_lane(next_lane_++);
-  tasks_.spawn(fill_disk(target, disk->at("address"), volume, duration));
+  tasks_.spawn(fill_disk(target, disk->at("address"), *first_id, duration));
   return {};
 }
 
@@ -36,8 +39,8 @@ Result<VolumeId> DiskFiller::create_deleted_volume() {
   return VolumeId{volume.at("id").get<uint32_t>()};
 }
 
-Task<> DiskFiller::fill_disk(wire::LaneTarget target, std::string address, VolumeId volume, Duration duration) {
-  const std::vector<ChunkId> chunks = co_await write_fragments(target.disk(), address, volume);
+Task<> DiskFiller::fill_disk(wire::LaneTarget target, std::string address, ChunkId first_id, Duration duration) {
+  const std::vector<ChunkId> chunks = co_await write_fragments(target.disk(), address, first_id);
   co_await append_slices(target, address);
   co_await sleep_for(duration);
   wire::DeleteChunksRequest request;
@@ -48,9 +51,9 @@ Task<> DiskFiller::fill_disk(wire::LaneTarget target, std::string address, Volum
   co_await truncate_lane(target);
 }
 
-Task<std::vector<ChunkId>> DiskFiller::write_fragments(uint32_t disk, std::string address, VolumeId volume) {
+Task<std::vector<ChunkId>> DiskFiller::write_fragments(uint32_t disk, std::string address, ChunkId first_id) {
   const Buffer data = Buffer::allocate_zeroed(kChunkBlockCount * kBlockBytes);
-  Chunk chunk{.id = {.volume = volume, .epoch = 1}, .block_count = kChunkBlockCount};
+  Chunk chunk{.id = first_id, .block_count = kChunkBlockCount};
   chunk.code = Code::kReedSolomon;
   wire::WriteFragmentRequest request;
   request.set_disk(disk);

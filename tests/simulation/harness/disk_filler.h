@@ -13,12 +13,13 @@ class DiskFiller {
   explicit DiskFiller(SimulatedCluster& cluster) : cluster_(cluster) {}
 
   // Keeps a disk of the node full for duration, and fragmented for as long again. Fails if the API does not answer.
-  Result<> start_filling(const ClusterMember& node, Duration duration);
+  // With first_id, the fragments are instead those of uncommitted chunks from that ID on.
+  Result<> start_filling(const ClusterMember& node, Duration duration, std::optional<ChunkId> first_id = {});
 
  private:
   Result<VolumeId> create_deleted_volume();
-  Task<> fill_disk(wire::LaneTarget target, std::string address, VolumeId volume, Duration duration);
-  Task<std::vector<ChunkId>> write_fragments(uint32_t disk, std::string address, VolumeId volume);
+  Task<> fill_disk(wire::LaneTarget target, std::string address, ChunkId first_id, Duration duration);
+  Task<std::vector<ChunkId>> write_fragments(uint32_t disk, std::string address, ChunkId first_id);
   Task<> append_slices(wire::LaneTarget target, std::string address);
   Task<> truncate_lane(wire::LaneTarget target);
 

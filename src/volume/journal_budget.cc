@@ -1,0 +1,29 @@
+#include "volume/journal_budget.h"
+
+#include <algorithm>
+
+#include "erasure/geometry.h"
+#include "protocol/space_reserve.h"
+
+namespace strew {
+
+void JournalBudget::update_limits(const Inputs& inputs) {
+  const auto get_reserve = [&](wire::TrafficClass traffic_class) {
+    return static_cast<double>(get_reserved_bytes(inputs.disk_capacity_bytes, traffic_class));
+  };
+  // Returns the length of each journal at which all together take disk_bytes of a disk.
+  const auto get_share = [&](double disk_bytes) {
+    const double length_bytes = disk_bytes * kDataFragmentCount / std::max(inputs.journals_per_disk, 1.0);
+    return static_cast<uint64_t>(std::clamp(length_bytes, 1.0, static_cast<double>(inputs.max_length_bytes)));
+  };
+  const double flushable_bytes = inputs.free_fraction * static_cast<double>(inputs.disk_capacity_bytes) +
+                                 get_reserve(wire::TRAFFIC_CLIENT) - get_reserve(wire::TRAFFIC_FLUSH);
+  length_limit_ = std::max(get_share(flushable_bytes / 2), std::min(inputs.min_length_bytes, inputs.max_length_bytes));
+  window_bytes_ = get_share((get_reserve(wire::TRAFFIC_FLUSH) - get_reserve(wire::TRAFFIC_GC)) / 4);
+}
+
+Semaphore::Awaiter JournalBudget::acquire_window(uint64_t size_bytes) {
+  return window_.acquire(divide_rounding_up(round_up(size_bytes, kBlockBytes) * kWindowUnitCount, window_bytes_));
+}
+
+}  // namespace strew
