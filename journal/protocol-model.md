@@ -120,4 +120,4 @@ former homes, listing without a fence, and committing while a listed chunk is un
 
 A disk that loses less than one generation interval (3 s) of durable writes keeps its incarnation. That is the pair of
 weakened rules `rolled_back_counts_as_absent` and `rolled_back_disk_accepts`, and both have counterexamples. The protocol
-depends on disks that honor a flush.
+depended on disks that honor a flush. [disk-rollback.md](disk-rollback.md) removed that assumption.

@@ -27,7 +27,7 @@ struct Lane {
     TimePoint unhealthy_until;
     uint64_t outstanding_bytes = 0;
     // The outcome of the latest renewal that has ended, and when that one was sent.
-    bool is_reachable = true;
+    bool is_reachable = false;
     TimePoint probe_time = TimePoint::min();
     uint64_t open_id = 0;
   };

@@ -399,7 +399,15 @@ inline serve_undecided() {
   replay_batches();
 #if !defined(WEAKEN_UNDECIDED_BLOCKS_ARE_READABLE)
   FOR(sequence, BATCH_COUNT) {
-    view.readable = view.readable & ~(sequence >= end && sequence < max_end -> header_blocks[sequence] : 0)
+    count_slices();
+    if
+    :: sequence < end || sequence >= max_end
+    :: else ->
+       if
+       :: sequence < commit && slice_count >= DATA_COUNT -> view.written = view.written | header_blocks[sequence]
+       :: else -> view.readable = view.readable & ~header_blocks[sequence]
+       fi
+    fi
   }
   view.readable = (max_end == UNBOUNDED -> 0 : view.readable);
 #endif

@@ -41,6 +41,9 @@ class TakeoverTest : public SessionFixture {
     }
     crash_gateway(0);
   }
+  wire::JournalRecord update_lanes(const wire::UpdateLanesRequest& request) {
+    return cluster.get_admin().run(cluster.get_admin_controller().call(kUpdateLanes, request)).value();
+  }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
 
   // Crashes the owner, and appends make_slice(index) on the first member_count members of a lane as its next batch.
@@ -49,8 +52,7 @@ class TakeoverTest : public SessionFixture {
     record_request.set_journal(locate_volume(0).journal());
     crash_gateway(0);
     SimulatedProcess& admin = cluster.get_admin();
-    const wire::JournalRecord record =
-        admin.run(cluster.get_admin_controller().call(kUpdateLanes, record_request)).value();
+    const wire::JournalRecord record = update_lanes(record_request);
     const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
     for (size_t index = 0; index < member_count; ++index) {
       wire::AppendSliceRequest request;
@@ -161,14 +163,11 @@ TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
 TEST_F(TakeoverTest, LaneAddedByAnUpdateThatTimedOutIsRetired) {
   wire::UpdateLanesRequest request;
   request.set_journal(locate_volume(0).journal());
-  const auto update_lanes = [&] {
-    return cluster.get_admin().run(cluster.get_admin_controller().call(kUpdateLanes, request)).value();
-  };
-  request.set_revision(update_lanes().revision());
+  request.set_revision(update_lanes(request).revision());
   request.set_min_up_count(kFragmentCount);
-  ASSERT_EQ(update_lanes().lanes_size(), 4);
+  ASSERT_EQ(update_lanes(request).lanes_size(), 4);
   simulator.run_for(60s);
-  EXPECT_EQ(update_lanes().lanes_size(), 3);
+  EXPECT_EQ(update_lanes(request).lanes_size(), 3);
 }
 
 // The node computes its own checksum on arrival, so only the recoverer can detect this corruption.
@@ -200,6 +199,35 @@ TEST_F(TakeoverTest, BatchIsNotSentOnALaneWithoutAWriteQuorum) {
   crash_owner_during_write(0, 'b');
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
   EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 0);
+}
+
+TEST_F(TakeoverTest, BatchIsNotSentOnANewLaneBeforeItsFirstProbe) {
+  for (const size_t index : {0, 1, 2}) partition_owner_from_node(index);
+  simulator.run_for(3s);
+  wire::UpdateLanesRequest request;
+  request.set_journal(locate_volume(0).journal());
+  request.set_revision(update_lanes(request).revision());
+  request.set_min_up_count(kFragmentCount);
+  update_lanes(request);
+  EXPECT_FALSE(write_blocks(0, 0, 'b'));
+  crash_gateway(0);
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+}
+
+TEST_F(TakeoverTest, UnavailableCommittedBatchDoesNotBlockLaterOnes) {
+  crash_nodes({0, 1});
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  start_nodes({0, 1});
+  simulator.run_for(1500ms);
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
+  ASSERT_TRUE(write_blocks(0, 2, 'd'));
+  simulator.run_for(100ms);
+  crash_gateway(0);
+  crash_nodes({2, 3, 4});
+  EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
+  EXPECT_FALSE(read_block(1, 0));
+  start_nodes({2, 3, 4});
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
 }
 
 // The copies are so recent that the controller detects no rollback.

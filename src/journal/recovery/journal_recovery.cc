@@ -211,9 +211,15 @@ Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decisio
   }
   journal.is_all_undecided = !journal.is_decided && !decision.undecided_end;
   for (uint64_t sequence = decision.end_sequence; sequence < decision.undecided_end.value_or(0); ++sequence) {
-    for (const Record& header : evidence_.batches.at(sequence).get_record_headers()) {
-      journal.undecided_blocks[header.volume].add(header.blocks);
+    const BatchSlices& batch = evidence_.batches.at(sequence);
+    // Records have no conditions, so those of a kept batch do not depend on an earlier batch that is unavailable.
+    if (sequence < decision.commit_watermark && batch.is_decodable()) {
+      for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
+    } else {
+      for (const Record& header : batch.get_record_headers())
+        journal.undecided_blocks[header.volume].add(header.blocks);
     }
+    if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
   }
   co_return journal;
 }

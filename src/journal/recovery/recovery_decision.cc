@@ -91,7 +91,7 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
     truncation = std::max(truncation, batch.get_header().truncation);
   }
 
-  RecoveryDecision decision{.first_sequence = truncation, .end_sequence = truncation};
+  RecoveryDecision decision{.first_sequence = truncation, .end_sequence = truncation, .commit_watermark = commit};
   for (; decision.end_sequence < evidence.recorded_end.value_or(UINT64_MAX); ++decision.end_sequence) {
     const uint64_t sequence = decision.end_sequence;
     const FragmentSet indexes = get_present_indexes(evidence, sequence);

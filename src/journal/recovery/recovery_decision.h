@@ -48,6 +48,7 @@ struct RecoveryDecision {
   bool is_decided = false;
   // When undecided: the end of the batches that may have been acknowledged. Unset if one of them has no known header.
   std::optional<uint64_t> undecided_end;
+  uint64_t commit_watermark = 0;  // Every batch below it is kept, also one after end_sequence.
   size_t lost_batch_count = 0;
   // The batch at end_sequence can never be decoded, and disks that are known to have lost data may have held it.
   bool has_possible_loss = false;

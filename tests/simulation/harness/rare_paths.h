@@ -73,6 +73,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "gateway.write_refused_no_space",
         "gateway.write_refused_too_few_homes",
         "index.maintenance_failed",
+        "journal.batch_withheld",
         "journal.lease_awaited",
         "lanes.append_below_truncation",
         "lanes.request_fenced",

@@ -123,6 +123,26 @@ TEST_F(JournalTableTest, RestartedGatewayRecoversDecidesAndAdoptsItsFormerJourna
   EXPECT_EQ(get_health(), "ok") << get_problems();
 }
 
+TEST_F(JournalTableTest, RangeOfUndecidedBatchesOnlyNarrows) {
+  start_owner("g0");
+  start_gateway("g0");
+  const auto record_range = [&](uint64_t first_sequence, uint64_t end_sequence) {
+    wire::DecideJournalRequest request;
+    request.set_journal(1);
+    request.set_caller_journal(2);
+    request.set_end_sequence(end_sequence);
+    request.set_undecided_count(end_sequence - first_sequence);
+    const wire::JournalRecord record = call(kDecideJournal, request).value();
+    return std::vector{record.end_sequence() - record.undecided_count(), record.end_sequence()};
+  };
+  EXPECT_THAT(record_range(5, UINT64_MAX), ElementsAre(5, UINT64_MAX));
+  EXPECT_THAT(record_range(3, 9), ElementsAre(5, 9));
+  restart_controllers();
+  EXPECT_THAT(record_range(6, 12), ElementsAre(6, 9));
+  EXPECT_THAT(record_range(2, 2), ElementsAre(6, 6));
+  EXPECT_THAT(record_range(8, 8), ElementsAre(6, 6));
+}
+
 TEST_F(JournalTableTest, SilentGatewayIsTakenOverAfterFourSeconds) {
   start_owner("g0").process->cut_power();
   const ScriptedGateway& survivor = start_gateway("g1");

@@ -119,6 +119,27 @@ TEST_F(LaneTest, RolledBackDiskRefusesEarlierLanesAndIsIncomplete) {
   EXPECT_TRUE(recover_lane(2, 1).value().is_complete);
 }
 
+TEST_F(LaneTest, OnlyANewLaneOrARenewalSentAfterTheRestartProvesAbsence) {
+  const auto renew = [&](uint64_t lane, uint64_t open_id, uint64_t unsent_sequence) {
+    auto request = make_lane_request<wire::RenewLeaseRequest>(lane);
+    request.set_open_id(open_id);
+    request.set_unsent_sequence(unsent_sequence);
+    return call(kRenewLease, request).value().body.open_id();
+  };
+  const auto get_first_proven_sequence = [&](uint64_t lane) {
+    const auto page = call(kRecoverLane, make_lane_request<wire::RecoverLaneRequest>(lane)).value().body;
+    return page.has_first_sequence_since_open() ? std::optional(page.first_sequence_since_open()) : std::nullopt;
+  };
+  const uint64_t old_open_id = renew(1, 0, 0);
+  restart_node();
+  const uint64_t new_open_id = renew(1, old_open_id, 5);
+  renew(2, new_open_id, 7);
+  renew(2, new_open_id, 9);
+  EXPECT_EQ(get_first_proven_sequence(1), std::nullopt);
+  EXPECT_EQ(get_first_proven_sequence(2), 7);
+  EXPECT_EQ(get_first_proven_sequence(3), 0);
+}
+
 TEST_F(LaneTest, BitFlipInLastCommitMakesOnlyEarlierLanesIncomplete) {
   ASSERT_TRUE(append_slice(1, 0));
   node_process.crash();
