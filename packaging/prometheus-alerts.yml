@@ -21,11 +21,24 @@ groups:
         expr: max by (gateway) (increase(strew_client_failures_total{cause="io_error"}[5m])) > 0
         labels: {severity: critical}
         annotations: {summary: "Gateway {{ $labels.gateway }} returned I/O errors. Run `strew status`."}
+      - alert: StrewClientsWaiting
+        expr: max by (gateway, operation) (strew_client_longest_wait_seconds) > 10
+        labels: {severity: critical}
+        annotations: {summary: "A {{ $labels.operation }} on gateway {{ $labels.gateway }} has waited for over 10 s."}
+      - alert: StrewGatewayDown
+        expr: max by (gateway) (strew_gateway_up{gateway!~".*/.*"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is silent. Restart it, or run `strew gateway remove`."}
+      - alert: StrewConnectionsRefused
+        expr: max by (gateway) (strew_gateway_refusing_connections) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.gateway }} refuses new connections. `strew status` gives the cause."}
       - alert: StrewThreeFragmentsLost
-        expr: max(strew_repair_ranges{fragments_lost!~"1|2"}) > 0
+        expr: min(strew_tolerated_failures) < 2
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Some ranges have lost 3 or more of 12 fragments. Stop no machine."}
+        annotations: {summary: "The worst stripe survives {{ $value }} more failures. Stop no machine."}
       - alert: StrewRepairBlocked
         expr: max(strew_repair_ranges_short_of_space + strew_repair_ranges_short_of_machines) > 0
         for: 5m
@@ -35,7 +48,17 @@ groups:
         expr: max(strew_health{health="degraded"}) == 1
         for: 20m
         labels: {severity: warning}
-        annotations: {summary: "Redundancy has not been full for 20 minutes. Run `strew status`."}
+        annotations: {summary: "Health has been degraded for 20 minutes. Run `strew status`."}
+      - alert: StrewControllerDown
+        expr: max(strew_controllers_down) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} controllers do not answer. `strew status` names them."}
+      - alert: StrewEtcdMemberDown
+        expr: max(strew_etcd_members_down) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} etcd members do not answer. `strew status` names them."}
       - alert: StrewDiskFailed
         expr: max by (disk, machine, path) (strew_disk_state{state="failed"}) == 1
         for: 1m

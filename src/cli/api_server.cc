@@ -66,6 +66,15 @@ void set_error(httplib::Response& response, int status, std::string_view message
   response.set_content(serialize_json({{"error", message}}), kJsonType);
 }
 
+// The library prefers Brotli, at its highest quality, which takes over half a second for the list of 2,400 disks. It
+// has no setting for that, and reads the header after routing from the same request, which is not a const object.
+void disable_brotli(const httplib::Request& request) {
+  const bool accepts_gzip = request.get_header_value("Accept-Encoding").contains("gzip");
+  auto& headers = const_cast<httplib::Headers&>(request.headers);  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+  headers.erase("Accept-Encoding");
+  if (accepts_gzip) headers.emplace("Accept-Encoding", "gzip");
+}
+
 // The page and its script hold nothing of the cluster, and a browser cannot send a token when it loads them.
 bool serve_dashboard(const httplib::Request& request, httplib::Response& response) {
   if (request.method != "GET" || (request.path != "/" && request.path != "/dashboard.js")) return false;
@@ -113,6 +122,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   void configure_server() {
     server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+      disable_brotli(request);
       return !serve_dashboard(request, response) && admit_request(request, response)
                  ? httplib::Server::HandlerResponse::Unhandled
                  : httplib::Server::HandlerResponse::Handled;

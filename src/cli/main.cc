@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cli/access_commands.h"
+#include "cli/gateway_commands.h"
 #include "cli/init_command.h"
 #include "cli/key_file.h"
 #include "cli/local/local_commands.h"
@@ -67,7 +68,10 @@ class CommandLine {
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description, Action action = {}) {
     CLI::App& command = *parent.add_subcommand(name, description);
     add_common_options(command);
-    if (action) command.callback([this, action] { action_ = action; });
+    if (action)
+      command.callback([this, action] {
+        if (!action_) action_ = action;
+      });  // The innermost command is first.
     return command;
   }
 
@@ -329,6 +333,18 @@ class CommandLine {
                 }));
   }
 
+  // Without one of these, `strew gateway` runs the role.
+  void add_gateway_commands(CLI::App& gateway) {
+    const auto make_listen_optional = [&gateway](size_t) { gateway.get_option("--listen")->required(false); };
+    gateway.require_subcommand(0, 1);
+    add_command(gateway, "list", "List the gateways", bind_config(list_gateways, format_))
+        .preparse_callback(make_listen_optional);
+    add_command(gateway, "remove", "Forget a retired gateway", bind_config(remove_gateway, gateway_name_, format_))
+        .preparse_callback(make_listen_optional)
+        ->add_option("NAME", gateway_name_, "A name from `strew gateway list`")
+        ->required();
+  }
+
   void add_role_commands() {
     const auto add_address = [](CLI::App& command, const char* option, std::string& field, const char* description) {
       return command.add_option(option, field, description)->type_name("ADDRESS");
@@ -359,6 +375,7 @@ class CommandLine {
                     "For benchmarks: write chunks only into the placement ranges that contain these disks")
         ->delimiter(',')
         ->type_name("ID,...");
+    add_gateway_commands(gateway);
     CLI::App& controller = add_role("controller", "Run one of the controllers", run_controller);
     add_address(controller, "--api-listen", role_.api_listen_address, "HOST:PORT of the HTTP API")->required();
   }
@@ -394,6 +411,7 @@ class CommandLine {
   InitOptions init_;
   RoleOptions role_;
   std::vector<std::string> completed_words_;
+  std::string gateway_name_;
   bool watch_ = false;
   uint32_t thread_count_ = 4;
 };

@@ -23,6 +23,9 @@ struct FieldMetric {
 constexpr auto kStatusMetrics = std::to_array<FieldMetric>({
     {"is_writable", "strew_writable", "1 if a gateway can write."},
     {"is_full", "strew_full", "1 if writes are refused for lack of space."},
+    {"tolerated_failure_count", "strew_tolerated_failures", "Further machine failures that the worst stripe survives."},
+    {"down_controller_count", "strew_controllers_down", "Controllers that do not answer the leader."},
+    {"down_etcd_member_count", "strew_etcd_members_down", "Members of etcd that do not answer the leader."},
     {"capacity_bytes", "strew_capacity_bytes", "Raw capacity of the disks that have not failed."},
     {"used_bytes", "strew_used_bytes", "Raw usage of the disks that have not failed."},
     {"volume_count", "strew_volumes", "Volumes."},
@@ -48,18 +51,22 @@ constexpr auto kDiskMetrics = std::to_array<FieldMetric>({
 });
 constexpr auto kGatewayMetrics = std::to_array<FieldMetric>({
     {"is_up", "strew_gateway_up", "1 if the gateway sends heartbeats."},
+    {"is_refusing_connections", "strew_gateway_refusing_connections", "1 if it refused one in the last 5 s."},
     {"connection_count", "strew_gateway_connections", "Open client connections."},
 });
 constexpr auto kGatewayIoMetrics = std::to_array<FieldMetric>({
     {"total_bytes", "strew_client_bytes_total", "Bytes of successful client requests."},
+    {"longest_wait_seconds", "strew_client_longest_wait_seconds", "Age of the oldest client request in progress."},
 });
 constexpr auto kVolumeMetrics = std::to_array<FieldMetric>({
     {"size_bytes", "strew_volume_size_bytes", "Size of the volume."},
+    {"connection_count", "strew_volume_connections", "Open client connections."},
+});
+constexpr auto kVolumeUsageMetrics = std::to_array<FieldMetric>({
     {"live_bytes", "strew_volume_live_bytes", "Written and not trimmed, before coding."},
     {"stored_bytes", "strew_volume_stored_bytes",
      "The volume's own chunks, with garbage and snapshots, before coding."},
     {"snapshot_bytes", "strew_volume_snapshot_bytes", "Stored bytes that only snapshots refer to."},
-    {"connection_count", "strew_volume_connections", "Open client connections."},
 });
 constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({
     {"requests_per_second", "strew_volume_requests_per_second", "Client requests, over the last second."},
@@ -176,6 +183,7 @@ std::string format_volume_metrics(const Json& volumes) {
   for (const Json& volume : volumes) {
     const Labels labels = {{"volume", get_text(volume, "name")}};
     metrics.add_fields(volume, kVolumeMetrics, labels);
+    if (get_field(volume, "is_usage_current") == true) metrics.add_fields(volume, kVolumeUsageMetrics, labels);
     for (const auto& [operation, field] : kOperations) {
       metrics.add_fields(get_field(volume, field), kVolumeIoMetrics, add_label(labels, "operation", operation));
     }

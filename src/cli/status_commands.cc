@@ -12,7 +12,11 @@ constexpr Duration kWatchInterval = 1s;
 }  // namespace
 
 Result<> show_status(const Config& config, OutputFormat format) {
-  return print_reply(ApiClient(config).get("/v1/status"), format);
+  ASSIGN_OR_RETURN(const Json reply, ApiClient(config).get("/v1/status"));
+  // The leader sorts the fields by name.
+  Json status = {{"health", nullptr}, {"problems", nullptr}, {"tolerated_failure_count", nullptr}};
+  if (reply.is_object()) status.update(reply);
+  return print_reply(status, format);
 }
 
 Result<> show_repair_status(const Config& config, bool watch, OutputFormat format) {

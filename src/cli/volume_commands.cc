@@ -30,9 +30,9 @@ Result<> create_volume(const Config& config, const VolumeOptions& options, Outpu
 
 Result<> list_volumes(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json volumes, ApiClient(config).get("/v1/volumes"));
-  print_rows(
-      format, volumes,
-      {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "snapshot_count", "gateway", "connection_count"});
+  print_rows(format, volumes,
+             {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "snapshot_count", "gateway", "connection_count",
+              "is_usage_current"});
   return {};
 }
 

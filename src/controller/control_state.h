@@ -3,6 +3,7 @@
 
 #include "controller/control_log/holder_manager.h"
 #include "controller/control_log/state_verifier.h"
+#include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
 #include "controller/repair/placement_service.h"
 #include "controller/volumes/client_catalog.h"
@@ -26,7 +27,8 @@ struct ControlState {
         snapshots(runtime, catalog),
         credentials(runtime, store, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
-        placement(runtime, store, disks, rpc, settings.placement) {}
+        placement(runtime, store, disks, rpc, settings.placement),
+        control_plane(runtime, settings, metadata, rpc) {}
 
   bool is_disk_needed(DiskId disk) const {
     return placement.holds_data(disk) || journals.uses_disk(disk) || holders.is_holder(disk);
@@ -51,6 +53,7 @@ struct ControlState {
   JournalTable journals;
   OwnerMonitor owner_monitor{runtime, journals, catalog};
   PlacementService placement;
+  ControlPlaneMonitor control_plane;
 };
 
 }  // namespace strew

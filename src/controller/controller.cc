@@ -24,6 +24,8 @@ class Controller::State {
         election_(runtime, metadata, settings_.name),
         rpc_(runtime, settings_.cluster_key),
         server_(runtime, settings_.cluster_key) {
+    server_.add_handler(kProbeController,
+                        [](Message<wire::Empty>) -> Task<Result<Message<wire::Empty>>> { co_return {}; });
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
                  kApi, kSyncSnapshots, kCheckCredentials, kReportClients);

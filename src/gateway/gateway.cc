@@ -79,6 +79,7 @@ Task<> Gateway::Components::own_journals() {
 Gateway::Gateway(Runtime& runtime, GatewaySettings settings)
     : components_(std::make_unique<Components>(runtime, std::move(settings))) {
   add_gateway_handlers(components_->server, components_->owner, components_->router);
+  components_->nbd.set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }
 
 Gateway::~Gateway() = default;

@@ -8,6 +8,8 @@ namespace strew {
 namespace {
 
 constexpr Duration kRateWindow = 1s;
+// A failure or a refusal is reported for this long.
+constexpr Duration kFailureReportPeriod = 5s;
 
 }  // namespace
 
@@ -55,15 +57,18 @@ class IoMeter::MeteredSession final : public Session {
 
  private:
   template <typename T>
-  Task<Result<T>> measure(Task<Result<T>> request, uint64_t size_bytes, wire::IoTotals& totals, Counts& counts) {
-    const TimePoint start_time = meter_.runtime_.now();
+  Task<Result<T>> measure(Task<Result<T>> request, uint64_t size_bytes, wire::IoTotals& totals, Requests& requests) {
+    PendingRequest pending;
+    pending.start_time = meter_.runtime_.now();
+    requests.pending.push_back(pending);
+    if (!std::exchange(clients_.is_active, true)) meter_.active_volumes_.insert(volume_);
     Result<T> result = co_await request;
     if (!result) {
-      count_error(result.error().code, totals);
+      count_error(result.error().code, totals, requests);
       co_return result;
     }
-    const Duration latency = meter_.runtime_.now() - start_time;
-    if (!std::exchange(clients_.is_active, true)) meter_.active_volumes_.insert(volume_);
+    const Duration latency = meter_.runtime_.now() - pending.start_time;
+    Counts& counts = requests.counts;
     counts = {counts.request_count + 1, counts.size_bytes + size_bytes, counts.latency + latency};
     totals.set_size_bytes(totals.size_bytes() + size_bytes);
     totals.set_latency_ns(totals.latency_ns() + latency.count());
@@ -72,12 +77,15 @@ class IoMeter::MeteredSession final : public Session {
     co_return result;
   }
 
-  static void count_error(ErrorCode code, wire::IoTotals& totals) {
+  void count_error(ErrorCode code, wire::IoTotals& totals, Requests& requests) const {
+    if (code == ErrorCode::kSessionEnded) return;
+    ++requests.recent_failure_count;
+    requests.last_failure_time = meter_.runtime_.now();
     if (code == ErrorCode::kNoSpace) {
       totals.set_no_space_count(totals.no_space_count() + 1);
     } else if (code == ErrorCode::kTooFewHomes) {
       totals.set_too_few_homes_count(totals.too_few_homes_count() + 1);
-    } else if (code != ErrorCode::kSessionEnded) {
+    } else {
       totals.set_error_count(totals.error_count() + 1);
     }
   }
@@ -98,23 +106,33 @@ std::unique_ptr<Session> IoMeter::meter_session(VolumeId volume, std::unique_ptr
   return std::make_unique<MeteredSession>(*this, volume, std::move(session));
 }
 
+void IoMeter::record_refusal(std::string cause) {
+  refusal_cause_ = std::move(cause);
+  refusal_time_ = runtime_.now();
+}
+
 void IoMeter::close_window() {
   const TimePoint now = runtime_.now();
   const double seconds = to_seconds(now - std::exchange(window_start_, now));
-  const auto take_rates = [&](Counts& counts, wire::IoRates& rates) {
+  // Returns whether any figure is not zero.
+  const auto take_rates = [&](Requests& requests, wire::IoRates& rates) {
+    const Counts counts = std::exchange(requests.counts, {});
     const auto request_count = static_cast<double>(counts.request_count);
     rates.set_requests_per_second(request_count / seconds);
     rates.set_bytes_per_second(static_cast<double>(counts.size_bytes) / seconds);
     rates.set_mean_latency_seconds(to_seconds(counts.latency) / std::max(1.0, request_count));
-    counts = {};
+    rates.set_longest_wait_seconds(requests.pending.empty() ? 0
+                                                            : to_seconds(now - requests.pending.front().start_time));
+    if (now - requests.last_failure_time > kFailureReportPeriod) requests.recent_failure_count = 0;
+    rates.set_recent_failure_count(requests.recent_failure_count);
+    return counts.request_count + requests.recent_failure_count > 0 || !requests.pending.empty();
   };
   for (const VolumeId id : std::exchange(active_volumes_, {})) {
     VolumeClients& clients = volumes_.at(id);
-    clients.is_active = clients.reads.request_count + clients.writes.request_count > 0;
+    clients.is_active = take_rates(clients.reads, *clients.report.mutable_reads());
+    clients.is_active |= take_rates(clients.writes, *clients.report.mutable_writes());
     if (clients.is_active) active_volumes_.insert(id);
     unreported_volumes_.insert(id);
-    take_rates(clients.reads, *clients.report.mutable_reads());
-    take_rates(clients.writes, *clients.report.mutable_writes());
   }
 }
 
@@ -122,6 +140,7 @@ void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request) {
   changed_.reset();
   if (runtime_.now() - window_start_ >= kRateWindow) close_window();
   *request.mutable_io_totals() = totals_;
+  if (runtime_.now() - refusal_time_ < kFailureReportPeriod) request.set_connection_refusal(refusal_cause_);
   request.set_client_report_number(++report_number_);
   request.set_has_all_clients(std::exchange(needs_all_clients_, false));
   const std::set<VolumeId> unreported = std::exchange(unreported_volumes_, {});

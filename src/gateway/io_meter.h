@@ -1,6 +1,7 @@
 // Counts the connections and requests of this gateway's clients, for its heartbeats.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <map>
 #include <set>
 
@@ -17,6 +18,8 @@ class IoMeter {
 
   // Returns a session that counts what it passes on. It is destroyed before the meter.
   std::unique_ptr<Session> meter_session(VolumeId volume, std::unique_ptr<Session> session);
+  // Called when a client connection cannot be accepted.
+  void record_refusal(std::string cause);
   // Adds the volumes whose figures have changed, so that an idle one causes no traffic.
   void fill_heartbeat(wire::GatewayHeartbeatRequest& request);
   // The next heartbeat lists every volume.
@@ -31,10 +34,19 @@ class IoMeter {
     uint64_t size_bytes = 0;
     Duration latency{};
   };
+  struct PendingRequest : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    TimePoint start_time;
+  };
+  struct Requests {
+    Counts counts;  // The successes of the current window.
+    boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> pending;  // Oldest first.
+    uint64_t recent_failure_count = 0;
+    TimePoint last_failure_time;
+  };
   struct VolumeClients {
     wire::VolumeClients report;  // With the rates of the previous window.
-    Counts reads;                // Of the current window.
-    Counts writes;
+    Requests reads;
+    Requests writes;
     bool is_active = false;
   };
 
@@ -43,11 +55,13 @@ class IoMeter {
   Runtime& runtime_;
   wire::GatewayIoTotals totals_;
   std::map<VolumeId, VolumeClients> volumes_;  // Those with a connection.
-  std::set<VolumeId> active_volumes_;          // With a request in the current or the previous window.
+  std::set<VolumeId> active_volumes_;          // Those whose figures the next window may change.
   std::set<VolumeId> unreported_volumes_;
   uint64_t report_number_ = 0;
   bool needs_all_clients_ = true;
   TimePoint window_start_;
+  std::string refusal_cause_;
+  TimePoint refusal_time_;
   Event changed_;
 };
 

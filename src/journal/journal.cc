@@ -172,6 +172,8 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
   if (attempt.machines.size() == kFragmentCount) {
     batch.is_complete = true;
     incomplete_batches_.erase(batch.sequence);
+  } else if (const auto entry = incomplete_batches_.find(batch.sequence); entry != incomplete_batches_.end()) {
+    if (entry->second.lane == attempt.lane) entry->second.durable = attempt.durable;
   }
   if (attempt.machines.size() < kWriteQuorum) return;
   const TimePoint now = services_.runtime.now();
@@ -192,7 +194,11 @@ void Journal::acknowledge_batches() {
     batches_.pop_front();
     --sealed_count_;
     ++first_unacknowledged_;
-    if (!batch->is_complete) incomplete_batches_.emplace(batch->sequence, services_.runtime.now());
+    if (!batch->is_complete) {
+      const auto best =
+          std::ranges::max_element(batch->attempts, {}, [](const Attempt& attempt) { return attempt.machines.size(); });
+      incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable};
+    }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
     can_seal_.notify_all();
@@ -209,7 +215,8 @@ uint64_t Journal::get_redundancy_target() const {
   uint64_t target = lanes_.get_evacuation_target();
   if (!incomplete_batches_.empty() && lanes_.count_healthy(*lanes_.get_active()) == kFragmentCount) {
     const TimePoint now = services_.runtime.now();
-    if (target > 0 || now - incomplete_batches_.begin()->second > settings_.incomplete_batch_timeout) {
+    if (target > 0 ||
+        now - incomplete_batches_.begin()->second.acknowledgement_time > settings_.incomplete_batch_timeout) {
       target = std::max(target, incomplete_batches_.rbegin()->first + 1);
     }
   }
@@ -226,7 +233,26 @@ void Journal::truncate(uint64_t watermark) {
 
 bool Journal::is_degraded() const {
   return !incomplete_batches_.empty() &&
-         services_.runtime.now() - incomplete_batches_.begin()->second > kStragglerThreshold;
+         services_.runtime.now() - incomplete_batches_.begin()->second.acknowledgement_time > kStragglerThreshold;
+}
+
+size_t Journal::count_max_missing_slices() const {
+  size_t max_count = 0;
+  const TimePoint max_time = services_.runtime.now() - kStragglerThreshold;
+  const IncompleteBatch* previous = nullptr;
+  for (const auto& [sequence, batch] : incomplete_batches_) {
+    if (batch.acknowledgement_time >= max_time) break;
+    if (previous != nullptr && previous->lane == batch.lane && previous->durable == batch.durable) continue;
+    previous = &batch;
+    FragmentSet missing = ~batch.durable;
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      const wire::DiskInfo* disk = services_.view.find_disk(DiskId{batch.lane->members[index].target.disk()});
+      if (disk == nullptr || disk->state() == wire::DISK_SUSPECT || disk->state() == wire::DISK_FAILED)
+        missing.set(index);
+    }
+    max_count = std::max(max_count, missing.count());
+  }
+  return max_count;
 }
 
 }  // namespace strew

@@ -52,6 +52,8 @@ class Journal {
 
   // True if a needed batch lacks slices.
   bool is_degraded() const;
+  // The most slices that any such batch lacks, or has on disks that are not up.
+  size_t count_max_missing_slices() const;
 
  private:
   struct Attempt {
@@ -71,6 +73,12 @@ class Journal {
     bool is_complete = false;
     Condition attempt_ended;
     Condition acknowledged;
+  };
+
+  struct IncompleteBatch {
+    TimePoint acknowledgement_time;
+    std::shared_ptr<Lane> lane;  // Has the quorum.
+    FragmentSet durable;
   };
 
   bool can_seal_batch() const;
@@ -94,8 +102,8 @@ class Journal {
   Condition can_seal_;
   // The cumulative length before each batch from the truncation watermark to the first unsealed one.
   std::deque<uint64_t> offsets_{0};
-  uint64_t end_offset_ = 0;                                  // Also counts the records that are not sealed.
-  absl::btree_map<uint64_t, TimePoint> incomplete_batches_;  // Acknowledged, with the time of that.
+  uint64_t end_offset_ = 0;                                        // Also counts the records that are not sealed.
+  absl::btree_map<uint64_t, IncompleteBatch> incomplete_batches_;  // Acknowledged.
   Duration mean_quorum_latency_ = 5ms;
   TaskScope tasks_;
 };

@@ -42,6 +42,7 @@ inline constexpr Method<wire::LocateVolumeRequest, wire::LocateVolumeResponse> k
 inline constexpr Method<wire::MoveVolumesRequest, wire::MoveVolumesResponse> kMoveVolumes{210};
 inline constexpr Method<wire::DecideJournalRequest, wire::JournalRecord> kDecideJournal{211};
 inline constexpr Method<wire::ApiRequest, wire::ApiResponse> kApi{212};
+inline constexpr Method<wire::Empty, wire::Empty> kProbeController{219};
 inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse> kSyncSnapshots{220};
 inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
 inline constexpr Method<wire::ReportClientsRequest, wire::Empty> kReportClients{260};

@@ -35,6 +35,11 @@ struct MetadataTransaction {
   std::vector<Change> changes;
 };
 
+struct ProbeResult {
+  std::string address;
+  Result<> result;
+};
+
 // Each call ends within a few seconds. After kUnavailable or kTimeout, a transaction may have committed or may still.
 class MetadataStore {
  public:
@@ -43,6 +48,8 @@ class MetadataStore {
   virtual Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) = 0;
   // Returns the new revision, or kConflict if a precondition does not hold.
   virtual Task<Result<int64_t>> commit(MetadataTransaction transaction) = 0;
+  // Reads through each configured member separately. A store without members returns none.
+  virtual Task<std::vector<ProbeResult>> probe_members() { co_return {}; }
 };
 
 }  // namespace strew

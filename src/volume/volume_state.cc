@@ -41,13 +41,25 @@ Result<> VolumeState::replay(const Record& record) {
 
 void VolumeState::erase_from_memtable(std::span<const Extent> extents) {
   for (const Extent& extent : extents) {
-    memtable_.erase(memtable_.lower_bound(extent.blocks.first), memtable_.lower_bound(extent.blocks.end));
+    const auto first = memtable_.lower_bound(extent.blocks.first);
+    const auto end = memtable_.lower_bound(extent.blocks.end);
+    new_block_count_ -= std::count_if(first, end, [](const auto& entry) { return entry.second.is_new; });
+    memtable_.erase(first, end);
   }
 }
 
 void VolumeState::apply_data(const Record& record, uint64_t sequence) {
   for (uint64_t index = 0; index < record.blocks.get_count(); ++index) {
-    memtable_[record.blocks.first + index] = {record.payload.slice(index * kBlockBytes, kBlockBytes), sequence};
+    const uint64_t block = record.blocks.first + index;
+    const auto [entry, is_inserted] = memtable_.try_emplace(block);
+    bool is_new = entry->second.is_new;
+    if (is_inserted) {
+      is_new = index_.visit_extents({block, block + 1},
+                                    [](const Extent& extent) { return extent.kind == Extent::Kind::kZeros; });
+      new_block_count_ += is_new ? 1 : 0;
+    }
+    entry->second = {
+        .data = record.payload.slice(index * kBlockBytes, kBlockBytes), .sequence = sequence, .is_new = is_new};
   }
   memtable_sequence_ = std::min(memtable_sequence_, sequence);
 }

@@ -26,6 +26,7 @@ struct MemtableEntry {
   Buffer data;  // One block.
   uint64_t sequence = 0;
   bool is_flushing = false;
+  bool is_new = false;  // The index was known to store nothing at its address.
 };
 using Memtable = absl::btree_map<uint64_t, MemtableEntry>;
 
@@ -54,6 +55,7 @@ class VolumeState {
 
   Memtable& get_memtable() { return memtable_; }
   const Memtable& get_memtable() const { return memtable_; }
+  uint64_t get_new_block_count() const { return new_block_count_; }
   VolumeIndex& get_index() { return index_; }
   const VolumeIndex& get_index() const { return index_; }
   const wire::VolumeRoot& get_root() const { return root_; }
@@ -85,6 +87,7 @@ class VolumeState {
   BlockSet get_pending_changes(RecordType other_type) const;
 
   Memtable memtable_;
+  uint64_t new_block_count_ = 0;  // The memtable entries with is_new.
   VolumeIndex index_;
   wire::VolumeRoot root_;
   IndexChanges index_changes_;

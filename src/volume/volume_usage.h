@@ -19,7 +19,7 @@ inline VolumeUsage get_usage(Volume& volume) {
   const uint64_t memtable_blocks = volume.get_state().get_memtable().size();
   const uint64_t own_blocks =
       index.get_stored_blocks() - std::min(index.get_stored_blocks(), shared.get_inherited_blocks());
-  return {(index.get_live_blocks() + memtable_blocks) * kBlockBytes,
+  return {(index.get_live_blocks() + volume.get_state().get_new_block_count()) * kBlockBytes,
           (own_blocks + memtable_blocks + shared.get_snapshot_blocks()) * kBlockBytes,
           shared.get_snapshot_blocks() * kBlockBytes};
 }

@@ -1,6 +1,7 @@
 """Reads the logs, counters and disk states of a local cluster."""
 
 import re
+import urllib.request
 
 from bench.local_cluster import MIB, wait_until
 from bench.process_metrics import read_event_counts
@@ -16,6 +17,18 @@ def find_log_events(cluster, role, event):
 def get_event_count(cluster, name, event):
     """Returns a running process's counter for `event`."""
     return read_event_counts(cluster, [name])[event]
+
+
+def get_api_url(cluster):
+    return "http://" + cluster.cluster_settings["api_addresses"][0]
+
+
+def fetch_metrics(cluster, path="/metrics"):
+    """Maps each series, with its labels, to its value."""
+    headers = {"Authorization": "Bearer " + cluster.api_token}
+    with urllib.request.urlopen(urllib.request.Request(get_api_url(cluster) + path, headers=headers)) as response:
+        lines = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if not line.startswith("#")]
+    return {series: float(value) for series, value in lines}
 
 
 def get_used_bytes(cluster):

@@ -1,41 +1,29 @@
 """Metrics, a volume's clients, and the controller's page in headless Chromium."""
 
 import contextlib
-import html
-import os
 import re
+import signal
 import urllib.error
 import urllib.request
 
 import nbd
 import pytest
 
-from bench.local_cluster import KIB, MIB, REPOSITORY_ROOT, reserve_ports, wait_until
-from inspection import wait_for_disk_state
-from support import assert_refused, connect_nbd, create_filled_load, run_in_background, run_tool
+from bench.load_generator import LoadGenerator
+from bench.local_cluster import KIB, MIB, REPOSITORY_ROOT, open_processes, reserve_ports, wait_until
+from browser import open_page
+from inspection import fetch_metrics, get_api_url, wait_for_disk_state
+from support import assert_refused, connect_nbd, create_filled_load, run_in_background
 
 MARKUP = """<img src=x onerror="document.body.remove()">\\'&amp;"""
 
 
-def get_api_url(cluster):
-    return "http://" + cluster.cluster_settings["api_addresses"][0]
+def open_cluster_page(cluster, data_directory, token=None):
+    return open_page(f"{get_api_url(cluster)}/#token={token or cluster.api_token}", data_directory / "chromium")
 
 
-def fetch_metrics(cluster, path="/metrics"):
-    """Maps each series, with its labels, to its value."""
-    headers = {"Authorization": "Bearer " + cluster.api_token}
-    with urllib.request.urlopen(urllib.request.Request(get_api_url(cluster) + path, headers=headers)) as response:
-        lines = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if not line.startswith("#")]
-    return {series: float(value) for series, value in lines}
-
-
-def render_page(cluster, data_directory, token):
-    """Returns the page's DOM after its first polls."""
-    return run_tool("chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-                    "--disable-background-networking", "--disable-component-update",
-                    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                    *(["--no-sandbox"] if os.geteuid() == 0 else []), f"--user-data-dir={data_directory / 'chromium'}",
-                    "--virtual-time-budget=2500", "--dump-dom", f"{get_api_url(cluster)}/#token={token}", timeout=300)
+def wait_for_text(page, selector, pattern):
+    wait_until(lambda: re.search(pattern, page.get_text(selector)), f"{selector} matches {pattern!r}")
 
 
 @contextlib.contextmanager
@@ -111,19 +99,65 @@ def test_page_draws_2400_disks(start_cluster, data_directory):
     cluster = start_cluster(machine_count=40, disks_per_machine=60, disk_size_bytes=16 * MIB)
     cluster.inject_fault(1, "fail")
     wait_for_disk_state(cluster, 1, "failed")
-    page = render_page(cluster, data_directory, cluster.api_token)
-    assert len(re.findall(r'<div class="disk \w+"', page)) == 2400
-    assert '<div class="disk failed" title="Disk 1:' in page
+    with open_cluster_page(cluster, data_directory) as page:
+        wait_until(lambda: len(page.get_values(".disk")) == 2400, "the page has 2400 disks")
+        assert page.get_values(".disk.failed", "title")[0].startswith("Disk 1:")
+        # Chromium offers Brotli, which would cost the controller over half a second for this reply.
+        assert page.evaluate_script(
+            "fetch('/v1/disks', {headers: {Authorization: `Bearer ${sessionStorage.token}`}})"
+            ".then((response) => response.headers.get('Content-Encoding'))") == "gzip"
 
 
 def test_page_shows_markup_as_text_and_nothing_without_the_token(cluster, data_directory):
-    with run_node_with_markup(cluster, data_directory):
-        page = render_page(cluster, data_directory, cluster.api_token)
-    assert re.search('id="health"[^>]*>(ok|degraded)<', page)
-    assert f'<span class="name">{html.escape(MARKUP, quote=False)}</span>' in page
-    assert f">machine {html.escape(MARKUP, quote=False)} cannot use" in page
-    assert "<img" not in re.sub('title="[^"]*"', "", page)
+    with run_node_with_markup(cluster, data_directory), open_cluster_page(cluster, data_directory) as page:
+        wait_for_text(page, "#health", "^(ok|degraded)$")
+        assert MARKUP in page.get_values(".name")
+        assert f"machine {MARKUP} cannot use" in page.get_text(".problem")
+        assert page.get_values("img") == []
 
-    page = render_page(cluster, data_directory, "wrong")
-    assert "bearer token is missing or does not match" in page
-    assert '<form id="login">' in page and "node0" not in page
+    with open_cluster_page(cluster, data_directory, "wrong") as page:
+        wait_for_text(page, "#error", "bearer token is missing or does not match")
+        assert page.get_values("#login", "hidden") == [False] and "node0" not in page.get_text("body")
+
+
+def test_page_marks_its_data_as_old_while_its_controller_hangs_or_is_dead(cluster, data_directory):
+    def assert_marked_as_old():
+        wait_for_text(page, "#error", r"The data below is \d+ s old")
+        assert page.get_values("#health", "className") == page.get_values("#health") == ["unknown"]
+        assert page.evaluate_script("getComputedStyle(document.querySelector('main')).opacity") == "0.4"
+
+    with open_cluster_page(cluster, data_directory) as page:
+        wait_for_text(page, "#health", "^ok$")
+        with open_processes(["controller0"], cluster.get_pids) as processes:
+            processes.send_signal(signal.SIGSTOP)
+            try:
+                assert_marked_as_old()
+                assert "does not answer" in page.get_text("#error")  # The requests have not timed out yet.
+            finally:
+                processes.send_signal(signal.SIGCONT)
+        wait_for_text(page, "#health, #error", r"^ok\n\Z")
+        cluster.kill_processes(["controller0"])
+        assert_marked_as_old()
+        cluster.start_processes(["controller0"])
+        wait_for_text(page, "#health, #error", r"^ok\n\Z")
+
+
+def test_page_lists_the_busiest_and_slowest_volumes_and_shows_failing_writes(start_cluster, data_directory):
+    cluster = start_cluster(settings=("gateway.write_timeout=6s",))
+    handle = connect_nbd(cluster.create_volume("writer", MIB))
+    with contextlib.ExitStack() as stack:
+        page = stack.enter_context(open_cluster_page(cluster, data_directory))
+        for name, rate in (("light", 20), ("heavy", 400)):
+            load = LoadGenerator([cluster.create_volume(name, 16 * MIB)], data_directory / name)
+            stack.enter_context(load.start("--rate", rate, "--write-percent", 0, "--duration", 0))
+        wait_for_text(page, "#busiest td:first-child", r"^heavy\nlight\Z")
+        wait_for_text(page, "#redundancy", "4 more failures")
+
+        for disk_id in (1, 2, 3):
+            cluster.inject_fault(disk_id, "fail")
+        cluster.wait_for_health("read_only")
+        handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * 4 * KIB)), 0)
+        wait_for_text(page, "#writes, #slowest tr:first-child", r"^waiting for \d+ s\nwriter.*waiting for")
+        wait_for_text(page, "#writes, #slowest tr:first-child", r"^1 failed\nwriter.*1 failed")
+        assert page.get_text("#redundancy") == "1 more failure"
+        assert "has failed" in page.get_values(".problem")[0]

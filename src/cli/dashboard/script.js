@@ -3,6 +3,11 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
+// Data is marked as old at this age, also while a request is still in progress.
+const MAX_DATA_AGE_MS = 3000;
+const AGE_CHECK_INTERVAL_MS = 250;
+// A request that has waited this long is shown instead of the latency of the successful ones.
+const MIN_SHOWN_WAIT_SECONDS = 1;
 // Rates and percentiles cover this many polls.
 const WINDOW_SAMPLE_COUNT = 5;
 const LARGE_DISK_COUNT = 400;
@@ -10,6 +15,7 @@ const LARGE_DISK_COUNT = 400;
 const samples = [];
 const cellsByDiskId = new Map();
 let drawnLayout = "";
+let pollError = null;
 
 const getElement = (id) => document.getElementById(id);
 
@@ -60,11 +66,35 @@ function formatPercentile(sum, fraction) {
   return bucket ? `\u2264 ${+(bucket[0] * 1000).toFixed(2)} ms` : `> ${Math.max(...sum.buckets.keys())} s`;
 }
 
+// Describes failed or waiting requests, or returns an empty string.
+function formatSymptom(reports) {
+  const failureCount = reports.reduce((sum, report) => sum + report.recent_failure_count, 0);
+  const waitSeconds = Math.max(0, ...reports.map((report) => report.longest_wait_seconds));
+  if (failureCount) return `${failureCount} failed`;
+  return waitSeconds >= MIN_SHOWN_WAIT_SECONDS ? `waiting for ${Math.floor(waitSeconds)} s` : "";
+}
+
+function drawVolumes(topVolumes) {
+  for (const [id, volumes] of Object.entries(topVolumes)) {
+    getElement(id).replaceChildren(...volumes.map((volume) => {
+      const symptom = formatSymptom([volume]);
+      const texts = [volume.name, `${Math.round(volume.requests_per_second)} IOPS`,
+                     `${formatBytes(volume.bytes_per_second)}/s`,
+                     symptom || `mean ${(1000 * volume.mean_latency_seconds).toFixed(2)} ms`];
+      const row = createElement("tr", symptom ? "failing" : "");
+      row.append(...texts.map((text) => createElement("td", "", text)));
+      return row;
+    }));
+  }
+}
+
 function drawClients(first, last, seconds) {
   for (const operation of ["reads", "writes"]) {
     const sum = sumClientRequests(first, last, operation);
     const isIdle = sum.requestCount === 0;
-    setText(operation, isIdle ? "idle" : `p99 ${formatPercentile(sum, 0.99)}`);
+    const symptom = formatSymptom(last.gateways.flatMap((gateway) => gateway[operation] ?? []));
+    setText(operation, symptom || (isIdle ? "idle" : `p99 ${formatPercentile(sum, 0.99)}`));
+    getElement(operation).classList.toggle("failing", Boolean(symptom));
     setText(`${operation}-detail`, isIdle ? "" : `p50 ${formatPercentile(sum, 0.5)}, ` +
         `${Math.round(sum.requestCount / seconds)} IOPS, ${formatBytes(sum.byteCount / seconds)}/s`);
   }
@@ -85,7 +115,9 @@ function drawRepair(repair) {
 }
 
 function drawStatus(status, diskCount) {
-  Object.assign(getElement("health"), {textContent: status.health, className: status.health, hidden: false});
+  const failureCount = status.tolerated_failure_count;
+  setText("redundancy", `${failureCount} more ${failureCount === 1 ? "failure" : "failures"}`);
+  getElement("redundancy").classList.toggle("failing", failureCount < 2);
   setText("summary", `${status.machine_count} machines, ${diskCount} disks, ${status.volume_count} volumes, ` +
       `leader ${status.leader}`);
   setText("space", `${Math.round(100 * status.used_bytes / Math.max(1, status.capacity_bytes))}% used`);
@@ -133,15 +165,27 @@ function drawDisks(first, last, seconds) {
   }
 }
 
+function drawHealth() {
+  const last = samples.at(-1);
+  const ageMs = performance.now() - (last?.timeMs ?? 0);
+  const isStale = Boolean(pollError) || (ageMs > MAX_DATA_AGE_MS && Boolean(sessionStorage.getItem("token")));
+  const age = last ? ` The data below is ${Math.floor(ageMs / 1000)} s old.` : "";
+  setText("error", isStale ? `No current data: ${pollError?.message ?? "the controller does not answer"}.${age}` : "");
+  document.body.className = isStale ? "stale" : "";
+  const health = isStale ? "unknown" : last?.health;
+  Object.assign(getElement("health"), {textContent: health, className: health, hidden: !last});
+}
+
 async function refreshPage() {
-  const [status, repair, disks, gateways] =
-      await Promise.all(["status", "repair", "disks", "gateways"].map(fetchResource));
-  samples.push({timeMs: performance.now(), disks, gateways});
+  const [status, repair, disks, gateways, topVolumes] =
+      await Promise.all(["status", "repair", "disks", "gateways", "top-volumes"].map(fetchResource));
+  samples.push({timeMs: performance.now(), health: status.health, disks, gateways});
   if (samples.length > WINDOW_SAMPLE_COUNT + 1) samples.shift();
   const [first, last] = [samples[0], samples.at(-1)];
   const seconds = Math.max(1, last.timeMs - first.timeMs) / 1000;
   drawStatus(status, disks.length);
   drawClients(first, last, seconds);
+  drawVolumes(topVolumes);
   drawRepair(repair);
   drawDisks(first, last, seconds);
   document.querySelector("main").hidden = false;
@@ -149,9 +193,8 @@ async function refreshPage() {
 
 async function pollCluster() {
   if (sessionStorage.getItem("token")) {
-    const error = await refreshPage().catch((cause) => cause);
-    setText("error", error ? `No current data: ${error.message}` : "");
-    document.body.className = error ? "stale" : "";
+    pollError = await refreshPage().catch((cause) => cause);
+    drawHealth();
   }
   getElement("login").hidden = Boolean(sessionStorage.getItem("token"));
   setTimeout(pollCluster, POLL_INTERVAL_MS);
@@ -168,4 +211,5 @@ if (fragmentToken) {
   sessionStorage.setItem("token", encodeURIComponent(fragmentToken));
   history.replaceState(null, "", location.pathname);
 }
+setInterval(drawHealth, AGE_CHECK_INTERVAL_MS);
 pollCluster();

@@ -13,6 +13,8 @@
 namespace strew::api {
 namespace {
 
+constexpr std::string_view kGatewayPathPrefix = "/v1/gateways/";
+
 Json describe_status(const ControlState& state) {
   const HealthReport report = assess_health(state);
   std::map<std::string, size_t> disk_counts = {
@@ -28,6 +30,9 @@ Json describe_status(const ControlState& state) {
   }
   return {{"health", format_as(report.health)},
           {"problems", report.problems},
+          {"tolerated_failure_count", report.tolerated_failure_count},
+          {"down_controller_count", state.control_plane.get_controllers().errors.size()},
+          {"down_etcd_member_count", state.control_plane.get_store_members().errors.size()},
           {"is_writable", report.is_writable},
           {"is_full", report.is_full},
           {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
@@ -66,6 +71,11 @@ Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& re
   if (method == "GET" && path == "/v1/status") co_return describe_status(state);
   if (method == "GET" && path == "/v1/repair") co_return state.placement.describe_repair();
   if (method == "GET" && path == "/v1/gateways") co_return describe_gateways(state);
+  if (method == "DELETE" && path.starts_with(kGatewayPathPrefix)) {
+    CO_RETURN_IF_ERROR(state.journals.remove_gateway(path.substr(kGatewayPathPrefix.size())));
+    co_return Json::object();
+  }
+  if (method == "GET" && path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
   if (method == "POST" && path == "/v1/volumes") co_return create_volume(state, request);
   if (path.starts_with(kVolumePathPrefix)) co_return co_await handle_volume_request(state, request);
@@ -86,6 +96,7 @@ Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& re
 
 Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request) {
   wire::ApiResponse response;
+  if (request.method() == "GET" && request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);
   if (request.method() == "GET" && request.path() == "/v1/volumes") {
     response.set_json(co_await serialize_volumes(state));
   } else if (request.method() == "GET" && request.path() == "/v1/disks") {

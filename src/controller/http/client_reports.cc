@@ -1,28 +1,43 @@
 #include "controller/http/client_reports.h"
 
+#include <ranges>
+
 #include "protocol/latency_buckets.h"
 
 namespace strew::api {
 namespace {
+
+constexpr Duration kReportTimeout = 1500ms;
+constexpr Duration kReportPollInterval = 50ms;
+constexpr size_t kTopVolumeCount = 10;
 
 struct RateSum {
   void add(const wire::IoRates& rates) {
     requests_per_second += rates.requests_per_second();
     bytes_per_second += rates.bytes_per_second();
     busy_seconds_per_second += rates.requests_per_second() * rates.mean_latency_seconds();
+    longest_wait_seconds = std::max(longest_wait_seconds, rates.longest_wait_seconds());
+    recent_failure_count += rates.recent_failure_count();
+  }
+  double get_mean_latency_seconds() const {
+    return requests_per_second > 0 ? busy_seconds_per_second / requests_per_second : 0;
   }
   Json describe() const {
     return {{"requests_per_second", requests_per_second},
             {"bytes_per_second", bytes_per_second},
-            {"mean_latency_seconds", requests_per_second > 0 ? busy_seconds_per_second / requests_per_second : 0}};
+            {"mean_latency_seconds", get_mean_latency_seconds()},
+            {"longest_wait_seconds", longest_wait_seconds},
+            {"recent_failure_count", recent_failure_count}};
   }
 
   double requests_per_second = 0;
   double bytes_per_second = 0;
   double busy_seconds_per_second = 0;
+  double longest_wait_seconds = 0;
+  uint64_t recent_failure_count = 0;
 };
 
-Json describe_totals(const wire::IoTotals& totals) {
+Json describe_totals(const wire::IoTotals& totals, const RateSum& rates) {
   uint64_t request_count = 0;
   Json buckets = Json::array();
   for (size_t index = 0; std::cmp_less(index, totals.bucket_counts_size()); ++index) {
@@ -34,6 +49,8 @@ Json describe_totals(const wire::IoTotals& totals) {
           {"total_bytes", totals.size_bytes()},
           {"total_latency_seconds", to_seconds(Duration(totals.latency_ns()))},
           {"latency_buckets", buckets},
+          {"longest_wait_seconds", rates.longest_wait_seconds},
+          {"recent_failure_count", rates.recent_failure_count},
           {"failure_counts",
            {{"no_space", totals.no_space_count()},
             {"too_few_machines", totals.too_few_homes_count()},
@@ -77,12 +94,77 @@ Json ClientReports::describe_clients(VolumeId volume) const {
           {"writes", writes.describe()}};
 }
 
+Json ClientReports::describe_top_volumes(const VolumeCatalog& catalog) const {
+  using Entry = std::pair<const VolumeCatalog::Volume*, RateSum>;
+  std::vector<Entry> entries;
+  for (const auto& [id, gateways] : clients_) {
+    RateSum sum;
+    for (const auto& [name, clients] : gateways) {
+      sum.add(clients.reads());
+      sum.add(clients.writes());
+    }
+    if (sum.requests_per_second == 0 && sum.longest_wait_seconds == 0 && sum.recent_failure_count == 0) continue;
+    if (const VolumeCatalog::Volume* volume = catalog.find_volume(id)) entries.emplace_back(volume, sum);
+  }
+  const auto list_top = [&](auto get_rank) {
+    const auto top = entries | std::views::take(kTopVolumeCount);
+    std::ranges::partial_sort(entries, top.end(), std::greater(),
+                              [&](const Entry& entry) { return get_rank(entry.second); });
+    Json rows = Json::array();
+    for (const auto& [volume, sum] : top) rows.emplace_back(sum.describe())["name"] = volume->get_record().name();
+    return rows;
+  };
+  const auto get_request_rate = [](const RateSum& sum) { return sum.requests_per_second; };
+  const auto get_slowness = [](const RateSum& sum) {
+    return std::pair(sum.recent_failure_count > 0, std::max(sum.get_mean_latency_seconds(), sum.longest_wait_seconds));
+  };
+  return {{"busiest", list_top(get_request_rate)}, {"slowest", list_top(get_slowness)}};
+}
+
+Task<std::optional<std::string>> find_unconfirmed_gateway(const ControlState& state, Duration start_time) {
+  const auto is_unconfirmed = [&](const auto& entry) {
+    return entry.second.is_open() && state.catalog.has_volumes(entry.first) && entry.second.heartbeat_at <= start_time;
+  };
+  while (true) {
+    const auto journal = std::ranges::find_if(state.journals.get_journals(), is_unconfirmed);
+    if (journal == state.journals.get_journals().end()) co_return std::nullopt;
+    if (state.detector.get_observed_time() - start_time >= kReportTimeout)
+      co_return journal->second.record.gateway_name();
+    co_await sleep_for(kReportPollInterval);
+  }
+}
+
+bool is_usage_current(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  const wire::VolumeRecord& record = volume.get_record();
+  const auto journal = state.journals.get_journals().find(JournalId{record.journal()});
+  if (journal == state.journals.get_journals().end()) return record.root().empty() || volume.durable.has_usage();
+  return volume.is_usage_reported && state.journals.is_gateway_up(journal->second);
+}
+
+Task<> wait_for_first_usages(const ControlState& state) {
+  const auto is_current = [&](const auto& entry) {
+    return is_usage_current(state, *state.catalog.find_volume(entry.second));
+  };
+  const TimePoint deadline = state.runtime.now() + kReportTimeout;
+  while (state.detector.get_observed_time() < state.settings.gateway_timeout && state.runtime.now() < deadline &&
+         !std::ranges::all_of(state.catalog.get_ids_by_name(), is_current)) {
+    co_await sleep_for(kReportPollInterval);
+  }
+}
+
 Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table) {
   uint64_t connection_count = 0;
-  for (const auto& [volume, clients] : table.get_clients()) connection_count += clients.connection_count();
+  RateSum reads;
+  RateSum writes;
+  for (const auto& [volume, clients] : table.get_clients()) {
+    connection_count += clients.connection_count();
+    reads.add(clients.reads());
+    writes.add(clients.writes());
+  }
   return {{"connection_count", connection_count},
-          {"reads", describe_totals(report.io_totals().reads())},
-          {"writes", describe_totals(report.io_totals().writes())}};
+          {"is_refusing_connections", !report.connection_refusal().empty()},
+          {"reads", describe_totals(report.io_totals().reads(), reads)},
+          {"writes", describe_totals(report.io_totals().writes(), writes)}};
 }
 
 }  // namespace strew::api

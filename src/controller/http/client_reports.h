@@ -19,11 +19,22 @@ class ClientReports {
   std::vector<std::string> list_gateways(VolumeId volume) const;
   // Returns the fields of a volume that describe its connections and their I/O.
   Json describe_clients(VolumeId volume) const;
+  // Returns the `busiest` volumes by requests and the `slowest` by latency. Failures rank above any latency.
+  Json describe_top_volumes(const VolumeCatalog& catalog) const;
 
  private:
   std::map<VolumeId, std::map<std::string, wire::VolumeClients>> clients_;  // By gateway name.
   bool is_complete_ = true;
 };
+
+// Waits until each gateway with volumes has sent a heartbeat after the observed time start_time, for at most 1.5 s from
+// that time. Returns one that has not.
+Task<std::optional<std::string>> find_unconfirmed_gateway(const ControlState& state, Duration start_time);
+
+// False if the volume's gateway is silent, or has not reported its usage to this leader.
+bool is_usage_current(const ControlState& state, const VolumeCatalog::Volume& volume);
+// In the first seconds of a term, waits up to 1.5 s until the usage of all volumes is current.
+Task<> wait_for_first_usages(const ControlState& state);
 
 // Returns the fields of a gateway that describe its connections and their I/O.
 Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const ClientTable& table);

@@ -6,7 +6,9 @@
 #include <functional>
 #include <ranges>
 
+#include "controller/http/client_reports.h"
 #include "controller/journals/recovery_remedy.h"
+#include "controller/repair/repair_assessment.h"
 #include "protocol/control_log.h"
 #include "protocol/space_reserve.h"
 
@@ -15,6 +17,10 @@ namespace {
 
 constexpr size_t kMaxProblemsPerGroup = 50;
 constexpr size_t kMaxListedDiskCount = 12;
+constexpr size_t kParityCount = kFragmentCount - kDataFragmentCount;
+// A gateway's report, which comes every 250 ms, confirms redundancy for this long.
+constexpr Duration kMaxReportAge = 1s;
+constexpr Duration kMaxRequestWait = 3s;
 
 class HealthAssessment {
  public:
@@ -25,11 +31,14 @@ class HealthAssessment {
       return {.health = Health::kUnavailable, .problems = {current.error().message}, .fault_count = 1};
     }
     check_machine_counts();
+    check_tolerated_failures();
     check_control_log();
     check_placement();
     for (const auto& [id, machine] : state_.registry.get_machines()) check_machine(id, machine);
     for (const auto& [id, journal] : state_.journals.get_journals()) check_journal(journal);
     check_gateways();
+    check_down_gateways();
+    check_control_plane();
     for (const auto& [address, refusal] : state_.detector.get_refusals()) {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }
@@ -224,15 +233,22 @@ class HealthAssessment {
       return;
     }
     const bool has_volumes = state_.catalog.has_volumes(journal.get_id());
-    if (!state_.journals.is_gateway_up(journal)) {
-      add_problem(has_volumes ? Health::kDegraded : Health::kOk,
-                  "gateway {} is silent: restart it, or check its route to the controllers", name);
-      return;
-    }
+    if (!state_.journals.is_gateway_up(journal)) return;
     if (!journal.report) {
       if (has_volumes) add_problem(Health::kDegraded, "gateway {} has not reported to the new leader yet", name);
       return;
     }
+    if (const Duration age = state_.detector.get_observed_time() - journal.heartbeat_at;
+        has_volumes && age >= kMaxReportAge) {
+      add_problem(Health::kDegraded, "gateway {} last reported {:.0f} s ago, so its recent writes may lack fragments",
+                  name, to_seconds(age));
+    }
+    if (!journal.report->connection_refusal().empty()) {
+      add_problem(Health::kDegraded, "gateway {} refuses new connections: {}", name,
+                  journal.report->connection_refusal());
+    }
+    check_requests(journal, "reads", &wire::VolumeClients::reads);
+    check_requests(journal, "writes", &wire::VolumeClients::writes);
     if (journal.report->is_degraded()) {
       add_consequence(Health::kDegraded, "gateway {} is completing recent writes that have fewer than 12 fragments",
                       name);
@@ -245,28 +261,131 @@ class HealthAssessment {
     }
   }
 
+  void check_requests(const JournalTable::Journal& journal, std::string_view operation,
+                      const wire::IoRates& (wire::VolumeClients::*get_rates)() const) {
+    std::map<std::string, std::vector<std::string_view>> names_by_symptom;
+    for (const auto& [id, clients] : journal.clients.get_clients()) {
+      const wire::IoRates& rates = (clients.*get_rates)();
+      const bool has_failed = rates.recent_failure_count() > 0;
+      if (!has_failed && rates.longest_wait_seconds() < to_seconds(kMaxRequestWait)) continue;
+      if (const VolumeCatalog::Volume* volume = state_.catalog.find_volume(id)) {
+        const std::string symptom =
+            has_failed ? "are failing" : fmt::format("wait for over {} s", kMaxRequestWait / 1s);
+        names_by_symptom[symptom].push_back(volume->get_record().name());
+      }
+    }
+    for (const auto& [symptom, names] : names_by_symptom) {
+      add_consequence(Health::kDegraded, "{} of volume {}{} on gateway {} {}", operation, names.front(),
+                      names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+                      journal.record.gateway_name(), symptom);
+    }
+  }
+
+  // A gateway's journal is deleted after its takeover, so this goes by the gateways' own records.
+  void check_down_gateways() {
+    std::set<std::string_view> up_names;
+    std::set<std::string_view> needed_names;
+    for (const auto& [id, journal] : state_.journals.get_journals()) {
+      if (state_.journals.is_gateway_up(journal)) up_names.insert(journal.record.gateway_name());
+      if (state_.catalog.has_volumes(id)) needed_names.insert(journal.record.gateway_name());
+    }
+    std::optional<std::map<std::string, size_t>> volume_counts;
+    for (const auto& [name, gateway] : state_.journals.get_gateways()) {
+      // NAME/N is a further thread of NAME, which may have restarted with fewer.
+      if (up_names.contains(name) || (name.contains('/') && !needed_names.contains(name))) continue;
+      if (!volume_counts) volume_counts = count_disconnected_volumes();
+      const size_t volume_count = (*volume_counts)[name];
+      const bool is_needed = volume_count > 0 || needed_names.contains(name) || (up_names.empty() && has_any_volume());
+      add_problem(
+          is_needed ? Health::kDegraded : Health::kOk,
+          "gateway {} is silent{}: restart it, check its route to the controllers, or run `strew gateway remove` if it "
+          "is retired",
+          name,
+          volume_count > 0 ? fmt::format(", and its clients of {} volumes have not reconnected", volume_count) : "");
+    }
+    if (up_names.empty() && has_any_volume() && !state_.journals.get_gateways().empty()) {
+      add_consequence(Health::kUnavailable, "no gateway is up: start one");
+    }
+  }
+
+  // Counts, by gateway name, the volumes that have a recorded client there and no connection to any gateway that is up.
+  std::map<std::string, size_t> count_disconnected_volumes() const {
+    const api::ClientReports reports(state_);
+    std::map<std::string, size_t> counts;
+    for (const auto& [volume_name, id] : state_.catalog.get_ids_by_name()) {
+      if (!reports.list_gateways(id).empty()) continue;
+      std::set<std::string> names;
+      for (const auto& client : state_.catalog.find_volume(id)->durable.clients()) names.insert(client.gateway_name());
+      for (const std::string& name : names) ++counts[name];
+    }
+    return counts;
+  }
+
+  bool has_any_volume() const { return !state_.catalog.get_ids_by_name().empty(); }
+
+  // Health is degraded if one more failure would stop the control plane.
+  void check_control_plane() {
+    const auto check_group = [&](std::string_view role, const ControlPlaneMonitor::MemberGroup& group, size_t quorum) {
+      for (const auto& [address, error] : group.errors) {
+        add_problem(group.count_up_members() > quorum ? Health::kOk : Health::kDegraded,
+                    "the {} at {} does not answer ({}): restart it; {} of {} are up, and repair and takeovers need {}",
+                    role, address, error, group.count_up_members(), group.member_count, quorum);
+      }
+    };
+    const ControlPlaneMonitor::MemberGroup& members = state_.control_plane.get_store_members();
+    check_group("controller", state_.control_plane.get_controllers(), 1);
+    check_group("etcd member", members, members.member_count / 2 + 1);
+  }
+
+  // Without a current report, any lane of a journal with volumes may hold a needed batch.
+  size_t count_max_lost_slices(const JournalTable::Journal& journal) const {
+    if (!state_.catalog.has_volumes(journal.get_id())) return 0;
+    const auto* report = journal.report && state_.journals.is_gateway_up(journal) ? &*journal.report : nullptr;
+    const auto is_needed = [&](const wire::Lane::Member& member) {
+      return report == nullptr || std::ranges::count(report->journal_disks(), member.disk()) != 0;
+    };
+    const auto is_lost = [&](const wire::Lane::Member& member) {
+      const DiskEntry& disk = *state_.disks.find_disk(DiskId{member.disk()});
+      return !is_reachable(disk) || disk.incarnation != member.incarnation();
+    };
+    size_t max_count = report != nullptr ? report->max_missing_slice_count() : 0;
+    for (const wire::Lane& lane : journal.record.lanes()) {
+      const size_t lost_count = std::ranges::count_if(lane.members(), is_lost);
+      if (lost_count > max_count && std::ranges::all_of(lane.members(), is_needed)) max_count = lost_count;
+    }
+    return max_count;
+  }
+
+  void check_tolerated_failures() {
+    if (!summary_.has_map) return;
+    size_t lost_count = summary_.max_lost_count;
+    for (const auto& [id, journal] : state_.journals.get_journals())
+      lost_count = std::max(lost_count, count_max_lost_slices(journal));
+    const size_t count = report_.tolerated_failure_count = kParityCount - std::min(lost_count, kParityCount);
+    if (lost_count == 0 || summary_.max_unavailable_count > kParityCount) return;
+    add_consequence(Health::kDegraded, "the worst stripe survives {} more {}{}", count,
+                    count == 1 ? "failure" : "failures", count < 2 ? ": stop no machine" : "");
+  }
+
   void check_gateways() {
     std::vector<std::string> blocked_gateways;
     bool has_full_gateway = false;
-    bool has_up_gateway = false;
-    bool has_attached_volumes = false;
+    bool has_unreported_gateway = false;
     for (const auto& [id, journal] : state_.journals.get_journals()) {
-      has_attached_volumes |= state_.catalog.has_volumes(id);
       if (!state_.journals.is_gateway_up(journal)) continue;
-      has_up_gateway = true;
+      has_unreported_gateway |= !journal.report;
       if (!journal.report) continue;
       has_full_gateway |= journal.report->is_full();
       report_.is_writable |= journal.report->is_writable();
       if (!journal.report->is_writable()) blocked_gateways.push_back(journal.record.gateway_name());
     }
-    if (has_attached_volumes && !has_up_gateway) add_consequence(Health::kUnavailable, "no gateway is up: start one");
     // A client write needs free space on every up disk of a range, so a few full disks can refuse all writes.
     if (has_full_gateway && !std::exchange(report_.is_full, true)) {
       add_problem(Health::kReadOnly,
                   "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");
     }
     for (const std::string& name : blocked_gateways) {
-      add_consequence(report_.is_writable ? Health::kDegraded : Health::kReadOnly,
+      add_consequence(report_.is_writable || has_unreported_gateway ? Health::kDegraded : Health::kReadOnly,
                       "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,
                       kWriteQuorum);
     }

@@ -19,6 +19,8 @@ struct HealthReport {
   // Causes, then their consequences, then notices that leave health kOk. Within each group the worst is first.
   std::vector<std::string> problems;
   size_t fault_count = 0;  // The first this many problems are the reasons why health is not kOk.
+  // How many more machines can fail before the worst chunk or journal batch has fewer than 8 fragments. A lower bound.
+  size_t tolerated_failure_count = 0;
   bool is_full = false;
   bool is_writable = false;  // Health allows writes, and a gateway reports that it can write.
 };

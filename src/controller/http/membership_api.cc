@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
+#include "controller/http/client_reports.h"
 #include "controller/http/health.h"
 #include "controller/repair/repair_assessment.h"
 #include "protocol/space_reserve.h"
@@ -181,13 +182,17 @@ Task<std::optional<DiskId>> find_unconfirmed_disk(const ControlState& state) {
 // write. Machines are never erased from the registry, so the reference stays valid.
 Task<std::vector<std::string>> list_stop_objections(const ControlState& state, const Machine& machine) {
   if (!is_machine_needed(state, machine)) co_return {};
+  const Duration start_time = state.detector.get_observed_time();
   const std::optional<DiskId> unconfirmed_disk = co_await find_unconfirmed_disk(state);
+  const std::optional<std::string> unconfirmed_gateway = co_await find_unconfirmed_gateway(state, start_time);
   HealthReport report = assess_health(state);
   report.problems.resize(report.fault_count);
   for (const auto& [id, other] : state.registry.get_machines()) {
     if (&other == &machine || !other.record.is_in_maintenance() || !is_machine_needed(state, other)) continue;
     report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
   }
+  if (unconfirmed_gateway)
+    report.problems.push_back(fmt::format("gateway {} has stopped reporting", *unconfirmed_gateway));
   if (unconfirmed_disk) {
     const MachineEntry& disk_machine = state.disks.get_machine(state.disks.find_disk(*unconfirmed_disk)->machine);
     report.problems.push_back(

@@ -45,7 +45,7 @@ Result<std::string> get_name_field(const wire::ApiRequest& request) {
 Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored::Snapshot& snapshot) {
   const VolumeId id = volume.get_id();
   const uint32_t epoch = volume.get_record().epoch();
-  snapshot.set_live_bytes(volume.live_bytes);
+  snapshot.set_live_bytes(volume.durable.usage().live_bytes());
   if (volume.get_record().journal() == 0) {
     // An empty string would hide the other snapshots' chunks from GC, sweep and verification after a rollback.
     const std::string& root = volume.get_record().root();

@@ -13,7 +13,7 @@ constexpr std::string_view kFencePathSuffix = "/fence";
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
   return {{"snapshot_count", volume.durable.snapshots_size()},
-          {"snapshot_bytes", volume.snapshot_bytes},
+          {"snapshot_bytes", volume.durable.usage().snapshot_bytes()},
           {"parent_volume", parent != nullptr ? parent->get_record().name() : ""},
           {"parent_snapshot", volume.durable.parent_snapshot()}};
 }
@@ -27,8 +27,9 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
                       {"export_name", record.export_name()},
                       {"size_bytes", record.size_bytes()},
                       {"gateway", serving != nullptr ? serving->record.gateway_name() : ""},
-                      {"live_bytes", volume.live_bytes},
-                      {"stored_bytes", volume.stored_bytes}};
+                      {"live_bytes", volume.durable.usage().live_bytes()},
+                      {"stored_bytes", volume.durable.usage().stored_bytes()},
+                      {"is_usage_current", is_usage_current(state, volume)}};
   description.update(describe_limits(record.limits()));
   description["clients"] = ClientCatalog::list_clients(volume);
   description.update(describe_lineage(state, volume));

@@ -313,6 +313,26 @@ void JournalTable::clear_possible_losses() {
   }
 }
 
+Result<> JournalTable::remove_gateway(const std::string& name) {
+  const auto is_thread = [&](const std::string& other) { return other == name || other.starts_with(name + '/'); };
+  if (!gateways_.contains(name))
+    return make_error(ErrorCode::kNotFound, "there is no gateway {:?}", truncate_text(name, kMaxTextBytes));
+  for (const auto& [id, journal] : journals_) {
+    if (!is_thread(journal.record.gateway_name())) continue;
+    if (is_gateway_up(journal)) return make_error(ErrorCode::kConflict, "gateway {} is up: stop it first", name);
+    if (catalog_.has_volumes(id)) {
+      return make_error(ErrorCode::kConflict, "gateway {} has volumes: wait until another one has taken them over",
+                        name);
+    }
+  }
+  std::erase_if(gateways_, [&](const auto& entry) {
+    const bool is_removed = is_thread(entry.first);
+    if (is_removed) store_.stage_erase(kGatewayPrefix + entry.first);
+    return is_removed;
+  });
+  return {};
+}
+
 const JournalTable::Journal* JournalTable::find_serving_journal(JournalId id) const {
   const Journal* journal = find_journal(id);
   return journal == nullptr || journal->is_open() ? journal : find_journal(JournalId{journal->record.recoverer()});

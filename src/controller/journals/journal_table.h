@@ -52,6 +52,8 @@ class JournalTable {
   // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
   void apply_node_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
   void clear_possible_losses();
+  // Forgets a gateway that is not up, and its further threads. It registers again at its next heartbeat or start.
+  Result<> remove_gateway(const std::string& name);
 
   const std::map<JournalId, Journal>& get_journals() const { return journals_; }
   const std::map<std::string, stored::Gateway>& get_gateways() const { return gateways_; }

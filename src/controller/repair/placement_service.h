@@ -17,6 +17,7 @@ struct PlacementSummary {
   bool is_fully_redundant = false;
   // The most fragments that cannot be read in any range that may hold data. Above 4, that data is unavailable.
   uint32_t max_unavailable_count = 0;
+  size_t max_lost_count = 0;        // An upper bound on the fragments that any chunk lacks, damaged ones included.
   bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
   uint64_t degraded_range_count = 0;
   bool is_short_of_space = false;     // A repair waits because no eligible disk has enough free space.
@@ -45,7 +46,7 @@ class PlacementService {
   PlacementSummary get_summary() const;
   // Whether any range has the disk in its layout or as a former home.
   bool holds_data(DiskId disk) const;
-  // The body of GET /v1/repair (docs/repair.md).
+  // The body of GET /v1/repair (docs/repair.md). The reply must follow a sync().
   nlohmann::json describe_repair() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/scope_exit.h"
 #include "protocol/methods.h"
 
 namespace strew {
@@ -10,6 +11,11 @@ namespace {
 
 // The disk table does not announce changes of is_silence_trusted().
 constexpr Duration kTrustPollInterval = 250ms;
+// Running tasks report their progress this often, but all together at most 2,000 times per second.
+constexpr Duration kMinReportInterval = 100ms;
+constexpr Duration kReportIntervalPerTask = 500us;
+// The size of a repair in place is unknown, so each degraded range also counts as this much work.
+constexpr int64_t kWorkBytesPerRange = 4 * kKiB;
 
 int64_t count_phase(const RepairTotals& totals, RepairPhase phase) {
   return totals.by_phase[std::to_underlying(phase)];
@@ -30,6 +36,7 @@ Task<Result<>> RepairCoordinator::load() {
   CO_RETURN_IF_ERROR(co_await cleaner_.load());
   CO_RETURN_IF_ERROR(co_await scanner_.load());
   CO_RETURN_IF_ERROR(co_await rebalancer_.load());
+  CO_RETURN_IF_ERROR(co_await progress_.load());
   CO_RETURN_IF_ERROR(co_await queue_.get_rebuilt_bytes().load());
   CO_RETURN_IF_ERROR(co_await restart_checker_.load());
   co_return co_await scrub_scheduler_.load();
@@ -50,6 +57,7 @@ Task<Result<>> RepairCoordinator::run() {
     std::vector<RepairDispatch> tasks = queue_.start_tasks();
     for (const RepairDispatch& task : tasks) scanner_.note_layout(queue_.find_item(task.first)->range);
     update_repair_period();
+    update_progress();
     queue_.get_rebuilt_bytes().flush();
     context_.placement.flush();
     CO_RETURN_IF_ERROR(co_await context_.store.sync());
@@ -59,8 +67,14 @@ Task<Result<>> RepairCoordinator::run() {
 
 Task<> RepairCoordinator::run_task(RepairDispatch task) {
   uint64_t counted_bytes = 0;
+  uint64_t moved_bytes = 0;
+  const ScopeExit remove_moved_bytes([&] { partial_bytes_ -= moved_bytes; });
   while (const std::optional<wire::TrafficClass> traffic_class = queue_.get_traffic_class(task)) {
     task.request.set_traffic_class(*traffic_class);
+    const int64_t running_count = count_phase(queue_.get_totals(), RepairPhase::kRunning);
+    if (*traffic_class != wire::TRAFFIC_SCRUB) {
+      task.request.set_max_reply_delay_ns(std::max(kMinReportInterval, kReportIntervalPerTask * running_count).count());
+    }
     const TimePoint next_poll_time = context_.runtime.now() + context_.settings.min_retry_delay;
     auto reply = co_await context_.client.call(kReconcile, context_.get_address(task.executor_disk), task.request,
                                                {.timeout = context_.settings.reconcile_timeout});
@@ -76,6 +90,14 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
       scrub_scheduler_.record_result(task.request, reply->body);
       queue_.finish_task(task, std::move(reply->body));
       co_return;
+    }
+    if (queue_.get_traffic_class(task)) {
+      const RepairItem& item = *queue_.find_item(task.first);
+      partial_bytes_ -=
+          std::exchange(moved_bytes, std::min(std::max(moved_bytes, written_bytes + reply->body.partial_bytes()),
+                                              item.stored_bytes.value_or(0) * item.incoming.count()));
+      partial_bytes_ += moved_bytes;
+      update_progress();
     }
     co_await sleep_until(next_poll_time);
   }
@@ -94,6 +116,7 @@ Task<> RepairCoordinator::run_planning() {
       co_await planning_.retry_placements();
     }
     co_await planning_.plan_batch();
+    update_progress();
     if (queue_.list_unplanned(1).empty()) {
       co_await queue_.get_planning_event().wait(context_.runtime.now() + kTrustPollInterval);
     }
@@ -104,6 +127,8 @@ Task<> RepairCoordinator::run_planning() {
 void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   scanner_.observe_disk(previous, current);
   rebalancer_.observe_disk(previous, current);
+  const bool has_failed = previous != nullptr && previous->state != current.state && current.state == wire::DISK_FAILED;
+  if (has_failed && context_.placement.is_disk_referenced(current.id)) progress_.restart();
   if (previous != nullptr && (previous->incarnation != current.incarnation || previous->start_id != current.start_id)) {
     // Any restart may hide a rollback, which brings back the fragments that the disk has dropped since.
     cleaner_.mark_former_home(current.id);
@@ -140,6 +165,31 @@ void RepairCoordinator::update_repair_period() {
   }
 }
 
+void RepairCoordinator::update_progress() {
+  const RepairTotals& totals = queue_.get_totals();
+  if (!scanner_.is_current() || totals.unmeasured_count != 0) return;
+  // The rebalancer queues its plan a few ranges at a time, and none while a range is degraded.
+  const uint64_t planned_bytes = totals.degraded_count == 0 ? rebalancer_.get_remaining_bytes() : 0;
+  const uint64_t total_bytes = std::max({static_cast<uint64_t>(totals.remaining_bytes), planned_bytes, partial_bytes_});
+  const int64_t range_count = std::max<int64_t>(totals.degraded_count, total_bytes != 0 ? 1 : 0);
+  progress_.record_work(static_cast<double>(total_bytes - partial_bytes_ + range_count * kWorkBytesPerRange),
+                        period_.is_active);
+}
+
+// While a pass is pending, any range may have a fragment on each machine that has an unreachable disk.
+size_t RepairCoordinator::count_max_lost_fragments() const {
+  size_t max_count = scanner_.get_result().max_silent_count;
+  for (size_t count = max_count; count <= kFragmentCount; ++count) {
+    if (queue_.get_totals().by_lost_count[count] != 0) max_count = count;
+  }
+  if (scanner_.is_current()) return max_count;
+  std::set<MachineId> machines;
+  for (const auto& [id, disk] : context_.disk_table.get_disks()) {
+    if (!is_reachable(disk) && context_.placement.is_disk_referenced(id)) machines.insert(disk.machine);
+  }
+  return std::max(max_count, machines.size());
+}
+
 PlacementSummary RepairCoordinator::get_summary() const {
   const RepairTotals& totals = queue_.get_totals();
   const ScanResult& scan = scanner_.get_result();
@@ -151,30 +201,30 @@ PlacementSummary RepairCoordinator::get_summary() const {
           .is_fully_redundant = scanner_.is_current() && totals.degraded_count == 0 && scan.max_silent_count == 0 &&
                                 !restart_checker_.has_unchecked_disks(),
           .max_unavailable_count = static_cast<uint32_t>(max_unavailable_count),
+          .max_lost_count = count_max_lost_fragments(),
           .has_writable_range = scan.has_writable_range,
           .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
           .is_short_of_space = totals.short_of_space_count != 0,
           .is_short_of_machines = totals.short_of_machines_count != 0};
 }
 
-nlohmann::json RepairCoordinator::describe_progress() const {
+nlohmann::json RepairCoordinator::describe_progress() {
   const RepairTotals& totals = queue_.get_totals();
   const double elapsed_seconds =
       to_seconds((period_.is_active ? context_.runtime.now() : period_.end_time) - period_.start_time);
   const auto written_bytes = static_cast<double>(period_.written_bytes);
-  const auto remaining_bytes = static_cast<double>(totals.remaining_bytes);
   const double rate = elapsed_seconds > 0 ? written_bytes / elapsed_seconds : 0;
-  const double done_bytes = period_.is_active ? written_bytes : 0;
 
   nlohmann::json by_lost_count = nlohmann::json::object();
   for (size_t count = 1; count <= kFragmentCount; ++count) {
     if (totals.by_lost_count[count] != 0) by_lost_count[std::to_string(count)] = totals.by_lost_count[count];
   }
   nlohmann::json eta_seconds;
-  if (period_.is_active && rate > 0) eta_seconds = remaining_bytes / rate;
+  if (const std::optional<double> seconds = progress_.estimate_remaining_seconds()) eta_seconds = *seconds;
   const bool is_waiting = totals.degraded_count != 0 || totals.remaining_bytes != 0 || !scanner_.is_current();
+  const bool has_work = totals.degraded_count != 0 || totals.remaining_bytes != 0 || progress_.has_work();
   return {{"state", period_.is_active ? "repairing" : (is_waiting ? "waiting" : "idle")},
-          {"progress", remaining_bytes == 0 ? 1.0 : done_bytes / (done_bytes + remaining_bytes)},
+          {"progress", has_work ? progress_.report_fraction() : 1.0},
           {"written_bytes", period_.written_bytes},
           {"remaining_bytes", totals.remaining_bytes},
           {"bytes_per_second", rate},

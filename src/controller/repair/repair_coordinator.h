@@ -4,6 +4,7 @@
 #include "controller/repair/placement_service.h"
 #include "controller/repair/rebalancer.h"
 #include "controller/repair/repair_planning.h"
+#include "controller/repair/repair_progress.h"
 #include "controller/repair/repair_scanner.h"
 #include "controller/repair/restart_checker.h"
 #include "controller/repair/scrub_scheduler.h"
@@ -25,7 +26,7 @@ class RepairCoordinator {
   void start_rebalance() { rebalancer_.mark_all_disks(); }
 
   PlacementSummary get_summary() const;
-  nlohmann::json describe_progress() const;
+  nlohmann::json describe_progress();
 
  private:
   // A period in which tasks are planned, queued or running.
@@ -39,6 +40,8 @@ class RepairCoordinator {
   Task<> run_planning();
   Task<> run_task(RepairDispatch task);
   void update_repair_period();
+  void update_progress();
+  size_t count_max_lost_fragments() const;
 
   const PlacementContext& context_;
   DamageLog damage_log_;
@@ -51,6 +54,8 @@ class RepairCoordinator {
   ScrubScheduler scrub_scheduler_{context_, queue_};
   TimePoint replan_time_;
   RepairPeriod period_;
+  RepairProgress progress_{context_.runtime, context_.store};
+  uint64_t partial_bytes_ = 0;  // The part of the queue's remaining_bytes that running tasks have written.
 };
 
 }  // namespace strew

@@ -110,6 +110,7 @@ void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
   if (item.unplaceable.any()) {
     (item.is_short_of_space ? totals_.short_of_space_count : totals_.short_of_machines_count) += increment;
   }
+  if (!item.stored_bytes && (item.to_move | item.incoming).any()) totals_.unmeasured_count += increment;
   const uint64_t remaining_bytes = item.stored_bytes.value_or(0) * (item.to_move | item.incoming).count();
   totals_.remaining_bytes += increment * static_cast<int64_t>(remaining_bytes);
 }

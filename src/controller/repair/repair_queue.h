@@ -90,6 +90,7 @@ struct RepairTotals {
   int64_t short_of_space_count = 0;
   int64_t short_of_machines_count = 0;
   int64_t remaining_bytes = 0;
+  int64_t unmeasured_count = 0;  // The items that remaining_bytes does not include yet.
 };
 
 class RepairQueue {

@@ -69,6 +69,7 @@ void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, cons
   runtime_.count_event("snapshot.rolled_back");
   catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
     durable.mutable_record()->set_root(snapshot.root());
+    durable.mutable_usage()->set_live_bytes(snapshot.live_bytes());
     durable.mutable_record()->set_rollback_count(durable.record().rollback_count() + 1);
     record_request(*durable.mutable_rollback_request_ids(), request_id);
   });

@@ -81,6 +81,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
   durable.set_request_id(request_id);
   durable.set_parent_volume(parent.get_record().id());
   durable.set_parent_snapshot(snapshot.name());
+  durable.mutable_usage()->set_live_bytes(snapshot.live_bytes());
   wire::VolumeRecord& record = *durable.mutable_record();
   record.set_name(name);
   record.set_size_bytes(snapshot.size_bytes());
@@ -89,7 +90,6 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
   record.set_snapshot_revision(1);
   if (get_clones(parent.get_id(), snapshot.name()).empty()) change_snapshots(parent.get_id(), [](stored::Volume&) {});
   ASSIGN_OR_RETURN(const Volume* clone, add_volume(std::move(durable)));
-  volumes_.at(clone->get_id()).live_bytes = snapshot.live_bytes();
   runtime_.count_event("snapshot.cloned");
   return clone;
 }
@@ -240,9 +240,10 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
 void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage) {
   const auto found = volumes_.find(VolumeId{usage.volume()});
   if (found == volumes_.end() || JournalId{found->second.get_record().journal()} != reporter) return;
-  found->second.live_bytes = usage.live_bytes();
-  found->second.stored_bytes = usage.stored_bytes();
-  found->second.snapshot_bytes = usage.snapshot_bytes();
+  found->second.is_usage_reported = true;
+  // The index counts an overwritten block twice until it has read the page of the old one.
+  (*found->second.durable.mutable_usage() = usage)
+      .set_live_bytes(std::min(usage.live_bytes(), found->second.get_record().size_bytes()));
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {

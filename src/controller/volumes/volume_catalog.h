@@ -28,9 +28,8 @@ class VolumeCatalog {
  public:
   struct Volume {
     stored::Volume durable;
-    uint64_t live_bytes = 0;  // These three as last reported in this term.
-    uint64_t stored_bytes = 0;
-    uint64_t snapshot_bytes = 0;
+    // durable.usage() follows the gateway's reports, and is stored only along with another change.
+    bool is_usage_reported = false;  // In this term.
 
     VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }

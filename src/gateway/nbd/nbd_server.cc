@@ -36,6 +36,7 @@ void NbdServer::serve_connection(std::unique_ptr<Socket> socket, std::optional<N
 
 void NbdServer::log_refusal(std::string_view cause) {
   runtime_.count_event("nbd.connection_refused");
+  if (refusal_observer_) refusal_observer_(std::string(cause));
   if (runtime_.now() < next_log_time_) return;
   next_log_time_ = runtime_.now() + kLogInterval;
   runtime_.get_logger().warn("nbd_connection_refused cause={:?} connection_count={}", cause, get_connection_count());

@@ -56,6 +56,8 @@ class NbdServer {
   // Stops listening and reading requests, sends the replies to those in progress, and closes every connection.
   Task<> shut_down();
 
+  // The observer is called with the cause whenever a connection cannot be accepted.
+  void set_refusal_observer(std::function<void(std::string)> observer) { refusal_observer_ = std::move(observer); }
   size_t get_connection_count() const { return connections_.get_task_count(); }
 
  private:
@@ -70,6 +72,7 @@ class NbdServer {
   nbd::RequestAdmission admission_;
   TimePoint next_log_time_ = TimePoint::min();
   Event is_stopping_;
+  std::function<void(std::string)> refusal_observer_;
   TaskScope connections_;
   TaskScope listeners_;
 };

@@ -218,7 +218,11 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   wire::GatewayHeartbeatRequest request;
   request.set_journal(std::to_underlying(journal.get_id()));
   request.set_nbd_address(settings_.nbd_advertised_address);
-  const auto has_unchecked_chunks = [](const auto& entry) { return entry.second->has_unchecked_chunks(); };
+  // Whether a volume has any is known only once it is loaded.
+  const auto has_unchecked_chunks = [](const auto& entry) {
+    return entry.second->get_phase() != Volume::Phase::kLoading && entry.second->has_unchecked_chunks();
+  };
+  request.set_max_missing_slice_count(journal.count_max_missing_slices());
   request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
                           std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
   for (const DiskId disk : lanes.get_needed_disks()) request.add_journal_disks(std::to_underlying(disk));

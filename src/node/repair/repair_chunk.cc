@@ -59,7 +59,8 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, const Layout& layout, con
   }
 }
 
-Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub) {
+Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub, std::function<void(size_t size_bytes)> on_read) {
+  on_read_ = std::move(on_read);
   Runtime& runtime = context_.get_runtime();
   const TimePoint start_time = runtime.now();
   TimePoint hedge_time = kNoDeadline;
@@ -159,6 +160,7 @@ Task<> ChunkRebuilder::read_source(size_t index, BlockRuns runs) {
   needs_plan_ |= !data || source.is_slow;
   if (data) {
     ++completed_read_count_;
+    on_read_(data->size());
     if (!source.is_slow) context_.clear_avoidance(*source.copies.front());
     source.blocks.add(std::move(runs), std::move(*data));
   } else {

@@ -26,8 +26,8 @@ class ChunkRebuilder {
                  const ChunkInventory& inventory, FragmentSet writable, FragmentSet avoided_sources,
                  const wire::TrafficClass& traffic_class);
 
-  // With is_scrub, it also reads every fragment in the layout.
-  Task<RebuiltChunk> run(bool is_scrub);
+  // With is_scrub, it also reads every fragment in the layout. on_read gets the size of each successful read.
+  Task<RebuiltChunk> run(bool is_scrub, std::function<void(size_t size_bytes)> on_read);
 
  private:
   struct Source {
@@ -62,6 +62,7 @@ class ChunkRebuilder {
   RepairContext& context_;
   const Layout& layout_;
   const wire::TrafficClass& traffic_class_;
+  std::function<void(size_t)> on_read_;
   Chunk chunk_;
   FragmentSet writable_;
   FragmentSet missing_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 
@@ -90,7 +91,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
     RepairBudget::Reservation reservation = co_await context_.get_read_budget().reserve(account_, cost_bytes);
     // Stripes that lack several fragments do not wait for the pacer.
     if (account_.priority >= Priority::kRepair1Lost) co_await context_.get_pacer().wait_for_admission(cost_bytes);
-    chunks.spawn(repair_chunk(entry, std::move(reservation)));
+    chunks.spawn(repair_chunk(entry, read_bytes, std::move(reservation)));
   }
   co_await chunks.join();
   if (is_superseded_) {
@@ -99,11 +100,21 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
   co_return {};
 }
 
-Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, RepairBudget::Reservation read_reservation) {
+Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, size_t read_bytes,
+                                RepairBudget::Reservation read_reservation) {
   const Chunk& chunk = inventory.chunk;
+  const uint64_t write_bytes =
+      get_stored_fragment_bytes(chunk) * find_missing_fragments(range_.layout, inventory).count();
+  uint64_t counted_bytes = 0;
+  const ScopeExit remove_counted_bytes([&] { partial_bytes_ -= counted_bytes; });
+  const auto count_read = [&](size_t received_bytes) {
+    const uint64_t share_bytes = write_bytes * received_bytes / std::max<uint64_t>(1, read_bytes + write_bytes);
+    counted_bytes += share_bytes;
+    partial_bytes_ += share_bytes;
+  };
   RebuiltChunk rebuilt =
       co_await ChunkRebuilder(context_, range_.layout, disks_, inventory, writable_, avoided_sources_, traffic_class_)
-          .run(needs_scrub(chunk.id));
+          .run(needs_scrub(chunk.id), count_read);
   incomplete_ |= rebuilt.unavailable;
   unreachable_disks_.merge(rebuilt.unreachable_disks);
   if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);

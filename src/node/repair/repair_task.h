@@ -16,11 +16,13 @@ class RepairTask {
   // Applies to the reads and writes that start from now on.
   void set_traffic_class(wire::TrafficClass traffic_class);
   uint64_t get_written_bytes() const { return written_bytes_; }
+  // The share of the unwritten fragments that is done, if a byte read counts as much as a byte written.
+  uint64_t get_partial_bytes() const { return partial_bytes_; }
 
  private:
   Task<Result<>> repair_range();
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
-  Task<> repair_chunk(const ChunkInventory& inventory, RepairBudget::Reservation read_reservation);
+  Task<> repair_chunk(const ChunkInventory& inventory, size_t read_bytes, RepairBudget::Reservation read_reservation);
   Task<> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
   bool needs_scrub(const ChunkId& id) const { return is_scrub_ || scrub_chunks_.contains(id); }
   wire::ReconcileResponse make_response() const;
@@ -41,6 +43,7 @@ class RepairTask {
   std::set<DiskId> full_disks_;
   std::set<ChunkId> unrecoverable_chunks_;
   uint64_t written_bytes_ = 0;
+  uint64_t partial_bytes_ = 0;
 };
 
 }  // namespace strew

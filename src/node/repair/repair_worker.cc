@@ -96,7 +96,9 @@ Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<w
   const TimePoint now = state_->context.get_runtime().now();
   job->expiry_time = now + settings.poll_timeout;
   job->task.set_traffic_class(body.traffic_class());
-  co_await job->finished.wait(now + settings.reply_interval);
+  const Duration max_reply_delay =
+      body.max_reply_delay_ns() > 0 ? Duration(body.max_reply_delay_ns()) : Duration::max();
+  co_await job->finished.wait(now + std::min(settings.reply_interval, max_reply_delay));
 
   Message<wire::ReconcileResponse> response;
   if (job->result) {
@@ -104,6 +106,7 @@ Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<w
     CO_ASSIGN_OR_RETURN(response.body, *job->result);
   } else {
     response.body.set_is_running(true);
+    response.body.set_partial_bytes(job->task.get_partial_bytes());
     response.body.set_written_bytes(job->task.get_written_bytes());
   }
   co_return response;

@@ -193,8 +193,23 @@ class EtcdStore::Client {
 EtcdStore::EtcdStore(LinuxRuntime& runtime, EtcdSettings settings)
     : runtime_(runtime),
       compaction_interval_bytes_(settings.compaction_interval_bytes),
-      client_(std::make_shared<Client>(std::move(settings))),
-      scope_(runtime) {}
+      client_(std::make_shared<Client>(settings)),
+      scope_(runtime) {
+  for (const std::string& endpoint : std::exchange(settings.endpoints, {})) {
+    settings.endpoints = {endpoint};
+    member_clients_[endpoint] = std::make_shared<Client>(settings);
+  }
+}
+
+Task<std::vector<ProbeResult>> EtcdStore::probe_members() {
+  std::vector<ProbeResult> probes;
+  for (const auto& [endpoint, member_client] : member_clients_) {
+    auto read = [client = member_client] { return client->list("strew/absent"); };
+    const auto entries = co_await run_on_thread(runtime_.get_mailbox(), std::move(read));
+    probes.push_back({endpoint, entries ? Result<>() : std::unexpected(entries.error())});
+  }
+  co_return probes;
+}
 
 Task<Result<std::vector<MetadataEntry>>> EtcdStore::list(std::string prefix) {
   const Semaphore::Permit permit = co_await thread_slots_.acquire();

@@ -7,6 +7,7 @@
 //   shared with an application that reads old revisions.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -39,6 +40,7 @@ class EtcdStore final : public MetadataStore {
 
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
+  Task<std::vector<ProbeResult>> probe_members() override;
 
  private:
   class Client;
@@ -49,6 +51,7 @@ class EtcdStore final : public MetadataStore {
   LinuxRuntime& runtime_;
   uint64_t compaction_interval_bytes_;
   std::shared_ptr<Client> client_;
+  std::map<std::string, std::shared_ptr<Client>> member_clients_;  // By endpoint.
   Semaphore thread_slots_{kMaxThreadCount};
   uint64_t interval_bytes_ = 0;
   int64_t interval_start_revision_ = 0;

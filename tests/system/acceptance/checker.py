@@ -5,15 +5,17 @@ import collections
 import json
 import sys
 
-from tests.system.acceptance import availability_rules, consistency_rules, coverage_rules, repair_rules
+from tests.system.acceptance import availability_rules, consistency_rules, coverage_rules, repair_rules, status_rules
 from tests.system.acceptance.record import Fault, Record, Report, read_events
 
 UNTIMED_RULES = (consistency_rules.check_consistency, availability_rules.check_write_quorum,
                  availability_rules.check_errors, availability_rules.check_recovery, repair_rules.check_rebuild_times,
-                 repair_rules.check_episodes, repair_rules.check_disk_states)
+                 repair_rules.check_episodes, repair_rules.check_disk_states, status_rules.check_progress,
+                 status_rules.check_hidden_symptoms)
 # These can also fail because the test machine is overloaded.
 TIMED_RULES = (availability_rules.check_health, availability_rules.check_reply_times,
-               repair_rules.check_rebuild_latency)
+               repair_rules.check_rebuild_latency, status_rules.check_false_outages,
+               status_rules.check_stopped_processes, status_rules.check_tolerated_failures)
 EXAMPLES_PER_RULE = 5
 
 

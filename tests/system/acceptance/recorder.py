@@ -28,7 +28,9 @@ async def record_sample(session):
             return None
     disks, repair, volumes, status = replies
     session.append_event("sample", start=start, end=session.get_time(), health=status["health"],
-                         problems=status["problems"][:3], repair_state=repair["state"],
+                         problems=status["problems"], term=status["term"],
+                         tolerated_failure_count=status["tolerated_failure_count"],
+                         progress=repair["progress"], repair_state=repair["state"],
                          rebalance_state=repair["rebalance_state"],
                          disks=[{field: disk[field] for field in DISK_FIELDS} for disk in disks],
                          stored_bytes={volume["name"]: volume["stored_bytes"] for volume in volumes})

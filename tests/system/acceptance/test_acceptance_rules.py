@@ -3,7 +3,7 @@
 import pytest
 
 from tests.system.acceptance import (
-    availability_rules, checker, consistency_rules, content, coverage_rules, repair_rules)
+    availability_rules, checker, consistency_rules, content, coverage_rules, repair_rules, status_rules)
 from tests.system.acceptance.record import Fault, Record, Report
 
 
@@ -21,13 +21,14 @@ def make_command(start, end, *arguments):
     return "command", dict(arguments=arguments, history="v", start=start, end=end, is_ok=True)
 
 
-def make_sample(start, health="ok", failed_id=None, written=(), read=()):
+def make_sample(start, health="ok", failed_id=None, written=(), read=(), **fields):
     """12 machines with one disk each. Disk 1 is on machine n1, and so on."""
     disks = [dict(id=index, machine=f"n{index}", state="failed" if index == failed_id else "up", weight=1,
                   used_bytes=110, repair_written_bytes=dict(written).get(index, 0),
                   repair_read_bytes=dict(read).get(index, 0)) for index in range(1, 13)]
     return "sample", dict(start=start, end=start, health=health, repair_state="idle", rebalance_state="idle",
-                          disks=disks, stored_bytes={})
+                          disks=disks, stored_bytes={}, problems=[], term=1, tolerated_failure_count=0,
+                          progress=1) | fields
 
 
 def stop_machines(count):
@@ -131,6 +132,31 @@ def test_repair_rules(expected, kind, changes):
              repair_rules.check_rebuild_latency)
     assert_violation(expected, "".join(
         find_violations(rule, events, [Fault(kind, "node", "n1", 10, 30, 1)]) for rule in rules))
+
+
+FAST_WRITES = [make_request("write", start, start + 0.1) for start in (47, 49, 50.5)]
+REBUILDS = [f"disk {disk_id} has failed: its fragments are not all rebuilt yet" for disk_id in (1, 2)]
+GATEWAY_PROBLEMS = ["gateway g is silent"]
+
+
+@pytest.mark.parametrize("expected, faults, events", [
+    ("waiting or failed", [], [make_request("read", 40, 60), make_sample(50)]),
+    ("waiting or failed", [], [make_request("read", 47, 47, result="EIO"), make_sample(50)]),
+    ("", [], [make_request("read", 40, 60), make_sample(42), make_sample(50, "degraded")]),
+    ("", [], [make_request("read", 40, 60), make_sample(50, problems=GATEWAY_PROBLEMS)]),
+    ("no client had", [], [*FAST_WRITES, make_sample(50, "read_only")]),
+    ("", [], [*FAST_WRITES, make_request("write", 40, 47), make_sample(50, "read_only")]),
+    ("stopped process", [Fault("kill", "etcd", "etcd0", 0, 100)], [make_sample(1), make_sample(50)]),
+    ("", [Fault("kill", "etcd", "etcd0", 0, 100)], [make_sample(1), make_sample(50, term=2)]),
+    ("", [Fault("pause", "gateway", "g", 0, 100)], [make_sample(1), make_sample(50, problems=GATEWAY_PROBLEMS)]),
+    ("overstates", stop_machines(2), [make_sample(2), make_sample(50, tolerated_failure_count=3)]),
+    ("", stop_machines(2), [make_sample(2, tolerated_failure_count=4), make_sample(50, tolerated_failure_count=2)]),
+    ("progress fell", [], [make_sample(1, problems=REBUILDS), make_sample(2, problems=REBUILDS[:1], progress=0)]),
+    ("", [], [make_sample(1, problems=REBUILDS[:1]), make_sample(2, problems=REBUILDS, progress=0)]),
+])
+def test_status_rules(expected, faults, events):
+    rules = [rule for rule in checker.UNTIMED_RULES + checker.TIMED_RULES if rule.__module__ == status_rules.__name__]
+    assert_violation(expected, "".join(find_violations(rule, events, faults) for rule in rules))
 
 
 def test_idle_run_exercises_nothing():

@@ -28,10 +28,18 @@ struct RepairCluster::Leader {
 };
 
 struct RepairCluster::Node {
-  Node(Runtime& runtime, uint32_t machine_id) : machine(machine_id), server(runtime, {}) {}
+  struct Job {
+    wire::ReconcileResponse response;
+    Event finished;
+  };
 
+  Node(Runtime& process, uint32_t machine_id) : runtime(process), machine(machine_id), server(runtime, {}) {}
+
+  Runtime& runtime;
   uint32_t machine;
   Semaphore link{1};
+  std::map<uint64_t, Job> jobs;  // By task ID.
+  TaskScope tasks{runtime};
   RpcServer server;
 };
 
@@ -53,7 +61,7 @@ void RepairCluster::add_node(uint32_t machine) {
   Node& node =
       *nodes_.emplace_back(std::make_unique<Node>(simulator_.add_process(fmt::format("node{}", machine)), machine));
   node.server.add_handler(kReconcile, [this, &node](auto request) -> Task<Result<Message<wire::ReconcileResponse>>> {
-    co_return Message<wire::ReconcileResponse>{co_await reconcile(node, std::move(request.body))};
+    co_return Message<wire::ReconcileResponse>{co_await poll_task(node, std::move(request.body))};
   });
   node.server.add_handler(kMeasureRanges, [this](auto request) -> Task<Result<Message<wire::MeasureRangesResponse>>> {
     if (is_measurement_stalled_) co_await sleep_for(2 * settings_.measure_timeout);
@@ -223,9 +231,23 @@ std::map<RingPosition, FragmentSet> RepairCluster::list_fragments(const Range& r
   return chunks;
 }
 
-Task<wire::ReconcileResponse> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request) {
+Task<wire::ReconcileResponse> RepairCluster::poll_task(Node& node, wire::ReconcileRequest request) {
+  const auto [entry, is_new] = node.jobs.try_emplace(request.task_id());
+  Node::Job& job = entry->second;
+  if (is_new) {
+    node.tasks.spawn([this, &node, &job, request]() -> Task<> {
+      co_await reconcile(node, request, job.response);
+      job.finished.set();
+    });
+  }
+  const Duration max_delay(request.max_reply_delay_ns());
+  co_await job.finished.wait(max_delay > Duration::zero() ? node.runtime.now() + max_delay : kNoDeadline);
+  job.response.set_is_running(!job.finished.is_set());
+  co_return job.response;
+}
+
+Task<> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request, wire::ReconcileResponse& response) {
   const Range range = *from_wire(request.range());
-  wire::ReconcileResponse response;
   FragmentSet complete;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     complete[index] = is_reachable(disks_.at(range.layout[index]).entry);
@@ -259,7 +281,6 @@ Task<wire::ReconcileResponse> RepairCluster::reconcile(Node& node, wire::Reconci
     co_await sleep_for(chunk_repair_time_);
   }
   response.set_complete_mask(complete.to_ulong());
-  co_return response;
 }
 
 Result<wire::MeasureRangesResponse> RepairCluster::measure(const wire::MeasureRangesRequest& request) {

@@ -77,7 +77,8 @@ class RepairCluster {
 
   void add_node(uint32_t machine);
   Task<> run_leader();
-  Task<wire::ReconcileResponse> reconcile(Node& node, wire::ReconcileRequest request);
+  Task<wire::ReconcileResponse> poll_task(Node& node, wire::ReconcileRequest request);
+  Task<> reconcile(Node& node, wire::ReconcileRequest request, wire::ReconcileResponse& response);
   Result<wire::MeasureRangesResponse> measure(const wire::MeasureRangesRequest& request);
   void drop_fragments(const wire::DropFragmentsRequest& request);
   std::map<RingPosition, FragmentSet> list_fragments(const Range& range, wire::ReconcileResponse& response);

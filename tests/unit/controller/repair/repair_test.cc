@@ -92,8 +92,10 @@ TEST(RepairTest, RangesThatLostMoreStartFirst) {
   expect_full_recovery(cluster);
   const auto& starts = cluster.get_task_starts();
   EXPECT_EQ(starts.front().traffic_class, wire::TRAFFIC_REPAIR_3_LOST);
-  EXPECT_EQ(starts.back().traffic_class, wire::TRAFFIC_REPAIR_1_LOST);
   // Tasks of one batch arrive in any order.
+  EXPECT_TRUE(std::ranges::any_of(starts, [&](const auto& start) {
+    return start.time + 1ms > starts.back().time && start.traffic_class == wire::TRAFFIC_REPAIR_1_LOST;
+  }));
   for (const auto& earlier : starts) {
     EXPECT_TRUE(std::ranges::none_of(starts, [&](const auto& later) {
       return later.time > earlier.time + 10ms && later.traffic_class < earlier.traffic_class;

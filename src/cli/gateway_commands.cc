@@ -1,0 +1,17 @@
+#include "cli/gateway_commands.h"
+
+#include "cli/api_client.h"
+
+namespace strew {
+
+Result<> list_gateways(const Config& config, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json gateways, ApiClient(config).get("/v1/gateways"));
+  print_rows(format, gateways, {"name", "address", "nbd_address", "is_up", "connection_count"});
+  return {};
+}
+
+Result<> remove_gateway(const Config& config, const std::string& name, OutputFormat format) {
+  return print_reply(ApiClient(config).call("DELETE", "/v1/gateways/" + escape_url_component(name)), format);
+}
+
+}  // namespace strew

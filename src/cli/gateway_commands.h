@@ -1,0 +1,12 @@
+// `strew gateway list` and `strew gateway remove`.
+#pragma once
+
+#include "cli/config.h"
+#include "cli/output.h"
+
+namespace strew {
+
+Result<> list_gateways(const Config& config, OutputFormat format);
+Result<> remove_gateway(const Config& config, const std::string& name, OutputFormat format);
+
+}  // namespace strew
