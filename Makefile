@@ -90,6 +90,7 @@ test-unit: test-dependencies ## Run the unit and simulation tests
 test-seeds: test-dependencies ## Simulate SEED_COUNT seeds of random faults, and every seed that has ever failed
 	build/bin/strew_simulate --seed-count $(SEED_COUNT) --jobs $(JOBS) --cpu-limit 600 \
 		--extra-seeds $$(sed 's/#.*//' tests/simulation/failed_seeds.txt)
+	build/bin/strew_simulate --exceed-fault-bound --seed-count $$((($(SEED_COUNT) + 9) / 10)) --jobs $(JOBS) --cpu-limit 600 --quiet
 
 planted-bugs: ## Plant bugs in a copy of the source, and show the test or seed that catches each
 	scripts/install_dependencies.sh test

@@ -7,6 +7,7 @@
 #include "cli/init_command.h"
 #include "cli/key_file.h"
 #include "cli/local/local_commands.h"
+#include "cli/loss_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/recover_command.h"
 #include "cli/roles.h"
@@ -30,6 +31,7 @@ class CommandLine {
     add_common_options(app_);
     add_local_commands();
     add_volume_commands();
+    add_loss_commands();
     add_snapshot_commands();
     add_disk_commands();
     add_machine_commands();
@@ -173,6 +175,15 @@ class CommandLine {
     add_side("--to", local_.destination_names);
     partition.add_flag("--one-way", local_.is_one_way, "Block only what --from sends to --to");
     add_local_command(local, "heal", "End the partition", set_local_partition);
+  }
+
+  void add_loss_commands() {
+    CLI::App& loss = *add_command(app_, "loss", "Show and accept lost data").require_subcommand(0, 1);
+    add_command(loss, "list", "List the volumes that have lost data", bind_config(list_losses, format_));
+    CLI::App& accept = add_command(loss, "accept", "Make a loss final, and free the chunks that were kept for it",
+                                   bind_config(accept_losses, loss_, format_));
+    accept.add_option("VOLUME", loss_.volume_name, "The name of the volume");
+    accept.add_flag("--all", loss_.is_all, "The losses of all volumes and journals");
   }
 
   void add_volume_commands() {
@@ -405,6 +416,7 @@ class CommandLine {
   OutputFormat format_ = OutputFormat::kTable;
   LocalOptions local_;
   VolumeOptions volume_;
+  LossOptions loss_;
   SnapshotOptions snapshot_;
   MembershipOptions membership_;
   AccessOptions access_;

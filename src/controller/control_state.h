@@ -8,6 +8,7 @@
 #include "controller/repair/placement_service.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
+#include "controller/volumes/loss_catalog.h"
 #include "controller/volumes/owner_monitor.h"
 #include "controller/volumes/snapshot_catalog.h"
 
@@ -27,8 +28,11 @@ struct ControlState {
         snapshots(runtime, catalog),
         credentials(runtime, store, catalog),
         journals(runtime, settings, store, disks, detector, catalog),
+        losses(runtime, catalog, journals),
         placement(runtime, store, disks, rpc, settings.placement),
-        control_plane(runtime, settings, metadata, rpc) {}
+        control_plane(runtime, settings, metadata, rpc) {
+    placement.set_unrecoverable_chunk_observer(std::bind_front(&LossCatalog::add_suspect, &losses));
+  }
 
   bool is_disk_needed(DiskId disk) const {
     return placement.holds_data(disk) || journals.uses_disk(disk) || holders.is_holder(disk);
@@ -52,6 +56,7 @@ struct ControlState {
   ClientCatalog clients{catalog};
   JournalTable journals;
   OwnerMonitor owner_monitor{runtime, journals, catalog};
+  LossCatalog losses;
   PlacementService placement;
   ControlPlaneMonitor control_plane;
 };

@@ -144,6 +144,7 @@ Task<Result<>> LeaderTerm::load() {
   if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id()));
+  state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
   co_return co_await state_.placement.load();
 }
@@ -339,6 +340,10 @@ Task<Result<wire::MoveVolumesResponse>> LeaderTerm::handle(const wire::MoveVolum
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRequest& request) {
   return confirm_response(state_.journals.decide_journal(request));
+}
+
+Task<Result<wire::VolumeRecord>> LeaderTerm::handle(const wire::ReportLossRequest& request) {
+  return confirm_response(state_.losses.apply_report(request));
 }
 
 Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {

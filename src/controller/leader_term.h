@@ -97,6 +97,7 @@ class LeaderTerm {
   Task<Result<wire::MoveVolumesResponse>> handle(const wire::MoveVolumesRequest& request);
   Task<Result<wire::JournalRecord>> handle(const wire::DecideJournalRequest& request);
   Task<Result<wire::SyncSnapshotsResponse>> handle(const wire::SyncSnapshotsRequest& request);
+  Task<Result<wire::VolumeRecord>> handle(const wire::ReportLossRequest& request);
   Task<Result<wire::CheckCredentialsResponse>> handle(const wire::CheckCredentialsRequest& request);
   Task<Result<wire::Empty>> handle(const wire::ReportClientsRequest& request);
   Task<Result<wire::ApiResponse>> handle(const wire::ApiRequest& request);

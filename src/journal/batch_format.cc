@@ -1,6 +1,7 @@
 #include "journal/batch_format.h"
 
 #include <boost/endian/conversion.hpp>
+#include <ranges>
 
 #include "erasure/checksum.h"
 #include "erasure/reed_solomon.h"
@@ -9,10 +10,11 @@
 namespace strew {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kPrefixBytes = 8;  // The checksum and the size of the header.
 constexpr int kValuesPerRecord = 6;
 constexpr uint64_t kMaxPayloadBytes = 8 * kMiB;
+
+bool is_in_header(RecordType type, uint32_t format_version) { return type != RecordType::kData && format_version >= 2; }
 
 // ISA-L uses its vector kernels from 64 bytes up.
 size_t get_body_bytes(uint64_t payload_bytes) {
@@ -33,7 +35,7 @@ StripePointers split_into_bodies(const Buffer& stripe) {
 
 Buffer encode_header(const BatchHeader& header, std::span<const Record> records) {
   wire::BatchHeader message;
-  message.set_format_version(kFormatVersion);
+  message.set_format_version(header.format_version);
   message.set_journal(std::to_underlying(header.journal));
   message.set_sequence(header.sequence);
   message.set_commit(header.commit);
@@ -46,6 +48,9 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records)
                                                         record.blocks.get_count(),
                                                         record.payload.size()};
     message.mutable_records()->Add(values.begin(), values.end());
+    if (is_in_header(record.type, header.format_version)) {
+      *message.mutable_index_payloads() += to_string_view(record.payload.span());
+    }
   }
   return serialize_message(message);
 }
@@ -63,12 +68,14 @@ bool is_valid_record(std::span<const uint64_t, kValuesPerRecord> values) {
 }  // namespace
 
 EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records) {
+  auto coded_records = std::views::filter(
+      records, [&](const Record& record) { return !is_in_header(record.type, header.format_version); });
   uint64_t payload_bytes = 0;
-  for (const Record& record : records) payload_bytes += record.payload.size();
+  for (const Record& record : coded_records) payload_bytes += record.payload.size();
   const size_t body_bytes = get_body_bytes(payload_bytes);
   const Buffer stripe = Buffer::allocate(kFragmentCount * body_bytes);
   uint8_t* cursor = stripe.data();
-  for (const Record& record : records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
+  for (const Record& record : coded_records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
   std::fill(cursor, stripe.data() + kDataFragmentCount * body_bytes, 0);
   encode_reed_solomon(split_into_bodies(stripe), body_bytes);
 
@@ -101,12 +108,12 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   }
   wire::BatchHeader message;
   const bool is_parsed = parse_message(header, message);
-  if (message.format_version() > kFormatVersion) {
+  if (message.format_version() > kBatchFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument,
                       "batch {} of journal {} has format version {}, and this program reads version {}: upgrade it",
-                      sequence, journal, message.format_version(), kFormatVersion);
+                      sequence, journal, message.format_version(), kBatchFormatVersion);
   }
-  if (!is_parsed || message.format_version() != kFormatVersion || message.records_size() % kValuesPerRecord != 0) {
+  if (!is_parsed || message.format_version() == 0 || message.records_size() % kValuesPerRecord != 0) {
     return make_corruption("has a malformed header");
   }
 
@@ -117,6 +124,7 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   std::vector<Record> records;
   std::vector<uint32_t> payload_sizes;
   uint64_t payload_bytes = 0;
+  uint64_t index_payload_bytes = 0;
   for (int offset = 0; offset < message.records_size(); offset += kValuesPerRecord) {
     const std::span<const uint64_t, kValuesPerRecord> values(message.records().data() + offset, kValuesPerRecord);
     if (!is_valid_record(values)) return make_corruption("has a malformed record");
@@ -125,12 +133,18 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
                        static_cast<uint32_t>(values[2]),
                        {values[3], values[3] + values[4]}});
     payload_sizes.push_back(values[5]);
-    payload_bytes += values[5];
+    (is_in_header(records.back().type, message.format_version()) ? index_payload_bytes : payload_bytes) += values[5];
   }
-  if (body.size() != get_body_bytes(payload_bytes) || (indexes_.any() && payload_sizes != payload_sizes_)) {
+  if (body.size() != get_body_bytes(payload_bytes) || index_payload_bytes != message.index_payloads().size()) {
     return make_corruption("has the wrong size");
   }
-  header_ = {journal, sequence, message.commit(), message.truncation()};
+  if (indexes_.any() && (payload_sizes != payload_sizes_ || message.format_version() != header_.format_version ||
+                         !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
+    return make_corruption("has other records than the earlier slices");
+  }
+  if (indexes_.none() && index_payload_bytes > 0)
+    index_payloads_ = Buffer::copy_from(to_bytes(message.index_payloads()));
+  header_ = {journal, sequence, message.commit(), message.truncation(), message.format_version()};
   records_ = std::move(records);
   payload_sizes_ = std::move(payload_sizes);
   bodies_[index] = std::move(body);
@@ -139,7 +153,7 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
 }
 
 std::vector<Record> BatchSlices::decode_records() const {
-  STREW_CHECK(is_decodable());
+  STREW_CHECK(indexes_.any());
   const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
   const Buffer data = Buffer::allocate(kDataFragmentCount * body_bytes);
   StripePointers pointers;
@@ -151,13 +165,24 @@ std::vector<Record> BatchSlices::decode_records() const {
     std::copy_n(bodies_[index].data(), bodies_[index].size(), pointers[index]);
     missing[index] = !indexes_[index];
   }
-  if (missing.any()) decode_reed_solomon(pointers, body_bytes, indexes_, missing);
+  if (missing.any() && is_decodable()) decode_reed_solomon(pointers, body_bytes, indexes_, std::exchange(missing, {}));
   std::vector<Record> records = records_;
   size_t offset = 0;
+  size_t index_offset = 0;
   for (size_t index = 0; index < records.size(); ++index) {
-    records[index].payload = data.slice(offset, payload_sizes_[index]);
-    records[index].sequence = header_.sequence;
-    offset += payload_sizes_[index];
+    Record& record = records[index];
+    const size_t size_bytes = payload_sizes_[index];
+    record.sequence = header_.sequence;
+    if (is_in_header(record.type, header_.format_version)) {
+      record.payload = index_payloads_.slice(index_offset, size_bytes);
+      index_offset += size_bytes;
+      continue;
+    }
+    for (size_t body = offset / body_bytes; body * body_bytes < offset + size_bytes; ++body) {
+      record.is_lost = record.is_lost || missing[body];
+    }
+    if (!record.is_lost) record.payload = data.slice(offset, size_bytes);
+    offset += size_bytes;
   }
   return records;
 }

@@ -1,4 +1,7 @@
 // Codes a journal batch into 12 slices and back. See docs/formats/volume.md.
+//
+// Only the blocks of data records are erasure-coded. Every slice has a whole copy of the other records, which locate
+// stored chunks. So a batch that falls below 8 slices loses no more than its own blocks.
 #pragma once
 
 #include <array>
@@ -9,14 +12,22 @@
 
 namespace strew {
 
+inline constexpr uint32_t kBatchFormatVersion = 2;
+
 struct BatchHeader {
   JournalId journal{};
   uint64_t sequence = 0;
   uint64_t commit = 0;      // Every batch below it was acknowledged.
   uint64_t truncation = 0;  // No batch below it is needed.
+  uint32_t format_version = kBatchFormatVersion;
 };
 
 using EncodedBatch = std::array<BufferChain, kFragmentCount>;
+
+// The payload size of a data record that takes as much space in the slices as the record.
+inline uint64_t get_coded_bytes(const Record& record) {
+  return record.payload.size() * (record.type == RecordType::kData ? 1 : kDataFragmentCount);
+}
 
 EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records);
 
@@ -32,7 +43,7 @@ class BatchSlices {
   // These two need one slice. The records have no payload.
   const BatchHeader& get_header() const { return header_; }
   const std::vector<Record>& get_record_headers() const { return records_; }
-  // Requires is_decodable().
+  // Needs one slice. Unless the batch is decodable, a record is lost if a part of it is in a missing slice.
   std::vector<Record> decode_records() const;
 
  private:
@@ -40,6 +51,7 @@ class BatchSlices {
   BatchHeader header_;
   std::vector<Record> records_;
   std::vector<uint32_t> payload_sizes_;
+  Buffer index_payloads_;
   std::array<Buffer, kFragmentCount> bodies_;
 };
 

@@ -14,6 +14,7 @@ constexpr Duration kMinResendDelay = 30ms;
 constexpr Duration kMaxResendDelay = 500ms;
 constexpr Duration kStragglerThreshold = 250ms;
 constexpr Duration kStallThreshold = 1s;
+constexpr Duration kIdleCheckInterval = 100ms;
 
 }  // namespace
 
@@ -37,14 +38,19 @@ Task<> Journal::run(Observer observer) {
   });
   tasks_.spawn(lanes_.run());
   tasks_.spawn(seal_batches());
+  tasks_.spawn(store_commit_watermark());
   co_await lanes_.get_fenced_event().wait();
 }
 
+void Journal::open_batch() {
+  batches_.push_back(std::make_shared<Batch>());
+  batches_.back()->sequence = first_unacknowledged_ + batches_.size() - 1;
+}
+
 uint64_t Journal::append(Record record) {
-  const uint64_t size_bytes = record.payload.size() + kRecordOverheadBytes;
+  const uint64_t size_bytes = get_coded_bytes(record) + kRecordOverheadBytes;
   if (batches_.size() == sealed_count_ || batches_.back()->size_bytes + size_bytes > settings_.max_batch_bytes) {
-    batches_.push_back(std::make_shared<Batch>());
-    batches_.back()->sequence = first_unacknowledged_ + batches_.size() - 1;
+    open_batch();
   }
   Batch& batch = *batches_.back();
   batch.records.push_back(std::move(record));
@@ -87,7 +93,20 @@ Task<> Journal::seal_batches() {
   }
 }
 
+// Only a later batch proves that a batch was acknowledged. Without that proof a takeover discards a batch that has
+// fallen below 8 slices, and its addresses return their earlier content.
+Task<> Journal::store_commit_watermark() {
+  while (true) {
+    const uint64_t observed_sequence = first_unacknowledged_;
+    co_await sleep_for(kIdleCheckInterval);
+    if (first_unacknowledged_ != observed_sequence || !batches_.empty() || !last_batch_has_records_) continue;
+    open_batch();
+    can_seal_.notify_all();
+  }
+}
+
 void Journal::seal_batch(Batch& batch) {
+  last_batch_has_records_ = !batch.records.empty();
   batch.slices = encode_batch({id_, batch.sequence, first_unacknowledged_, lanes_.get_truncation()}, batch.records);
   batch.seal_time = services_.runtime.now();
   const uint64_t padded_bytes = round_up(batch.size_bytes, kDataFragmentCount * kBlockBytes);

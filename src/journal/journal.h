@@ -82,7 +82,9 @@ class Journal {
   };
 
   bool can_seal_batch() const;
+  void open_batch();
   Task<> seal_batches();
+  Task<> store_commit_watermark();
   void seal_batch(Batch& batch);
   Task<> replicate_batch(std::shared_ptr<Batch> batch);
   size_t send_missing_slices(const std::shared_ptr<Batch>& batch);
@@ -99,6 +101,7 @@ class Journal {
   uint64_t first_unacknowledged_ = kFirstSequence;
   std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The first sealed_count_ are sealed.
   size_t sealed_count_ = 0;
+  bool last_batch_has_records_ = false;
   Condition can_seal_;
   // The cumulative length before each batch from the truncation watermark to the first unsealed one.
   std::deque<uint64_t> offsets_{0};

@@ -27,6 +27,7 @@ struct Record {
   BlockRange blocks;  // Contains every address whose content depends on this record.
   Buffer payload;
   uint64_t sequence = 0;  // Of its batch. Set only by recovery.
+  bool is_lost = false;   // Recovery could not restore its payload, which is empty.
 };
 
 // Requires one or more ascending extents. The volume and epoch are left unset.

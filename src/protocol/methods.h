@@ -44,6 +44,7 @@ inline constexpr Method<wire::DecideJournalRequest, wire::JournalRecord> kDecide
 inline constexpr Method<wire::ApiRequest, wire::ApiResponse> kApi{212};
 inline constexpr Method<wire::Empty, wire::Empty> kProbeController{219};
 inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse> kSyncSnapshots{220};
+inline constexpr Method<wire::ReportLossRequest, wire::VolumeRecord> kReportLoss{225};
 inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
 inline constexpr Method<wire::ReportClientsRequest, wire::Empty> kReportClients{260};
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentVolumes = 256;
 constexpr size_t kMaxConcurrentIdleVolumes = 64;
-constexpr uint64_t kEncodedExtentBytes = 16;
+constexpr uint64_t kEncodedExtentBytes = 16 * kDataFragmentCount;  // Each slice has a copy.
 // Carrying an extent forward takes about as much processor time as carrying this many bytes of blocks.
 constexpr uint64_t kExtentCostBytes = 128;
 constexpr Duration kMinInterval = 2ms;

@@ -16,9 +16,20 @@ void Volume::set_phase(Phase phase) {
   progress_.notify_all();
 }
 
+void Volume::apply_loss_record(const wire::VolumeRecord& record) {
+  const uint64_t retained_serial = loss_.get_recorded().retained_serial();
+  loss_.apply_record(record);
+  if (loss_.get_recorded().retained_serial() < retained_serial) count_chunk_change();
+}
+
+void Volume::set_unread_runs(bool has_unread_runs) {
+  has_unread_runs_ = has_unread_runs;
+  progress_.notify_all();
+}
+
 bool Volume::is_readable(BlockRange blocks) const {
   return phase_ == Phase::kServing || phase_ == Phase::kDraining ||
-         (phase_ == Phase::kRecovered && !undecided_blocks_.overlaps(blocks));
+         ((phase_ == Phase::kRecovered || has_unread_runs()) && !undecided_blocks_.overlaps(blocks));
 }
 
 Task<Result<>> Volume::wait_until_readable(BlockRange blocks, TimePoint deadline) {
@@ -76,9 +87,13 @@ void Volume::apply_acknowledged(uint64_t sequence) { delete_chunks(state_.apply_
 
 void Volume::delete_chunks(std::span<const ChunkId> ids) {
   for (const ChunkId& id : ids) {
-    if (is_chunk_shared(id)) {
+    if (shared_chunks_.contains(id)) {
       shared_chunks_.release_chunk(id);
       get_runtime().count_event("snapshot.chunk_kept");
+      continue;
+    }
+    if (id.get_serial() < loss_.get_retained_serial()) {
+      loss_.defer_delete(id);
       continue;
     }
     context_->services.chunks.delete_chunk(id);

@@ -12,6 +12,7 @@
 #include "journal/journal.h"
 #include "volume/chunk_write_group.h"
 #include "volume/journal_budget.h"
+#include "volume/loss/loss_state.h"
 #include "volume/read_ahead.h"
 #include "volume/settings.h"
 #include "volume/snapshot/shared_chunks.h"
@@ -29,6 +30,7 @@ struct VolumeContext {
   ClusterServices services;
   VolumeSettings settings;
   Journal journal;
+  Semaphore load_slots{32};
   IndexCache index_cache{settings.index_memory_bytes};
   ReadAhead read_ahead{services};
   WritePacer pacer;
@@ -65,8 +67,13 @@ class Volume {
   VolumeState& get_state() { return state_; }
   ChunkWriteQueue& get_chunk_writes() { return chunk_writes_; }
   SharedChunks& get_shared_chunks() { return shared_chunks_; }
-  // True if a snapshot or the parent may need the chunk. Moving its blocks for this volume alone would free nothing.
-  bool is_chunk_shared(const ChunkId& id) const { return shared_chunks_.contains(id); }
+  LossState& get_loss() { return loss_; }
+  void apply_loss_record(const wire::VolumeRecord& record);
+  // True if a snapshot or the parent may need the chunk, or a loss retains it. Moving its blocks for this volume alone
+  // would free nothing.
+  bool is_chunk_shared(const ChunkId& id) const {
+    return shared_chunks_.contains(id) || id.get_serial() < loss_.get_recorded().retained_serial();
+  }
   SequentialStream& get_read_stream() { return read_stream_; }
   // Held while the checkpoint is rewritten or carried forward.
   Semaphore& get_checkpoint_lock() { return checkpoint_lock_; }
@@ -80,6 +87,10 @@ class Volume {
   void set_phase(Phase phase);
   // Reads of these blocks wait, because an undecided batch changes them.
   void set_undecided_blocks(BlockSet blocks) { undecided_blocks_ = std::move(blocks); }
+
+  // While set, the volume is loading but readable. Its index gives the addresses of the unread runs as lost.
+  void set_unread_runs(bool has_unread_runs);
+  bool has_unread_runs() const { return phase_ == Phase::kLoading && has_unread_runs_; }
 
   // Both return kNotOwner if the volume closes first.
   Task<Result<>> wait_until_readable(BlockRange blocks, TimePoint deadline);
@@ -108,7 +119,7 @@ class Volume {
   void abandon_chunk(const Chunk& chunk);
   // Called for each of the volume's records, in order, when it is acknowledged.
   void apply_acknowledged(uint64_t sequence);
-  // For chunks that the index no longer refers to. Those that are shared stay.
+  // For chunks that the index no longer refers to. Those that are shared or retained stay.
   void delete_chunks(std::span<const ChunkId> ids);
   // No batch below this is needed by the volume.
   uint64_t get_needed_sequence() const;
@@ -138,6 +149,7 @@ class Volume {
   Condition progress_;
   VolumeState state_;
   SharedChunks shared_chunks_{id_};
+  LossState loss_;
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;
   BlockSet undecided_blocks_;
@@ -146,6 +158,7 @@ class Volume {
   size_t write_count_ = 0;
   TimePoint last_write_time_ = get_runtime().now();
   bool has_submitted_ = false;
+  bool has_unread_runs_ = false;
   bool has_unchecked_chunks_ = true;
   uint32_t next_chunk_sequence_ = 0;
   std::deque<std::weak_ptr<const uint32_t>> pins_;  // Each holds next_chunk_sequence_ as of its creation.

@@ -19,6 +19,7 @@ Task<> VolumeEngine::run() {
   tasks.spawn(garbage_collector_.run());
   tasks.spawn(index_maintainer_.run());
   tasks.spawn(sweep_publisher_.run());
+  tasks.spawn(loss_maintainer_.run());
   co_await context_->journal.run([this](const Record& record, uint64_t sequence) { apply_record(record, sequence); });
 }
 

@@ -5,6 +5,7 @@
 #include "volume/gc/sweep_publisher.h"
 #include "volume/index/index_maintainer.h"
 #include "volume/journal_truncator.h"
+#include "volume/loss/loss_maintainer.h"
 #include "volume/snapshot/snapshot_maintainer.h"
 
 namespace strew {
@@ -40,6 +41,7 @@ class VolumeEngine {
   GarbageCollector garbage_collector_;
   IndexMaintainer index_maintainer_;
   SweepPublisher sweep_publisher_;
+  LossMaintainer loss_maintainer_{*context_, volumes_};
   SnapshotMaintainer snapshot_maintainer_{context_->services.runtime};
 };
 

@@ -32,14 +32,15 @@ Task<Result<BufferChain>> read_source(Volume& volume, BlockSource source, TimePo
   const Extent& extent = std::get<Extent>(source);
   while (true) {
     Result<BufferChain> data = co_await read_extent(volume, extent);
-    if (data || extent.kind == Extent::Kind::kLost) co_return data;
+    if (data) co_return data;
     CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(extent.blocks, deadline));
     Sources current = find_sources(volume, extent.blocks);
     if (!std::holds_alternative<Extent>(current.front()) || std::get<Extent>(current.front()) != extent) {
       volume.get_runtime().count_event("volume.read_lookup_repeated");
       co_return co_await read_sources(volume, std::move(current), deadline);
     }
-    if (volume.get_runtime().now() >= deadline) co_return data;
+    const Error error = classify_read_error(volume, extent, std::move(data.error()));
+    if (error.code == ErrorCode::kDataLoss || volume.get_runtime().now() >= deadline) co_return std::unexpected(error);
     co_await sleep_for(kRetryDelay);
   }
 }
@@ -110,8 +111,7 @@ void continue_read_ahead(Volume& volume, BlockRange read_blocks) {
 
 Task<Result<BufferChain>> read_unstored_extent(Volume& volume, Extent extent) {
   if (extent.kind == Extent::Kind::kLost) {
-    co_return make_error(ErrorCode::kDataLoss, "block {} of volume {} was lost with its journal batch",
-                         extent.blocks.first, volume.get_id());
+    co_return make_error(ErrorCode::kDataLoss, "block {} of volume {} is lost", extent.blocks.first, volume.get_id());
   }
   if (extent.kind == Extent::Kind::kUnknown) {
     CO_RETURN_IF_ERROR(co_await volume.get_state().get_index().load_pages(extent.blocks.first, 1));
@@ -159,6 +159,16 @@ Task<Result<BufferChain>> read_extent(Volume& volume, Extent extent) {
   if (context.read_ahead.contains(extent)) return context.read_ahead.read(extent);
   return context.services.chunks.read_chunk(extent.chunk, extent.chunk_offset, extent.blocks.get_count(),
                                             wire::TRAFFIC_CLIENT);
+}
+
+Error classify_read_error(Volume& volume, const Extent& extent, Error error) {
+  if (extent.kind == Extent::Kind::kLost && volume.has_unread_runs()) {
+    return {ErrorCode::kUnavailable, fmt::format("the index run for block {} of volume {} cannot be read",
+                                                 extent.blocks.first, volume.get_id())};
+  }
+  if (extent.kind != Extent::Kind::kStored) return error;
+  if (is_chunk_loss(error) && volume.get_loss().is_reported(extent.chunk.id)) error.code = ErrorCode::kDataLoss;
+  return volume.get_loss().handle_read_error(extent.chunk.id, std::move(error));
 }
 
 Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t size_bytes, TimePoint deadline) {

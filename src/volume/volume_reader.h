@@ -24,4 +24,8 @@ Task<Result<std::vector<AllocationExtent>>> get_volume_allocation(Volume& volume
 // One attempt to read an extent, with no lease check. For an unknown one, it loads its page and returns kNotFound.
 Task<Result<BufferChain>> read_extent(Volume& volume, Extent extent);
 
+// For an error of read_extent, once a repeated lookup has returned the same extent. Returns kDataLoss if the blocks are
+// known to be lost, so that a retry is useless.
+Error classify_read_error(Volume& volume, const Extent& extent, Error error);
+
 }  // namespace strew

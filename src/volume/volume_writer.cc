@@ -106,9 +106,11 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     }
     if (volume.get_phase() == Volume::Phase::kClosed)
       co_return make_error(ErrorCode::kSessionEnded, "the volume was closed");
-    if (extent.kind == Extent::Kind::kLost) co_return std::unexpected(fetched.error());
     const BlockSource current = volume.get_state().find_latest(block);
     if (const Extent* unchanged = std::get_if<Extent>(&current); unchanged != nullptr && *unchanged == extent) {
+      // A retryable error would pause the guest for a write that can never succeed.
+      const Error error = classify_read_error(volume, extent, fetched.error());
+      if (error.code == ErrorCode::kDataLoss) co_return std::unexpected(error);
       co_await sleep_for(kRetryDelay);
     }
   }

@@ -180,7 +180,7 @@ TEST_F(TakeoverTest, SliceThatWasCorruptedBeforeItReachedTheDiskIsSkipped) {
 TEST_F(TakeoverTest, BatchOfANewerFormatLeavesTheJournalUndecided) {
   append_after_crash(kFragmentCount, [](size_t index) {
     wire::BatchHeader header;
-    header.set_format_version(2);
+    header.set_format_version(kBatchFormatVersion + 1);
     const std::string encoded = header.SerializeAsString();
     const Buffer slice = Buffer::copy_from(to_bytes(std::string(8, 0) + encoded));
     boost::endian::store_little_u32(slice.data(), compute_checksum({}, compute_checksum(to_bytes(encoded)) + index));

@@ -225,6 +225,7 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
       changed_.notify_all();
     }
     fetch.disk = disk;
+    const bool is_removed = info->is_removed();
     const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
     auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
     // A full queue is treated as a slow disk. Failing at once would repeat whole reads, and so prolong the overload.
@@ -240,7 +241,7 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
       fetch.state = State::kDone;
       co_return changed_.notify_all();
     }
-    if (stored.error().code == ErrorCode::kNotFound) ++absent_count;
+    if (stored.error().code == ErrorCode::kNotFound || is_removed) ++absent_count;
     last_failure_ = fmt::format("disk {}: {}", disk, stored.error().message);
   }
   absent_[index] = absent_count == homes.size();

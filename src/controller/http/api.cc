@@ -5,6 +5,7 @@
 #include "controller/http/client_reports.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/health.h"
+#include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
@@ -84,10 +85,7 @@ Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& re
   if ((method == "GET" || method == "PATCH") && path.starts_with(kMachinePathPrefix)) {
     co_return co_await handle_machine_request(state, request);
   }
-  if (method == "DELETE" && path == "/v1/possible-losses") {
-    state.journals.clear_possible_losses();
-    co_return Json::object();
-  }
+  if (std::optional<Result<Json>> reply = route_loss_request(state, request)) co_return *reply;
   if (std::optional<Result<Json>> reply = route_membership_request(state, request)) co_return *reply;
   co_return make_route_error(request);
 }

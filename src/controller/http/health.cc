@@ -30,6 +30,9 @@ class HealthAssessment {
     if (const Result<> current = state_.store.check_current(); !current) {
       return {.health = Health::kUnavailable, .problems = {current.error().message}, .fault_count = 1};
     }
+    for (const VolumeCatalog::Volume* volume : state_.losses.list_affected_volumes()) {
+      add_problem(Health::kDegraded, "{}", describe_loss_problem(*volume));
+    }
     check_machine_counts();
     check_tolerated_failures();
     check_control_log();

@@ -7,6 +7,7 @@
 #include "controller/repair/placement_store.h"
 #include "controller/repair/repair_assessment.h"
 #include "placement/repair_planner.h"
+#include "protocol/chunk.h"
 #include "rpc/client.h"
 
 namespace strew {
@@ -23,6 +24,7 @@ struct PlacementContext {
   const PlacementSettings& settings;
   PlacementStore& placement;
   const DiskIndex& disks;
+  std::function<void(const ChunkId&)> observe_unrecoverable_chunk = [](const ChunkId&) {};
 };
 
 struct Interval {

@@ -82,6 +82,10 @@ void PlacementService::report_damage(const google::protobuf::RepeatedPtrField<wi
   if (state_->placement.has_map()) state_->coordinator.report_damage(reports);
 }
 
+void PlacementService::set_unrecoverable_chunk_observer(std::function<void(const ChunkId&)> observer) {
+  state_->context.observe_unrecoverable_chunk = std::move(observer);
+}
+
 void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
 
 PlacementSummary PlacementService::get_summary() const {

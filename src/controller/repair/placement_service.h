@@ -7,6 +7,7 @@
 #include "controller/membership/disk_table.h"
 #include "controller/repair/placement_settings.h"
 #include "controller/store/leader_store.h"
+#include "protocol/chunk.h"
 #include "rpc/client.h"
 
 namespace strew {
@@ -40,6 +41,8 @@ class PlacementService {
   void fill_view(uint64_t range_version, wire::GetClusterViewResponse& response);
   // Stages what is new in the reports. The reply must follow a sync().
   void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
+  // The observer is called for the chunks that have fewer than 8 fragments although all of their disks have answered.
+  void set_unrecoverable_chunk_observer(std::function<void(const ChunkId&)> observer);
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
 

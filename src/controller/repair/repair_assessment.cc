@@ -17,6 +17,7 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
     const DiskEntry& disk = disks.get_disk(range.layout[index]);
     if (disk.state == wire::DISK_FAILED) {
       result.failed.set(index);
+      result.removed[index] = disk.is_removed;
       continue;
     }
     (disk.is_silent ? result.silent : result.reachable).set(index);

@@ -30,10 +30,13 @@ inline bool is_reachable(const DiskEntry& disk) { return disk.state != wire::DIS
 
 // Each set holds fragment indexes.
 struct RangeAssessment {
+  // No one waits for a removed disk. Its range moves although its chunks are lost, so that it takes new ones again.
+  bool is_repairable() const { return (sources | removed).count() >= kDataFragmentCount; }
   FragmentSet get_required_moves() const { return failed | draining | colocated; }
 
   // By the disk in the layout.
   FragmentSet failed;
+  FragmentSet removed;  // Failed, and never to return.
   FragmentSet silent;
   FragmentSet briefly_silent;  // A subset of silent.
   FragmentSet reachable;

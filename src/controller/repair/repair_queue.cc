@@ -122,7 +122,7 @@ bool RepairQueue::needs_item(const RangeAssessment& assessment) const {
 
 bool RepairQueue::derive_state(RepairItem& item) {
   const RangeAssessment assessment = assess_range(item.range, context_.disks);
-  const bool is_repairable = assessment.sources.count() >= kDataFragmentCount;
+  const bool is_repairable = assessment.is_repairable();
   const bool needs_check = (item.damage.needs_check || item.active_damage.needs_check) && !item.is_held;
   if (!is_repairable) item.is_scrub_due = false;
 
@@ -194,7 +194,7 @@ void RepairQueue::derive_phase(RepairItem& item, const RangeAssessment& assessme
     item.phase = RepairPhase::kRunning;
   } else if (item.needs_plan) {
     item.phase = RepairPhase::kPlanning;
-  } else if (!has_work || assessment.sources.count() < kDataFragmentCount || (planned | assessment.reachable).none()) {
+  } else if (!has_work || !assessment.is_repairable() || (planned | assessment.reachable).none()) {
     item.phase = RepairPhase::kBlocked;
   } else {
     item.phase = item.retry_time > context_.runtime.now() ? RepairPhase::kDelayed : RepairPhase::kQueued;
@@ -479,7 +479,12 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
   if (damage.needs_check) damage.fragments.set();
   damage.fragments = (damage.fragments | item.full) & ~complete;
 
-  item.is_held = !response.unrecoverable_chunks().empty() && !response.unreachable_disks().empty();
+  const auto may_return = [&](uint32_t id) {
+    const DiskEntry* disk = context_.disk_table.find_disk(DiskId{id});
+    return disk == nullptr || !disk->is_removed;
+  };
+  item.is_held =
+      !response.unrecoverable_chunks().empty() && std::ranges::any_of(response.unreachable_disks(), may_return);
   damage.needs_check = item.is_held;
   if (damage.fragments.none()) damage = {.needs_check = item.is_held};
   if (!response.unrecoverable_chunks().empty()) context_.runtime.count_event("repair.unrecoverable_chunk_found");
@@ -490,6 +495,7 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
     context_.runtime.count_event("repair.commit_held");
     return false;
   }
+  for (const wire::ChunkId& id : response.unrecoverable_chunks()) context_.observe_unrecoverable_chunk(from_wire(id));
   item.settled.reset();
   item.rebuilt |= assessment.rebuilding & complete;
   commit_moves(item, complete);

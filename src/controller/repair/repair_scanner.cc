@@ -11,7 +11,7 @@ enum DiskFlag : uint8_t { kChanged = 1, kSilent = 2 };
 // A slow disk still holds its fragments, so it is the same as one that is up.
 auto get_relevant_state(const DiskEntry& disk) {
   const wire::DiskState state = disk.state == wire::DISK_SUSPECT ? wire::DISK_UP : disk.state;
-  return std::tuple(state, disk.is_silent, disk.is_briefly_silent, disk.machine, disk.incarnation);
+  return std::tuple(state, disk.is_removed, disk.is_silent, disk.is_briefly_silent, disk.machine, disk.incarnation);
 }
 
 }  // namespace

@@ -114,6 +114,7 @@ Result<wire::SyncSnapshotsResponse> SnapshotCatalog::sync_snapshots(const wire::
   response.set_is_capturing(captures_.contains(id));
   for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
     wire::SnapshotRoot& listed = *response.add_snapshots();
+    listed.set_name(snapshot.name());
     listed.set_root(snapshot.root());
     listed.set_is_cloned(!catalog_.get_clones(id, snapshot.name()).empty());
   }

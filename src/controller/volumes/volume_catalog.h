@@ -77,6 +77,8 @@ class VolumeCatalog {
 
   DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
 
+  // Makes the volume's owner read its record again.
+  void record_change(const Volume& volume);
   uint64_t get_cursor() const { return cursor_; }
   // Whether a volume of the journal was deleted or changed after the cursor.
   bool has_changes(JournalId journal, uint64_t cursor) const;
@@ -88,7 +90,6 @@ class VolumeCatalog {
   void retire_name_if_in_use(const Volume& volume);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
-  void record_change(const Volume& volume);
   void save_volume(const Volume& volume);
 
   Runtime& runtime_;

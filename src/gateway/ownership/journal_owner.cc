@@ -1,7 +1,7 @@
 #include "gateway/ownership/journal_owner.h"
 
 #include "gateway/ownership/volume_moves.h"
-#include "volume/index/checkpoint.h"
+#include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
@@ -45,6 +45,7 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
   const VolumeId id{record.id()};
   used_epochs_[id] = epoch;
   const auto owned = volumes_[id] = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  owned->get_volume().apply_loss_record(record);
   if (record.snapshot_revision() != 0) {
     owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
     watch_snapshots(*owned, record.snapshot_revision());
@@ -74,7 +75,6 @@ void JournalOwner::install_volume(const wire::VolumeRecord& record) {
 // A volume that cannot be decoded stays in the loading phase, and keeps its journal and its chunks.
 Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::string root,
                                        std::vector<Record> records) {
-  const Semaphore::Permit permit = co_await load_slots_.acquire();
   Result<> loaded = co_await load_volume(owned->get_volume(), Buffer::copy_from(to_bytes(root)), std::move(records));
   if (!loaded && !owned->is_closed()) {
     services_.runtime.get_logger().error("volume_load_failed volume={} cause=\"{}\"", owned->get_record().name(),
@@ -298,6 +298,7 @@ Task<> JournalOwner::follow_catalog() {
       entry.mapped()->get_record().set_size_bytes(record.size_bytes());
       entry.mapped()->apply_fence(record.fence_count());
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
+      entry.mapped()->get_volume().apply_loss_record(record);
     }
     for (const auto& [id, owned] : unlisted) {
       // A volume of a journal in recovery is not listed. If it is deleted, its load would wait for its chunks for ever.
@@ -307,6 +308,7 @@ Task<> JournalOwner::follow_catalog() {
       wire::LocateVolumeRequest request;
       request.set_volume(std::to_underlying(id));
       const Result<wire::LocateVolumeResponse> location = co_await services_.controller.call(kLocateVolume, request);
+      if (location) owned->get_volume().apply_loss_record(location->volume());
       if (has_error(location, ErrorCode::kNotFound)) {
         remove_volume(*owned);
       } else if (!location || !is_loading) {

@@ -68,7 +68,6 @@ class JournalOwner {
   std::map<VolumeId, uint32_t> used_epochs_;
   std::set<uint64_t> started_takeovers_;
   std::set<VolumeId> handoffs_;
-  Semaphore load_slots_{32};
   Semaphore move_slots_{64};
   bool is_stopping_ = false;
 

@@ -2,6 +2,7 @@
 
 #include "volume/flush.h"
 #include "volume/index/checkpoint.h"
+#include "volume/loss/loss_maintainer.h"
 
 namespace strew {
 namespace {
@@ -117,6 +118,7 @@ Task<Result<>> release_volume(Volume& volume) {
 
 Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records) {
   VolumeContext& context = volume.get_context();
+  CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
   if (has_records) {
     CO_RETURN_IF_ERROR(co_await carry_memtable_forward(volume, kNoSequence));
     CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));

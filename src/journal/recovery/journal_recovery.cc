@@ -198,15 +198,7 @@ Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decisio
   RecoveredJournal journal{.is_decided = decision.is_decided};
   for (uint64_t sequence = decision.first_sequence; sequence < decision.end_sequence; ++sequence) {
     const BatchSlices& batch = evidence_.batches.at(sequence);
-    if (batch.is_decodable()) {
-      for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
-    } else {
-      for (const Record& header : batch.get_record_headers()) {
-        const Extent lost{.blocks = header.blocks, .kind = Extent::Kind::kLost};
-        journal.records[header.volume].push_back(
-            {RecordType::kMapping, header.volume, header.epoch, header.blocks, encode_extents({&lost, 1}), sequence});
-      }
-    }
+    for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
     if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
   }
   journal.is_all_undecided = !journal.is_decided && !decision.undecided_end;

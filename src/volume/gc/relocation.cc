@@ -13,6 +13,11 @@ Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
   const Extent covering = get_covering_extent(group);
   const Result<BufferChain> pieces = co_await volume.get_context().services.chunks.read_chunk(
       covering.chunk, covering.chunk_offset, covering.blocks.get_count(), wire::TRAFFIC_GC);
+  // The unreadable blocks may be dead ones between the extents.
+  for (size_t index = 0; !pieces && is_chunk_loss(pieces.error()) && group.size() > 1 && index < group.size();
+       ++index) {
+    co_await read_group(volume, group.subspan(index, 1));
+  }
   if (!pieces) co_return;
   distribute_covering_data(group, *pieces, [](LiveExtent& live, BufferChain data) { live.data = std::move(data); });
 }

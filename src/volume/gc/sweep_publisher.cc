@@ -15,6 +15,9 @@ Task<Result<wire::SweepRecord>> make_sweep_record(Volume& volume) {
   record.set_watermark(volume.get_sweep_watermark());
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> chunks, co_await list_chunks(volume));
   volume.check_inherited_chunks(chunks);
+  if (volume.get_loss().get_retained_serial() != 0) {
+    co_return make_error(ErrorCode::kBusy, "volume {} retains unreferenced chunks for a loss", volume.get_id());
+  }
   uint64_t previous_serial = 0;
   for (const Chunk& chunk : chunks) {
     record.add_live_serial_deltas(chunk.id.get_serial() - previous_serial);
@@ -48,6 +51,11 @@ Task<> SweepPublisher::run() {
     size_t chunk_count = 0;
     for (auto next = volumes_.begin(); next != volumes_.end() && chunk_count < kMaxRequestChunkCount;) {
       const std::shared_ptr<Volume> volume = (next++)->second;
+      if (volume->get_loss().get_retained_serial() != 0) {
+        // The record is due when the retention ends. Until then only the check of inherited chunks needs a scan.
+        publications_.erase(volume->get_id());
+        if (!volume->has_unchecked_chunks()) continue;
+      }
       if (!is_due(*volume)) continue;
       publications_[volume->get_id()] = {
           volume->get_epoch(), context_.services.runtime.now(), volume->get_chunk_change_count(),

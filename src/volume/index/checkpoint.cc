@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "protocol/conversions.h"
 #include "volume/index/index_merge.h"
+#include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 constexpr size_t kExtentsPerBlock = kBlockBytes / 64;
 constexpr size_t kExtentsPerRecord = 1024;
 constexpr size_t kMaxShortRunCount = 16;
-constexpr size_t kRecordsPerYield = 1024;
-constexpr Duration kLoadRetryDelay = 250ms;
 
 size_t get_extents_per_run(Volume& volume) { return volume.get_context().settings.chunk_blocks * kExtentsPerBlock; }
 
@@ -52,11 +51,10 @@ bool should_rewrite_runs(Volume& volume) {
 }
 
 // Requires the checkpoint lock. Takes the changes before its first suspension.
-Task<Result<>> write_runs(Volume& volume) {
+Task<Result<>> write_runs(Volume& volume, bool is_rewrite) {
   VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
-  const bool is_rewrite = should_rewrite_runs(volume);
   VolumeState::IndexChanges changes = std::exchange(state.get_index_changes(), {});
   const ScopeExit restore_changes([&] {
     for (const auto& [first, end] : changes.blocks.get_intervals()) state.get_index_changes().blocks.add({first, end});
@@ -74,24 +72,6 @@ Task<Result<>> write_runs(Volume& volume) {
   co_return {};
 }
 
-std::shared_ptr<IndexBase> open_base(Volume& volume, const wire::IndexBase& base) {
-  VolumeContext& context = volume.get_context();
-  if (base.chunks().empty()) return nullptr;
-  return std::make_shared<IndexBase>(context.services.chunks, context.index_cache, base);
-}
-
-Task<Result<std::vector<Extent>>> read_run(Volume& volume, const wire::VolumeRoot::Run& run) {
-  const Chunk chunk = from_wire(run.chunk()).value();
-  while (true) {
-    const Result<BufferChain> data =
-        co_await volume.get_context().services.chunks.read_chunk(chunk, 0, chunk.block_count, wire::TRAFFIC_CLIENT);
-    if (data) co_return decode_extents(flatten(*data).span().first(run.size_bytes()));
-    if (volume.get_phase() == Volume::Phase::kClosed) co_return std::unexpected(data.error());
-    volume.get_runtime().count_event("checkpoint.load_retried");
-    co_await sleep_for(kLoadRetryDelay);
-  }
-}
-
 }  // namespace
 
 Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins) {
@@ -105,22 +85,23 @@ Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire
     *run.mutable_chunk() = to_wire(chunk);
     run.set_size_bytes(encoded.size());
     run.set_extent_count(part.size());
-  }
-  co_return {};
-}
-
-Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index) {
-  index.replace_base(open_base(volume, root.base()));
-  for (const wire::VolumeRoot::Run& run : root.runs()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await read_run(volume, run));
-    index.assign(extents);
+    run.set_first_block(part.front().blocks.first);
+    run.set_end_block(part.back().blocks.end);
   }
   co_return {};
 }
 
 Task<Result<>> write_checkpoint(Volume& volume) {
   const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
-  co_return co_await write_runs(volume);
+  co_return co_await write_runs(volume, should_rewrite_runs(volume));
+}
+
+Task<Result<>> rewrite_checkpoint(Volume& volume) {
+  const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  if (volume.get_state().get_index().is_merging() || volume.get_phase() != Volume::Phase::kServing) {
+    co_return make_error(ErrorCode::kBusy, "volume {} is being merged or handed off", volume.get_id());
+  }
+  co_return co_await write_runs(volume, true);
 }
 
 Task<Result<>> carry_index_forward(Volume& volume) {
@@ -159,7 +140,7 @@ Task<Result<>> merge_overlay(Volume& volume) {
   std::vector<Extent> snapshot = state.get_index().begin_merge();
   const ScopeExit end_merge([&] { state.get_index().cancel_merge(); });
   // A checkpoint at the instant of the snapshot separates the runs that the new base replaces from later ones.
-  CO_RETURN_IF_ERROR(co_await write_runs(volume));
+  CO_RETURN_IF_ERROR(co_await write_runs(volume, false));
   const int merged_run_count = state.get_root().runs_size();
   lock = {};
 
@@ -177,25 +158,9 @@ Task<Result<>> merge_overlay(Volume& volume) {
   *root.mutable_base() = merged.description;
   root.mutable_runs()->DeleteSubrange(0, merged_run_count);
   CO_RETURN_IF_ERROR(co_await commit_root(volume, std::move(root), std::move(pins)));
-  state.get_index().replace_base(open_base(volume, merged.description));
+  state.get_index().replace_base(open_base(volume, merged.description, make_read_error_handler(volume)));
   volume.delete_chunks(merged.unreferenced);
   volume.get_runtime().count_event("checkpoint.merged");
-  co_return {};
-}
-
-Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records) {
-  const auto last_root = std::ranges::find(records.rbegin(), records.rend(), RecordType::kRoot, &Record::type);
-  CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
-                      decode_root((last_root != records.rend() ? last_root->payload : root_bytes).span()));
-  if (last_root == records.rend()) root.clear_first_sequence();
-  VolumeState& state = volume.get_state();
-  state.set_root(root);
-  CO_RETURN_IF_ERROR(co_await load_index(volume, root, state.get_index()));
-  for (size_t index = 0; index < records.size(); ++index) {
-    CO_RETURN_IF_ERROR(state.replay(records[index]));
-    if ((index + 1) % kRecordsPerYield == 0) co_await yield_to_io();
-  }
-  if (root_bytes.empty() && records.empty()) volume.set_inherited_chunks_checked();
   co_return {};
 }
 

@@ -1,4 +1,4 @@
-// Stores a volume's index, and loads a volume.
+// Stores a volume's index.
 //
 // A root names the batch up to which it holds the index changes, and the journal keeps every batch from there on.
 #pragma once
@@ -12,11 +12,11 @@ using ChunkPins = std::vector<std::shared_ptr<const void>>;
 // Writes ascending extents into chunks, and adds those to the root as runs. It commits nothing.
 Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins);
 
-// Loads a root's base and runs into an empty index. It retries until they can be read or the volume closes.
-Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index);
-
 // Writes the index changes as a new run, or the whole overlay if the runs have grown too many, and commits the root.
 Task<Result<>> write_checkpoint(Volume& volume);
+
+// Replaces all runs with the overlay. Returns kBusy during a merge.
+Task<Result<>> rewrite_checkpoint(Volume& volume);
 
 // Appends the root and the index changes to the journal again.
 Task<Result<>> carry_index_forward(Volume& volume);
@@ -24,9 +24,5 @@ Task<Result<>> carry_index_forward(Volume& volume);
 // Merges the overlay into a new base. Checkpoints go on meanwhile. It must not run concurrently with
 // VolumeIndex::resolve_changes or with itself.
 Task<Result<>> merge_overlay(Volume& volume);
-
-// Builds the state from the last root among the records, or else from root_bytes, and from the records. It retries
-// until the checkpoint can be read or the volume closes.
-Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records);
 
 }  // namespace strew

@@ -6,8 +6,8 @@
 
 namespace strew {
 
-IndexBase::IndexBase(ChunkStore& store, IndexCache& cache, wire::IndexBase description)
-    : store_(store), cache_(cache), description_(std::move(description)) {}
+IndexBase::IndexBase(ChunkStore& store, IndexCache& cache, wire::IndexBase description, ReadErrorHandler handle_error)
+    : store_(store), cache_(cache), description_(std::move(description)), handle_error_(std::move(handle_error)) {}
 
 size_t IndexBase::find_page(uint64_t block) const {
   return std::ranges::upper_bound(pages_, block, {}, &PageSlot::first_block) - pages_.begin() - 1;
@@ -35,10 +35,11 @@ Task<Result<Buffer>> IndexBase::read_bytes(uint64_t offset, uint64_t end_offset)
   for (const wire::Chunk& entry : description_.chunks()) {
     const BlockRange part{std::max(blocks.first, chunk_first), std::min(blocks.end, chunk_first + entry.block_count())};
     if (part.first < part.end) {
-      CO_ASSIGN_OR_RETURN(BufferChain pieces,
-                          co_await store_.read_chunk(from_wire(entry).value(), part.first - chunk_first,
-                                                     part.get_count(), wire::TRAFFIC_CLIENT));
-      std::ranges::move(pieces, std::back_inserter(data));
+      const Chunk chunk = from_wire(entry).value();
+      Result<BufferChain> pieces =
+          co_await store_.read_chunk(chunk, part.first - chunk_first, part.get_count(), wire::TRAFFIC_CLIENT);
+      if (!pieces) co_return std::unexpected(handle_error_(chunk.id, std::move(pieces.error())));
+      std::ranges::move(*pieces, std::back_inserter(data));
     }
     chunk_first += entry.block_count();
   }
@@ -68,12 +69,23 @@ Result<> IndexBase::set_directory(const wire::IndexDirectory& directory) {
 Task<Result<>> IndexBase::load_directory() {
   const Semaphore::Permit lock = co_await directory_lock_.acquire();
   if (!pages_.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await read_bytes(description_.directory_offset(), description_.table_offset()));
+  const Result<Buffer> bytes = co_await read_bytes(description_.directory_offset(), description_.table_offset());
+  is_directory_lost_ = has_error(bytes, ErrorCode::kDataLoss);
+  if (is_directory_lost_) {
+    pages_ = std::vector<PageSlot>(1);
+    co_return {};
+  }
+  if (!bytes) co_return std::unexpected(bytes.error());
   wire::IndexDirectory directory;
-  if (!parse_message(bytes.span(), directory))
+  if (!parse_message(bytes->span(), directory))
     co_return make_error(ErrorCode::kCorrupt, "an index directory is malformed");
   co_return set_directory(directory);
+}
+
+void IndexBase::set_page_lost(size_t index) {
+  const uint64_t end_block = index + 1 < pages_.size() ? pages_[index + 1].first_block : kBlockAddressLimit;
+  const Extent lost{{pages_[index].first_block, end_block}, Extent::Kind::kLost};
+  if (pages_[index].page == nullptr) IndexPage::create(cache_, pages_[index].page, {&lost, 1});
 }
 
 Task<Result<>> IndexBase::load_pages(uint64_t block, size_t page_count) {
@@ -84,13 +96,20 @@ Task<Result<>> IndexBase::load_pages(uint64_t block, size_t page_count) {
   size_t end = first;
   while (end < std::min(pages_.size(), first + page_count) && pages_[end].page == nullptr) ++end;
   if (end == first) co_return {};
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await read_bytes(pages_[first].offset, pages_[end - 1].offset + pages_[end - 1].size_bytes));
+  const Result<Buffer> bytes =
+      co_await read_bytes(pages_[first].offset, pages_[end - 1].offset + pages_[end - 1].size_bytes);
+  // The failure may be in one of the following pages.
+  if (!bytes && end - first > 1) co_return co_await load_pages(block, 1);
+  if (is_directory_lost_ || has_error(bytes, ErrorCode::kDataLoss)) {
+    set_page_lost(first);
+    co_return {};
+  }
+  if (!bytes) co_return std::unexpected(bytes.error());
   cache_.evict_excess();
   for (PageSlot& slot : std::span(pages_).subspan(first, end - first)) {
     if (slot.page != nullptr) continue;
     CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents,
-                        decode_extents(bytes.span().subspan(slot.offset - pages_[first].offset, slot.size_bytes)));
+                        decode_extents(bytes->span().subspan(slot.offset - pages_[first].offset, slot.size_bytes)));
     if (extents.size() > kMaxPageExtents)
       co_return make_error(ErrorCode::kCorrupt, "an index page has {} extents", extents.size());
     IndexPage::create(cache_, slot.page, extents);

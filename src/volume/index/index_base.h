@@ -19,11 +19,17 @@ inline constexpr size_t kScanPageCount = 32;
 // By serial.
 using ChunkTable = absl::btree_map<uint64_t, ChunkUsage>;
 
+// Gets each failed read of an index chunk, and returns the error for it. With kDataLoss, the addresses that the
+// unreadable part describes are lost, and the operation goes on.
+using ReadErrorHandler = std::function<Error(const ChunkId&, Error)>;
+
 // A caller that awaits one of its methods holds a shared pointer to it.
 class IndexBase {
  public:
   // Requires a description from a valid root.
-  IndexBase(ChunkStore& store, IndexCache& cache, wire::IndexBase description);
+  IndexBase(
+      ChunkStore& store, IndexCache& cache, wire::IndexBase description,
+      ReadErrorHandler handle_error = [](const ChunkId&, Error error) { return error; });
 
   const wire::IndexBase& get_description() const { return description_; }
 
@@ -50,11 +56,14 @@ class IndexBase {
   Task<Result<Buffer>> read_bytes(uint64_t offset, uint64_t end_offset);
   Result<> set_directory(const wire::IndexDirectory& directory);
   Task<Result<>> load_directory();
+  void set_page_lost(size_t index);
 
   ChunkStore& store_;
   IndexCache& cache_;
   wire::IndexBase description_;
-  std::vector<PageSlot> pages_;  // Empty until the directory is loaded. It never grows, because pages refer to it.
+  ReadErrorHandler handle_error_;
+  bool is_directory_lost_ = false;  // Then there is one page, which is lost.
+  std::vector<PageSlot> pages_;     // Empty until the directory is loaded. It never grows, because pages refer to it.
   Semaphore directory_lock_{1};
   size_t load_count_ = 0;
 };

@@ -23,7 +23,9 @@ bool IndexMaintainer::should_merge(const VolumeIndex& index, bool is_idle, uint6
   const ExtentMap& overlay = index.get_overlay();
   const uint64_t overlay_count = overlay.get_extent_count();
   const uint64_t base_count = index.get_extent_count() - overlay_count;
-  if (overlay_count == 0 || merge_count_ >= kMaxConcurrentMerges) return false;
+  if (merge_count_ >= kMaxConcurrentMerges) return false;
+  if (index.is_merge_requested()) return true;
+  if (overlay_count == 0) return false;
   if (overlay_count >= std::max(settings.min_merged_extents, std::min(base_count / 4, kMaxOverlayExtents))) return true;
   if (is_idle && overlay.get_memory_bytes() > kMaxIdleOverlayBytes && base_count < kMaxIdleMergeRatio * overlay_count)
     return true;

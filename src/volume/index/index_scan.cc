@@ -14,14 +14,14 @@ Result<> check_snapshots_known(Volume& volume) {
 
 }  // namespace
 
-Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit) {
+Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit) {
   size_t visited_count = 0;
   for (uint64_t cursor = 0; cursor < kBlockAddressLimit;) {
     bool needs_page = false;
     const bool is_done = index.visit_extents({cursor, kBlockAddressLimit}, [&](const Extent& extent) {
       needs_page = extent.kind == Extent::Kind::kUnknown;
       if (needs_page) return false;
-      if (extent.kind == Extent::Kind::kStored) visit(extent);
+      visit(extent);
       cursor = extent.blocks.end;
       return ++visited_count % kExtentsPerYield != 0;
     });
@@ -35,6 +35,12 @@ Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const
     }
   }
   co_return {};
+}
+
+Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit) {
+  co_return co_await scan_all_extents(index, [&](const Extent& extent) {
+    if (extent.kind == Extent::Kind::kStored) visit(extent);
+  });
 }
 
 Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume) {

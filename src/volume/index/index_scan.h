@@ -5,6 +5,8 @@
 
 namespace strew {
 
+// Visits the extents of all kinds in address order.
+Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit);
 // Visits the stored extents in address order.
 Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit);
 inline Task<Result<>> scan_index(Volume& volume, absl::FunctionRef<void(const Extent&)> visit) {

@@ -46,6 +46,7 @@ void VolumeIndex::replace_base(std::shared_ptr<IndexBase> base) {
   overlay_ = {};
   overlay_.assign(kept, [](BlockRange /*covered*/) {});
   base_ = std::move(base);
+  is_merge_requested_ = false;
   table_.reset();
   unresolved_.clear();
   reset_base_usage();

@@ -30,6 +30,9 @@ class VolumeIndex {
 
   // Returns the overlay's extents, and tracks the changes from now until replace_base or cancel_merge.
   std::vector<Extent> begin_merge();
+  // Asks for a merge whatever the size of the overlay. The request lasts until replace_base.
+  void request_merge() { is_merge_requested_ = true; }
+  bool is_merge_requested() const { return is_merge_requested_; }
   bool is_merging() const { return changes_since_snapshot_.has_value(); }
   void cancel_merge() { changes_since_snapshot_.reset(); }
   // Keeps only the changes since begin_merge in the overlay. Also sets the base of an empty index. Null is empty.
@@ -67,6 +70,7 @@ class VolumeIndex {
   std::optional<ChunkTable> table_;
   std::vector<BlockRange> unresolved_;  // Disjoint. Kept only while the table is loaded.
   bool is_resolution_requested_ = false;
+  bool is_merge_requested_ = false;
   mutable bool is_used_ = true;
   uint64_t base_live_blocks_ = 0;
   uint64_t base_stored_blocks_ = 0;

@@ -32,6 +32,10 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     if (run.size_bytes() > chunk.block_count * kBlockBytes) {
       return make_error(ErrorCode::kCorrupt, "a checkpoint run of {} bytes exceeds its chunk", run.size_bytes());
     }
+    if (const BlockRange blocks = get_run_blocks(run); blocks.first >= blocks.end || blocks.end > kBlockAddressLimit) {
+      return make_error(ErrorCode::kCorrupt, "a checkpoint run has first_block {} and end_block {}", blocks.first,
+                        blocks.end);
+    }
   }
   const wire::IndexBase& base = root.base();
   uint64_t capacity_bytes = 0;
@@ -44,6 +48,10 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     return make_error(ErrorCode::kCorrupt, "the offsets of an index base exceed its {} bytes", capacity_bytes);
   }
   return root;
+}
+
+BlockRange get_run_blocks(const wire::VolumeRoot::Run& run) {
+  return run.end_block() == 0 ? kAllBlocks : BlockRange{run.first_block(), run.end_block()};
 }
 
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "journal/block_set.h"
 #include "journal/format.pb.h"
 #include "protocol/chunk.h"
 
@@ -12,6 +13,8 @@ namespace strew {
 Buffer encode_root(wire::VolumeRoot root);
 // Validates every chunk and offset.
 Result<wire::VolumeRoot> decode_root(Bytes bytes);
+// The addresses that the run may change.
+BlockRange get_run_blocks(const wire::VolumeRoot::Run& run);
 // The chunks that hold the checkpoint itself. Requires a valid root.
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root);
 

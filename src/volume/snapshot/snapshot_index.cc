@@ -1,15 +1,9 @@
 #include "volume/snapshot/snapshot_index.h"
 
-#include "volume/index/checkpoint.h"
 #include "volume/index/index_scan.h"
+#include "volume/index/volume_loader.h"
 
 namespace strew {
-namespace {
-
-// A snapshot that cannot be read must not keep the owner from learning that it was deleted.
-constexpr Duration kLoadTimeout = 30s;
-
-}  // namespace
 
 Task<Result<wire::SyncSnapshotsResponse>> sync_snapshots(Volume& volume, wire::SyncSnapshotsRequest request) {
   request.set_volume(std::to_underlying(volume.get_id()));
@@ -21,8 +15,7 @@ Task<Result<wire::SyncSnapshotsResponse>> sync_snapshots(Volume& volume, wire::S
 Task<Result<wire::VolumeRoot>> scan_snapshot(Volume& volume, const wire::SnapshotRoot& snapshot, VolumeIndex& index,
                                              absl::FunctionRef<void(const Extent&)> visit) {
   CO_ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root(to_bytes(snapshot.root())));
-  CO_RETURN_IF_ERROR(
-      co_await await_with_deadline(load_index(volume, root, index), volume.get_runtime().now() + kLoadTimeout));
+  CO_RETURN_IF_ERROR(co_await load_index(volume, root, index, make_read_error_handler(volume)));
   CO_RETURN_IF_ERROR(co_await scan_index(index, visit));
   co_return root;
 }

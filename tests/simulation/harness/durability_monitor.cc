@@ -60,6 +60,7 @@ void DurabilityMonitor::observe_frames(size_t machine_index, const Buffer& data,
 
 void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_number, Bytes body,
                                         const Buffer& payload) {
+  if (request_observer_) request_observer_(method_number, body, payload);
   if (method_number == kAppendSlice.number) {
     wire::AppendSliceRequest request;
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));

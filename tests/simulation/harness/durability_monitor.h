@@ -35,6 +35,10 @@ class DurabilityMonitor {
   // The disk's slices are then durable on this machine, without another write.
   void observe_disk_move(size_t machine_index, const SimulatedDisk& disk);
 
+  // The observer gets each request with a payload that a gateway sends to a node.
+  using RequestObserver = std::function<void(uint16_t method_number, Bytes body, const Buffer& payload)>;
+  void set_request_observer(RequestObserver observer) { request_observer_ = std::move(observer); }
+
   void record_write_start(const ClientRequest& request);
   void record_write_end(const ClientRequest& request, bool is_acknowledged);
   // Succeeds if every batch and chunk that was first sent since start_time has been durable on 12 machines.
@@ -86,6 +90,7 @@ class DurabilityMonitor {
 
   const EventQueue& events_;
   std::function<void(std::string)> report_violation_;
+  RequestObserver request_observer_;
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
   std::map<ChunkId, std::vector<SentFragment>> sent_fragments_;

@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "cli/allocator.h"
 #include "tests/simulation/harness/campaign_summary.h"
+#include "tests/simulation/harness/loss_run.h"
 
 namespace strew {
 namespace {
@@ -32,6 +33,7 @@ struct CampaignOptions {
   unsigned time_limit_seconds = UINT32_MAX;
   bool stops_on_failure = false;
   bool is_quiet = false;
+  bool exceeds_fault_bound = false;
   std::string output_path;
   std::vector<std::string> merged_paths;
   RandomRunSettings run;
@@ -105,7 +107,7 @@ int Campaign::run() {
     return EXIT_FAILURE;
   }
   const std::vector<std::string_view> unreached_paths = summary_.list_unreached_paths();
-  if (!unreached_paths.empty() && options_.run.excluded_fault_kinds.empty()) {
+  if (!unreached_paths.empty() && options_.run.excluded_fault_kinds.empty() && !options_.exceeds_fault_bound) {
     fmt::print("rare paths not reached: {}\n", fmt::join(unreached_paths, " "));
     return EXIT_FAILURE;
   }
@@ -153,7 +155,8 @@ void Campaign::run_child(int report_descriptor) const {
     report.last_started_seed = seeds_[index];
     write_report(report_descriptor, report);
     limit_cpu_time(options_.cpu_limit_seconds);
-    const RunReport run = run_random_simulation(seeds_[index], options_.run);
+    const RunReport run =
+        (options_.exceeds_fault_bound ? run_loss_simulation : run_random_simulation)(seeds_[index], options_.run);
     if (is_single_seed()) fmt::print("trace hash {:016x}\n", run.trace_hash);
     report.summary.add(CampaignSummary::make_for_seed(seeds_[index], run));
     if (!run.result) break;
@@ -209,6 +212,8 @@ int main(int argc, char** argv) {
   app.add_option("--exclude", options.run.excluded_fault_kinds, "Fault kinds to leave out, such as fault.bit_rot");
   app.add_option("--fault-density", options.run.fault_density, "Inject this many times more faults in the same time")
       ->check(CLI::Range(1, 100));
+  app.add_flag("--exceed-fault-bound", options.exceeds_fault_bound,
+               "Destroy stripes, and check that the loss is contained");
   app.add_flag("--log", options.run.is_logging_enabled, "Print the log of every process to standard error");
   app.add_flag("--quiet", options.is_quiet, "Omit the table of event counters");
   app.add_option("--output", options.output_path, "A file for the summary as JSON");

@@ -70,10 +70,17 @@ Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkl
     if (snapshots != nullptr) RETURN_IF_ERROR(snapshots->suspend_and_check());
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));
-  return {};
+  if (cluster.get_simulator().get_event_count("loss.recorded") == 0) return {};
+  return make_error(ErrorCode::kDataLoss, "a loss was reported within the fault bound");
 }
 
 }  // namespace
+
+RunReport make_run_report(Result<> result, Simulator& simulator) {
+  RunReport report{std::move(result), simulator.get_trace_hash(), to_seconds(simulator.get_time())};
+  for (const auto& [name, count] : simulator.get_event_counts()) report.event_counts.emplace(name, count);
+  return report;
+}
 
 RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings) {
   SeededRandom random(seed);
@@ -94,11 +101,7 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
   Workload workload(cluster, generate_workload_settings(random, cluster_settings.volume_count));
   FaultSchedule faults(cluster, excluded_kinds, settings.fault_density);
 
-  RunReport report{.result = run_phases(cluster, workload, snapshots.get(), faults, random)};
-  report.trace_hash = cluster.get_simulator().get_trace_hash();
-  report.simulated_seconds = to_seconds(cluster.get_simulator().get_time());
-  for (const auto& [name, count] : cluster.get_simulator().get_event_counts()) report.event_counts.emplace(name, count);
-  return report;
+  return make_run_report(run_phases(cluster, workload, snapshots.get(), faults, random), cluster.get_simulator());
 }
 
 }  // namespace strew

@@ -24,6 +24,9 @@ struct RunReport {
   std::map<std::string, uint64_t> event_counts;
 };
 
+class Simulator;
+RunReport make_run_report(Result<> result, Simulator& simulator);
+
 // A run that passes has completed at least 1,000 requests and 5 faults.
 RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings = {});
 

@@ -1,0 +1,72 @@
+# Containing a loss beyond the fault bound
+
+## The problem
+
+Two tests corrupted 5 slices of one journal batch and restarted the gateway.
+
+- The batch held a small write, and an index merge had followed it. The block returned its **old data**. Recovery turned the lost record
+  into a mapping to "lost" at the batch's sequence, and replay skips mappings below the root's `first_sequence`.
+- The batch held a root. A root's header spans all addresses, so the whole volume became lost, and sweep then deleted every chunk.
+
+Writing one test for each other kind of stripe showed that the design had no notion of a loss at all. On the old code:
+
+| Lost | Result |
+|---|---|
+| Flush and GC records | 5 of 5 sampled blocks returned EIO although all were stored: a header has only the first and last address |
+| The last write of an idle journal | Old data: nothing proved that the batch was acknowledged |
+| A data chunk | EIO after 25 s, and no listing. A 512-byte write to it got the retryable error, on which a guest pauses for ever. |
+| An index run (read in the code) | The load retried for ever, and held one of the gateway's 32 load slots |
+| 5 disks of a range, all removed | The range was never repaired, and health stayed `unavailable` |
+
+## Records that locate chunks
+
+| Option | Verdict |
+|---|---|
+| Ignore a lost flush, GC or root record, and use the earlier state | Wrong. On the acknowledgement the source chunks are deleted and the flushed batches are truncated. |
+| Delay those deletes and truncations until the next checkpoint | The checkpoint's root has the same problem, and GC frees space a journal length later. |
+| Rebuild the mapping from address lists in the chunks | It needs a listing of all disks, and the order of two chunks is known only from the lost records. |
+| **Copy these records into every slice** | Chosen. Any slice that tells that a batch existed also restores them. |
+
+The cost is 8 times the bytes of those records. By calculation, a flush of 1,024 scattered blocks has a record of about 7 KB, so 84 KB on
+the disks beside 12 MiB of journal and chunk: 0.7%. The journal's length and the carry-forward budget count them at that size. Without that, carrying
+index changes could have taken the whole journal. The effect on speed was not measured.
+
+Lost data records are resolved in a separate backward pass, which yields the blocks that no later write or mapping replaces. That is applied last,
+so no rule about sequences can skip it.
+
+## The last batch
+
+A batch with 7 slices at the end of a journal was either acknowledged and damaged, or never acknowledged. Keeping it as lost would
+give EIO for acknowledged data after a crash in mid-write and 4 erased machines, which is within the bound. So:
+
+- With more than 4 damaged disks in its lane, it is kept as lost. The first random seed found old data without this rule.
+- An idle journal appends one empty batch after 0.1 to 0.2 s, whose commit watermark is the proof. Sending the watermark with lease renewals would cost
+  no write, but a node's restart would forget it.
+
+## Lost chunks
+
+The controller knows which chunks repair could not decode, but not whether they are garbage. The owner knows what is referenced, but reads only
+some of it. So both only name **suspects**, and the owner **audits** them: it scans the indexes, and reads the suspects that they refer to.
+
+- Deletes wait during an audit. Otherwise a chunk that GC has just freed looks lost.
+- Only answers count: absent, corrupt, or a removed disk. The random runs within the fault bound fail if any loss is recorded.
+- Marking unreadable blocks as lost at once was rejected, because it cannot be undone when a disk returns.
+- The acceptance is a list of chunk serials in the catalog. Editing roots instead would not work for a snapshot with clones. A watermark would also have accepted
+  later losses of old chunks.
+
+## What the random runs found
+
+`strew_simulate --exceed-fault-bound` passed 8 of its first 24 seeds, when the scripted tests of journals and indexes already passed.
+
+| Finding | Change |
+|---|---|
+| A short chunk lost only parity and padding. Every read succeeded, and repair could never complete it. | Such a chunk is rewritten without an operator. |
+| After an acceptance the copy of the remaining blocks failed 299 times, because GC reads across small gaps, and the gaps were the lost blocks. | It then reads each extent alone. |
+| Ranges with 5 removed disks stayed blocked. | Repair does not wait for a removed disk. |
+
+A scripted test found that overwriting the lost blocks ended the report and the retention before any operator saw them. Now only the return of the fragments does.
+
+## Not done
+
+A run of scattered changes spans nearly the whole volume, and a base has one directory. So one lost index chunk can still make most of a
+volume unreadable while its data chunks are intact. They are kept, but no tool rebuilds an index from them.

@@ -1,0 +1,51 @@
+#include "controller/http/loss_api.h"
+
+namespace strew::api {
+namespace {
+
+constexpr std::string_view kLossPathPrefix = "/v1/losses/";
+
+Json describe_losses(const ControlState& state) {
+  Json losses = Json::array();
+  for (const VolumeCatalog::Volume* volume : state.losses.list_affected_volumes()) {
+    const wire::VolumeLoss& loss = volume->get_record().loss();
+    const wire::LossReport& report = loss.report();
+    Json ranges = Json::array();
+    for (const wire::LossReport::ByteRange& range : report.ranges()) {
+      ranges.push_back({{"offset", range.offset()}, {"size_bytes", range.size_bytes()}});
+    }
+    losses.push_back({{"volume", volume->get_record().name()},
+                      {"lost_bytes", report.lost_bytes()},
+                      {"has_lost_writes", loss.has_lost_writes()},
+                      {"lost_chunk_count", report.lost_serials_size()},
+                      {"snapshots", std::vector<std::string>(report.snapshots().begin(), report.snapshots().end())},
+                      {"ranges", std::move(ranges)}});
+  }
+  return losses;
+}
+
+Json accept_losses(ControlState& state, const std::vector<const VolumeCatalog::Volume*>& volumes) {
+  std::vector<std::string> names;
+  for (const VolumeCatalog::Volume* volume : volumes) {
+    if (state.losses.accept_loss(*volume)) names.push_back(volume->get_record().name());
+  }
+  return {{"accepted", names}};
+}
+
+}  // namespace
+
+std::optional<Result<Json>> route_loss_request(ControlState& state, const wire::ApiRequest& request) {
+  const std::string& path = request.path();
+  if (request.method() == "GET" && path == "/v1/losses") return describe_losses(state);
+  if (request.method() != "DELETE") return std::nullopt;
+  if (path == "/v1/losses" || path == "/v1/possible-losses") {
+    state.journals.clear_possible_losses();
+    const Json accepted = accept_losses(state, state.losses.list_affected_volumes());
+    return path == "/v1/losses" ? accepted : Json::object();
+  }
+  if (!path.starts_with(kLossPathPrefix)) return std::nullopt;
+  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(path.substr(kLossPathPrefix.size())));
+  return accept_losses(state, {volume});
+}
+
+}  // namespace strew::api

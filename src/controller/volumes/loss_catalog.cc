@@ -1,0 +1,149 @@
+#include "controller/volumes/loss_catalog.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "protocol/loss_limits.h"
+
+namespace strew {
+namespace {
+
+// Repair finds the same chunk at each attempt on its range.
+constexpr Duration kSuspectRepeatInterval = 1min;
+
+using Serials = google::protobuf::RepeatedField<uint64_t>;
+
+bool contains_serial(const Serials& serials, uint64_t serial) { return std::ranges::binary_search(serials, serial); }
+
+void insert_serial(Serials& serials, uint64_t serial) {
+  serials.Add(serial);
+  std::inplace_merge(serials.begin(), serials.end() - 1, serials.end());
+}
+
+}  // namespace
+
+void LossCatalog::index_losses() {
+  for (const auto& [name, id] : catalog_.get_ids_by_name()) {
+    if (catalog_.find_volume(id)->get_record().loss().retained_serial() != 0) affected_ids_.insert(id);
+  }
+}
+
+void LossCatalog::add_suspect(const ChunkId& id) {
+  if (runtime_.now() - recent_suspects_start_time_ > kSuspectRepeatInterval) {
+    recent_suspects_.clear();
+    recent_suspects_start_time_ = runtime_.now();
+  }
+  const VolumeCatalog::Volume* volume = catalog_.find_volume(id.volume);
+  if (volume != nullptr && recent_suspects_.insert(id).second) add_suspect_serial(*volume, id.get_serial());
+}
+
+void LossCatalog::add_suspect_serial(const VolumeCatalog::Volume& origin, uint64_t serial) {
+  for (std::vector<const VolumeCatalog::Volume*> remaining{&origin}; !remaining.empty();) {
+    const VolumeCatalog::Volume& volume = *remaining.back();
+    remaining.pop_back();
+    for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
+      for (const std::string& name : catalog_.get_clones(volume.get_id(), snapshot.name())) {
+        remaining.push_back(catalog_.find_volume(name).value());
+      }
+    }
+    wire::VolumeLoss loss = volume.get_record().loss();
+    if (loss.suspect_serials_size() >= kMaxListedLostChunks || contains_serial(loss.suspect_serials(), serial) ||
+        contains_serial(loss.report().lost_serials(), serial) ||
+        contains_serial(loss.report().accepted_serials(), serial) ||
+        contains_serial(loss.report().unrepairable_serials(), serial)) {
+      continue;
+    }
+    insert_serial(*loss.mutable_suspect_serials(), serial);
+    save_loss(volume, loss);
+  }
+}
+
+Result<wire::VolumeRecord> LossCatalog::apply_report(const wire::ReportLossRequest& request) {
+  ASSIGN_OR_RETURN(const JournalTable::Journal* reporter, journals_.get_open_journal(request.journal()));
+  const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{request.volume()});
+  if (volume == nullptr) return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", request.volume());
+  const wire::VolumeRecord& record = volume->get_record();
+  // A recoverer already uses the epoch that the adoption will record.
+  if (journals_.find_serving_journal(JournalId{record.journal()}) != reporter || request.epoch() < record.epoch()) {
+    return make_error(ErrorCode::kNotOwner, "journal {} does not serve volume {} at epoch {}", request.journal(),
+                      request.volume(), request.epoch());
+  }
+  update_loss(*volume, request);
+  return record;
+}
+
+void LossCatalog::update_loss(const VolumeCatalog::Volume& volume, const wire::ReportLossRequest& request) {
+  const wire::VolumeLoss& previous = volume.get_record().loss();
+  wire::VolumeLoss loss = previous;
+  loss.clear_suspect_serials();
+  for (const uint64_t serial : previous.suspect_serials()) {
+    if (!contains_serial(request.checked_serials(), serial)) loss.add_suspect_serials(serial);
+  }
+  if (request.has_report() && request.revision() == loss.revision()) *loss.mutable_report() = request.report();
+  const bool has_new_loss = request.has_lost_writes() ||
+                            !std::ranges::includes(previous.report().lost_serials(), loss.report().lost_serials());
+  if (has_new_loss) {
+    loss.set_has_lost_writes(loss.has_lost_writes() || request.has_lost_writes());
+    loss.set_retained_serial(std::max(loss.retained_serial(), request.next_serial()));
+    runtime_.count_event("loss.recorded");
+    runtime_.get_logger().error("data_lost volume={} has_lost_writes={} lost_chunk_count={}", volume.get_id(),
+                                loss.has_lost_writes(), loss.report().lost_serials_size());
+  } else if (!loss.has_lost_writes() && loss.report().lost_serials().empty()) {
+    loss.clear_retained_serial();
+  }
+  if (!has_new_loss && loss.SerializeAsString() == previous.SerializeAsString()) return;
+  loss.set_revision(loss.revision() + 1);
+  save_loss(volume, loss);
+}
+
+bool LossCatalog::accept_loss(const VolumeCatalog::Volume& volume) {
+  wire::VolumeLoss loss = volume.get_record().loss();
+  if (loss.retained_serial() == 0) return false;
+  wire::LossReport& report = *loss.mutable_report();
+  for (const uint64_t serial : report.lost_serials()) insert_serial(*report.mutable_accepted_serials(), serial);
+  report.clear_lost_serials();
+  loss.clear_has_lost_writes();
+  loss.clear_retained_serial();
+  loss.set_revision(loss.revision() + 1);
+  runtime_.get_logger().warn("loss_accepted volume={} lost_bytes={}", volume.get_id(), report.lost_bytes());
+  save_loss(volume, loss);
+  return true;
+}
+
+void LossCatalog::save_loss(const VolumeCatalog::Volume& volume, const wire::VolumeLoss& loss) {
+  catalog_.change_volume(volume.get_id(),
+                         [&](stored::Volume& durable) { *durable.mutable_record()->mutable_loss() = loss; });
+  catalog_.record_change(volume);
+  if (loss.retained_serial() != 0) {
+    affected_ids_.insert(volume.get_id());
+  } else {
+    affected_ids_.erase(volume.get_id());
+  }
+}
+
+std::vector<const VolumeCatalog::Volume*> LossCatalog::list_affected_volumes() const {
+  std::vector<const VolumeCatalog::Volume*> volumes;
+  for (const VolumeId id : affected_ids_) {
+    if (const VolumeCatalog::Volume* volume = catalog_.find_volume(id)) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {
+  const wire::VolumeLoss& loss = volume.get_record().loss();
+  const wire::LossReport& report = loss.report();
+  std::vector<std::string> causes;
+  if (loss.has_lost_writes()) causes.emplace_back("writes in its journal");
+  if (!report.lost_serials().empty()) causes.push_back(fmt::format("{} chunks", report.lost_serials_size()));
+  const std::string snapshots =
+      report.snapshots().empty() ? ""
+                                 : fmt::format(", and snapshots are damaged ({})", fmt::join(report.snapshots(), ", "));
+  return fmt::format(
+      "volume {0} has lost {1}: {2} bytes are known to return EIO{3}; see `strew loss list`, then restore the disks or "
+      "run "
+      "`strew loss accept {0}`",
+      volume.get_record().name(), fmt::join(causes, " and "), report.lost_bytes(), snapshots);
+}
+
+}  // namespace strew

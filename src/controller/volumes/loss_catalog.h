@@ -1,0 +1,44 @@
+// The losses of volumes: what repair suspects, what the owners have found, and what operators have accepted.
+//
+// Invariant: a volume's retained_serial is not 0 exactly while it has a loss that is not accepted.
+#pragma once
+
+#include "controller/journals/journal_table.h"
+#include "protocol/chunk.h"
+
+namespace strew {
+
+class LossCatalog {
+ public:
+  LossCatalog(Runtime& runtime, VolumeCatalog& catalog, JournalTable& journals)
+      : runtime_(runtime), catalog_(catalog), journals_(journals) {}
+
+  // Called once, after the volumes are loaded.
+  void index_losses();
+
+  // Asks the owners of the chunk's volume and of its clones for an audit. The chunk may well be garbage.
+  void add_suspect(const ChunkId& id);
+  Result<wire::VolumeRecord> apply_report(const wire::ReportLossRequest& request);
+  // Returns false if the volume has no loss to accept.
+  bool accept_loss(const VolumeCatalog::Volume& volume);
+
+  // The volumes with a loss that is not accepted, in ID order.
+  std::vector<const VolumeCatalog::Volume*> list_affected_volumes() const;
+
+ private:
+  void add_suspect_serial(const VolumeCatalog::Volume& origin, uint64_t serial);
+  void update_loss(const VolumeCatalog::Volume& volume, const wire::ReportLossRequest& request);
+  void save_loss(const VolumeCatalog::Volume& volume, const wire::VolumeLoss& loss);
+
+  Runtime& runtime_;
+  VolumeCatalog& catalog_;
+  JournalTable& journals_;
+  std::set<VolumeId> affected_ids_;  // It may have deleted volumes.
+  std::set<ChunkId> recent_suspects_;
+  TimePoint recent_suspects_start_time_ = runtime_.now();
+};
+
+// One line for `strew status`.
+std::string describe_loss_problem(const VolumeCatalog::Volume& volume);
+
+}  // namespace strew

@@ -1,0 +1,99 @@
+#include "volume/index/volume_loader.h"
+
+#include "protocol/conversions.h"
+#include "volume/loss/lost_records.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kRecordsPerYield = 1024;
+constexpr Duration kMinLoadRetryDelay = 250ms;
+constexpr Duration kMaxLoadRetryDelay = 2s;
+
+// Returns the root in force, and removes the records that it makes irrelevant.
+Result<wire::VolumeRoot> select_root(const Buffer& root_bytes, std::vector<Record>& records) {
+  const auto last_root = std::ranges::find(records.rbegin(), records.rend(), RecordType::kRoot, &Record::type);
+  const bool is_in_journal = last_root != records.rend();
+  // A lost root has no payload, which decodes as an empty index. Its record covers all addresses.
+  ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root((is_in_journal ? last_root->payload : root_bytes).span()));
+  if (!is_in_journal) root.clear_first_sequence();
+  if (is_in_journal && !last_root->is_lost) {
+    std::erase_if(records, [&](const Record& record) {
+      return record.type == RecordType::kRoot ||
+             (record.type == RecordType::kRelocation && record.sequence < root.first_sequence());
+    });
+  }
+  return root;
+}
+
+Task<Result<>> replay_records(std::span<const Record> records, VolumeState& state) {
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (!records[index].is_lost) CO_RETURN_IF_ERROR(state.replay(records[index]));
+    if ((index + 1) % kRecordsPerYield == 0) co_await yield_to_io();
+  }
+  co_return {};
+}
+
+}  // namespace
+
+ReadErrorHandler make_read_error_handler(Volume& volume) {
+  return std::bind_front(&LossState::handle_read_error, &volume.get_loss());
+}
+
+std::shared_ptr<IndexBase> open_base(Volume& volume, const wire::IndexBase& base, ReadErrorHandler handle_error) {
+  VolumeContext& context = volume.get_context();
+  if (base.chunks().empty()) return nullptr;
+  return std::make_shared<IndexBase>(context.services.chunks, context.index_cache, base, std::move(handle_error));
+}
+
+Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index,
+                          ReadErrorHandler handle_error) {
+  index.replace_base(open_base(volume, root.base(), handle_error));
+  Result<> result;
+  for (const wire::VolumeRoot::Run& run : root.runs()) {
+    const Chunk chunk = from_wire(run.chunk()).value();
+    const Result<BufferChain> data =
+        co_await volume.get_context().services.chunks.read_chunk(chunk, 0, chunk.block_count, wire::TRAFFIC_CLIENT);
+    const Result<std::vector<Extent>> extents = data ? decode_extents(flatten(*data).span().first(run.size_bytes()))
+                                                     : std::unexpected(handle_error(chunk.id, data.error()));
+    if (extents) {
+      index.assign(*extents);
+      continue;
+    }
+    const Extent lost{get_run_blocks(run), Extent::Kind::kLost};
+    index.assign({&lost, 1});
+    if (extents.error().code != ErrorCode::kDataLoss) result = std::unexpected(extents.error());
+  }
+  co_return result;
+}
+
+Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records) {
+  if (root_bytes.empty() && records.empty()) volume.set_inherited_chunks_checked();
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, select_root(root_bytes, records));
+  CO_ASSIGN_OR_RETURN(const BlockSet lost_blocks, find_lost_blocks(records));
+  if (!lost_blocks.get_intervals().empty()) {
+    // The root knows nothing of the loss, so the record follows it whichever batch was lost.
+    records.push_back(make_extent_record(RecordType::kMapping, make_lost_extents(lost_blocks)));
+    records.back().sequence = kNoSequence;
+    volume.get_loss().set_unreported_lost_writes(true);
+  }
+  for (Duration delay = kMinLoadRetryDelay;; delay = std::min(2 * delay, kMaxLoadRetryDelay)) {
+    Semaphore::Permit permit = co_await volume.get_context().load_slots.acquire();
+    VolumeState state;
+    state.set_root(root);
+    const Result<> loaded = co_await load_index(volume, root, state.get_index(), make_read_error_handler(volume));
+    CO_RETURN_IF_ERROR(co_await replay_records(records, state));
+    volume.get_state() = std::move(state);
+    if (!loaded && !volume.has_unread_runs()) {
+      volume.get_runtime().get_logger().warn("index_run_unreadable volume={} cause=\"{}\"", volume.get_id(),
+                                             loaded.error().message);
+    }
+    volume.set_unread_runs(!loaded);
+    if (loaded || volume.get_phase() == Volume::Phase::kClosed) co_return loaded;
+    permit = {};
+    volume.get_runtime().count_event("checkpoint.load_retried");
+    co_await sleep_for(delay);
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,178 @@
+#include "volume/loss/loss_audit.h"
+
+#include <numeric>
+
+#include "protocol/conversions.h"
+#include "volume/index/index_scan.h"
+#include "volume/index/volume_loader.h"
+#include "volume/snapshot/snapshot_index.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kMaxConcurrentChunks = 8;
+
+class LossAudit {
+ public:
+  LossAudit(Volume& volume, AuditScope scope) : volume_(volume), scope_(std::move(scope)) {}
+
+  Task<Result<LossFindings>> run() {
+    CO_RETURN_IF_ERROR(co_await examine_volume());
+    // Only the recorded owner can list the snapshots.
+    const SharedChunks& shared = volume_.get_shared_chunks();
+    const bool may_have_snapshots = !shared.is_known() || !shared.get_retained().get_entries().empty();
+    if (may_have_snapshots && volume_.get_phase() != Volume::Phase::kLoading) {
+      CO_RETURN_IF_ERROR(co_await examine_snapshots());
+    }
+    co_return std::move(findings_);
+  }
+
+ private:
+  // The references of one index that cannot be read, or not all.
+  struct IndexDamage {
+    BlockSet lost_blocks;         // Those that the index itself gives as lost.
+    std::vector<Extent> extents;  // In lost chunks.
+  };
+
+  // An index is read as if the loss of its chunks were accepted.
+  ReadErrorHandler make_error_handler() {
+    return [this](const ChunkId& id, Error error) {
+      if (!is_chunk_loss(error)) return error;
+      failed_index_serials_.insert(id.get_serial());
+      return Error{ErrorCode::kDataLoss, std::move(error.message)};
+    };
+  }
+
+  bool is_candidate(const ChunkId& id) const {
+    return scope_.includes_all_chunks || scope_.candidates.contains(id.get_serial());
+  }
+  bool is_lost(const Chunk& chunk) const { return findings_.chunks.contains(chunk.id.get_serial()); }
+
+  Task<Result<>> examine_volume() {
+    VolumeState& state = volume_.get_state();
+    const wire::VolumeRoot root = state.get_root();
+    VolumeIndex index;
+    index.replace_base(open_base(volume_, root.base(), make_error_handler()));
+    index.assign(state.get_index().get_overlay().list_extents());
+    BlockSet memtable_blocks;
+    for (const auto& [block, entry] : state.get_memtable()) memtable_blocks.add({block, block + 1});
+    CO_ASSIGN_OR_RETURN(IndexDamage damage, co_await examine_index(root, index));
+
+    const auto add_lost_blocks = [&](BlockRange blocks) {
+      memtable_blocks.visit_gaps(blocks, [&](BlockRange gap) { findings_.lost_blocks.add(gap); });
+    };
+    for (const auto& [first, end] : damage.lost_blocks.get_intervals()) add_lost_blocks({first, end});
+    for (const Extent& extent : damage.extents) findings_.visit_unreadable_blocks(extent, add_lost_blocks);
+    findings_.data_extents = std::move(damage.extents);
+    for (const wire::Chunk& entry : root.base().chunks()) {
+      if (const Chunk chunk = from_wire(entry).value(); is_lost(chunk)) findings_.base_chunks.push_back(chunk);
+    }
+    for (const wire::VolumeRoot::Run& run : root.runs()) {
+      if (const Chunk chunk = from_wire(run.chunk()).value(); is_lost(chunk)) findings_.run_chunks.push_back(chunk);
+    }
+    co_return {};
+  }
+
+  Task<Result<>> examine_snapshots() {
+    CO_ASSIGN_OR_RETURN(const wire::SyncSnapshotsResponse listing, co_await sync_snapshots(volume_));
+    for (const wire::SnapshotRoot& snapshot : listing.snapshots()) {
+      CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, decode_root(to_bytes(snapshot.root())));
+      VolumeIndex index;
+      CO_RETURN_IF_ERROR(co_await load_index(volume_, root, index, make_error_handler()));
+      CO_ASSIGN_OR_RETURN(const IndexDamage damage, co_await examine_index(root, index));
+      const auto is_unreadable = [this](const Chunk& chunk) { return !findings_.is_readable(chunk.id); };
+      if (std::ranges::any_of(damage.extents, is_unreadable, &Extent::chunk) ||
+          std::ranges::any_of(list_root_chunks(root), is_unreadable)) {
+        findings_.snapshot_names.push_back(snapshot.name());
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<IndexDamage>> examine_index(const wire::VolumeRoot& root, const VolumeIndex& index) {
+    IndexDamage damage;
+    std::vector<Chunk> candidates;
+    const auto add_candidate = [&](const Chunk& chunk) {
+      const uint64_t serial = chunk.id.get_serial();
+      if (!findings_.probed_serials.insert(serial).second) return;
+      candidates.push_back(chunk);
+      if (scope_.unrepairable.contains(serial)) findings_.chunks[serial] = {chunk};
+    };
+    CO_RETURN_IF_ERROR(co_await scan_all_extents(index, [&](const Extent& extent) {
+      if (extent.kind == Extent::Kind::kLost) damage.lost_blocks.add(extent.blocks);
+      if (extent.kind != Extent::Kind::kStored || !is_candidate(extent.chunk.id)) return;
+      damage.extents.push_back(extent);
+      add_candidate(extent.chunk);
+    }));
+    for (const Chunk& chunk : list_root_chunks(root)) {
+      if (is_candidate(chunk.id) || failed_index_serials_.contains(chunk.id.get_serial())) add_candidate(chunk);
+    }
+    CO_RETURN_IF_ERROR(co_await probe_chunks(candidates));
+    std::erase_if(damage.extents, [&](const Extent& extent) { return !is_lost(extent.chunk); });
+    co_return damage;
+  }
+
+  Task<Result<>> probe_chunks(const std::vector<Chunk>& chunks) {
+    Result<> result;
+    TaskScope probes(volume_.get_runtime());
+    for (size_t index = 0; index < chunks.size() && result; ++index) {
+      probes.spawn([&, chunk = chunks[index]]() -> Task<> {
+        const uint64_t step = chunk.get_fragment_blocks();
+        for (uint64_t first = 0; first < chunk.block_count && result; first += step) {
+          Result<> probed = co_await probe_blocks(chunk, {first, std::min<uint64_t>(first + step, chunk.block_count)});
+          if (!probed) result = std::move(probed);
+        }
+      });
+      co_await probes.join(kMaxConcurrentChunks - 1);
+    }
+    co_await probes.join();
+    co_return result;
+  }
+
+  // offsets are within one fragment. Corruption may affect only some of them, so it is narrowed down by bisection.
+  Task<Result<>> probe_blocks(Chunk chunk, BlockRange offsets) {
+    const Result<BufferChain> data = co_await volume_.get_context().services.chunks.read_chunk(
+        chunk, offsets.first, offsets.get_count(), wire::TRAFFIC_GC);
+    if (data) co_return {};
+    if (!is_chunk_loss(data.error())) co_return std::unexpected(data.error());
+    if (offsets.get_count() == 1 || data.error().code == ErrorCode::kNotFound) {
+      LostChunk& lost = findings_.chunks[chunk.id.get_serial()];
+      lost.chunk = chunk;
+      lost.unreadable_offsets.add(offsets);
+      co_return {};
+    }
+    const uint64_t middle = std::midpoint(offsets.first, offsets.end);
+    CO_RETURN_IF_ERROR(co_await probe_blocks(chunk, {offsets.first, middle}));
+    co_return co_await probe_blocks(chunk, {middle, offsets.end});
+  }
+
+  Volume& volume_;
+  AuditScope scope_;
+  SerialSet failed_index_serials_;
+  LossFindings findings_;
+};
+
+}  // namespace
+
+bool LossFindings::is_readable(const ChunkId& id) const {
+  const auto lost = chunks.find(id.get_serial());
+  return lost == chunks.end() || lost->second.is_readable();
+}
+
+void LossFindings::visit_unreadable_blocks(const Extent& extent, absl::FunctionRef<void(BlockRange)> visit) const {
+  const auto lost = chunks.find(extent.chunk.id.get_serial());
+  if (lost == chunks.end()) return;
+  const uint64_t end_offset = extent.chunk_offset + extent.blocks.get_count();
+  const auto to_address = [&](uint64_t offset) {
+    return extent.blocks.first + std::clamp<uint64_t>(offset, extent.chunk_offset, end_offset) - extent.chunk_offset;
+  };
+  for (const auto& [first, end] : lost->second.unreadable_offsets.get_intervals()) {
+    if (to_address(first) < to_address(end)) visit({to_address(first), to_address(end)});
+  }
+}
+
+Task<Result<LossFindings>> audit_volume(Volume& volume, AuditScope scope) {
+  co_return co_await LossAudit(volume, std::move(scope)).run();
+}
+
+}  // namespace strew

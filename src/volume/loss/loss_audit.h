@@ -1,0 +1,42 @@
+// Finds which chunks of a volume and of its snapshots are lost, and which addresses that affects. It changes nothing.
+#pragma once
+
+#include "volume/volume.h"
+
+namespace strew {
+
+struct LostChunk {
+  Chunk chunk;
+  BlockSet unreadable_offsets;
+
+  // True if it has fewer than 8 fragments, but those have all of its blocks.
+  bool is_readable() const { return unreadable_offsets.get_intervals().empty(); }
+};
+
+struct LossFindings {
+  // Those that the volume or a snapshot refers to, by serial.
+  std::map<uint64_t, LostChunk> chunks;
+  SerialSet probed_serials;  // The candidates that the volume or a snapshot refers to.
+  // The lost chunks that the volume itself refers to, by their role.
+  std::vector<Chunk> run_chunks;
+  std::vector<Chunk> base_chunks;
+  std::vector<Extent> data_extents;
+  BlockSet lost_blocks;
+  std::vector<std::string> snapshot_names;  // Those that refer to a lost chunk.
+
+  bool is_readable(const ChunkId& id) const;
+  // Visits the addresses of a stored extent that cannot be read.
+  void visit_unreadable_blocks(const Extent& extent, absl::FunctionRef<void(BlockRange)> visit) const;
+};
+
+struct AuditScope {
+  SerialSet candidates;
+  bool includes_all_chunks = false;
+  SerialSet unrepairable;  // The candidates of which repair has found fewer than 8 fragments.
+};
+
+// Reads the indexes, and those of their chunks that are in the scope. It fails if a chunk is neither readable nor lost.
+// The caller keeps the volume's chunks from being deleted meanwhile.
+Task<Result<LossFindings>> audit_volume(Volume& volume, AuditScope scope);
+
+}  // namespace strew

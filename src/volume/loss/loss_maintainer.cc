@@ -1,0 +1,189 @@
+#include "volume/loss/loss_maintainer.h"
+
+#include "protocol/loss_limits.h"
+#include "volume/loss/loss_rewrite.h"
+
+namespace strew {
+namespace {
+
+constexpr size_t kMaxConcurrentAudits = 4;
+constexpr Duration kInterval = 500ms;
+constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
+// A loss that is not accepted is audited again, because fragments may return and clients overwrite lost blocks.
+constexpr Duration kRepeatInterval = 30s;
+// Audits read chunks and delay deletes, so a repetition also waits this many times the duration of the last one.
+constexpr int kPauseRatio = 10;
+
+Task<Result<>> send_report(Volume& volume, wire::ReportLossRequest request) {
+  request.set_volume(std::to_underlying(volume.get_id()));
+  request.set_journal(std::to_underlying(volume.get_context().journal.get_id()));
+  request.set_epoch(volume.get_epoch());
+  request.set_next_serial(volume.get_next_serial());
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRecord record,
+                      co_await volume.get_context().services.controller.call(kReportLoss, std::move(request)));
+  volume.apply_loss_record(record);
+  co_return {};
+}
+
+wire::LossReport make_report(const LossState& loss, const LossFindings& findings) {
+  wire::LossReport report;
+  SerialSet lost_serials;
+  // Only the return of its fragments ends a chunk's loss without an acceptance. Overwriting its blocks does not.
+  for (const uint64_t serial : loss.get_recorded().report().lost_serials()) {
+    if (!findings.probed_serials.contains(serial)) lost_serials.insert(serial);
+  }
+  const auto add_serial = [](google::protobuf::RepeatedField<uint64_t>* serials, uint64_t serial) {
+    if (serials->size() < kMaxListedLostChunks) serials->Add(serial);
+  };
+  for (const auto& [serial, lost] : findings.chunks) {
+    if (lost.is_readable()) {
+      add_serial(report.mutable_unrepairable_serials(), serial);
+    } else if (loss.is_accepted(lost.chunk.id)) {
+      add_serial(report.mutable_accepted_serials(), serial);
+    } else {
+      lost_serials.insert(serial);
+    }
+  }
+  for (const uint64_t serial : lost_serials) add_serial(report.mutable_lost_serials(), serial);
+  for (const auto& [first, end] : findings.lost_blocks.get_intervals()) {
+    const uint64_t offset = first * kBlockBytes;
+    if (offset >= loss.get_volume_bytes()) break;
+    const uint64_t size_bytes = std::min(end * kBlockBytes, loss.get_volume_bytes()) - offset;
+    report.set_lost_bytes(report.lost_bytes() + size_bytes);
+    if (report.ranges_size() == kMaxListedLostRanges) continue;
+    wire::LossReport::ByteRange& range = *report.add_ranges();
+    range.set_offset(offset);
+    range.set_size_bytes(size_bytes);
+  }
+  for (const std::string& name : findings.snapshot_names) report.add_snapshots(name);
+  return report;
+}
+
+AuditScope make_audit_scope(const wire::VolumeLoss& recorded, const SerialSet& suspects) {
+  const wire::LossReport& report = recorded.report();
+  AuditScope scope{.candidates = suspects};
+  scope.unrepairable.insert(recorded.suspect_serials().begin(), recorded.suspect_serials().end());
+  scope.unrepairable.insert(report.unrepairable_serials().begin(), report.unrepairable_serials().end());
+  scope.candidates.insert(scope.unrepairable.begin(), scope.unrepairable.end());
+  scope.candidates.insert(report.lost_serials().begin(), report.lost_serials().end());
+  scope.candidates.insert(report.accepted_serials().begin(), report.accepted_serials().end());
+  // A full list may have left chunks out.
+  scope.includes_all_chunks = scope.candidates.size() >= kMaxListedLostChunks;
+  return scope;
+}
+
+// A chunk that was deleted during the audit would look lost, so none is.
+Task<Result<LossFindings>> audit_without_deletes(Volume& volume, const AuditScope& scope) {
+  LossState& loss = volume.get_loss();
+  uint64_t retained_serial = loss.get_local_retention();
+  loss.set_local_retention(UINT64_MAX);
+  const ScopeExit end_retention([&] { loss.set_local_retention(retained_serial); });
+  volume.get_runtime().count_event("loss.audit_started");
+  Result<LossFindings> findings = co_await audit_volume(volume, scope);
+  const auto is_unaccepted = [&](const auto& entry) {
+    return !entry.second.is_readable() && !loss.is_accepted(entry.second.chunk.id);
+  };
+  if (findings) retained_serial = std::ranges::any_of(findings->chunks, is_unaccepted) ? volume.get_next_serial() : 0;
+  co_return findings;
+}
+
+}  // namespace
+
+Task<Result<>> report_lost_writes(Volume& volume) {
+  wire::ReportLossRequest request;
+  request.set_has_lost_writes(true);
+  while (volume.get_loss().has_unreported_lost_writes()) {
+    const Result<> reported = co_await send_report(volume, request);
+    if (has_error(reported, ErrorCode::kNotFound)) co_return reported;
+    volume.get_loss().set_unreported_lost_writes(!reported);
+    if (!reported) co_await sleep_for(kInterval);
+  }
+  co_return {};
+}
+
+Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, AuditHistory& history) {
+  LossState& loss = volume->get_loss();
+  const SerialSet suspects = loss.get_suspects();
+  const wire::VolumeLoss recorded = loss.get_recorded();
+  const AuditScope scope = make_audit_scope(recorded, suspects);
+  const bool is_serving = volume->get_phase() == Volume::Phase::kServing;
+  CO_ASSIGN_OR_RETURN(LossFindings findings, co_await audit_without_deletes(*volume, scope));
+  // The rewrite may be unable to write, and the loss is reported all the same.
+  if (is_serving && needs_rewrite(*volume, findings) && co_await rewrite_lost_chunks(volume, findings)) {
+    CO_ASSIGN_OR_RETURN(findings, co_await audit_without_deletes(*volume, scope));
+  }
+  if (!findings.chunks.empty() || loss.get_recorded().ByteSizeLong() > 0) {
+    wire::ReportLossRequest request;
+    request.set_revision(recorded.revision());
+    *request.mutable_report() = make_report(loss, findings);
+    // The audit of a volume that is still loading has not seen its snapshots.
+    if (is_serving) *request.mutable_checked_serials() = recorded.suspect_serials();
+    CO_RETURN_IF_ERROR(co_await send_report(*volume, request));
+    if (loss.get_recorded().report().SerializeAsString() != request.report().SerializeAsString()) {
+      co_return make_error(ErrorCode::kConflict, "the loss record has changed since revision {}", recorded.revision());
+    }
+  }
+  loss.set_local_retention(0);
+  history.was_serving = is_serving;
+  if (is_serving) absl::erase_if(loss.get_suspects(), [&](uint64_t serial) { return suspects.contains(serial); });
+  for (const Extent& extent : findings.data_extents) {
+    if (loss.is_accepted(extent.chunk.id)) history.shared_chunks.insert(extent.chunk.id);
+  }
+  if (!is_serving || !needs_rewrite(*volume, findings)) history.completed_revision = loss.get_recorded().revision();
+  co_return {};
+}
+
+Task<> LossMaintainer::run_job(std::shared_ptr<Volume> volume) {
+  Runtime& runtime = context_.services.runtime;
+  AuditHistory& history = histories_[volume->get_id()] = {.volume = volume, .is_busy = true};
+  const TimePoint start_time = runtime.now();
+  if (const Result<> result = co_await maintain_volume(volume, history); !result) {
+    runtime.count_event("loss.audit_failed");
+    runtime.get_logger().debug("loss_audit_failed volume={} cause=\"{}\"", volume->get_id(), result.error().message);
+  }
+  history.is_busy = false;
+  history.end_time = runtime.now();
+  history.duration = history.end_time - start_time;
+}
+
+bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
+  LossState& loss = volume->get_loss();
+  const wire::VolumeLoss& recorded = loss.get_recorded();
+  const bool has_unaccepted_loss = recorded.retained_serial() != 0;
+  if (loss.get_suspects().empty() && !has_unaccepted_loss && recorded.report().accepted_serials().empty() &&
+      recorded.report().unrepairable_serials().empty())
+    return false;
+  const bool is_serving = volume->get_phase() == Volume::Phase::kServing;
+  if (!is_serving && !volume->has_unread_runs()) return false;
+  const auto entry = histories_.find(volume->get_id());
+  if (entry == histories_.end()) return true;
+  const AuditHistory& history = entry->second;
+  const Duration elapsed = context_.services.runtime.now() - history.end_time;
+  if (history.is_busy || elapsed < history.duration) return false;
+  const auto is_unshared = [&](const ChunkId& id) { return !volume->is_chunk_shared(id); };
+  if (history.volume.lock() != volume || history.was_serving != is_serving) return true;
+  if (history.completed_revision != recorded.revision()) return true;
+  if (has_unaccepted_loss && elapsed >= std::max(kRepeatInterval, kPauseRatio * history.duration)) return true;
+  if (!is_serving) return !has_unaccepted_loss;
+  return !loss.get_suspects().empty() || std::ranges::any_of(history.shared_chunks, is_unshared);
+}
+
+Task<> LossMaintainer::run() {
+  TaskScope jobs(context_.services.runtime);
+  while (true) {
+    co_await sleep_for(std::max<Duration>(kInterval, kIntervalPerVolume * volumes_.size()));
+    std::erase_if(histories_, [](const auto& entry) { return entry.second.volume.expired(); });
+    std::multimap<TimePoint, std::shared_ptr<Volume>> due_by_last_audit;
+    co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
+      volume->delete_chunks(volume->get_loss().take_due_deletes());
+      if (!is_audit_due(volume)) return;
+      const auto history = histories_.find(volume->get_id());
+      due_by_last_audit.emplace(history != histories_.end() ? history->second.end_time : TimePoint::min(), volume);
+    });
+    for (const auto& [time, volume] : due_by_last_audit) {
+      if (jobs.get_task_count() < kMaxConcurrentAudits) jobs.spawn(run_job(volume));
+    }
+  }
+}
+
+}  // namespace strew

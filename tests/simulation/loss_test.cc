@@ -1,0 +1,257 @@
+// Stripes that fall below 8 fragments. The cluster has 12 disks, so every stripe is on all of them.
+#include <gmock/gmock.h>
+
+#include "protocol/conversions.h"
+#include "tests/simulation/harness/stripe_corruptor.h"
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr FragmentSet kFirstFive{0b11111};
+constexpr char kError = '!';
+
+class LossTest : public SessionFixture {
+ protected:
+  LossTest() : SessionFixture({.machine_count = 12, .gateway_count = 1, .volume_count = 1}) {}
+
+  char read_value(uint64_t block) { return read_block(0, block).value_or(kError); }
+  std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
+
+  void merge_index() {
+    const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+    for (uint64_t block = 900; block < 1000; block += 2) {
+      ASSERT_TRUE(get_gateway(0).run(session->write_zeros(block * kBlockBytes, kBlockBytes)));
+    }
+    ASSERT_TRUE(wait_for_event("checkpoint.merged"));
+  }
+
+  void corrupt_batches(RecordType type, BlockRange blocks = kAllBlocks) {
+    size_t corrupted_count = 0;
+    for (const auto& [key, batch] : corruptor.get_batches()) {
+      const auto is_match = [&](const Record& record) { return record.type == type && record.blocks.overlaps(blocks); };
+      if (std::ranges::any_of(batch.slices.get_record_headers(), is_match)) {
+        corrupted_count += corruptor.corrupt_batch(key, kFirstFive);
+      }
+    }
+    ASSERT_GT(corrupted_count, 0);
+  }
+
+  // Corrupts the stored chunks of volume0 whose first byte is, or is not, a letter that a test wrote.
+  void corrupt_chunks(bool has_data) {
+    size_t corrupted_count = 0;
+    for (const auto& [id, fragments] : corruptor.get_chunks()) {
+      if ((fragments[0].data()[0] >= 'a') == has_data) corrupted_count += corruptor.corrupt_chunk(id, kFirstFive);
+    }
+    ASSERT_GT(corrupted_count, 0);
+  }
+
+  void restart_gateway() {
+    const uint64_t decided_count = simulator.get_event_count("controller.journal_decided");
+    crash_gateway(0);
+    cluster.start_all();
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return simulator.get_event_count("controller.journal_decided") > decided_count; }, 60s));
+    simulator.run_for(1s);
+  }
+
+  nlohmann::json wait_for_loss() {
+    nlohmann::json losses;
+    for (int attempt = 0; attempt < 60 && losses.empty(); ++attempt) {
+      simulator.run_for(1s);
+      losses = cluster.call_api("GET", "/v1/losses").value_or(nlohmann::json::array());
+    }
+    return losses.empty() ? nlohmann::json::object() : losses.front();
+  }
+
+  void accept_loss() {
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses/volume0"));
+    simulator.run_for(10s);
+  }
+
+  void expect_full_recovery() {
+    EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
+    EXPECT_TRUE(is_success(cluster.wait_until([&] { return check_no_leaked_space(cluster); }, 120s)));
+    EXPECT_TRUE(is_success(verify_chunks(cluster)));
+  }
+
+  StripeCorruptor corruptor{cluster};
+};
+
+TEST_F(LossTest, LostWriteBeforeACheckpointReturnsAnErrorUntilItIsOverwritten) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  ASSERT_TRUE(write_blocks(0, 7, 'b'));
+  merge_index();
+  ASSERT_TRUE(write_blocks(0, 200, 'c'));
+  corrupt_batches(RecordType::kData, {7, 8});
+  restart_gateway();
+  ASSERT_EQ(read_value(7), kError);
+  EXPECT_EQ(read_value(6), 'a');
+  EXPECT_EQ(read_value(200), 'c');
+  EXPECT_EQ(wait_for_loss()["ranges"], nlohmann::json::parse(R"([{"offset": 28672, "size_bytes": 4096}])"));
+  EXPECT_THAT(get_problems(), HasSubstr("strew loss accept volume0"));
+  restart_gateway();
+  EXPECT_EQ(read_value(7), kError);
+  ASSERT_TRUE(write_blocks(0, 7, 'd'));
+  EXPECT_EQ(read_value(7), 'd');
+}
+
+TEST_F(LossTest, LostLastWriteOfAnIdleJournalReturnsAnError) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  crash_nodes({0, 1});
+  ASSERT_TRUE(write_blocks(0, 7, 'b'));
+  simulator.run_for(500ms);
+  crash_gateway(0);
+  erase_nodes({2, 3, 4});
+  restart_gateway();
+  EXPECT_EQ(read_value(7), kError);
+}
+
+TEST_F(LossTest, LostRootRecordsLoseNothing) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  merge_index();
+  ASSERT_TRUE(write_blocks(0, 200, 'c'));
+  corrupt_batches(RecordType::kRoot);
+  restart_gateway();
+  simulator.run_for(60s);
+  EXPECT_EQ(read_value(7), 'a');
+  EXPECT_EQ(read_value(200), 'c');
+  EXPECT_EQ(read_value(300), 0);
+}
+
+TEST_F(LossTest, LostFlushAndRelocationRecordsLoseNothing) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 256));
+  ASSERT_TRUE(write_blocks(0, 2, 'b', 252));
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
+  ASSERT_TRUE(write_blocks(0, 500, 'c'));
+  ASSERT_TRUE(wait_for_event("gc.chunks_collected"));
+  ASSERT_TRUE(wait_for_event("flush.blocks_written"));
+  ASSERT_TRUE(write_blocks(0, 600, 'd'));
+  ASSERT_TRUE(write_blocks(0, 601, 'd'));
+  crash_gateway(0);
+  for (const auto& [key, batch] : corruptor.get_batches()) {
+    if (std::ranges::count(batch.slices.get_record_headers(), RecordType::kData, &Record::type) == 0) {
+      corruptor.corrupt_batch(key, kFirstFive);
+    }
+  }
+  restart_gateway();
+  ASSERT_GT(simulator.get_event_count("recovery.batch_lost"), 0);
+  const std::string values{read_value(0), read_value(1), read_value(2), read_value(255), read_value(500)};
+  EXPECT_EQ(values, "acbac");
+}
+
+TEST_F(LossTest, LostDataChunkIsListedAndKeptUntilTheLossIsAccepted) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  simulator.run_for(100ms);
+  corrupt_chunks(true);
+  EXPECT_EQ(read_value(39), kError);
+  EXPECT_EQ(read_value(40), 'a');
+  ASSERT_EQ(wait_for_loss()["lost_bytes"], 40 * kBlockBytes);
+
+  ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
+  restart_gateway();
+  simulator.run_for(120s);
+  EXPECT_FALSE(check_no_leaked_space(cluster));
+  EXPECT_THAT(get_problems(), HasSubstr("strew loss accept volume0"));
+  accept_loss();
+  expect_full_recovery();
+}
+
+TEST_F(LossTest, AcceptanceRestoresTheRedundancyOfTheBlocksThatRemain) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  simulator.run_for(100ms);
+  corrupt_chunks(true);
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  const Result<> written = get_gateway(0).run(session->write(0, make_block('b').slice(0, 512)));
+  ASSERT_TRUE(has_error(written, ErrorCode::kDataLoss));
+  wait_for_loss();
+  accept_loss();
+  expect_full_recovery();
+  EXPECT_EQ(read_value(39), kError);
+  EXPECT_EQ(read_value(40), 'a');
+}
+
+TEST_F(LossTest, RepairFindsALostChunkThatNoClientReads) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  simulator.run_for(100ms);
+  erase_nodes({0, 1, 2, 3, 4});
+  cluster.start_all();
+  simulator.run_for(20s);
+  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+  for (const nlohmann::json& disk : disks) {
+    if (disk.at("state") != "failed") continue;
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
+  }
+  ASSERT_EQ(wait_for_loss()["lost_chunk_count"], 1);
+  accept_loss();
+  expect_full_recovery();
+}
+
+TEST_F(LossTest, UnrepairableChunkWhoseBlocksAllRemainIsRewrittenWithoutALoss) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  ASSERT_TRUE(wait_for_event("flush.blocks_written"));
+  simulator.run_for(100ms);
+  const ChunkId id = corruptor.get_chunks().begin()->first;
+  ASSERT_TRUE(corruptor.corrupt_chunk(id, kFirstFive << 1));
+  wire::ReportDamageRequest request;
+  request.add_reports()->set_position(id.position);
+  *request.mutable_reports(0)->add_corrupt_chunks() = to_wire(id);
+  ASSERT_TRUE(cluster.get_admin().run(cluster.get_admin_controller().call(kReportDamage, request)));
+  ASSERT_TRUE(wait_for_event("loss.data_chunks_replaced"));
+  expect_full_recovery();
+  EXPECT_EQ(read_value(0), 'a');
+  EXPECT_EQ(simulator.get_event_count("loss.recorded"), 0);
+}
+
+TEST_F(LossTest, LossEndsByItselfWhenTheFragmentsReturn) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  simulator.run_for(100ms);
+  corrupt_chunks(true);
+  EXPECT_EQ(read_value(0), kError);
+  ASSERT_FALSE(wait_for_loss().empty());
+  corruptor.restore_bytes();
+  EXPECT_EQ(read_value(0), 'a');
+  expect_full_recovery();
+}
+
+TEST_F(LossTest, LostIndexBaseAffectsOnlyItsAddressesAndIsReplacedAfterAcceptance) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  merge_index();
+  simulator.run_for(100ms);
+  corrupt_chunks(false);
+  restart_gateway();
+  ASSERT_TRUE(write_blocks(0, 200, 'b', 128));
+  EXPECT_EQ(read_value(0), kError);
+  EXPECT_EQ(read_value(200), 'b');
+  ASSERT_FALSE(wait_for_loss().empty());
+  accept_loss();
+  expect_full_recovery();
+  EXPECT_EQ(read_value(0), kError);
+  EXPECT_EQ(read_value(200), 'b');
+}
+
+TEST_F(LossTest, LostIndexRunOfASnapshotAffectsOnlyItsAddressesAfterARollback) {
+  ASSERT_TRUE(write_blocks(0, 128, 'a', 128));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
+  simulator.run_for(1s);
+  corrupt_chunks(false);
+  restart_gateway();
+  EXPECT_EQ(read_value(128), 'a');
+  nlohmann::json loss = wait_for_loss();
+  ASSERT_EQ(loss["snapshots"], nlohmann::json::array({"first"}));
+  EXPECT_EQ(loss["lost_bytes"], 0);
+
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/first/rollback"));
+  EXPECT_EQ(read_value(128), kError);
+  EXPECT_EQ(read_value(0), 0);
+  accept_loss();
+  EXPECT_EQ(read_value(128), kError);
+  EXPECT_TRUE(write_blocks(0, 128, 'b'));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/first"));
+  expect_full_recovery();
+}
+
+}  // namespace
+}  // namespace strew
