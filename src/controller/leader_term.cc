@@ -169,6 +169,14 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   // Evaluated again, because the delay and the dropped disks can each end the need to register.
   const bool is_registration = state_.registry.is_registration(request);
   if (is_registration) CO_RETURN_IF_ERROR(co_await verify_registration(request));
+  // A disk takes its fences from its first reply, and one that a running node has reopened commits no registration.
+  const auto is_reopened = [](const auto& disk) { return disk.has_start_generation() && disk.failure().empty(); };
+  if (!is_registration && std::ranges::any_of(request.disks(), is_reopened)) {
+    CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership(kHolderQuorumTimeout));
+    if (state_.registry.is_registration(request)) {
+      co_return make_error(ErrorCode::kUnavailable, "machine {} has registered again", request.machine_name());
+    }
+  }
 
   wire::NodeHeartbeatResponse response;
   state_.registry.apply_heartbeat(request, response);

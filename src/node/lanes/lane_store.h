@@ -24,8 +24,8 @@ class LaneStore {
   LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
 
   Task<Result<>> open();
-  // The first reply after open must know of every lane that existed or was fenced before. The reply to a registration
-  // does, because the controller commits the registration before it replies.
+  // The first reply after open must know of every lane that existed or was fenced before. It does,
+  // because the controller confirms its leadership before it answers a disk that was just opened.
   void apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply, const wire::NodeHeartbeatResponse::Disk& entry);
 
   Task<Result<>> append(const wire::AppendSliceRequest& request, Buffer slice);

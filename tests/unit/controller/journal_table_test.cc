@@ -143,6 +143,16 @@ TEST_F(JournalTableTest, RangeOfUndecidedBatchesOnlyNarrows) {
   EXPECT_THAT(record_range(8, 8), ElementsAre(6, 6));
 }
 
+TEST_F(JournalTableTest, ReopenedDiskLearnsItsFencesOnlyFromAConfirmedLeader) {
+  start_owner("g0");
+  start_gateway("g0");
+  wire::NodeHeartbeatRequest request = nodes[0].heartbeat;
+  request.mutable_disks(0)->set_start_generation(request.disks(0).generation());
+  EXPECT_TRUE(call(kNodeHeartbeat, request));
+  metadata.set_faults({.is_unavailable = true});
+  EXPECT_FALSE(call(kNodeHeartbeat, request));
+}
+
 TEST_F(JournalTableTest, SilentGatewayIsTakenOverAfterFourSeconds) {
   start_owner("g0").process->cut_power();
   const ScriptedGateway& survivor = start_gateway("g1");
