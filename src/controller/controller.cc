@@ -83,7 +83,7 @@ class Controller::State {
     }
     if (!pending_recovery_ && options.should_reload && is_leader()) {
       term_->end({ErrorCode::kUnavailable, "the operator has asked for etcd to be read again"});
-    } else if (!pending_recovery_) {
+    } else if (!pending_recovery_ && (!term_ || !term_->is_loading())) {
       auto reply = co_await serve_request<wire::ApiResponse>(std::move(request));
       if (!has_error(reply, ErrorCode::kUnavailable) || !term_) co_return reply;
       pending_recovery_ = options;

@@ -69,7 +69,6 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, Met
       rpc_(rpc),
       initial_control_version_(leadership.record.control_version()),
       state_(runtime, settings, metadata, rpc, nodes, std::move(leadership)),
-      synced_at_(runtime.now()),
       tasks_(runtime) {}
 
 Task<Error> LeaderTerm::run() {
@@ -85,19 +84,18 @@ void LeaderTerm::end(Error cause) {
 }
 
 Duration LeaderTerm::get_isolation_duration() const {
-  const bool needs_holders = is_loaded_ && has_map() && state_.store.check_current();
-  return std::max(state_.detector.get_isolation_duration(),
-                  needs_holders ? runtime_.now() - synced_at_ : Duration::zero());
+  return std::max(state_.detector.get_isolation_duration(), duration_without_holders_);
 }
 
 Task<> LeaderTerm::load_and_tick() {
   if (const Result<> loaded = co_await load(); !loaded) co_return end(loaded.error());
   is_loaded_ = true;
-  synced_at_ = runtime_.now();
   state_.detector.tick(false);
   if (state_.store.is_state_intact()) tasks_.spawn(verify_and_lead());
   for (TimePoint recorded_at = runtime_.now(); state_.store.check_current();) {
     co_await sleep_for(FailureDetector::kTickInterval);
+    const bool lacks_holders = !state_.store.get_holders().disks().empty() && !state_.replicator.is_quorum_appending();
+    duration_without_holders_ = lacks_holders ? duration_without_holders_ + FailureDetector::kTickInterval : 0s;
     state_.detector.tick(is_serving());
     state_.journals.tick();
     state_.owner_monitor.tick();
@@ -134,9 +132,7 @@ Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind) {
     CO_RETURN_IF_ERROR(co_await state_.store.confirm_election());
     co_return co_await admit_request(kind);
   }
-  CO_RETURN_IF_ERROR(co_await state_.store.sync(kHolderQuorumTimeout));
-  synced_at_ = runtime_.now();
-  co_return {};
+  co_return co_await state_.store.sync(kHolderQuorumTimeout);
 }
 
 Task<Result<>> LeaderTerm::load() {
@@ -160,7 +156,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeat
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
   CO_RETURN_IF_ERROR(validate_heartbeat(request));
   CO_RETURN_IF_ERROR(check_cluster_id(request));
-  CO_RETURN_IF_ERROR(co_await check_control_version(request));
+  CO_RETURN_IF_ERROR(check_control_version(request));
   CO_RETURN_IF_ERROR(co_await delay_registration(request));
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
     disk.set_failure(truncate_text(disk.failure(), kMaxFailureBytes));
@@ -210,19 +206,20 @@ Result<> LeaderTerm::check_cluster_id(const wire::NodeHeartbeatRequest& request)
 
 // A node that this term has not answered cannot know a version after the term's first. So the check does not weaken as
 // a rolled-back etcd advances again.
-Task<Result<>> LeaderTerm::check_control_version(const wire::NodeHeartbeatRequest& request) {
-  if (request.control_version() <= initial_control_version_) co_return {};
+Result<> LeaderTerm::check_control_version(const wire::NodeHeartbeatRequest& request) {
+  if (request.control_version() <= initial_control_version_) return {};
   const DiskRegistry::Machine* machine = state_.registry.find_machine(request.machine_name());
   bool is_answered = machine != nullptr && state_.detector.has_reported(MachineId{machine->record.id()});
   for (const DiskRegistry::DiskReport& report : request.disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
     is_answered |= disk != nullptr && state_.detector.has_reported(disk->get_machine());
   }
+  is_answered |= !find_recorded_machine(state_.registry, request);  // It may have been answered under another name.
   const uint64_t expected_version = is_answered ? state_.store.get_control_version() : initial_control_version_;
-  if (request.control_version() <= expected_version) co_return {};
+  if (request.control_version() <= expected_version) return {};
   state_.store.declare_outdated(fmt::format("machine {} has seen control version {}, but etcd has {}",
                                             request.machine_name(), request.control_version(), expected_version));
-  co_return state_.store.check_current();
+  return state_.store.check_current();
 }
 
 // A term on a rolled-back etcd would give a new disk an ID that is in use. It would also accept a rolled-back disk,
@@ -377,7 +374,9 @@ Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& reque
 }
 
 LeaderTerm::RequestKind LeaderTerm::classify_request(const wire::ApiRequest& request) {
-  if (request.method() != "GET") return RequestKind::kAllowedWithoutMap;
+  if (request.method() != "GET") {
+    return request.path().starts_with("/v1/volumes") ? RequestKind::kNeedsMap : RequestKind::kAllowedWithoutMap;
+  }
   return request.path() == "/v1/status" ? RequestKind::kStatus : RequestKind::kQuery;
 }
 

@@ -27,6 +27,7 @@ class LeaderTerm {
   // Returns why the term ended. kCorrupt is fatal to the controller.
   Task<Error> run();
 
+  bool is_loading() const { return !is_loaded_; }
   bool is_serving() const { return is_loaded_ && !end_cause_ && state_.store.has_lease(); }
   // The time for which no node has been heard, or too few holders have.
   Duration get_isolation_duration() const;
@@ -78,7 +79,7 @@ class LeaderTerm {
   Task<> load_and_tick();
   Task<Result<>> load();
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);
-  Task<Result<>> check_control_version(const wire::NodeHeartbeatRequest& request);
+  Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
   template <typename Response>
@@ -106,7 +107,7 @@ class LeaderTerm {
   RpcClient& rpc_;
   const uint64_t initial_control_version_;
   ControlState state_;
-  TimePoint synced_at_;  // When a reply last had its quorum of holders.
+  Duration duration_without_holders_{};
   Event has_enough_machines_;
   Event map_created_;
   bool is_loaded_ = false;

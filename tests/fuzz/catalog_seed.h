@@ -25,6 +25,7 @@ inline std::string make_seed_catalog() {
       FragmentRecord{chunk, 1, 1, {{first_sector + 30, 1}, {first_sector + 40, count_fragment_sectors(chunk) - 1}}},
       FragmentKey{chunk.id, 2},
       FenceRecord{range.first, range.last, range},
+      ControlSegmentRecord{0, 1, {{first_sector + 60, 4}}},
       LaneRecord{LaneId{1}, 2},
       LaneFloor{LaneId{3}, {LaneId{1}, LaneId{2}}},
       LaneDamageRecord{LaneId{1}}};

@@ -41,7 +41,7 @@ def test_built_rules_hold(macros, tmp_path):
     pytest.param(SCALED | {"WEAKEN_LEADER_SKIPS_PROOF": 1}, id="leader_skips_proof"),
     pytest.param(SCALED | {"WEAKEN_HOLDERS_IGNORE_TERMS": 1}, id="holders_ignore_terms"),
     pytest.param(SCALED | {"WEAKEN_ERASED_HOLDER_COUNTS": 1}, id="erased_holder_counts"),
-    pytest.param(REPLACEMENT | {"WEAKEN_NO_JOINT_QUORUM": 1}, id="no_joint_quorum"),
+    pytest.param(REPLACEMENT | {"WEAKEN_NO_JOINT_QUORUM": 1}, id="no_joint_quorum", marks=pytest.mark.long),
     pytest.param(ROLLBACK | {"READ_QUORUM": 3}, id="running_holders_are_not_awaited"),
 ])
 def test_weakened_rule_has_counterexample(macros, tmp_path):

@@ -83,6 +83,7 @@ TEST_F(ControlRecoveryTest, ErasedEtcdAndFourErasedHoldersLoseNothingThatWasAckn
   // The erased machines start first, and must not join the cluster that the empty etcd would create.
   for (ClusterMember* holder : holders | std::views::take(4)) cluster.start(*holder);
   simulator.run_for(10s);
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/volumes", {{"name", "lost"}, {"size_bytes", kMiB}}));
   cluster.start_all();
   ASSERT_TRUE(is_success(run_recovery()));
   EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes/last"));
@@ -156,6 +157,38 @@ TEST_F(ControlRecoveryTest, SevenHoldersThatAreAsOldAsEtcdProveNothing) {
   cluster.start_all();
   ASSERT_TRUE(is_success(run_recovery()));
   EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes/last"));
+}
+
+TEST_F(ControlRecoveryTest, EtcdThatHasLostOnlyElectionsNeedsNoRecovery) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  cut_all_power();
+  simulator.run_for(10ms);
+  const MetadataSnapshot state = cluster.get_metadata().take_snapshot();
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.start(*holder);
+  for (int term = 0; term < 4; ++term, simulator.run_for(4s))
+    restart_controllers(cluster.get_metadata().take_snapshot());
+  restart_controllers(state);
+  cluster.start_all();
+  expect_whole_cluster();
+  EXPECT_EQ(simulator.get_event_count("controller.metadata_rolled_back"), 0);
+}
+
+TEST_F(ControlRecoveryTest, HoldersAreFoundAfterEveryDiskHasMoved) {
+  cut_all_power();
+  for (size_t index = 0; index < cluster.get_settings().machine_count; index += 2) {
+    cluster.swap_disks(cluster.get_node(index), cluster.get_node(index + 1));
+  }
+  cluster.start_all();
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, SevenHungHoldersDoNotDelayAChange) {
+  for (const ClusterMember* holder : list_holder_nodes() | std::views::take(7)) {
+    SimulatedCluster::get_disk(*holder, 0).set_faults({.is_hung = true});
+  }
+  const Duration start_time = simulator.get_time();
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  EXPECT_LT(simulator.get_time() - start_time, 20ms);
 }
 
 TEST_F(ControlRecoveryTest, ForcedRecoveryIsRefusedIfANodeKnowsALaterVersion) {

@@ -51,6 +51,14 @@ bool LogReplicator::has_copy(const std::string& disk) const {
   return progress != nullptr && progress->copied_version != 0;
 }
 
+bool LogReplicator::is_quorum_appending() const {
+  const auto count_holder = [&](const std::string& disk) {
+    const Progress* progress = find_progress(disk);
+    return progress != nullptr && progress->is_appending ? 1 : 0;
+  };
+  return get_write_quorum_value(store_.get_holders(), count_holder) != 0;
+}
+
 Task<Result<>> LogReplicator::drop_copy(std::string address, std::string disk) {
   wire::DropControlLogRequest request;
   request.set_disk(std::move(disk));
@@ -65,6 +73,7 @@ Task<> LogReplicator::run_target(std::string disk, Progress& progress) {
     const std::string address = choose_address(disk, attempt);
     const Error error = (co_await run_session(address, disk, progress)).error();
     progress.copied_version = 0;
+    progress.is_appending = false;
     progress.failure = error.message;
     if (!progress.failing_since) progress.failing_since = runtime_.now();
     progress_changed_.notify_all();
@@ -140,6 +149,7 @@ Task<Result<>> LogReplicator::run_session(const std::string& address, const std:
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await rpc_.call(kAppendControlLog, address, request, {.timeout = kHolderTimeout}));
     size_bytes = reply.body.size_bytes();
+    progress.is_appending = true;
     if (!request.has_record() || request.record().has_position()) {
       if (std::exchange(progress.copied_version, position.version()) == 0) progress_changed_.notify_all();
       progress.confirmed_round = round;

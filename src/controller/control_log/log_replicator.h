@@ -26,6 +26,7 @@ class LogReplicator {
     Answer answer = Answer::kNone;
     uint64_t copied_version = 0;  // 0 unless the current session has stored a position.
     uint64_t confirmed_round = 0;
+    bool is_appending = false;  // The current session has stored a record.
     std::optional<TimePoint> failing_since;
     std::string failure;
   };
@@ -38,6 +39,8 @@ class LogReplicator {
   // Returns null unless the disk is a target.
   const Progress* find_progress(const std::string& disk) const;
   bool has_copy(const std::string& disk) const;
+  // Returns whether a write quorum takes records, even if it has no whole copy yet.
+  bool is_quorum_appending() const;
   Task<Result<>> drop_copy(std::string address, std::string disk);
   // Is notified when a target answers, gets its copy or fails.
   Condition& get_progress_condition() { return progress_changed_; }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - The previous state stays readable until a new checkpoint is complete.
-// - A damaged log is deleted as a whole, so the disk never reports a position below one that it has acknowledged.
+// - A damaged log is deleted as a whole, so that the disk does not count in a read quorum with an older position.
 // - Sessions are not stored, so a writer learns of every restart.
 #pragma once
 
