@@ -72,7 +72,7 @@ class ThrottledProcess : public SimulatedProcess {
   }
   Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override {
     CO_ASSIGN_OR_RETURN(auto socket, co_await SimulatedProcess::connect(std::move(address)));
-    co_return std::make_unique<EmulatedSocket>(*this, link_, std::move(socket));
+    co_return std::make_unique<EmulatedSocket>(link_, std::move(socket));
   }
   Task<Result<std::unique_ptr<Device>>> open_device(std::string path) override {
     co_return std::make_unique<EmulatedDevice>(std::make_unique<SparseDevice>(hardware_.disks[path]),
@@ -230,7 +230,7 @@ class Model {
                                             options_.override_window("out", LinkScheduler::kEgress));
         settings.disk.scheduler.window = options_.override_window("disk", settings.disk.scheduler.window);
         options_.override<size_t>("idle_piece_kib", settings.disk.scheduler.piece_bytes_without_journal, kKiB);
-        options_.override<size_t>("budget_mib", settings.repair.read_budget_bytes, kMiB);
+        options_.override<size_t>("budget_mib", settings.repair.memory_bytes, kMiB);
         options_.override<uint64_t>("fixed_mb_per_second", settings.repair.max_read_bytes_per_second, 1'000'000);
         (void)co_await Node(*node, settings).run();
       });

@@ -35,7 +35,12 @@ Buffer Buffer::copy_from(Bytes bytes) {
   return buffer;
 }
 
-void Buffer::free_storage() { ::operator delete(storage_, sizeof(Storage) + storage_->capacity_bytes); }
+// The only owner needs no atomic write.
+void Buffer::release_storage() {
+  std::atomic<size_t>& count = storage_->reference_count;
+  if (count.load(std::memory_order_acquire) != 1 && count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  ::operator delete(storage_, sizeof(Storage) + storage_->capacity_bytes);
+}
 
 size_t get_total_size(const BufferChain& chain) {
   size_t size = 0;

@@ -1,8 +1,9 @@
-// Reference-counted byte ranges. Counts are not atomic: a buffer and its slices stay on one thread.
+// Reference-counted byte ranges. Copies of a buffer may be on different threads.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -33,7 +34,7 @@ class Buffer {
 
   Buffer() = default;
   Buffer(const Buffer& other) : storage_(other.storage_), data_(other.data_), size_(other.size_) {
-    if (storage_ != nullptr) ++storage_->reference_count;
+    if (storage_ != nullptr) storage_->reference_count.fetch_add(1, std::memory_order_relaxed);
   }
   Buffer(Buffer&& other) noexcept
       : storage_(std::exchange(other.storage_, nullptr)),
@@ -46,7 +47,7 @@ class Buffer {
     return *this;
   }
   ~Buffer() {
-    if (storage_ != nullptr && --storage_->reference_count == 0) free_storage();
+    if (storage_ != nullptr) release_storage();
   }
 
   uint8_t* data() const { return data_; }
@@ -66,11 +67,11 @@ class Buffer {
 
  private:
   struct alignas(16) Storage {
-    size_t reference_count;
+    std::atomic<size_t> reference_count;
     size_t capacity_bytes;  // They follow this header.
   };
 
-  void free_storage();
+  void release_storage();
 
   Storage* storage_ = nullptr;
   uint8_t* data_ = nullptr;

@@ -11,6 +11,8 @@
 
 namespace strew {
 
+inline constexpr int kMaxChunksPerRead = 16;
+
 wire::ReadFragmentRequest make_read_request(DiskId disk, const ChunkId& id, size_t fragment_index,
                                             std::span<const BlockRun> runs, wire::TrafficClass traffic_class);
 

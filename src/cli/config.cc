@@ -154,7 +154,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_text("etcd.ca_file", config.etcd_files.ca_file),
       bind_text("etcd.certificate_file", config.etcd_files.certificate_file),
       bind_text("etcd.private_key_file", config.etcd_files.private_key_file),
-      bind_size("node.min_repair_bandwidth", config.node.repair.min_read_bytes_per_second, 0),
+      bind_count("node.bulk_threads", config.node.bulk_thread_count, 0, kMaxThreadCount - 1),
       bind_count("local.machines", config.local.machine_count, kMinMachineCount, kMaxMachineCount),
       bind_count("local.disks_per_machine", config.local.disks_per_machine, 1, 64),
       bind_size("local.disk_size", config.local.disk_size_bytes, 16 * kMiB),

@@ -124,6 +124,13 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
   return runtime;
 }
 
+// One core is left to the main thread.
+uint32_t choose_bulk_thread_count(uint32_t process_count) {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  return std::clamp<uint32_t>((CPU_COUNT(&cores) - 1) / process_count, 1, 8);
+}
+
 void log_event_counts(Runtime& runtime) {
   std::string fields;
   for (const auto& [name, count] : runtime.get_event_counts()) fields += fmt::format(" {}={}", name, count);
@@ -236,6 +243,10 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(NodeSettings settings, complete_settings(config.node, config, options));
   settings.disk_paths = options.disk_paths;
   settings.rack = options.rack;
+  if (settings.bulk_thread_count == 0) {
+    settings.bulk_thread_count =
+        choose_bulk_thread_count(options.emulation_file.empty() ? 1 : config.local.machine_count);
+  }
   settings.force_format = options.force_format;
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();

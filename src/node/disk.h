@@ -46,6 +46,7 @@ class Disk {
   const std::string& get_path() const { return path_; }
   MachineId get_machine() const { return assignment_.machine; }
   // Precondition: the disk is open.
+  bool has_io_failed() const { return stores_->io.has_failed(); }
   DiskScheduler& get_scheduler() { return stores_->io.get_scheduler(); }
   FragmentStore& get_fragments() { return stores_->fragments; }
   LaneStore& get_lanes() { return stores_->lanes; }

@@ -1,5 +1,6 @@
 #include "node/disk_service.h"
 
+#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -13,14 +14,15 @@ Result<DiskScheduler::Admission> admit(Disk& disk, size_t size_bytes, wire::Traf
 size_t count_requested_bytes(const wire::ReadFragmentRequest& request) {
   uint64_t block_count = 0;
   for (int index = 1; index < request.block_runs_size(); index += 2) block_count += request.block_runs(index);
-  return std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes;
+  return std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes * (1 + request.further_chunks_size());
 }
 
 }  // namespace
 
 void DiskService::add_handlers(RpcServer& server) {
   server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this));
-  server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this));
+  server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this),
+                     RpcServer::Affinity::kConnectionThread);
   server.add_handler(kDeleteChunks, std::bind_front(&DiskService::delete_chunks, this));
   server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this));
   server.add_handler(kDropFragments, std::bind_front(&DiskService::drop_fragments, this));
@@ -43,18 +45,54 @@ Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
   co_return response;
 }
 
+// A Disk is never destroyed, and one that fails later fails its reads. So a bulk thread asks the main thread only once.
+Task<Result<Disk*>> DiskService::find_readable_disk(DiskId id) {
+  auto& known_disks = readable_disks_[Executor::get_current_thread_index()];
+  if (const auto entry = known_disks.find(id); entry != known_disks.end()) {
+    if (!entry->second->has_io_failed()) co_return entry->second;
+    known_disks.erase(entry);
+  }
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await runtime_.get_main_thread().run(
+                                       [this, id]() -> Task<Result<Disk*>> { co_return disks_.find_open_disk(id); }));
+  co_return known_disks[id] = disk;
+}
+
 Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::ReadFragmentRequest> request) {
-  CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
   CO_ASSIGN_OR_RETURN(const auto admission,
                       admit(*disk, count_requested_bytes(request.body), request.body.traffic_class()));
-  Result<BufferChain> stored = co_await disk->get_fragments().read(request.body);
+  Message<wire::Empty> response;
+  const int further_count = request.body.further_chunks_size();
+  if (further_count == 0) {
+    CO_ASSIGN_OR_RETURN(response.payload, co_await read_runs(*disk, request.body, request.body.chunk()));
+    co_return response;
+  }
+  if (further_count >= kMaxChunksPerRead) {
+    co_return make_error(ErrorCode::kInvalidArgument, "further_chunks has {} entries, and the limit is {}",
+                         further_count, kMaxChunksPerRead - 1);
+  }
+  std::vector<Task<Result<BufferChain>>> reads;
+  reads.push_back(read_runs(*disk, request.body, request.body.chunk()));
+  for (const wire::ChunkId& chunk : request.body.further_chunks())
+    reads.push_back(read_runs(*disk, request.body, chunk));
+  for (Result<BufferChain>& stored : co_await await_all(std::move(reads))) {
+    if (!stored) co_return std::unexpected(std::move(stored.error()));
+    std::ranges::move(*stored, std::back_inserter(response.payload));
+  }
+  co_return response;
+}
+
+Task<Result<BufferChain>> DiskService::read_runs(Disk& disk, const wire::ReadFragmentRequest& request,
+                                                 const wire::ChunkId& chunk) {
+  Result<BufferChain> stored = co_await disk.get_fragments().read(request, chunk);
   // A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
   if (has_error(stored, ErrorCode::kCorrupt)) {
-    damage_reporter_.report_corrupt(from_wire(request.body.chunk()), request.body.fragment_index());
+    co_await runtime_.get_main_thread().run(
+        [this, id = from_wire(chunk), index = request.fragment_index()]() -> Task<> {
+          co_return damage_reporter_.report_corrupt(id, index);
+        });
   }
-  Message<wire::Empty> response;
-  CO_ASSIGN_OR_RETURN(response.payload, std::move(stored));
-  co_return response;
+  co_return stored;
 }
 
 Task<Result<Message<wire::DeleteChunksResponse>>> DiskService::delete_chunks(

@@ -13,12 +13,13 @@ namespace strew {
 
 class DiskService : public LocalFragmentService {
  public:
-  DiskService(DiskSet& disks, DamageReporter& damage_reporter) : disks_(disks), damage_reporter_(damage_reporter) {}
+  DiskService(Runtime& runtime, DiskSet& disks, DamageReporter& damage_reporter)
+      : runtime_(runtime), disks_(disks), damage_reporter_(damage_reporter) {}
 
   void add_handlers(RpcServer& server);
 
   bool has_disk(uint32_t disk_id) const override { return disks_.find_open_disk(DiskId{disk_id}).has_value(); }
-  Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) override;
+  Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request);
   // Cancelling it leaks the fragment's sectors until the next start, so callers run it to completion.
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
       Message<wire::WriteFragmentRequest> request) override;
@@ -31,10 +32,14 @@ class DiskService : public LocalFragmentService {
   Task<Result<Message<wire::AppendSliceResponse>>> append_slice(Message<wire::AppendSliceRequest> request);
   Task<Result<Message<wire::RenewLeaseResponse>>> renew_lease(Message<wire::RenewLeaseRequest> request);
   Task<Result<Message<wire::RecoverLaneResponse>>> recover_lane(Message<wire::RecoverLaneRequest> request);
+  Task<Result<Disk*>> find_readable_disk(DiskId id);
+  Task<Result<BufferChain>> read_runs(Disk& disk, const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk);
   Result<Disk*> find_lane_member(const wire::LaneTarget& target) const;
 
+  Runtime& runtime_;
   DiskSet& disks_;
   DamageReporter& damage_reporter_;
+  std::array<std::map<DiskId, Disk*>, kMaxThreadCount> readable_disks_;
 };
 
 }  // namespace strew

@@ -1,4 +1,4 @@
-// Reads and writes fragments on the disks of this node, without RPC.
+// Writes fragments on the disks of this node, without RPC.
 #pragma once
 
 #include "protocol/methods.h"
@@ -6,12 +6,11 @@
 
 namespace strew {
 
-// The contracts are those of kReadFragment and kWriteFragment.
+// The contract is that of kWriteFragment.
 class LocalFragmentService {
  public:
   virtual ~LocalFragmentService() = default;
   virtual bool has_disk(uint32_t disk_id) const = 0;
-  virtual Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) = 0;
   virtual Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
       Message<wire::WriteFragmentRequest> request) = 0;
 };

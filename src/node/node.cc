@@ -24,12 +24,13 @@ struct Node::State {
   DiskSet disks{runtime, settings};
   ChunkClientSettings reporter_settings{};
   DamageReporter damage_reporter{runtime, controller, reporter_settings};
-  DiskService disk_service{disks, damage_reporter};
+  DiskService disk_service{runtime, disks, damage_reporter};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
   HeartbeatSender heartbeat_sender{runtime, settings, disks, controller};
   Sweeper sweeper{runtime, settings, disks, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
   TaskScope scope{runtime};
+  BulkThreads threads{runtime, settings.bulk_thread_count};
 };
 
 Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<wire::ProbeNodeRequest> request) {

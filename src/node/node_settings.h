@@ -21,6 +21,7 @@ struct NodeSettings {
   std::string rack;  // Empty for none.
   // Formats a device that holds foreign data. A device with a valid Strew superblock is never formatted.
   bool force_format = false;
+  uint32_t bulk_thread_count = 0;
 
   Duration heartbeat_interval = 500ms;
   Duration sweep_interval = 5s;         // Between two pulls of new sweep records.

@@ -9,7 +9,7 @@
 #include "base/scope_exit.h"
 #include "rpc/frame_stream.h"
 #include "rpc/handshake.h"
-#include "runtime/task_scope.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
@@ -86,16 +86,28 @@ void Connection::fail_calls(const Error& error) {
 }  // namespace
 
 struct RpcClient::State {
+  using Pool = absl::flat_hash_map<std::string, Connection*>;
+
+  Pool& get_pool(Channel channel) { return pools[Executor::get_current_thread_index()][std::to_underlying(channel)]; }
+  TaskScope& get_scope() {
+    return Executor::get_current_thread_index() == 0 ? scope : runtime.get_current_thread().get_scope();
+  }
+
   Connection* find_connection(const std::string& address, Channel channel) {
-    const auto& pool = pools[std::to_underlying(channel)];
+    const auto& pool = get_pool(channel);
     const auto entry = pool.find(address);
     return entry == pool.end() ? nullptr : entry->second;
   }
 
-  Task<Result<std::unique_ptr<Socket>>> open_socket(const std::string& address) {
-    CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await runtime.connect(address));
-    CO_RETURN_IF_ERROR(co_await authenticate_as_client(runtime, socket, key));
-    co_return socket;
+  Task<Result<std::unique_ptr<Socket>>> open_socket(const std::string& address, Channel channel) {
+    Thread& thread =
+        Executor::get_current_thread_index() == 0 ? runtime.choose_bulk_thread() : runtime.get_current_thread();
+    return thread.run([this, address, channel]() -> Task<Result<std::unique_ptr<Socket>>> {
+      CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await runtime.connect(address));
+      CO_RETURN_IF_ERROR(co_await authenticate_as_client(runtime, socket, key, channel));
+      co_await socket->release_thread();
+      co_return socket;
+    });
   }
 
   // Counts intervals instead of reading the clock, so that a pause of this process does not count against the peer.
@@ -123,7 +135,7 @@ struct RpcClient::State {
   }
 
   Task<Error> exchange_frames(Connection& connection, std::unique_ptr<Socket> socket) {
-    TaskScope monitor(runtime);
+    TaskScope monitor(co_await get_executor());
     monitor.spawn(close_when_unresponsive_or_idle(connection));
     co_return co_await connection.stream.run(
         std::move(socket), [&](Frame& frame) { return connection.handle_frame(frame); }, SIZE_MAX);
@@ -131,14 +143,15 @@ struct RpcClient::State {
 
   // Unregisters the connection only after a suspension, so the caller that spawned this task finds it.
   Task<> run_connection(std::string address, Channel channel) {
-    Connection connection(runtime, *settings.link);
-    auto& pool = pools[std::to_underlying(channel)];
+    Connection connection(co_await get_executor(), *settings.link);
+    auto& pool = get_pool(channel);
     pool[address] = &connection;
     const ScopeExit unregister([&] {
       if (find_connection(address, channel) == &connection) pool.erase(address);
     });
 
-    auto socket = co_await await_with_deadline(open_socket(address), runtime.now() + settings.handshake_timeout);
+    auto socket =
+        co_await await_with_deadline(open_socket(address, channel), runtime.now() + settings.handshake_timeout);
     if (!socket) {
       runtime.count_event("rpc.connect_failed");
       connection.failure = {ErrorCode::kUnavailable,
@@ -158,8 +171,9 @@ struct RpcClient::State {
   Runtime& runtime;
   ClusterKey key;
   RpcSettings settings;
-  std::array<absl::flat_hash_map<std::string, Connection*>, kChannelCount> pools;
-  uint32_t next_call_id = 0;  // Shared by all connections, because the payload pacer orders responses by it.
+  std::array<std::array<Pool, kChannelCount>, kMaxThreadCount> pools;
+  // Shared by all connections, because the payload pacer orders responses by it.
+  std::atomic<uint32_t> next_call_id = 0;
   TaskScope scope;
 };
 
@@ -178,7 +192,7 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
                                                   google::protobuf::MessageLite& response, CallOptions options) {
   Connection* connection = state_->find_connection(address, options.channel);
   if (connection == nullptr || connection->stream.is_closed()) {
-    state_->scope.spawn(state_->run_connection(address, options.channel));
+    state_->get_scope().spawn(state_->run_connection(address, options.channel));
     connection = state_->find_connection(address, options.channel);
   }
   if (connection->failure) co_return std::unexpected(*connection->failure);

@@ -12,9 +12,6 @@
 
 namespace strew {
 
-// Each channel has its own connection to a peer, so that bulk transfers do not queue ahead of small requests.
-enum class Channel : uint8_t { kForeground, kBulk, kBackground };
-
 struct CallOptions {
   Duration timeout = 5s;
   Channel channel = Channel::kForeground;
@@ -23,6 +20,7 @@ struct CallOptions {
   Priority priority = Priority::kClient;
 };
 
+// Any thread of the runtime may call, and each has its own connections.
 class RpcClient {
  public:
   RpcClient(Runtime& runtime, const ClusterKey& key, RpcSettings settings = {});

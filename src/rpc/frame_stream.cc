@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -15,11 +16,15 @@ constexpr size_t kMaxErrorMessageBytes = 16 * kKiB;
 
 Task<Error> FrameStream::run(std::unique_ptr<Socket> socket, FrameHandler handle_frame, size_t max_unsent_bytes) {
   socket_ = socket.get();
+  // Also on cancellation, because the stream may be destroyed later, on another thread.
+  const ScopeExit stop_transfers([this] {
+    close({ErrorCode::kClosed, "the connection has stopped"});
+    pacer_.stop();
+  });
   TaskScope scope(co_await get_executor());
   scope.spawn(close_on_failure(writer_.run()));
   scope.spawn(close_on_failure(read_frames(std::move(handle_frame), max_unsent_bytes)));
   co_await closed_.wait();
-  pacer_.stop();
   co_return close_cause_;
 }
 
@@ -106,9 +111,7 @@ MutableBytes FrameStream::append_header(const FrameHeader& header) {
   return space.subspan(kFrameHeaderBytes);
 }
 
-Result<> FrameStream::append_message(FrameHeader header, const google::protobuf::MessageLite& body,
-                                     BufferChain payload) {
-  const size_t body_bytes = body.ByteSizeLong();
+Result<> FrameStream::append_frame(FrameHeader header, size_t body_bytes, auto write_body, BufferChain payload) {
   const size_t payload_bytes = get_total_size(payload);
   RETURN_IF_ERROR(check_frame_sizes(body_bytes, payload_bytes));
   if (is_closed()) return {};
@@ -119,9 +122,20 @@ Result<> FrameStream::append_message(FrameHeader header, const google::protobuf:
   } else {
     link_.egress.record_client_bytes(body_bytes + payload_bytes);
   }
-  body.SerializeWithCachedSizesToArray(append_header(header).data());
+  write_body(append_header(header).data());
   for (Buffer& piece : payload) writer_.append(std::move(piece));
   return {};
+}
+
+Result<> FrameStream::append_message(FrameHeader header, const google::protobuf::MessageLite& body,
+                                     BufferChain payload) {
+  const auto write_body = [&](uint8_t* destination) { body.SerializeWithCachedSizesToArray(destination); };
+  return append_frame(header, body.ByteSizeLong(), write_body, std::move(payload));
+}
+
+Result<> FrameStream::append_message(FrameHeader header, Bytes encoded_body, BufferChain payload) {
+  const auto write_body = [&](uint8_t* destination) { std::ranges::copy(encoded_body, destination); };
+  return append_frame(header, encoded_body.size(), write_body, std::move(payload));
 }
 
 void FrameStream::append_error(uint32_t call_id, const Error& error) {

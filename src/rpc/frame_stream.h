@@ -33,6 +33,7 @@ class FrameStream : private Socket {
 
   // Sets the sizes in header. Returns kInvalidArgument if they exceed the limits.
   Result<> append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload);
+  Result<> append_message(FrameHeader header, Bytes encoded_body, BufferChain payload);
   void append_error(uint32_t call_id, const Error& error);
   void append_keepalive();
 
@@ -55,6 +56,7 @@ class FrameStream : private Socket {
   Task<Result<>> read_large_frame(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame);
   Task<Result<>> read_piece(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame);
   Task<> close_on_failure(Task<Result<>> task);
+  Result<> append_frame(FrameHeader header, size_t body_bytes, auto write_body, BufferChain payload);
   // Returns the space for the body.
   MutableBytes append_header(const FrameHeader& header);
 

@@ -13,8 +13,9 @@ namespace {
 
 constexpr std::string_view kMagic = "STREWRPC";
 constexpr size_t kTlsFlagOffset = kMagic.size() + sizeof(kRpcVersion);
-constexpr size_t kNonceOffset = kTlsFlagOffset + 1;
-constexpr size_t kNonceBytes = 19;
+constexpr size_t kChannelOffset = kTlsFlagOffset + 1;
+constexpr size_t kNonceOffset = kChannelOffset + 1;
+constexpr size_t kNonceBytes = 18;
 constexpr size_t kGreetingBytes = kNonceOffset + kNonceBytes;
 constexpr size_t kProofBytes = sizeof(Secret);
 constexpr char kTlsIdentity[] = "strew";
@@ -26,12 +27,13 @@ Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   co_return buffer;
 }
 
-Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encryption) {
+Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encryption, Channel channel) {
   Buffer greeting = Buffer::allocate(kGreetingBytes);
   std::ranges::copy(to_bytes(kMagic), greeting.data());
   boost::endian::store_little_u32(greeting.data() + kMagic.size(), kRpcVersion);
   greeting.data()[kTlsFlagOffset] =
       encryption == Encryption::kAlways || (encryption == Encryption::kRemote && !socket.is_local()) ? 1 : 0;
+  greeting.data()[kChannelOffset] = std::to_underlying(channel);
   runtime.fill_secure_random(greeting.span().subspan(kNonceOffset));
   return greeting;
 }
@@ -74,10 +76,11 @@ TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket) {
 
 }  // namespace
 
-Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
+Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
+                                      Channel channel) {
   Greetings greetings;
   CO_ASSIGN_OR_RETURN(greetings.server, co_await receive_greeting(*socket));
-  greetings.client = make_greeting(runtime, *socket, key.encryption);
+  greetings.client = make_greeting(runtime, *socket, key.encryption, channel);
   CO_RETURN_IF_ERROR(
       co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value(key, "client"))}));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
@@ -86,8 +89,8 @@ Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>&
   co_return co_await wrap_in_tls(runtime, socket).handshake_as_client(kTlsIdentity, greetings.derive_value(key, "tls"));
 }
 
-Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
-  Greetings greetings{.server = make_greeting(runtime, *socket, key.encryption)};
+Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key) {
+  Greetings greetings{.server = make_greeting(runtime, *socket, key.encryption, Channel::kForeground)};
   CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
   CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
@@ -95,11 +98,14 @@ Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>&
   // A proof of zeros lets the client report the cause of the refusal.
   CO_RETURN_IF_ERROR(
       co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value(key, "server") : Secret{})}));
-  if (!verified || !greetings.requires_tls()) co_return verified;
+  CO_RETURN_IF_ERROR(verified);
+  const auto channel = static_cast<Channel>(greetings.client.data()[kChannelOffset]);
+  if (!greetings.requires_tls()) co_return channel;
   const auto find_key = [tls_key = greetings.derive_value(key, "tls")](std::string_view /*identity*/) {
     return tls_key;
   };
-  co_return co_await wrap_in_tls(runtime, socket).handshake_as_server(find_key);
+  CO_RETURN_IF_ERROR(co_await wrap_in_tls(runtime, socket).handshake_as_server(find_key));
+  co_return channel;
 }
 
 }  // namespace strew

@@ -11,10 +11,12 @@
 
 namespace strew {
 
-inline constexpr uint32_t kRpcVersion = 1;
+inline constexpr uint32_t kRpcVersion = 2;
 
 // For an encrypted connection, both replace socket with a TlsSocket that owns it.
-Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key);
-Task<Result<>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key);
+Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
+                                      Channel channel = Channel::kForeground);
+// Returns the client's channel.
+Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key);
 
 }  // namespace strew

@@ -8,6 +8,10 @@
 
 namespace strew {
 
+// Each channel has its own connection to a peer, so that bulk transfers do not queue ahead of small requests. A server
+// moves all but kForeground to its bulk threads.
+enum class Channel : uint8_t { kForeground, kBulk, kBackground };
+
 // The connections on which a process requires TLS. It also uses TLS whenever its peer requires it.
 enum class Encryption : uint8_t { kRemote, kAlways, kNever };
 

@@ -12,11 +12,13 @@ constexpr Duration kMinLogInterval = 100ms;
 }  // namespace
 
 struct RpcServer::Connection {
-  Connection(Executor& executor, LinkScheduler& link) : stream(executor, link) {}
+  Connection(Executor& loop, LinkScheduler& link) : executor(loop), stream(loop, link) {}
 
+  Executor& executor;
+  size_t thread_index = Executor::get_current_thread_index();
   FrameStream stream;
-  size_t running_handlers = 0;
-  size_t running_bytes = 0;
+  std::atomic<size_t> running_handlers = 0;
+  std::atomic<size_t> running_bytes = 0;
 };
 
 RpcServer::Responder::Responder(std::shared_ptr<Connection> connection, const FrameHeader& request)
@@ -34,15 +36,33 @@ RpcServer::Responder::~Responder() {
   connection_->running_bytes -= request_bytes_;
 }
 
-void RpcServer::Responder::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
-  const Result<> appended = connection_->stream.append_message(
-      {.type = FrameType::kResponse, .priority = priority_, .call_id = call_id_}, body, std::move(payload));
-  if (!appended) send_error(appended.error());
+bool RpcServer::Responder::is_on_connection_thread() const {
+  return connection_->thread_index == Executor::get_current_thread_index();
 }
 
-void RpcServer::Responder::send_error(const Error& error) { connection_->stream.append_error(call_id_, error); }
+void RpcServer::Responder::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
+  const FrameHeader header{.type = FrameType::kResponse, .priority = priority_, .call_id = call_id_};
+  const auto append = [header](FrameStream& stream, const auto& content, BufferChain data) {
+    const Result<> appended = stream.append_message(header, content, std::move(data));
+    if (!appended) stream.append_error(header.call_id, appended.error());
+  };
+  if (is_on_connection_thread()) return append(connection_->stream, body, std::move(payload));
+  connection_->executor.post(
+      [append, connection = connection_, encoded = body.SerializeAsString(), data = std::move(payload)]() mutable {
+        append(connection->stream, to_bytes(encoded), std::move(data));
+      });
+}
 
-void RpcServer::Responder::close_connection(Error cause) { connection_->stream.close(std::move(cause)); }
+void RpcServer::Responder::send_error(const Error& error) {
+  if (is_on_connection_thread()) return connection_->stream.append_error(call_id_, error);
+  connection_->executor.post(
+      [connection = connection_, call_id = call_id_, error] { connection->stream.append_error(call_id, error); });
+}
+
+void RpcServer::Responder::close_connection(Error cause) {
+  if (is_on_connection_thread()) return connection_->stream.close(std::move(cause));
+  connection_->executor.post([connection = connection_, cause] { connection->stream.close(cause); });
+}
 
 RpcServer::RpcServer(Runtime& runtime, const ClusterKey& key, RpcSettings settings)
     : runtime_(runtime), key_(key), settings_(add_missing_link(runtime, std::move(settings))), scope_(runtime) {}
@@ -57,7 +77,7 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
   while (true) {
     Result<std::unique_ptr<Socket>> socket = co_await listener->accept();
     if (socket) {
-      scope_.spawn(serve_connection(std::move(*socket)));
+      scope_.spawn(start_connection(std::move(*socket)));
     } else {
       runtime_.get_logger().warn("rpc_accept_failed error={:?}", socket.error().message);
       co_await sleep_for(kAcceptBackoff);
@@ -65,19 +85,25 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
   }
 }
 
+Task<> RpcServer::start_connection(std::unique_ptr<Socket> socket) {
+  Result<AuthenticatedSocket> client = co_await authenticate_client(std::move(socket));
+  if (!client) co_return log_protocol_error(client.error());
+  const size_t thread_count = runtime_.get_bulk_thread_count();
+  if (client->channel == Channel::kForeground || thread_count == 0)
+    co_return co_await serve_connection(std::move(client->socket));
+  runtime_.get_thread(1 + bulk_connection_count_++ % thread_count)
+      .spawn([this, owned = std::move(client->socket)]() mutable { return serve_connection(std::move(owned)); });
+}
+
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
-  if (const Result<> authenticated = co_await authenticate_client(socket); !authenticated) {
-    log_protocol_error(authenticated.error());
-    co_return;
-  }
-  const auto connection = std::make_shared<Connection>(runtime_, *settings_.link);
-  TaskScope keepalive_scope(runtime_);
+  const auto connection = std::make_shared<Connection>(co_await get_executor(), *settings_.link);
+  TaskScope keepalive_scope(connection->executor);
   keepalive_scope.spawn(send_keepalives(*connection));
   log_protocol_error(co_await connection->stream.run(
       std::move(socket), [&](Frame& frame) { return dispatch_frame(connection, frame); }, settings_.max_unsent_bytes));
 }
 
-Task<Result<>> RpcServer::authenticate_client(std::unique_ptr<Socket>& socket) {
+Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std::unique_ptr<Socket> socket) {
   if (handshakes_.size() >= settings_.max_handshakes) {
     runtime_.count_event("rpc.handshake_evicted");
     handshakes_.extract(handshakes_.begin()).mapped()->set();
@@ -87,10 +113,15 @@ Task<Result<>> RpcServer::authenticate_client(std::unique_ptr<Socket>& socket) {
   handshakes_.emplace(handshake_id, &ended);
   const ScopeExit unregister([&] { handshakes_.erase(handshake_id); });
 
-  Result<> result = make_error(ErrorCode::kUnauthenticated, "the peer did not authenticate in time");
+  Result<AuthenticatedSocket> result = make_error(ErrorCode::kUnauthenticated, "the peer did not authenticate in time");
   TaskScope scope(runtime_);
   scope.spawn([&]() -> Task<> {
-    result = co_await authenticate_as_server(runtime_, socket, key_);
+    result = co_await runtime_.choose_bulk_thread().run(
+        [this, owned = std::move(socket)]() mutable -> Task<Result<AuthenticatedSocket>> {
+          CO_ASSIGN_OR_RETURN(const Channel channel, co_await authenticate_as_server(runtime_, owned, key_));
+          co_await owned->release_thread();
+          co_return AuthenticatedSocket{std::move(owned), channel};
+        });
     ended.set();
   });
   co_await ended.wait(runtime_.now() + settings_.handshake_timeout);
@@ -129,16 +160,30 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<Connection>& connection
     runtime_.count_event("rpc.server_busy");
     connection->stream.append_error(header.call_id, {ErrorCode::kBusy, "the peer has too many requests in progress"});
   } else {
-    scope_.spawn(dispatcher->second(Responder(connection, header), frame));
+    start_handler(dispatcher->second, Responder(connection, header), frame);
   }
   return {};
+}
+
+void RpcServer::start_handler(const Dispatcher& dispatcher, Responder responder, Frame& frame) {
+  if (Executor::get_current_thread_index() == 0)
+    return scope_.spawn(dispatcher.start_handler(std::move(responder), frame));
+  if (dispatcher.affinity == Affinity::kConnectionThread) {
+    return runtime_.get_current_thread().get_scope().spawn(dispatcher.start_handler(std::move(responder), frame));
+  }
+  const Buffer body = Buffer::copy_from(frame.body);
+  frame.body = body.span();
+  runtime_.get_main_thread().spawn(
+      [&dispatcher, owned = std::move(responder), body, request = std::move(frame)]() mutable {
+        return dispatcher.start_handler(std::move(owned), request);
+      });
 }
 
 // Ignores ordinary disconnects.
 void RpcServer::log_protocol_error(const Error& error) {
   if (error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kUnauthenticated) return;
   runtime_.count_event("rpc.connection_rejected");
-  if (runtime_.now() < next_log_time_) return;
+  if (runtime_.now() < next_log_time_.load()) return;
   next_log_time_ = runtime_.now() + kMinLogInterval;
   runtime_.get_logger().warn("rpc_connection_rejected error={:?}", error.message);
 }

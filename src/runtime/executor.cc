@@ -1,6 +1,19 @@
 #include "runtime/executor.h"
 
+#include <utility>
+
 namespace strew {
+namespace {
+
+constinit thread_local Executor* current_executor = nullptr;
+
+}  // namespace
+
+bool Executor::is_current() const { return current_executor == this; }
+
+size_t Executor::get_current_thread_index() {
+  return current_executor == nullptr ? 0 : current_executor->thread_index_;
+}
 
 void Executor::schedule(Waiter& waiter) {
   waiter.ListHook::unlink();
@@ -23,6 +36,7 @@ void Executor::run_until_idle() {
     waiter.timed_out = true;
     schedule(waiter);
   }
+  Executor* const previous_executor = std::exchange(current_executor, this);
   size_t extra_poll_count = 0;
   while (has_runnable()) {
     if (runnable_.empty() && extra_poll_count < max_extra_poll_count_) {
@@ -34,6 +48,7 @@ void Executor::run_until_idle() {
     runnable_.pop_front();
     waiter.handle.resume();
   }
+  current_executor = previous_executor;
 }
 
 }  // namespace strew

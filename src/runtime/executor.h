@@ -8,6 +8,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
+#include <functional>
 
 #include "base/units.h"
 
@@ -40,13 +41,22 @@ struct Waiter : ListHook, boost::intrusive::set_base_hook<AutoUnlink> {
 
 class Executor {
  public:
-  Executor() = default;
+  using Function = std::move_only_function<void()>;
+
+  explicit Executor(size_t thread_index = 0) : thread_index_(thread_index) {}
   Executor(const Executor&) = delete;
   Executor& operator=(const Executor&) = delete;
   virtual ~Executor() = default;
 
   // Reads the clock. The value is never cached, because lease checks depend on it.
   virtual TimePoint now() = 0;
+
+  // The only call that other threads may make. Functions run on this loop, in order.
+  virtual void post(Function function) = 0;
+  // Whether the caller runs inside this loop.
+  bool is_current() const;
+  // Of the loop that the caller runs in: 0 for a main thread, and from 1 for its bulk threads.
+  static size_t get_current_thread_index();
 
   // Up to this many times in a loop iteration, I/O that has completed meanwhile is handled before the deferred
   // coroutines run. That enlarges the batches of a saturated loop, and costs an idle one nothing.
@@ -66,6 +76,7 @@ class Executor {
   virtual void poll_ready_io() {}
 
  private:
+  size_t thread_index_;
   size_t max_extra_poll_count_ = 0;
   IntrusiveList<Waiter> runnable_;
   IntrusiveList<Waiter> deferred_;

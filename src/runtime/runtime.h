@@ -5,13 +5,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "runtime/event_counts.h"
 #include "runtime/logger.h"
 #include "runtime/task.h"
 
@@ -25,12 +25,16 @@ class Socket {
   virtual ~Socket() = default;
   // Fills a non-empty prefix of destination and returns its size. Returns kClosed at the end of the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
+  // As receive, in a buffer that the socket chooses. That saves a copy if the socket already holds the bytes.
+  virtual Task<Result<Buffer>> receive_buffer(size_t max_bytes);
   // Makes an outstanding receive that has no bytes yet give kTimeout, after which the socket stays usable. It is a
   // hint.
   virtual void interrupt_receive() {}
   // Sends all of data.
   virtual Task<Result<>> send(BufferChain data) = 0;
-  // For moving the connection to another thread. It is -1 unless this is a plain socket of the operating system.
+  // Afterwards any one thread of the runtime may use the socket. Requires that no operation is outstanding.
+  virtual Task<> release_thread() { co_return; }
+  // For moving the connection to another runtime. It is -1 unless this is a plain socket of the operating system.
   virtual int get_descriptor() const { return -1; }
   // True only if the bytes certainly stay on this machine.
   virtual bool is_local() const { return false; }
@@ -47,6 +51,7 @@ class Listener {
 };
 
 // A file or block device. Offsets, sizes and buffer addresses are multiples of kBlockBytes. Errors are kIo.
+// Any thread of the runtime may read and write.
 class Device {
  public:
   virtual ~Device() = default;
@@ -66,8 +71,15 @@ class Device {
   virtual Task<> discard(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
 };
 
-class Runtime : public Executor {
+class Thread;
+
+// It is also the executor of the main thread. Its bulk threads (runtime/thread.h) may use everything else, except
+// listen and open_device.
+class Runtime : public Executor, public EventCounts {
  public:
+  explicit Runtime(size_t thread_index = 0);
+  ~Runtime() override;
+
   // Not for secrets.
   virtual uint64_t generate_random() = 0;
   // For nonces and unique IDs. Cryptographic outside the simulator.
@@ -82,12 +94,26 @@ class Runtime : public Executor {
   // A log line is an event name followed by key=value fields.
   virtual spdlog::logger& get_logger() = 0;
 
-  // Counts a decision or a rare path. The name is a string literal of the form "component.event".
-  void count_event(std::string_view name, uint64_t increment = 1) { event_counts_[name] += increment; }
-  const std::map<std::string_view, uint64_t>& get_event_counts() const { return event_counts_; }
+  Thread& get_main_thread() { return get_thread(0); }
+  Thread& get_current_thread() { return get_thread(get_current_thread_index()); }
+  Thread& get_thread(size_t index) { return *threads_[index]; }
+  size_t get_bulk_thread_count() const { return bulk_thread_count_; }
+  // Returns the bulk threads in rotation, or the main thread if there is none.
+  Thread& choose_bulk_thread();
+
+ protected:
+  // The loop lasts as long as the runtime, and is reused by later BulkThreads.
+  virtual Executor& start_bulk_loop(size_t thread_index) = 0;
+  // Returns after function has run on that loop.
+  virtual void call_on_bulk_loop(size_t thread_index, Function function) = 0;
 
  private:
-  std::map<std::string_view, uint64_t> event_counts_;
+  friend class BulkThreads;
+
+  std::array<std::unique_ptr<Thread>, kMaxThreadCount> threads_;
+  size_t bulk_thread_count_ = 0;
+  std::atomic<size_t> choice_count_ = 0;
+  std::atomic<uint64_t> thread_epoch_ = 0;  // Odd while a BulkThreads exists.
 };
 
 }  // namespace strew

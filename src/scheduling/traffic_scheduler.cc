@@ -2,31 +2,34 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace strew {
 namespace {
 
-// While the priorities from first to last have waiters, they get at least ratio bytes per more urgent byte served.
-struct Floor {
+struct WeightedClass {
   bool contains(Priority priority) const { return first <= priority && priority <= last; }
 
   Priority first;
   Priority last;
-  double ratio;
+  double weight;  // Client work that bypasses the scheduler has weight 1.
 };
 
-// A rebuild needs 29% of the links to finish in 15 minutes. A floor counts only while its priority has a waiter, and a
-// repair read waits at three resources in turn, so the share that it gets is far below the ratio.
-constexpr std::array kFloors{Floor{Priority::kRepair3Lost, Priority::kRepair1Lost, 1.2},
-                             Floor{Priority::kFlush, Priority::kFlush, 0.3}, Floor{Priority::kGc, Priority::kGc, 0.05}};
+// A rebuild needs 29% of the links to finish in 15 minutes. A weight counts only while its class has a waiter, and a
+// repair read waits at three resources in turn, so the share that it gets is far below its weight.
+constexpr std::array kClasses{WeightedClass{Priority::kClient, Priority::kClient, 1},
+                              WeightedClass{Priority::kFlush, Priority::kFlush, 0.6},
+                              WeightedClass{Priority::kRepair3Lost, Priority::kRepair1Lost, 1.2},
+                              WeightedClass{Priority::kGc, Priority::kGc, 0.1}};
 
-// A floor applies only after this many windows of shortfall, so that a short burst of client work does not engage it.
-constexpr double kFloorDelayWindows = 4;
-constexpr Duration kOverloadHoldTime = 5s;
+// The window is exceeded only after this many windows of debt, so that a short burst of client work does not cause it.
+constexpr double kMaxDebtWindows = 4;
 
 }  // namespace
 
 void TrafficScheduler::Permit::mark_overdue() {
   if (std::exchange(piece_.is_overdue, true)) return;
+  const std::scoped_lock lock(scheduler_->mutex_);
   ++piece_.flow->overdue_count;
   scheduler_->in_flight_bytes_ -= piece_.size;
   if (std::exchange(piece_.is_probe, false)) {
@@ -38,6 +41,39 @@ void TrafficScheduler::Permit::mark_overdue() {
 
 void TrafficScheduler::Permit::release(bool is_complete) {
   if (scheduler_ != nullptr) std::exchange(scheduler_, nullptr)->finish_piece(piece_, is_complete);
+}
+
+Task<TrafficScheduler::Permit> TrafficScheduler::acquire(Transfer transfer, size_t max_bytes) {
+  Request request{.transfer = transfer, .max_bytes = max_bytes, .executor = &co_await get_executor()};
+  {
+    const std::scoped_lock lock(mutex_);
+    enqueue(request);
+    if (request.is_linked()) request.granted = std::make_shared<Event>();
+  }
+  if (request.granted != nullptr) {
+    const ScopeExit dequeue([&] {
+      const std::scoped_lock lock(mutex_);
+      request.unlink();
+    });
+    co_await request.granted->wait();
+  }
+  co_return std::move(request.permit);
+}
+
+void TrafficScheduler::record_client_bytes(size_t size) {
+  if (in_flight_bytes_.load(std::memory_order_relaxed) == 0) return;
+  unaccounted_client_bytes_ += size;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) dispatch();
+}
+
+void TrafficScheduler::set_piece_floor(size_t size) {
+  const std::scoped_lock lock(mutex_);
+  estimator_.set_piece_floor(size);
+}
+
+size_t TrafficScheduler::get_piece_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return estimator_.get_piece_bytes();
 }
 
 void TrafficScheduler::enqueue(Request& request) {
@@ -56,10 +92,11 @@ void TrafficScheduler::enqueue(Request& request) {
 }
 
 void TrafficScheduler::dispatch() {
-  while (Request* request = select_request(Priority::kClient, Priority::kScrub)) {
-    if (Request* starved = select_request_below_floor()) {
-      overload_end_time_ = executor_.now() + kOverloadHoldTime;
-      grant(*starved, get_piece_size(*starved), false);
+  account_client_bytes();
+  while (Request* request = select_fairest_request()) {
+    if (request->transfer.priority <= kClasses.back().last &&
+        client_debt_bytes_ > kMaxDebtWindows * static_cast<double>(estimator_.get_window_bytes())) {
+      grant(*request, get_piece_size(*request), false);
       continue;
     }
     if (is_probing_) return;
@@ -90,13 +127,25 @@ TrafficScheduler::Request* TrafficScheduler::select_request(Priority first, Prio
   return nullptr;
 }
 
-TrafficScheduler::Request* TrafficScheduler::select_request_below_floor() {
-  static_assert(kFloors.size() == kFloorCount);
-  for (size_t index = 0; index < kFloorCount; ++index) {
-    if (floor_credit_bytes_[index] <= kFloorDelayWindows * static_cast<double>(get_window_bytes())) continue;
-    if (Request* request = select_request(kFloors[index].first, kFloors[index].last)) return request;
+TrafficScheduler::Request* TrafficScheduler::select_fairest_request() {
+  static_assert(kClasses.size() == kWeightedClassCount);
+  Request* best = nullptr;
+  double best_lag = -1;
+  for (size_t index = 0; index < kClasses.size(); ++index) {
+    if (lags_[index] <= best_lag) continue;
+    if (Request* request = select_request(kClasses[index].first, kClasses[index].last)) {
+      best = request;
+      best_lag = lags_[index];
+    }
   }
-  return nullptr;
+  return best != nullptr ? best : select_request(Priority::kRebalance, Priority::kScrub);
+}
+
+bool TrafficScheduler::is_class_waiting(size_t class_index) const {
+  const WeightedClass& traffic_class = kClasses[class_index];
+  return std::any_of(queues_.begin() + std::to_underlying(traffic_class.first),
+                     queues_.begin() + std::to_underlying(traffic_class.last) + 1,
+                     [](const auto& queue) { return !queue.empty(); });
 }
 
 // Divides the work evenly, so that no tiny piece remains at its end.
@@ -111,10 +160,7 @@ void TrafficScheduler::grant(Request& request, size_t size, bool is_probe) {
     is_probing_ = true;
     estimator_.start_probe(now);
   }
-  for (size_t index = 0; index < kFloorCount; ++index) {
-    if (!kFloors[index].contains(request.transfer.priority)) continue;
-    floor_credit_bytes_[index] = std::max(floor_credit_bytes_[index] - static_cast<double>(size), 0.0);
-  }
+  charge_class(request.transfer.priority, size);
   was_last_piece_partial_ = size < request.max_bytes;
   if (was_last_piece_partial_) estimator_.record_full_window();
   in_flight_bytes_ += size;
@@ -128,10 +174,27 @@ void TrafficScheduler::grant(Request& request, size_t size, bool is_probe) {
                            .deadline = now + estimator_.get_piece_timeout(),
                            .is_probe = is_probe};
   request.unlink();
-  if (request.waiter.executor != nullptr) request.waiter.wake();
+  if (request.granted == nullptr) return;
+  if (request.executor->is_current()) return request.granted->set();
+  request.executor->post([granted = request.granted] { granted->set(); });
+}
+
+// A class that is not waiting accumulates no lag, so it cannot save up for a burst.
+void TrafficScheduler::charge_class(Priority priority, size_t size) {
+  for (size_t index = 0; index < kClasses.size(); ++index) {
+    if (!kClasses[index].contains(priority)) continue;
+    client_debt_bytes_ = std::max(client_debt_bytes_ - static_cast<double>(size), 0.0);
+    const double lead = static_cast<double>(size) / kClasses[index].weight - lags_[index];
+    for (size_t other = 0; other < kClasses.size(); ++other) {
+      if (lead > 0 && is_class_waiting(other)) lags_[other] += lead;
+    }
+    lags_[index] = std::max(-lead, 0.0);
+  }
 }
 
 void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete) {
+  const std::scoped_lock lock(mutex_);
+  account_client_bytes();
   piece.flow->in_flight_bytes -= piece.size;
   if (piece.is_overdue) {
     --piece.flow->overdue_count;
@@ -142,23 +205,21 @@ void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete
   if (is_complete) {
     const TimePoint now = executor_.now();
     estimator_.record_piece(now, piece.operation, piece.size, now - piece.start_time, piece.is_probe);
-    account_served_bytes(piece.priority, piece.size);
   }
   dispatch();
 }
 
-void TrafficScheduler::account_served_bytes(Priority priority, size_t size) {
-  if (priority == Priority::kClient) estimator_.record_client_bytes(size);
-  // The limit discards a shortfall from a time when the priority had no work. One client request can be many times
-  // larger than a disk's window, and must count in full.
-  const double max_credit_bytes =
-      2 * kFloorDelayWindows * static_cast<double>(get_window_bytes()) + static_cast<double>(size);
-  for (size_t index = 0; index < kFloorCount; ++index) {
-    const Floor& floor = kFloors[index];
-    if (priority >= floor.first || select_request(floor.first, floor.last) == nullptr) continue;
-    floor_credit_bytes_[index] =
-        std::min(floor_credit_bytes_[index] + floor.ratio * static_cast<double>(size), max_credit_bytes);
+void TrafficScheduler::account_client_bytes() {
+  const size_t size = unaccounted_client_bytes_.exchange(0);
+  if (size == 0) return;
+  estimator_.record_client_bytes(size);
+  double waiting_weight = 0;
+  for (size_t index = 0; index < kClasses.size(); ++index) {
+    if (is_class_waiting(index)) waiting_weight += kClasses[index].weight;
   }
+  // One client request can be many times larger than a disk's window, and must count in full.
+  const double max_debt_bytes = 2 * kMaxDebtWindows * static_cast<double>(estimator_.get_window_bytes());
+  client_debt_bytes_ = std::min(client_debt_bytes_, max_debt_bytes) + waiting_weight * static_cast<double>(size);
 }
 
 }  // namespace strew

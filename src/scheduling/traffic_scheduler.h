@@ -4,13 +4,19 @@
 // permits in flight are limited to a window that keeps about target_delay of work queued in the resource.
 //
 // Order of admission:
-// 1. A priority that is below its floor, even if the window is full.
-// 2. The most urgent priority.
-// 3. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers
+// 1. The traffic classes share the resource by weight. The repair priorities are one class, in which the most urgent
+// goes
+//    first. Rebalancing and scrub get only what is left.
+// 2. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers
 //    round-robin would finish them all at once, and leave the next stage of their pipeline idle until then.
+//
+// When client work alone fills the queue, the window is exceeded as far as the weights require.
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
 
 #include "runtime/sync.h"
 #include "scheduling/priority.h"
@@ -18,7 +24,7 @@
 
 namespace strew {
 
-// It must outlive its permits and waiters.
+// Thread-safe. It must outlive its permits and waiters.
 class TrafficScheduler {
  public:
   // Pieces that depend on the same peer. It must outlive its permits and waiters.
@@ -74,65 +80,53 @@ class TrafficScheduler {
     Piece piece_;
   };
 
-  struct Request : ListHook {
-    bool await_ready() {
-      scheduler->enqueue(*this);
-      return !is_linked();
-    }
-    template <typename Promise>
-    void await_suspend(std::coroutine_handle<Promise> caller) {
-      waiter.bind(caller);
-    }
-    Permit await_resume() { return std::move(permit); }
-
-    TrafficScheduler* scheduler;
-    Transfer transfer;
-    size_t max_bytes;
-    Permit permit;
-    Waiter waiter;
-  };
-
   TrafficScheduler(Executor& executor, const WindowSettings& settings) : executor_(executor), estimator_(settings) {}
 
   Transfer start_transfer(Priority priority, Flow& flow, Operation operation = Operation::kRead) {
     return {priority, &flow, operation, next_sequence_++};
   }
-  // Awaiting it returns a permit for max_bytes, or for a smaller multiple of kBlockBytes.
-  [[nodiscard]] Request acquire(const Transfer& transfer, size_t max_bytes) {
-    return {.scheduler = this, .transfer = transfer, .max_bytes = max_bytes};
-  }
+  // Returns a permit for max_bytes, or for a smaller multiple of kBlockBytes.
+  Task<Permit> acquire(Transfer transfer, size_t max_bytes);
 
-  // Counts client bytes that the resource has just served.
-  void record_client_bytes(size_t size) {
-    if (in_flight_bytes_ == 0) return;
-    account_served_bytes(Priority::kClient, size);
-    dispatch();
-  }
+  // Counts client bytes that the resource has just served. It never waits for another thread.
+  void record_client_bytes(size_t size);
 
-  void set_piece_floor(size_t size) { estimator_.set_piece_floor(size); }
-  size_t get_window_bytes() const { return estimator_.get_window_bytes(); }
-  // True for a few seconds after a priority has needed its floor.
-  bool is_overloaded() const { return executor_.now() < overload_end_time_; }
+  void set_piece_floor(size_t size);
+  size_t get_piece_bytes() const;
 
  private:
-  static constexpr size_t kFloorCount = 3;
+  static constexpr size_t kWeightedClassCount = 4;
+
+  struct Request : ListHook {
+    Transfer transfer;
+    size_t max_bytes;
+    Executor* executor;
+    Permit permit;
+    std::shared_ptr<Event> granted;  // Belongs to the thread of executor. Null until the request waits.
+  };
 
   void enqueue(Request& request);
   void dispatch();
   Request* select_request(Priority first, Priority last);
-  Request* select_request_below_floor();
+  Request* select_fairest_request();
+  bool is_class_waiting(size_t class_index) const;
   size_t get_piece_size(const Request& request) const;
   void grant(Request& request, size_t size, bool is_probe);
+  void charge_class(Priority priority, size_t size);
   void finish_piece(const Permit::Piece& piece, bool is_complete);
-  void account_served_bytes(Priority priority, size_t size);
+  void account_client_bytes();
 
-  Executor& executor_;
+  Executor& executor_;  // Only its clock is used.
+  std::atomic<uint64_t> next_sequence_ = 0;
+  std::atomic<size_t> unaccounted_client_bytes_ = 0;
+  std::atomic<size_t> in_flight_bytes_ = 0;  // Without overdue pieces.
+
+  mutable std::mutex mutex_;  // Guards the members below, every Flow, and changes of in_flight_bytes_.
   WindowEstimator estimator_;
   std::array<IntrusiveList<Request>, kPriorityCount> queues_;  // Each in order of sequence.
-  uint64_t next_sequence_ = 0;
-  std::array<double, kFloorCount> floor_credit_bytes_{};
-  size_t in_flight_bytes_ = 0;  // Without overdue pieces.
-  TimePoint overload_end_time_ = TimePoint::min();
+  // How far each class is behind the one that is furthest ahead, in bytes divided by weight.
+  std::array<double, kWeightedClassCount> lags_{};
+  double client_debt_bytes_ = 0;  // What the waiting classes are owed for the client bytes that were served.
   const Flow* first_flow_ = nullptr;
   bool has_several_flows_ = false;  // A disk has one flow and long queues, which then need no scan.
   bool is_probing_ = false;

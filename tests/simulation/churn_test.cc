@@ -27,7 +27,7 @@ ClusterSettings make_settings() {
                            .simulator = {.disk_latency = {10ms, 20ms}},
                            .controller = {}};
   settings.gateway.volume.chunk_blocks = kChunkBlocks;
-  settings.node.repair.read_budget_bytes = kChunkBytes;
+  settings.node.repair.memory_bytes = kChunkBytes;
   settings.controller.placement.task_window_bytes = 4 * kFragmentBytes;
   return settings;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 #include "erasure/clay.h"
 #include "erasure/reed_solomon.h"
@@ -114,11 +115,26 @@ ClaySchedule make_schedule(const DecodePlan& plan, const Codeword& codeword, Lay
   return {plan.base_sources, plan.targets, layers};
 }
 
+// All chunks of a range have the same one. The result is valid until the next call.
+const ClaySchedule& get_whole_schedule(const DecodePlan& plan, const Codeword& codeword) {
+  constexpr size_t kMaxCachedCount = 64;
+  thread_local std::map<std::array<uint64_t, 4>, ClaySchedule> schedules;
+  const std::array<uint64_t, 4> key{plan.readable.to_ulong(), plan.base_sources.to_ulong(), plan.targets.to_ulong(),
+                                    codeword.block_count};
+  if (const auto entry = schedules.find(key); entry != schedules.end()) return entry->second;
+  if (schedules.size() == kMaxCachedCount) schedules.clear();
+  return schedules.emplace(key, make_schedule(plan, codeword, LayerSet().set())).first->second;
+}
+
 void visit_schedules(const DecodePlan& plan, auto visit) {
   const BlockMask target_blocks = to_block_mask({&plan.target_run, 1});
   for (const Codeword& codeword : list_codewords(plan.chunk)) {
     const LayerSet layers = codeword.find_layers(target_blocks);
-    if (layers.any()) visit(make_schedule(plan, codeword, layers), codeword);
+    if (layers.all()) {
+      visit(get_whole_schedule(plan, codeword), codeword);
+    } else if (layers.any()) {
+      visit(make_schedule(plan, codeword, layers), codeword);
+    }
   }
 }
 

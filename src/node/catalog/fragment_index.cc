@@ -9,6 +9,7 @@ constexpr size_t kPageGrowthEntries = 8;
 }  // namespace
 
 std::optional<FragmentRecord> FragmentIndex::find(const FragmentKey& key) const {
+  const std::scoped_lock lock(mutex_);
   const Page& page = std::prev(pages_.upper_bound(key))->second;
   const size_t index = find_index(page, key);
   if (index == page.size() || page[index].get_key() != key) return std::nullopt;
@@ -25,6 +26,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
                             .fragment_index = record.fragment_index,
                             .encoding = record.chunk.get_encoding(),
                             .is_split = record.extents.size() > 1};
+  const std::scoped_lock lock(mutex_);
   DiskExtents previous;
   Page& last_page = pages_.rbegin()->second;
   if (last_page.empty() || entry.get_key() <= last_page.back().get_key()) {
@@ -41,6 +43,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
 }
 
 DiskExtents FragmentIndex::erase(const FragmentKey& key) {
+  const std::scoped_lock lock(mutex_);
   const auto page = std::prev(pages_.upper_bound(key));
   Page& entries = page->second;
   const size_t index = find_index(entries, key);

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -33,6 +34,7 @@ class FragmentIndex {
  public:
   FragmentIndex() { pages_[FragmentKey{}]; }
 
+  // The only call that other threads may make.
   std::optional<FragmentRecord> find(const FragmentKey& key) const;
   // Both return the extents that the key had.
   DiskExtents put(const FragmentRecord& record);
@@ -68,6 +70,7 @@ class FragmentIndex {
   DiskExtents insert_entry(const FragmentEntry& entry);
   void compact_page(Pages::iterator page);
 
+  mutable std::mutex mutex_;  // Held by find, put and erase.
   Pages pages_;  // By a lower bound of the page's keys. The first page has the lowest possible key and may be empty.
   absl::btree_map<FragmentKey, DiskExtents> split_extents_;
   uint64_t fragment_count_ = 0;

@@ -5,7 +5,7 @@
 
 #include "base/scope_exit.h"
 #include "node/disk/superblock.h"
-#include "runtime/task_scope.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
@@ -59,8 +59,11 @@ Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, wire::Tra
 
 Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
                                 wire::TrafficClass traffic_class) {
-  CO_RETURN_IF_ERROR(status_);
-  const auto operation = track_operation();
+  const auto operation = track_operation();  // First, so that close() cannot miss the operation.
+  if (has_failed_) co_return status_;
+  const auto report_error = [&](DiskExtent extent, const Error& error) {
+    return runtime_.get_main_thread().run([=, this] { return handle_error(is_write, extent, error); });
+  };
   size_t offset = 0;
   const auto start_transfer = [&](const DiskExtent& extent) {
     BufferChain part = slice_chain(sectors, offset, extent.sector_count * kSectorBytes);
@@ -71,23 +74,24 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
   Result<> outcome;
   if (extents.size() == 1) {
     outcome = co_await start_transfer(extents.front());
-    if (!outcome) outcome = std::unexpected(co_await handle_error(is_write, extents.front(), outcome.error()));
+    if (!outcome) outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));
   } else {
     std::vector<Task<Result<>>> transfers;
     for (const DiskExtent& extent : extents) transfers.push_back(start_transfer(extent));
     const std::vector<Result<>> results = co_await await_all(std::move(transfers));
     for (size_t index = 0; index < results.size(); ++index) {
       if (results[index]) continue;
-      outcome = std::unexpected(co_await handle_error(is_write, extents[index], results[index].error()));
+      outcome = std::unexpected(co_await report_error(extents[index], results[index].error()));
     }
   }
-  CO_RETURN_IF_ERROR(status_);
+  if (has_failed_) co_return status_;
   if (outcome) last_success_time_ = runtime_.now();
   co_return outcome;
 }
 
 // Fails the disk, or else returns the error for the caller.
 Task<Error> DiskIo::handle_error(bool is_write, DiskExtent extent, Error error) {
+  const auto operation = track_operation();
   if (is_write && error.code == ErrorCode::kNoSpace) {
     set_out_of_space(true);
     co_return error;
@@ -166,6 +170,7 @@ Task<> DiskIo::close() {
 void DiskIo::fail(const Error& error) {
   if (!status_) return;
   status_ = make_error(ErrorCode::kIo, "the disk has failed: {}", error.message);
+  has_failed_ = true;
   on_failure_(error);
 }
 

@@ -17,6 +17,7 @@
 
 namespace strew {
 
+// Bulk threads may call read, write and has_failed.
 class DiskIo {
  public:
   // The disk fails at this many disjoint unreadable extents within kReadErrorWindow.
@@ -53,6 +54,7 @@ class DiskIo {
   void fail(const Error& error);
   // Runs a background task of the disk. If it returns an error, fails the disk and notifies waiters.
   Task<> fail_on_error(Task<Result<>> task, Condition& waiters);
+  bool has_failed() const { return has_failed_; }
   // Returns kIo once the disk has failed.
   const Result<>& get_status() const { return status_; }
 
@@ -83,9 +85,10 @@ class DiskIo {
   uint64_t sector_count_ = device_->get_size_bytes() / kSectorBytes;
   Result<> status_;
   bool is_out_of_space_ = false;
-  size_t operation_count_ = 0;
+  std::atomic<bool> has_failed_ = false;  // Set after status_, which never changes again.
+  std::atomic<size_t> operation_count_ = 0;
   std::deque<ReadError> read_errors_;  // Oldest first.
-  TimePoint last_success_time_{};
+  std::atomic<TimePoint> last_success_time_{};
 };
 
 }  // namespace strew

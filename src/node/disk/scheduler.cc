@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -26,8 +27,8 @@ Result<DiskScheduler::Admission> DiskScheduler::admit(size_t size_bytes, wire::T
   if (admitted_requests_ >= settings_.max_admitted_requests / divisor ||
       admitted_bytes_ >= settings_.max_admitted_bytes / divisor) {
     runtime_.count_event("scheduler.request_refused");
-    return make_error(ErrorCode::kBusy, "the disk has {} requests with {} bytes in progress", admitted_requests_,
-                      admitted_bytes_);
+    return make_error(ErrorCode::kBusy, "the disk has {} requests with {} bytes in progress", admitted_requests_.load(),
+                      admitted_bytes_.load());
   }
   return Admission(*this, size_bytes);
 }
@@ -48,10 +49,11 @@ Task<Result<>> DiskScheduler::transfer(Operation operation, uint64_t offset, Buf
 Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data,
                                                  Priority priority) {
   const size_t size = get_total_size(data);
-  scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_ ? 0 : settings_.piece_bytes_without_journal);
+  scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_.load() ? 0
+                                                                              : settings_.piece_bytes_without_journal);
   const TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(priority, flow_, operation);
   Result<> result;
-  TaskScope pieces(runtime_);
+  TaskScope pieces(co_await get_executor());
   for (size_t begin = 0; begin < size;) {
     TrafficScheduler::Permit permit = co_await scheduler_.acquire(scheduled, size - begin);
     if (!result) break;
@@ -69,16 +71,20 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t o
 // The permit of client I/O is empty.
 Task<Result<>> DiskScheduler::submit(Operation operation, uint64_t offset, BufferChain data,
                                      TrafficScheduler::Permit permit) {
-  DeviceOperation record{.start_time = runtime_.now(), .size_bytes = get_total_size(data)};
-  operations_.push_back(record);
+  const TimePoint start_time = runtime_.now();
+  const size_t size_bytes = get_total_size(data);
+  const bool was_idle = operation_count_ == 0;
+  if (was_idle) last_progress_time_ = start_time;
+  if (was_idle || size_bytes > max_operation_bytes_) max_operation_bytes_ = size_bytes;
+  ++operation_count_;
+  const ScopeExit end_operation([this] { --operation_count_; });
   Result<> result = co_await (operation == Operation::kRead ? device_.read(offset, std::move(data.front()))
                                                             : device_.write(offset, std::move(data)));
-  last_completion_time_ = runtime_.now();
-  const bool was_slow =
-      last_completion_time_ - record.start_time > settings_.slow_latency + get_transfer_allowance(record.size_bytes);
+  const TimePoint end_time = last_progress_time_ = runtime_.now();
+  const bool was_slow = end_time - start_time > settings_.slow_latency + get_transfer_allowance(size_bytes);
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
-  if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", record.size_bytes);
-  if (permit.get_size() == 0) scheduler_.record_client_bytes(record.size_bytes);
+  if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", size_bytes);
+  if (permit.get_size() == 0) scheduler_.record_client_bytes(size_bytes);
   permit.complete();
   co_return result;
 }
@@ -88,15 +94,13 @@ Duration DiskScheduler::get_transfer_allowance(size_t size_bytes) const {
 }
 
 bool DiskScheduler::is_hung() const {
-  if (operations_.empty()) return false;
-  const DeviceOperation& oldest = operations_.front();
-  return runtime_.now() - std::max(oldest.start_time, last_completion_time_) >
-         settings_.hang_timeout + get_transfer_allowance(oldest.size_bytes);
+  return operation_count_ > 0 && runtime_.now() - last_progress_time_.load() >
+                                     settings_.hang_timeout + get_transfer_allowance(max_operation_bytes_);
 }
 
 bool DiskScheduler::is_slow() const {
   return is_hung() || (consecutive_slow_count_ >= settings_.slow_operation_count &&
-                       runtime_.now() - last_completion_time_ < settings_.slow_expiry);
+                       runtime_.now() - last_progress_time_.load() < settings_.slow_expiry);
 }
 
 }  // namespace strew

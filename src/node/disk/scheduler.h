@@ -30,7 +30,7 @@ struct DiskSchedulerSettings {
   size_t max_admitted_bytes = 64 * kMiB;
 };
 
-// It must outlive its operations and admissions, and the device must outlive it.
+// Thread-safe. It must outlive its operations and admissions, and the device must outlive it.
 class DiskScheduler {
  public:
   // Counts a request against the disk's limits while it exists.
@@ -63,11 +63,6 @@ class DiskScheduler {
   bool is_slow() const;
 
  private:
-  struct DeviceOperation : ListHook {
-    TimePoint start_time;
-    size_t size_bytes = 0;
-  };
-
   Task<Result<>> transfer(Operation operation, uint64_t offset, BufferChain data, Priority priority);
   Task<Result<>> transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data, Priority priority);
   Task<Result<>> submit(Operation operation, uint64_t offset, BufferChain data, TrafficScheduler::Permit permit);
@@ -78,12 +73,14 @@ class DiskScheduler {
   DiskSchedulerSettings settings_;
   TrafficScheduler::Flow flow_;
   TrafficScheduler scheduler_;
-  IntrusiveList<DeviceOperation> operations_;  // The oldest first.
-  TimePoint last_completion_time_{};
-  TimePoint journal_idle_start_time_ = TimePoint::min();
-  uint32_t consecutive_slow_count_ = 0;
-  size_t admitted_requests_ = 0;
-  size_t admitted_bytes_ = 0;
+  std::atomic<size_t> operation_count_ = 0;
+  std::atomic<size_t> max_operation_bytes_ = 0;  // Since the device was idle.
+  // The last completion, or the start of an operation on an idle device.
+  std::atomic<TimePoint> last_progress_time_{};
+  std::atomic<TimePoint> journal_idle_start_time_ = TimePoint::min();
+  std::atomic<uint32_t> consecutive_slow_count_ = 0;
+  std::atomic<size_t> admitted_requests_ = 0;
+  std::atomic<size_t> admitted_bytes_ = 0;
 };
 
 }  // namespace strew

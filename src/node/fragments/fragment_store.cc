@@ -6,11 +6,14 @@
 #include "placement/ring.h"
 #include "protocol/conversions.h"
 #include "protocol/space_reserve.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kFragmentsPerStep = 8192;  // Between two yields.
+// Up to this size, a write takes less time than waking a bulk thread.
+constexpr size_t kMaxInlineWriteBytes = 32 * kKiB;
 constexpr Duration kCollectionPollInterval = 10ms;
 
 bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
@@ -81,14 +84,13 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
                                                                Buffer stored) {
   CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
   CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk().id(), request.fragment_index()));
-  CO_RETURN_IF_ERROR(verify_stored_fragment(chunk, key.fragment_index, stored));
   if (auto refusal = find_refusal(request)) co_return std::move(*refusal);
 
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
   if (is_repair || !get_index().find(key)) {
     CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
-    const Result<> written = co_await io_.write(record.extents, pad_to_sectors(stored), request.traffic_class());
+    const Result<> written = co_await verify_and_write(record, stored, request.traffic_class());
     if (!written) catalog_.get_allocator().release(record.extents);
     CO_RETURN_IF_ERROR(written);
     if (auto refusal = find_refusal(request)) {
@@ -108,6 +110,16 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   wire::WriteFragmentResponse response;
   response.set_used_bytes(get_used_bytes());
   co_return response;
+}
+
+Task<Result<>> FragmentStore::verify_and_write(const FragmentRecord& record, Buffer stored,
+                                               wire::TrafficClass traffic_class) {
+  Runtime& runtime = io_.get_runtime();
+  Thread& thread = stored.size() > kMaxInlineWriteBytes ? runtime.choose_bulk_thread() : runtime.get_main_thread();
+  return thread.run([=, this]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
+    co_return co_await io_.write(record.extents, pad_to_sectors(stored), traffic_class);
+  });
 }
 
 std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
@@ -171,8 +183,8 @@ Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::T
   return extents;
 }
 
-Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request) {
-  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk(), request.fragment_index()));
+Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk) {
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, request.fragment_index()));
   std::optional<FragmentRecord> record = get_index().find(key);
   while (record) {
     CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));

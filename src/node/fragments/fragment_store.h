@@ -27,7 +27,8 @@ class FragmentStore {
   Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
-  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request);
+  // The only call that bulk threads may make.
+  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk);
   void delete_chunk(const ChunkId& id);
   Task<Result<wire::FenceRangeResponse>> fence_range(const wire::FenceRangeRequest& request);
   Task<Result<>> drop_fragments(const wire::DropFragmentsRequest& request);
@@ -48,6 +49,7 @@ class FragmentStore {
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<Buffer>> read_run(const FragmentRecord& record, BlockRun run, wire::TrafficClass traffic_class);
+  Task<Result<>> verify_and_write(const FragmentRecord& record, Buffer stored, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
   void visit_interval(RingPosition first, RingPosition last, auto visit) const;
@@ -62,7 +64,7 @@ class FragmentStore {
   Semaphore collection_wait_lock_{1};
   TimePoint last_delete_time_ = TimePoint::min();
   bool expects_deletes_ = true;  // False from a wait_for_collection that saw no delete until the next delete.
-  uint64_t repair_read_bytes_ = 0;
+  std::atomic<uint64_t> repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
 };
 

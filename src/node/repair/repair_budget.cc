@@ -24,7 +24,7 @@ void RepairBudget::Reservation::release() {
 bool RepairBudget::has_capacity(Priority priority, size_t size_bytes) const {
   const size_t reserved_bytes =
       std::reduce(reserved_bytes_.begin(), reserved_bytes_.begin() + std::to_underlying(priority) + 1);
-  return reserved_bytes == 0 || reserved_bytes + size_bytes <= get_capacity_bytes_();
+  return reserved_bytes == 0 || reserved_bytes + size_bytes <= capacity_bytes_;
 }
 
 // A request takes its reservation only when it runs, so an admitted task asks again before any other is considered.

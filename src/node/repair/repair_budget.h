@@ -1,4 +1,4 @@
-// Bounds the bytes that a node's repair tasks read at once, and decides which task starts the next chunk.
+// Bounds the memory of a node's repair tasks, and decides which task starts the next chunk.
 //
 // The order is traffic class, then the fewest bytes in progress, then task age. All chunks of a task are read from the
 // same disks, so equal shares spread the reads over many disks, and a task with a busy source cannot hold the whole
@@ -6,7 +6,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 
 #include "runtime/sync.h"
 #include "scheduling/priority.h"
@@ -41,8 +40,7 @@ class RepairBudget {
     size_t size_bytes_;
   };
 
-  explicit RepairBudget(std::function<size_t()> get_capacity_bytes)
-      : get_capacity_bytes_(std::move(get_capacity_bytes)) {}
+  explicit RepairBudget(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   Task<Reservation> reserve(Account& account, size_t size_bytes);
   void wake_next_request();
@@ -56,7 +54,7 @@ class RepairBudget {
   Request& find_next_request();
   bool has_capacity(Priority priority, size_t size_bytes) const;
 
-  std::function<size_t()> get_capacity_bytes_;
+  size_t capacity_bytes_;
   std::array<size_t, kPriorityCount> reserved_bytes_{};
   IntrusiveList<Request> requests_;
 };

@@ -17,10 +17,8 @@ constexpr int kPartialReadHedgeFactor = 3;
 }  // namespace
 
 size_t estimate_read_bytes(const Chunk& chunk, FragmentSet targets) {
-  constexpr std::array<uint8_t, kFragmentCount> kAllIndexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
-  const auto plan = get_codec(chunk.code).plan_decode(chunk, kAllIndexes, targets, get_whole_fragment_run(chunk));
-  return plan ? plan->count_source_blocks() * get_stored_block_bytes(chunk)
-              : kDataFragmentCount * get_stored_fragment_bytes(chunk);
+  if (targets.count() != 1) return kDataFragmentCount * get_stored_fragment_bytes(chunk);
+  return get_codec(chunk.code).count_repair_blocks(chunk) * get_stored_block_bytes(chunk) / kFragmentCount;
 }
 
 FragmentSet find_missing_fragments(const Layout& layout, const ChunkInventory& inventory) {
@@ -33,27 +31,28 @@ FragmentSet find_missing_fragments(const Layout& layout, const ChunkInventory& i
   return ~present;
 }
 
-ChunkRebuilder::ChunkRebuilder(RepairContext& context, const Layout& layout, const DiskDirectory& disks,
-                               const ChunkInventory& inventory, FragmentSet writable, FragmentSet avoided_sources,
-                               const wire::TrafficClass& traffic_class)
+ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const RepairScope& scope,
+                               const ChunkInventory& inventory, FragmentSet writable)
     : context_(context),
-      layout_(layout),
-      traffic_class_(traffic_class),
+      reads_(reads),
+      layout_(scope.range.layout),
+      traffic_class_(scope.traffic_class),
       chunk_(inventory.chunk),
       writable_(writable),
-      missing_(find_missing_fragments(layout, inventory) & writable) {
+      missing_(find_missing_fragments(layout_, inventory) & writable) {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Source& source = sources_[index];
     for (const auto& [disk, fragments] : inventory.holders) {
       if (!fragments[index]) continue;
-      source.copies.insert(disk == layout[index] ? source.copies.begin() : source.copies.end(), &disks.at(disk));
+      source.copies.insert(disk == layout_[index] ? source.copies.begin() : source.copies.end(), &scope.disks.at(disk));
     }
     if (source.copies.empty()) continue;
     // A draining disk is always busy. Decoding in its place would multiply the reads of work that is not urgent.
     const bool must_copy =
-        traffic_class == wire::TRAFFIC_REBALANCE && source.copies.front()->state() == wire::DISK_DRAINING;
+        traffic_class_ == wire::TRAFFIC_REBALANCE && source.copies.front()->state() == wire::DISK_DRAINING;
     source.is_slow = !must_copy && context.is_avoided(*source.copies.front());
-    const uint64_t load = context.get_load(*source.copies.front()) + (avoided_sources[index] ? kAvoidedSourceLoad : 0);
+    const uint64_t load =
+        context.get_load(*source.copies.front()) + (scope.avoided_sources[index] ? kAvoidedSourceLoad : 0);
     // The random low bits break ties, so that equal loads do not favor low indexes.
     source.load = load << 16 | (context.get_runtime().generate_random() & 0xffff);
   }
@@ -64,7 +63,7 @@ Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub, std::function<void(size_t 
   Runtime& runtime = context_.get_runtime();
   const TimePoint start_time = runtime.now();
   TimePoint hedge_time = kNoDeadline;
-  TaskScope reads(runtime);
+  TaskScope reads(co_await get_executor());
   Plan plan;
   while (true) {
     if (std::exchange(needs_plan_, false)) plan = make_plan(is_scrub);
@@ -153,8 +152,7 @@ Task<> ChunkRebuilder::read_source(size_t index, BlockRuns runs) {
   Source& source = sources_[index];
   source.is_reading = true;
   ++running_read_count_;
-  Result<Buffer> data = co_await context_.read_fragment(*source.copies.front(), chunk_, index, runs, traffic_class_);
-  co_await defer_until_idle();  // The read may not have suspended, and run() must be waiting before it is notified.
+  Result<Buffer> data = co_await reads_.read_fragment(*source.copies.front(), chunk_, index, runs, traffic_class_);
   source.is_reading = false;
   --running_read_count_;
   needs_plan_ |= !data || source.is_slow;

@@ -7,24 +7,34 @@
 
 #include "chunk/codec/chunk_codec.h"
 #include "chunk/read/fetched_blocks.h"
+#include "node/repair/helper_reads.h"
 #include "node/repair/repair_inventory.h"
 
 namespace strew {
+
+// What a task shares with the bulk threads that work for it.
+struct RepairScope {
+  Range range;
+  DiskDirectory disks;
+  FragmentSet avoided_sources;
+  std::atomic<wire::TrafficClass> traffic_class;
+  std::atomic<uint64_t> partial_bytes = 0;  // See RepairTask::get_partial_bytes.
+};
 
 struct RebuiltChunk {
   StoredFragments fragments;  // Those to write to their layout members.
   FragmentSet corrupt;        // The layout member holds a copy that failed its checksum.
   FragmentSet unavailable;    // Needed and not obtained now, although the sources may answer later.
   bool is_unrecoverable = false;
+  uint64_t partial_bytes = 0;  // Its part of RepairScope::partial_bytes.
   std::set<DiskId> unreachable_disks;
 };
 
 class ChunkRebuilder {
  public:
   // The references must outlive it. Only the layout members in writable get fragments.
-  ChunkRebuilder(RepairContext& context, const Layout& layout, const DiskDirectory& disks,
-                 const ChunkInventory& inventory, FragmentSet writable, FragmentSet avoided_sources,
-                 const wire::TrafficClass& traffic_class);
+  ChunkRebuilder(RepairContext& context, HelperReads& reads, const RepairScope& scope, const ChunkInventory& inventory,
+                 FragmentSet writable);
 
   // With is_scrub, it also reads every fragment in the layout. on_read gets the size of each successful read.
   Task<RebuiltChunk> run(bool is_scrub, std::function<void(size_t size_bytes)> on_read);
@@ -60,8 +70,9 @@ class ChunkRebuilder {
   void collect_copies();
 
   RepairContext& context_;
+  HelperReads& reads_;
   const Layout& layout_;
-  const wire::TrafficClass& traffic_class_;
+  const std::atomic<wire::TrafficClass>& traffic_class_;
   std::function<void(size_t)> on_read_;
   Chunk chunk_;
   FragmentSet writable_;
@@ -75,7 +86,7 @@ class ChunkRebuilder {
   RebuiltChunk result_;
 };
 
-// The bytes that a rebuild of the targets reads if all other fragments answer.
+// About the bytes that a rebuild of the targets reads if all other fragments answer.
 size_t estimate_read_bytes(const Chunk& chunk, FragmentSet targets);
 
 // The indexes whose layout member does not hold its fragment.

@@ -29,19 +29,8 @@ struct RepairSettings {
   Duration min_source_avoidance = 100ms;
   Duration max_source_avoidance = 5s;
 
-  // These bound memory. The disk and link schedulers set the pace.
-  size_t read_budget_bytes = 24 * kMiB;  // Per traffic class.
-  // Multiplies it while clients saturate the link. Each of a read's four trips then waits in their queues.
-  size_t overload_read_budget_factor = 4;
-  size_t write_budget_bytes = 64 * kMiB;  // For stripes with several lost fragments, and again for the others.
-  size_t max_chunks_per_task = 32;
-
-  // A fixed limit on a node's repair reads, on top of the schedulers. It lowers client latency at the price of a longer
-  // rebuild, so it is off (0). Set it only for a link that other services share (journal/rebuild-speed.md).
-  uint64_t max_read_bytes_per_second = 0;
-  // A node whose event loop lags slows its repair reads down to this rate, at which Clay still rebuilds 8 TB on 200
-  // machines in 15 minutes. 0 never slows them.
-  uint64_t min_read_bytes_per_second = 128 * kMiB;
+  // For each traffic class, from a chunk's first read until its fragments are stored. The schedulers set the pace.
+  size_t memory_bytes = 48 * kMiB;
 };
 
 }  // namespace strew

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/scope_exit.h"
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 
@@ -12,6 +11,8 @@ namespace {
 constexpr int kMaxReportedChunks = 64;
 // Bounds the number of small chunks in progress.
 constexpr size_t kMinChunkCostBytes = 256 * kKiB;
+// All reads of a batch go to 11 disks, so a link needs this many batches in progress.
+constexpr size_t kMinBatchesPerBudget = 8;
 
 FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
   FragmentSet stored;
@@ -23,19 +24,17 @@ FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
 
 RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence)
     : context_(context),
-      range_(std::move(range)),
-      traffic_class_(request.traffic_class()),
-      account_{.priority = to_priority(traffic_class_), .sequence = sequence},
-      is_scrub_(request.scrub()),
-      avoided_sources_(request.avoided_source_mask()) {
-  for (const wire::DiskInfo& disk : request.disks()) disks_[DiskId{disk.id()}] = disk;
+      scope_(new RepairScope{std::move(range), {}, request.avoided_source_mask(), request.traffic_class()}),
+      account_{.priority = to_priority(request.traffic_class()), .sequence = sequence},
+      is_scrub_(request.scrub()) {
+  for (const wire::DiskInfo& disk : request.disks()) scope_->disks[DiskId{disk.id()}] = disk;
   for (const wire::ChunkId& id : request.scrub_chunks()) scrub_chunks_.insert(from_wire(id));
 }
 
 void RepairTask::set_traffic_class(wire::TrafficClass traffic_class) {
-  traffic_class_ = traffic_class;
+  scope_->traffic_class = traffic_class;
   account_.priority = to_priority(traffic_class);
-  context_.get_read_budget().wake_next_request();
+  context_.get_budget().wake_next_request();
 }
 
 Task<Result<wire::ReconcileResponse>> RepairTask::run() {
@@ -45,11 +44,17 @@ Task<Result<wire::ReconcileResponse>> RepairTask::run() {
   co_return std::unexpected(result.error());
 }
 
+Task<Result<RangeInventory>> RepairTask::list_range(bool includes_failed_disks) {
+  return context_.get_runtime().choose_bulk_thread().run([&context = context_, scope = scope_, includes_failed_disks] {
+    return fence_and_list(context, scope->range, scope->disks, includes_failed_disks);
+  });
+}
+
 // Failed disks are queried only when the others do not suffice, because an unresponsive one costs a timeout.
 Task<Result<>> RepairTask::repair_range() {
-  CO_ASSIGN_OR_RETURN(RangeInventory inventory, co_await fence_and_list(context_, range_, disks_, false));
+  CO_ASSIGN_OR_RETURN(RangeInventory inventory, co_await list_range(false));
   if (!has_fence_quorum(range_, inventory.fenced_disks)) {
-    CO_ASSIGN_OR_RETURN(inventory, co_await fence_and_list(context_, range_, disks_, true));
+    CO_ASSIGN_OR_RETURN(inventory, co_await list_range(true));
   }
   CO_RETURN_IF_ERROR(co_await repair_chunks(inventory));
   if (unrecoverable_chunks_.empty()) co_return {};
@@ -57,7 +62,7 @@ Task<Result<>> RepairTask::repair_range() {
   // A chunk that was being written or deleted during the listing looks unrecoverable.
   context_.get_runtime().count_event("repair.range_relisted");
   co_await sleep_for(context_.get_settings().relist_delay);
-  CO_ASSIGN_OR_RETURN(inventory, co_await fence_and_list(context_, range_, disks_, true));
+  CO_ASSIGN_OR_RETURN(inventory, co_await list_range(true));
   std::erase_if(inventory.chunks, [this](const auto& entry) { return !unrecoverable_chunks_.contains(entry.first); });
   unrecoverable_chunks_.clear();
   co_return co_await repair_chunks(inventory);
@@ -76,69 +81,85 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
     if (!inventory.fenced_disks.contains(range_.layout[index])) writable_.reset(index);
   }
 
-  TaskScope chunks(context_.get_runtime());
-  for (const auto& [id, entry] : inventory.chunks) {
-    if (is_superseded_) break;
-    if ((find_missing_fragments(range_.layout, entry) & writable_).none() && !needs_scrub(id)) {
-      if (find_stored_fragments(entry).count() < kDataFragmentCount) unrecoverable_chunks_.insert(id);
-      continue;
+  TaskScope batches(context_.get_runtime());
+  for (auto next = inventory.chunks.begin(); next != inventory.chunks.end() && !is_superseded_;) {
+    // Each source's part of a batch is about one piece of the link.
+    const size_t max_batch_bytes = std::min(kFragmentCount * context_.get_rpc().get_link().ingress.get_piece_bytes(),
+                                            context_.get_settings().memory_bytes / kMinBatchesPerBudget);
+    std::vector<ChunkJob> jobs;
+    size_t batch_bytes = 0;
+    for (; next != inventory.chunks.end(); ++next) {
+      const auto& [id, entry] = *next;
+      const FragmentSet missing = find_missing_fragments(range_.layout, entry);
+      if ((missing & writable_).none() && !needs_scrub(id)) {
+        if (find_stored_fragments(entry).count() < kDataFragmentCount) unrecoverable_chunks_.insert(id);
+        continue;
+      }
+      const size_t cost_bytes =
+          std::max(estimate_read_bytes(entry.chunk, needs_scrub(id) ? FragmentSet() : missing), kMinChunkCostBytes);
+      if (!jobs.empty() && batch_bytes + cost_bytes > max_batch_bytes) break;
+      batch_bytes += cost_bytes;
+      jobs.push_back({entry, needs_scrub(id)});
     }
-    co_await chunks.join(context_.get_settings().max_chunks_per_task - 1);
-    const size_t read_bytes = needs_scrub(id)
-                                  ? entry.chunk.block_count * kBlockBytes
-                                  : estimate_read_bytes(entry.chunk, find_missing_fragments(range_.layout, entry));
-    const size_t cost_bytes = std::max(read_bytes, kMinChunkCostBytes);
-    RepairBudget::Reservation reservation = co_await context_.get_read_budget().reserve(account_, cost_bytes);
-    // Stripes that lack several fragments do not wait for the pacer.
-    if (account_.priority >= Priority::kRepair1Lost) co_await context_.get_pacer().wait_for_admission(cost_bytes);
-    chunks.spawn(repair_chunk(entry, read_bytes, std::move(reservation)));
+    if (jobs.empty()) break;
+    batches.spawn(repair_batch(std::move(jobs), co_await context_.get_budget().reserve(account_, batch_bytes)));
   }
-  co_await chunks.join();
+  co_await batches.join();
   if (is_superseded_) {
     co_return make_error(ErrorCode::kConflict, "a disk has seen a range version above {}", range_.version);
   }
   co_return {};
 }
 
-Task<> RepairTask::repair_chunk(const ChunkInventory& inventory, size_t read_bytes,
-                                RepairBudget::Reservation read_reservation) {
-  const Chunk& chunk = inventory.chunk;
-  const uint64_t write_bytes =
-      get_stored_fragment_bytes(chunk) * find_missing_fragments(range_.layout, inventory).count();
-  uint64_t counted_bytes = 0;
-  const ScopeExit remove_counted_bytes([&] { partial_bytes_ -= counted_bytes; });
-  const auto count_read = [&](size_t received_bytes) {
-    const uint64_t share_bytes = write_bytes * received_bytes / std::max<uint64_t>(1, read_bytes + write_bytes);
-    counted_bytes += share_bytes;
-    partial_bytes_ += share_bytes;
+Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation /*reservation*/) {
+  const auto rebuild_chunks = [&context = context_, scope = scope_, jobs,
+                               writable = writable_]() -> Task<std::vector<RebuiltChunk>> {
+    HelperReads reads(context, co_await get_executor());
+    const auto rebuild_chunk = [&](const ChunkJob& job) -> Task<RebuiltChunk> {
+      const FragmentSet missing = find_missing_fragments(scope->range.layout, job.inventory);
+      const uint64_t write_bytes = get_stored_fragment_bytes(job.inventory.chunk) * missing.count();
+      const uint64_t total_bytes = estimate_read_bytes(job.inventory.chunk, missing) + write_bytes;
+      uint64_t partial_bytes = 0;
+      const auto count_read = [&](size_t read_bytes) {
+        partial_bytes += write_bytes * read_bytes / total_bytes;
+        scope->partial_bytes += write_bytes * read_bytes / total_bytes;
+      };
+      RebuiltChunk rebuilt =
+          co_await ChunkRebuilder(context, reads, *scope, job.inventory, writable).run(job.is_scrub, count_read);
+      rebuilt.partial_bytes = partial_bytes;
+      co_return rebuilt;
+    };
+    std::vector<Task<RebuiltChunk>> rebuilds;
+    std::ranges::transform(jobs, std::back_inserter(rebuilds), std::ref(rebuild_chunk));
+    co_return co_await await_all(std::move(rebuilds));
   };
-  RebuiltChunk rebuilt =
-      co_await ChunkRebuilder(context_, range_.layout, disks_, inventory, writable_, avoided_sources_, traffic_class_)
-          .run(needs_scrub(chunk.id), count_read);
-  incomplete_ |= rebuilt.unavailable;
-  unreachable_disks_.merge(rebuilt.unreachable_disks);
-  if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);
+  std::vector<RebuiltChunk> results = co_await context_.get_runtime().choose_bulk_thread().run(rebuild_chunks);
 
-  size_t size_bytes = 0;
-  for (const Buffer& fragment : rebuilt.fragments) size_bytes += fragment.size();
-  const Semaphore::Permit write_reservation = co_await context_.get_write_budget(traffic_class_).acquire(size_bytes);
-  read_reservation.release();
   TaskScope writes(context_.get_runtime());
-  for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (rebuilt.fragments[index].empty() || !writable_[index]) continue;
-    writes.spawn(write_fragment(chunk, index, std::move(rebuilt.fragments[index]), rebuilt.corrupt[index]));
+  for (size_t rank = 0; rank < jobs.size(); ++rank) {
+    const Chunk& chunk = jobs[rank].inventory.chunk;
+    RebuiltChunk& rebuilt = results[rank];
+    incomplete_ |= rebuilt.unavailable;
+    unreachable_disks_.merge(rebuilt.unreachable_disks);
+    if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (rebuilt.fragments[index].empty() || !writable_[index]) continue;
+      writes.spawn(write_fragment(chunk, index, std::move(rebuilt.fragments[index]), rebuilt.corrupt[index]));
+    }
   }
   co_await writes.join();
+  for (const RebuiltChunk& rebuilt : results) scope_->partial_bytes -= rebuilt.partial_bytes;
 }
 
 Task<> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {
   const DiskId disk = range_.layout[index];
   // Only a repair class replaces a fragment that exists.
   const wire::TrafficClass traffic_class =
-      is_replacement ? std::clamp(traffic_class_, wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
-                     : traffic_class_;
+      is_replacement
+          ? std::clamp(scope_->traffic_class.load(), wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
+          : scope_->traffic_class.load();
   Message<wire::WriteFragmentRequest> request{make_write_request(range_, chunk, index, traffic_class), {fragment}};
-  const auto reply = co_await context_.write_fragment(disks_.at(disk), std::move(request));
+  const auto reply = co_await context_.write_fragment(scope_->disks.at(disk), std::move(request));
   Runtime& runtime = context_.get_runtime();
   if (reply && reply->body.has_newer_range()) {
     is_superseded_ = true;

@@ -17,23 +17,27 @@ class RepairTask {
   void set_traffic_class(wire::TrafficClass traffic_class);
   uint64_t get_written_bytes() const { return written_bytes_; }
   // The share of the unwritten fragments that is done, if a byte read counts as much as a byte written.
-  uint64_t get_partial_bytes() const { return partial_bytes_; }
+  uint64_t get_partial_bytes() const { return scope_->partial_bytes; }
 
  private:
+  struct ChunkJob {
+    ChunkInventory inventory;
+    bool is_scrub;
+  };
+
+  Task<Result<RangeInventory>> list_range(bool includes_failed_disks);
   Task<Result<>> repair_range();
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
-  Task<> repair_chunk(const ChunkInventory& inventory, size_t read_bytes, RepairBudget::Reservation read_reservation);
+  Task<> repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation reservation);
   Task<> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
   bool needs_scrub(const ChunkId& id) const { return is_scrub_ || scrub_chunks_.contains(id); }
   wire::ReconcileResponse make_response() const;
 
   RepairContext& context_;
-  Range range_;
-  wire::TrafficClass traffic_class_;
+  std::shared_ptr<RepairScope> scope_;
+  const Range& range_ = scope_->range;
   RepairBudget::Account account_;
-  DiskDirectory disks_;
   bool is_scrub_;
-  FragmentSet avoided_sources_;
   std::set<ChunkId> scrub_chunks_;
 
   FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.
@@ -43,7 +47,6 @@ class RepairTask {
   std::set<DiskId> full_disks_;
   std::set<ChunkId> unrecoverable_chunks_;
   uint64_t written_bytes_ = 0;
-  uint64_t partial_bytes_ = 0;
 };
 
 }  // namespace strew

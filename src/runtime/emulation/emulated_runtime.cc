@@ -11,7 +11,7 @@ Result<std::unique_ptr<Listener>> EmulatedRuntime::listen(const std::string& add
 
 Task<Result<std::unique_ptr<Socket>>> EmulatedRuntime::connect(std::string address) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await PartitionedRuntime::connect(std::move(address)));
-  co_return std::make_unique<EmulatedSocket>(*this, link_, std::move(socket));
+  co_return std::make_unique<EmulatedSocket>(link_, std::move(socket));
 }
 
 Task<Result<std::unique_ptr<Device>>> EmulatedRuntime::open_device(std::string path) {

@@ -26,11 +26,12 @@ struct EmulatedLink {
 
 class EmulatedSocket final : public Socket {
  public:
-  EmulatedSocket(Executor& executor, EmulatedLink& link, std::unique_ptr<Socket> inner)
-      : executor_(executor), link_(link), inner_(std::move(inner)), scope_(executor) {}
+  EmulatedSocket(EmulatedLink& link, std::unique_ptr<Socket> inner) : link_(link), inner_(std::move(inner)) {}
 
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Result<>> send(BufferChain data) override;
+  Task<Result<Buffer>> receive_buffer(size_t max_bytes) override;
+  Task<> release_thread() override;
   bool is_local() const override { return inner_->is_local(); }
   PeerState get_peer_state() const override { return inner_->get_peer_state(); }
   std::string get_peer_identity() const override { return inner_->get_peer_identity(); }
@@ -50,18 +51,21 @@ class EmulatedSocket final : public Socket {
     Condition changed;
   };
 
-  void enqueue(Direction& direction, Throttle& throttle, Segment segment);
+  static void enqueue(Direction& direction, Throttle& throttle, TimePoint now, Segment segment);
+  void start_pump(Executor& executor, Direction& direction, Task<> pump);
+  bool is_inbound_unlimited() const;
+  Task<Result<>> wait_for_served_bytes();
+  Buffer take_served_bytes(size_t max_bytes);
   Task<Result<>> send_throttled(BufferChain data);
   Task<> pump_outbound();
   Task<> pump_inbound();
-  size_t deliver_served_bytes(const Buffer& destination);
 
-  Executor& executor_;
   EmulatedLink& link_;
   std::unique_ptr<Socket> inner_;
   Direction outbound_;
   Direction inbound_;
-  TaskScope scope_;
+  bool is_releasing_ = false;
+  std::optional<TaskScope> scope_;
 };
 
 class EmulatedListener final : public Listener {
@@ -70,8 +74,7 @@ class EmulatedListener final : public Listener {
 
   Task<Result<std::unique_ptr<Socket>>> accept() override {
     CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await inner_->accept());
-    Executor& executor = co_await get_executor();
-    co_return std::make_unique<EmulatedSocket>(executor, link_, std::move(socket));
+    co_return std::make_unique<EmulatedSocket>(link_, std::move(socket));
   }
 
  private:

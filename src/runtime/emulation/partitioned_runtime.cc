@@ -32,6 +32,7 @@ class PartitionedSocket final : public Socket {
     return outbound_.is_blocked() ? send_after_heal(std::move(data)) : inner_->send(std::move(data));
   }
 
+  void interrupt_receive() override { inner_->interrupt_receive(); }
   bool is_local() const override { return inner_->is_local(); }
   PeerState get_peer_state() const override { return inner_->get_peer_state(); }
   std::string get_peer_identity() const override { return inner_->get_peer_identity(); }

@@ -9,11 +9,13 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 
 #include "runtime/task.h"
 
 namespace strew {
 
+// Thread-safe.
 class Throttle {
  public:
   static constexpr Duration kMaxBurst = 1ms;
@@ -23,7 +25,8 @@ class Throttle {
   // bandwidth is in bytes per second, and may change at any time. 0 is unlimited.
   explicit Throttle(const std::atomic<uint64_t>& bandwidth) : bandwidth_(bandwidth) {}
 
-  bool is_unlimited() const { return bandwidth_.load(std::memory_order_relaxed) == 0; }
+  uint64_t get_bandwidth() const { return bandwidth_.load(std::memory_order_relaxed); }
+  bool is_unlimited() const { return get_bandwidth() == 0; }
 
   // Returns the position of the end of the request.
   uint64_t enqueue(TimePoint now, uint64_t size_bytes);
@@ -36,6 +39,7 @@ class Throttle {
   double advance(TimePoint now);
 
   const std::atomic<uint64_t>& bandwidth_;
+  std::mutex mutex_;
   uint64_t end_position_ = 0;
   double backlog_bytes_ = 0;  // Negative for saved service.
   TimePoint update_time_;

@@ -10,6 +10,7 @@
 #include <sys/vfs.h>
 
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/linux/linux_runtime.h"
 
 namespace strew {
 namespace {
@@ -20,14 +21,30 @@ constexpr uint64_t kMaxInlineBytesPerPoll = 512 * kKiB;
 constexpr uint64_t kMaxSmallOperationBytes = 16 * kKiB;
 constexpr uint64_t kMinFileSystemFreeBytes = 16 * kMiB;  // Left for journals and metadata.
 
+// One thread's use of a file.
+struct FileUser {
+  IoRing* ring = nullptr;
+  Semaphore operation_slots{kMaxOperationCount};
+  Semaphore inline_mutex{1};
+  uint64_t last_poll_count = 0;
+  uint64_t inline_bytes = 0;  // Since that poll.
+
+  bool has_used_inline_budget(uint64_t factor = 1) const {
+    return last_poll_count == ring->get_poll_count() && inline_bytes >= factor * kMaxInlineBytesPerPoll;
+  }
+  void record_inline_bytes(size_t size) {
+    if (std::exchange(last_poll_count, ring->get_poll_count()) != ring->get_poll_count()) inline_bytes = 0;
+    inline_bytes += size;
+  }
+};
+
 struct OpenFile {
   std::string path;
   FileDescriptor descriptor;
   struct statx identity{};
-  uint64_t size_bytes = 0;
+  std::atomic<uint64_t> size_bytes = 0;
   bool is_in_memory = false;
-  Semaphore operation_slots{kMaxOperationCount};
-  Semaphore inline_mutex{1};
+  std::array<FileUser, kMaxThreadCount> users;
 };
 
 Result<uint64_t> get_current_size(const OpenFile& file, const struct statx& status) {
@@ -97,9 +114,7 @@ bool is_transient_failure(ssize_t result) { return result == -EAGAIN || result =
 
 class LinuxDevice final : public Device {
  public:
-  LinuxDevice(IoRing& ring, std::shared_ptr<OpenFile> file) : ring_(ring), file_(std::move(file)) {
-    ring.add_worker_capacity(kMaxOperationCount);
-  }
+  explicit LinuxDevice(std::shared_ptr<OpenFile> file) : file_(std::move(file)) {}
 
   uint64_t get_size_bytes() const override { return file_->size_bytes; }
   Task<Result<>> read(uint64_t offset, Buffer destination) override {
@@ -120,8 +135,9 @@ class LinuxDevice final : public Device {
     if (file_->is_in_memory) {
       result = ::statx(descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &query->status) == 0 ? 0 : -errno;
     } else {
-      IoRing::Request request(ring_, query);
-      request->permit = co_await file_->operation_slots.acquire();
+      FileUser& user = get_user(co_await get_executor());
+      IoRing::Request request(*user.ring, query);
+      request->permit = co_await user.operation_slots.acquire();
       io_uring_prep_statx(request.allocate_entry(), descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &query->status);
       result = co_await request;
     }
@@ -131,7 +147,7 @@ class LinuxDevice final : public Device {
     }
     CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_current_size(*file_, query->status));
     if (size_bytes < file_->size_bytes) {
-      co_return make_error(ErrorCode::kIo, "{} has shrunk from {} to {} bytes", file_->path, file_->size_bytes,
+      co_return make_error(ErrorCode::kIo, "{} has shrunk from {} to {} bytes", file_->path, get_size_bytes(),
                            size_bytes);
     }
     file_->size_bytes = size_bytes / kBlockBytes * kBlockBytes;
@@ -149,8 +165,9 @@ class LinuxDevice final : public Device {
 
  private:
   Task<> change_allocation(int mode, uint64_t offset, uint64_t size_bytes) {
-    IoRing::Request request(ring_, file_);
-    request->permit = co_await file_->operation_slots.acquire();
+    FileUser& user = get_user(co_await get_executor());
+    IoRing::Request request(*user.ring, file_);
+    request->permit = co_await user.operation_slots.acquire();
     io_uring_prep_fallocate(request.allocate_entry(), file_->descriptor.get(), mode, static_cast<off_t>(offset),
                             static_cast<off_t>(size_bytes));
     (void)co_await request;
@@ -162,21 +179,23 @@ class LinuxDevice final : public Device {
     const size_t size = get_total_size(buffers);
     if (offset > file_->size_bytes || size > file_->size_bytes - offset) {
       co_return make_error(ErrorCode::kIo, "cannot {} {} bytes at offset {}: {} has {} bytes", action, size, offset,
-                           file_->path, file_->size_bytes);
+                           file_->path, get_size_bytes());
     }
-    IoRing::Request request(ring_, file_);
+    FileUser& user = get_user(co_await get_executor());
+    IoRing::Request request(*user.ring, file_);
     request->buffers = std::move(buffers);
     if (!file_->is_in_memory) {
-      request->permit = co_await file_->operation_slots.acquire();
+      request->permit = co_await user.operation_slots.acquire();
     } else if (size > kMaxSmallOperationBytes) {
-      const Semaphore::Permit lock = co_await file_->inline_mutex.acquire();
-      if (has_used_inline_budget()) co_await yield_to_io();
+      const Semaphore::Permit lock = co_await user.inline_mutex.acquire();
+      if (user.has_used_inline_budget()) co_await yield_to_io();
     }
     for (size_t transferred = 0; transferred < size;) {
       request->describe_buffers(transferred);
       ssize_t result = 0;
       if (file_->is_in_memory) {
         result = transfer_inline(opcode, offset + transferred, request->vectors);
+        user.record_inline_bytes(size);
       } else {
         prepare_transfer(request, opcode, offset + transferred);
         result = co_await request;
@@ -195,7 +214,8 @@ class LinuxDevice final : public Device {
       }
       transferred += result;
     }
-    if (file_->is_in_memory && size <= kMaxSmallOperationBytes && has_used_inline_budget(2)) co_await yield_to_io();
+    if (file_->is_in_memory && size <= kMaxSmallOperationBytes && user.has_used_inline_budget(2))
+      co_await yield_to_io();
     co_return {};
   }
 
@@ -205,34 +225,29 @@ class LinuxDevice final : public Device {
     return *entry;
   }
 
-  bool has_used_inline_budget(uint64_t factor = 1) const {
-    return last_poll_count_ == ring_.get_poll_count() && inline_bytes_ >= factor * kMaxInlineBytesPerPoll;
+  FileUser& get_user(Executor& executor) {
+    FileUser& user = file_->users[Executor::get_current_thread_index()];
+    if (std::exchange(user.ring, &get_ring(executor)) == nullptr) user.ring->add_worker_capacity(kMaxOperationCount);
+    return user;
   }
 
   ssize_t transfer_inline(int opcode, uint64_t offset, std::span<const iovec> vectors) {
     const auto function = opcode == IORING_OP_READV ? ::preadv : ::pwritev;
     const ssize_t result =
         function(file_->descriptor.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset));
-    if (result < 0) return -errno;
-    if (std::exchange(last_poll_count_, ring_.get_poll_count()) != ring_.get_poll_count()) inline_bytes_ = 0;
-    inline_bytes_ += result;
-    return result;
+    return result < 0 ? -errno : result;
   }
 
-  IoRing& ring_;
   std::shared_ptr<OpenFile> file_;
   bool is_out_of_space_ = false;
-  uint64_t last_poll_count_ = 0;
-  uint64_t inline_bytes_ = 0;  // Since that poll.
 };
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Device>>> open_linux_device(IoRing& ring, std::shared_ptr<Mailbox> mailbox,
-                                                        std::string path) {
+Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path) {
   CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenFile> file,
                       co_await run_on_thread(std::move(mailbox), [path] { return open_file(path); }));
-  co_return std::make_unique<LinuxDevice>(ring, std::move(file));
+  co_return std::make_unique<LinuxDevice>(std::move(file));
 }
 
 }  // namespace strew

@@ -14,7 +14,6 @@
 namespace strew {
 
 // Returns kBusy if another process holds the device, and kIo for every other failure.
-Task<Result<std::unique_ptr<Device>>> open_linux_device(IoRing& ring, std::shared_ptr<Mailbox> mailbox,
-                                                        std::string path);
+Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path);
 
 }  // namespace strew

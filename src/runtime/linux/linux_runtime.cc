@@ -5,10 +5,13 @@
 #include <sys/signalfd.h>
 
 #include <ctime>
+#include <future>
+#include <random>
 
 #include "runtime/linux/linux_device.h"
 #include "runtime/linux/linux_socket.h"
 #include "runtime/linux/log_sink.h"
+#include "runtime/linux/process_setup.h"
 
 namespace strew {
 namespace {
@@ -23,15 +26,56 @@ uint64_t generate_seed() {
 
 }  // namespace
 
+// A ring belongs to the thread that creates it, so the thread owns its loop.
+struct LinuxRuntime::BulkLoop {
+  ~BulkLoop() {
+    executor->post([this] { should_exit.set(); });
+  }
+
+  Executor* executor = nullptr;
+  Event should_exit;
+  std::jthread thread;
+};
+
+Executor& LinuxRuntime::start_bulk_loop(size_t thread_index) {
+  BulkLoop& loop = *bulk_loops_.emplace_back(std::make_unique<BulkLoop>());
+  std::promise<Executor*> promise;
+  std::future<Executor*> executor = promise.get_future();
+  loop.thread = std::jthread([&loop, thread_index, name = logger_.name(), started = std::move(promise)]() mutable {
+    configure_bulk_thread();
+    Result<std::unique_ptr<IoRing>> ring = IoRing::create();
+    if (!ring) abort_on_violation(ring.error().message);
+    LinuxRuntime runtime(std::move(*ring), name, thread_index);
+    started.set_value(&runtime);
+    const auto wait_for_exit = [&]() -> Task<> { co_await loop.should_exit.wait(); };
+    runtime.run_until_complete(wait_for_exit());
+  });
+  return *(loop.executor = executor.get());
+}
+
+void LinuxRuntime::call_on_bulk_loop(size_t thread_index, Function function) {
+  std::packaged_task<void()> task(std::move(function));
+  const std::future<void> finished = task.get_future();
+  bulk_loops_[thread_index - 1]->executor->post(std::move(task));
+  finished.wait();
+}
+
+uint64_t LinuxRuntime::generate_random() {
+  thread_local std::mt19937_64 generator(generate_seed());
+  return generator();
+}
+
 Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(const std::string& name) {
   ASSIGN_OR_RETURN(std::unique_ptr<IoRing> ring, IoRing::create());
   return std::make_unique<LinuxRuntime>(std::move(ring), name);
 }
 
-LinuxRuntime::LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name)
-    : ring_(std::move(ring)), logger_(name, get_log_sink()), random_(generate_seed()) {
+LinuxRuntime::LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name, size_t thread_index)
+    : Runtime(thread_index), ring_(std::move(ring)), logger_(name, get_log_sink()) {
   scope_.spawn(run_posted_functions());
 }
+
+LinuxRuntime::~LinuxRuntime() = default;
 
 void LinuxRuntime::run_loop(Task<> task) {
   TaskScope scope(*this);
@@ -76,9 +120,7 @@ Task<int> LinuxRuntime::wait_for_signal(sigset_t signals) {
   co_return static_cast<int>(signal.ssi_signo);
 }
 
-std::unique_ptr<Socket> LinuxRuntime::adopt_socket(FileDescriptor socket) {
-  return wrap_socket(*ring_, std::move(socket));
-}
+std::unique_ptr<Socket> LinuxRuntime::adopt_socket(FileDescriptor socket) { return wrap_socket(std::move(socket)); }
 
 TimePoint LinuxRuntime::now() {
   timespec time{};
@@ -103,14 +145,14 @@ Task<Result<std::unique_ptr<Socket>>> LinuxRuntime::connect(std::string address)
   CO_RETURN_IF_ERROR(candidates);
   Result<std::unique_ptr<Socket>> socket;
   for (const SocketAddress& candidate : *candidates) {
-    socket = co_await connect_socket(*ring_, candidate, address);
+    socket = co_await connect_socket(candidate, address);
     if (socket) break;
   }
   co_return socket;
 }
 
 Task<Result<std::unique_ptr<Device>>> LinuxRuntime::open_device(std::string path) {
-  return open_linux_device(*ring_, mailbox_, std::move(path));
+  return open_linux_device(mailbox_, std::move(path));
 }
 
 }  // namespace strew

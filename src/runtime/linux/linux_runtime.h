@@ -5,7 +5,6 @@
 
 #include <csignal>
 #include <initializer_list>
-#include <random>
 
 #include "runtime/linux/address.h"
 #include "runtime/linux/io_ring.h"
@@ -20,7 +19,8 @@ class LinuxRuntime : public Runtime {
  public:
   // name appears in log lines, which go to standard error.
   static Result<std::unique_ptr<LinuxRuntime>> create(const std::string& name);
-  LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name);
+  LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name, size_t thread_index = 0);
+  ~LinuxRuntime() override;
 
   // Runs the loop until task has finished.
   template <typename T>
@@ -48,8 +48,11 @@ class LinuxRuntime : public Runtime {
   // Returns the next of signals that arrives. They must be blocked in all threads: see block_signals.
   Task<int> wait_for_signal(sigset_t signals);
 
+  IoRing& get_ring() { return *ring_; }
+
   TimePoint now() final;
-  uint64_t generate_random() final { return random_(); }
+  void post(Function function) final { mailbox_->post(std::move(function)); }
+  uint64_t generate_random() final;
   void fill_secure_random(MutableBytes destination) final;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override;
@@ -57,6 +60,10 @@ class LinuxRuntime : public Runtime {
   spdlog::logger& get_logger() final { return logger_; }
 
  private:
+  struct BulkLoop;
+
+  Executor& start_bulk_loop(size_t thread_index) final;
+  void call_on_bulk_loop(size_t thread_index, Function function) final;
   void poll_ready_io() final { ring_->poll_if_ready(); }
   void run_loop(Task<> task);
   // Returns after a completion or at the next timer.
@@ -67,9 +74,12 @@ class LinuxRuntime : public Runtime {
   std::unique_ptr<IoRing> ring_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   spdlog::logger logger_;
-  std::mt19937_64 random_;
   PollPolicy poll_policy_;
   TaskScope scope_{*this};
+  std::vector<std::unique_ptr<BulkLoop>> bulk_loops_;
 };
+
+// The executor of every task that uses a socket or device of a LinuxRuntime is one too.
+inline IoRing& get_ring(Executor& executor) { return static_cast<LinuxRuntime&>(executor).get_ring(); }
 
 }  // namespace strew

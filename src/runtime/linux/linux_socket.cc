@@ -9,6 +9,7 @@
 
 #include "base/scope_exit.h"
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/socket_peer.h"
 
 namespace strew {
@@ -61,18 +62,18 @@ void enlarge_unix_send_buffer(const FileDescriptor& socket) {
 
 class LinuxSocket final : public Socket {
  public:
-  LinuxSocket(IoRing& ring, FileDescriptor socket)
-      : ring_(ring), socket_(std::make_shared<FileDescriptor>(std::move(socket))) {}
+  explicit LinuxSocket(FileDescriptor socket) : socket_(std::make_shared<FileDescriptor>(std::move(socket))) {}
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    IoRing::Request request(ring_, socket_);
+    IoRing& ring = get_ring(co_await get_executor());
+    IoRing::Request request(ring, socket_);
     request->buffers.push_back(destination);
     io_uring_sqe* entry = request.allocate_entry();
     io_uring_prep_recv(entry, socket_->get(), destination.data(), destination.size(), 0);
     if (was_drained_) {
       entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
     } else {
-      ring_.offload_large_copy(*entry, destination.size());
+      ring.offload_large_copy(*entry, destination.size());
     }
     receive_request_ = &request;
     const ScopeExit end_receive([&] { receive_request_ = nullptr; });
@@ -90,13 +91,14 @@ class LinuxSocket final : public Socket {
 
   Task<Result<>> send(BufferChain data) override {
     const size_t size = get_total_size(data);
-    IoRing::Request request(ring_, socket_);
+    IoRing& ring = get_ring(co_await get_executor());
+    IoRing::Request request(ring, socket_);
     request->buffers = std::move(data);
     for (size_t offset = 0; offset < size;) {
       request->describe_buffers(offset);
       io_uring_sqe* entry = request.allocate_entry();
       io_uring_prep_sendmsg(entry, socket_->get(), &request->message, MSG_NOSIGNAL);
-      ring_.offload_large_copy(*entry, size - offset);
+      ring.offload_large_copy(*entry, size - offset);
       const int result = co_await request;
       if (result <= 0) co_return record_failure("send to", -result);
       offset += result;
@@ -118,7 +120,6 @@ class LinuxSocket final : public Socket {
     return make_system_error(ErrorCode::kUnavailable, operation, "the peer", error_number);
   }
 
-  IoRing& ring_;
   std::shared_ptr<FileDescriptor> socket_;
   IoRing::Request* receive_request_ = nullptr;
   bool is_peer_unreachable_ = false;
@@ -142,7 +143,7 @@ class LinuxListener final : public Listener {
       if (result >= 0) {
         FileDescriptor socket(result);
         enlarge_unix_send_buffer(socket);
-        co_return std::make_unique<LinuxSocket>(ring_, std::move(socket));
+        co_return std::make_unique<LinuxSocket>(std::move(socket));
       }
       if (result == -ECONNABORTED) continue;
       co_await sleep_for(kAcceptRetryDelay);
@@ -165,9 +166,7 @@ void remove_stale_socket(const std::string& path, const SocketAddress& address) 
 
 }  // namespace
 
-std::unique_ptr<Socket> wrap_socket(IoRing& ring, FileDescriptor socket) {
-  return std::make_unique<LinuxSocket>(ring, std::move(socket));
-}
+std::unique_ptr<Socket> wrap_socket(FileDescriptor socket) { return std::make_unique<LinuxSocket>(std::move(socket)); }
 
 Result<std::unique_ptr<Listener>> open_listener(IoRing& ring, const std::string& address) {
   ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
@@ -187,7 +186,7 @@ Result<std::unique_ptr<Listener>> open_listener(IoRing& ring, const std::string&
   return std::make_unique<LinuxListener>(ring, std::move(socket));
 }
 
-Task<Result<std::unique_ptr<Socket>>> connect_socket(IoRing& ring, SocketAddress address, std::string name) {
+Task<Result<std::unique_ptr<Socket>>> connect_socket(SocketAddress address, std::string name) {
   struct Attempt {
     FileDescriptor socket;
     SocketAddress address;
@@ -195,11 +194,11 @@ Task<Result<std::unique_ptr<Socket>>> connect_socket(IoRing& ring, SocketAddress
   CO_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
   enlarge_unix_send_buffer(socket);
   const auto attempt = std::make_shared<Attempt>(std::move(socket), address);
-  IoRing::Request request(ring, attempt);
+  IoRing::Request request(get_ring(co_await get_executor()), attempt);
   io_uring_prep_connect(request.allocate_entry(), attempt->socket.get(), attempt->address.get(), address.size);
   const int result = co_await request;
   if (result < 0) co_return make_system_error(ErrorCode::kUnavailable, "connect to", name, -result);
-  co_return std::make_unique<LinuxSocket>(ring, std::move(attempt->socket));
+  co_return std::make_unique<LinuxSocket>(std::move(attempt->socket));
 }
 
 }  // namespace strew

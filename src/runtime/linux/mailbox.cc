@@ -10,6 +10,7 @@ void Mailbox::post(Function function) {
   {
     const std::scoped_lock lock(mutex_);
     functions_.push_back(std::move(function));
+    if (functions_.size() > 1) return;  // The loop has been woken for the first one.
   }
   ::eventfd_write(event_.get(), 1);
 }

@@ -33,7 +33,7 @@ class Mailbox {
 };
 
 // Runs a blocking function on a thread of its own. Cancellation does not stop the thread, so function owns all that it
-// uses, and neither it nor its result contains a Buffer.
+// uses.
 template <std::invocable Function>
 Task<std::invoke_result_t<Function>> run_on_thread(std::shared_ptr<Mailbox> mailbox, Function function) {
   struct State {

@@ -1,6 +1,9 @@
 #include "runtime/linux/process_setup.h"
 
+#include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -30,6 +33,23 @@ void raise_resource_limits() {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(resource, &limit);
   }
+}
+
+// SCHED_BATCH never preempts on waking. From Linux 6.12, a thread with a shorter slice preempts one with a longer
+// slice.
+void configure_bulk_thread() {
+  ::pthread_setname_np(::pthread_self(), "strew-bulk");
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_BATCH;
+    uint64_t flags = 0;
+    int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t slice_ns = 5'000'000;
+    uint64_t deadline_ns = 0;
+    uint64_t period_ns = 0;
+  } attributes;  // struct sched_attr, which glibc 2.36 does not declare.
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace strew

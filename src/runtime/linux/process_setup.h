@@ -16,4 +16,7 @@ void start_background_thread(std::function<void()> function);
 // Raises the soft limits on open files and locked memory to the hard limits.
 void raise_resource_limits();
 
+// Names the calling thread, and lets every other thread that wakes take its core. Its share of the time is unchanged.
+void configure_bulk_thread();
+
 }  // namespace strew

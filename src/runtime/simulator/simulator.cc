@@ -8,8 +8,6 @@
 namespace strew {
 namespace {
 
-// Without it, a coroutine that yields in a loop would stop simulated time.
-constexpr Duration kMinTimerInterval = 1us;
 constexpr DurationRange kClockOriginRange{1s, 1000h};
 
 class SimulatedTimeSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -34,11 +32,21 @@ Duration scale_duration(Duration duration, double factor) {
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string process_name, size_t process_index)
-    : SimulatedHost{std::move(process_name), process_index},
+    : SimulatedLoop(simulator, 0),
+      SimulatedHost{std::move(process_name), process_index},
       simulator_(simulator),
       logger_(name, std::make_shared<SimulatedTimeSink>(simulator)) {
   logger_.set_level(simulator.settings_.is_logging_enabled ? spdlog::level::debug : spdlog::level::off);
   restart_clock();
+}
+
+void SimulatedProcess::visit_loops(auto visit) {
+  visit(*this);
+  for (const auto& loop : bulk_loops_) visit(*loop);
+}
+
+Executor& SimulatedProcess::start_bulk_loop(size_t thread_index) {
+  return *bulk_loops_.emplace_back(std::make_unique<SimulatedBulkLoop>(simulator_, thread_index, *this));
 }
 
 TimePoint SimulatedProcess::now() {
@@ -74,6 +82,7 @@ SimulatedDisk& SimulatedProcess::add_disk(const std::string& path, uint64_t size
 
 void SimulatedProcess::crash() {
   tasks_.cancel_all();
+  visit_loops([](auto& loop) { loop.take_posted_functions(); });
   for (const auto& [path, disk] : disks_) disk->tear_pending_writes();
   resume();
 }
@@ -87,7 +96,7 @@ void SimulatedProcess::cut_power() {
 
 void SimulatedProcess::jump_clock_forward(Duration duration) {
   clock_origin_ += duration;
-  converted_deadline_ = TimePoint::min();
+  visit_loops([](auto& loop) { loop.record_clock_change(); });
 }
 
 void SimulatedProcess::set_power(bool is_on) {
@@ -99,26 +108,28 @@ void SimulatedProcess::restart_clock() {
   const double fraction = (static_cast<double>(random.generate_between(0, 2000)) / 1000) - 1;
   clock_rate_error_ = fraction * simulator_.settings_.max_clock_rate_error;
   clock_origin_ = TimePoint(random.generate_duration(kClockOriginRange));
-  converted_deadline_ = TimePoint::min();
+  visit_loops([](auto& loop) { loop.record_clock_change(); });
+}
+
+Duration SimulatedProcess::to_true_time(TimePoint time) const {
+  const Duration elapsed = std::max(time, clock_origin_) - clock_origin_;
+  return elapsed - scale_duration(elapsed, clock_rate_error_ / (1 + clock_rate_error_));
 }
 
 Duration SimulatedProcess::get_wake_time() {
-  if (is_paused_) return Duration::max();
-  if (has_runnable()) return Duration::zero();
-  const TimePoint deadline = get_next_deadline();
-  if (deadline == kNoDeadline) return Duration::max();
-  if (deadline != converted_deadline_) {
-    const Duration elapsed = std::max(deadline, clock_origin_) - clock_origin_;
-    converted_deadline_ = deadline;
-    converted_time_ = elapsed - scale_duration(elapsed, clock_rate_error_ / (1 + clock_rate_error_));
-  }
-  return std::max(converted_time_, earliest_timer_time_);
+  Duration earliest = Duration::max();
+  if (is_paused_) return earliest;
+  const auto convert = std::bind_front(&SimulatedProcess::to_true_time, this);
+  visit_loops([&](auto& loop) { earliest = std::min(earliest, loop.get_loop_wake_time(convert)); });
+  return earliest;
 }
 
 void SimulatedProcess::run_iteration() {
   simulator_.record_trace(index);
-  earliest_timer_time_ = simulator_.get_time() + kMinTimerInterval;
-  run_until_idle();
+  const auto convert = std::bind_front(&SimulatedProcess::to_true_time, this);
+  visit_loops([&](auto& loop) {
+    if (loop.get_loop_wake_time(convert) <= simulator_.get_time()) loop.run_loop_iteration();
+  });
 }
 
 Simulator::Simulator(uint64_t seed, SimulatorSettings settings)
@@ -128,7 +139,10 @@ Simulator::Simulator(uint64_t seed, SimulatorSettings settings)
 }
 
 Simulator::~Simulator() {
-  for (const auto& process : processes_) process->tasks_.cancel_all();
+  for (const auto& process : processes_) {
+    process->tasks_.cancel_all();
+    process->visit_loops([](auto& loop) { loop.take_posted_functions(); });
+  }
 }
 
 void Simulator::run_for(Duration duration) {
@@ -159,6 +173,12 @@ bool Simulator::run_step(Duration end_time) {
   if (next_time > end_time) return false;
   if (next_process != nullptr && !next_process->is_paused_) next_process->run_iteration();
   return true;
+}
+
+uint64_t Simulator::get_event_count(std::string_view name) const {
+  uint64_t count = 0;
+  for (const auto& process : processes_) count += process->get_event_count(name);
+  return count;
 }
 
 std::map<std::string_view, uint64_t> Simulator::get_event_counts() const {

@@ -22,6 +22,7 @@
 
 #include "runtime/runtime.h"
 #include "runtime/simulator/disk.h"
+#include "runtime/simulator/event_loop.h"
 #include "runtime/simulator/event_queue.h"
 #include "runtime/simulator/network.h"
 #include "runtime/task_scope.h"
@@ -38,7 +39,7 @@ struct SimulatorSettings {
 class Simulator;
 
 // One process on a host of its own.
-class SimulatedProcess : public Runtime, public SimulatedHost {
+class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
  public:
   SimulatedProcess(Simulator& simulator, std::string process_name, size_t process_index);
 
@@ -81,6 +82,10 @@ class SimulatedProcess : public Runtime, public SimulatedHost {
  private:
   friend class Simulator;
 
+  Executor& start_bulk_loop(size_t thread_index) override;
+  void call_on_bulk_loop(size_t /*thread_index*/, Function function) override { function(); }
+  void visit_loops(auto visit);
+  Duration to_true_time(TimePoint time) const;
   void set_power(bool is_on);
   void restart_clock();
   Duration get_wake_time();
@@ -92,9 +97,7 @@ class SimulatedProcess : public Runtime, public SimulatedHost {
   TimePoint clock_origin_;
   double clock_rate_error_ = 0;
   bool is_paused_ = false;
-  Duration earliest_timer_time_{};
-  TimePoint converted_deadline_ = kNoDeadline;  // The last deadline converted to true time, and the result.
-  Duration converted_time_ = Duration::max();
+  std::vector<std::unique_ptr<SimulatedBulkLoop>> bulk_loops_;
   TaskScope tasks_{*this};
 };
 
@@ -117,7 +120,7 @@ class Simulator : public EventQueue {
 
   // The sums over all processes, including their crashed instances.
   std::map<std::string_view, uint64_t> get_event_counts() const;
-  uint64_t get_event_count(std::string_view name) const { return get_event_counts()[name]; }
+  uint64_t get_event_count(std::string_view name) const;
 
  private:
   friend class SimulatedProcess;

@@ -43,6 +43,7 @@ class TlsSocket final : public Socket {
   Task<Result<>> send(BufferChain data) override;
   PeerState get_peer_state() const override { return transport_->get_peer_state(); }
   std::string get_peer_identity() const override { return transport_->get_peer_identity(); }
+  Task<> release_thread() override { return transport_->release_thread(); }
   // Sends close_notify, unless the connection has failed or a send was cancelled.
   Task<Result<>> shut_down();
 

@@ -145,16 +145,18 @@ void FaultSchedule::take_snapshots() {
 // is, so faults land inside recovery, GC and repair.
 ClusterMember& FaultSchedule::wait_for_target() {
   ClusterMember& member = choose_member();
-  const auto& counts = member.process.get_event_counts();
+  const auto counts = member.process.get_event_counts();
   if (counts.empty() || random_.generate_bool(0.5)) {
     simulator_.run_for(random_.generate_duration({0s, random_.generate_bool(0.3) ? 10ms : 4000ms}) / density_);
     return member;
   }
-  const uint64_t& count =
-      std::next(counts.begin(), static_cast<ptrdiff_t>(random_.generate_below(counts.size())))->second;
-  const auto initial_state = std::pair(counts.size(), count);
-  if (simulator_.run_until([&] { return std::pair(counts.size(), count) != initial_state; },
-                           kMaxTriggerWait / density_)) {
+  const std::string_view name =
+      std::next(counts.begin(), static_cast<ptrdiff_t>(random_.generate_below(counts.size())))->first;
+  const auto get_state = [&] {
+    return std::pair(member.process.count_event_names(), member.process.get_event_count(name));
+  };
+  const auto initial_state = get_state();
+  if (simulator_.run_until([&] { return get_state() != initial_state; }, kMaxTriggerWait / density_)) {
     cluster_.get_admin().count_event("schedule.triggered_by_event");
     simulator_.run_for(random_.generate_duration({0s, 1ms}));
   }

@@ -132,7 +132,7 @@ class ThrottledCluster {
 
   static void start_stream(Machine& machine, std::deque<FrameStream>& streams, std::unique_ptr<Socket> socket,
                            FrameStream::FrameHandler handler) {
-    auto throttled = std::make_unique<EmulatedSocket>(machine.process, machine.link, std::move(socket));
+    auto throttled = std::make_unique<EmulatedSocket>(machine.link, std::move(socket));
     FrameStream& stream = streams.emplace_back(machine.process, machine.scheduler);
     machine.scope.spawn(stream.run(std::move(throttled), std::move(handler), SIZE_MAX));
   }

@@ -126,18 +126,18 @@ TEST_F(RpcTest, UnresponsiveOrForeignPeerIsDisconnectedBeforeAuthentication) {
   EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), 2);
 }
 
-TEST_F(RpcTest, PeerOfANewerVersionIsRefusedByBothEnds) {
+TEST_F(RpcTest, PeerOfAnotherVersionIsRefusedByBothEnds) {
   const Buffer greeting = Buffer::allocate_zeroed(32);
-  std::ranges::copy(to_bytes("STREWRPC\x02"), greeting.data());
+  std::ranges::copy(to_bytes("STREWRPC\x01"), greeting.data());
   const std::unique_ptr<Listener> listener = server_process.listen("server:2").value();
   std::unique_ptr<Socket> client_socket = client_process.run(client_process.connect("server:2")).value();
   std::unique_ptr<Socket> server_socket = server_process.run(listener->accept()).value();
   ASSERT_TRUE(server_process.run(server_socket->send({greeting})));
   ASSERT_TRUE(client_process.run(client_socket->send({greeting})));
-  for (const Result<>& result : {client_process.run(authenticate_as_client(client_process, client_socket, kKey)),
-                                 server_process.run(authenticate_as_server(server_process, server_socket, kKey))}) {
-    ASSERT_TRUE(has_error(result, ErrorCode::kInvalidArgument));
-    EXPECT_THAT(result.error().message, HasSubstr("RPC version 2"));
+  for (const Error& error : {client_process.run(authenticate_as_client(client_process, client_socket, kKey)).error(),
+                             server_process.run(authenticate_as_server(server_process, server_socket, kKey)).error()}) {
+    EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(error.message, HasSubstr("RPC version 1"));
   }
 }
 

@@ -29,7 +29,7 @@ class RepairBudgetTest : public ::testing::Test {
 
   Simulator simulator;
   SimulatedProcess& process = simulator.add_process("node");
-  RepairBudget budget{[] { return kCapacityBytes; }};
+  RepairBudget budget{kCapacityBytes};
   std::array<RepairBudget::Account, 3> accounts{
       {{Priority::kRepair1Lost, 0}, {Priority::kRepair1Lost, 1}, {Priority::kRepair1Lost, 2}}};
   TaskScope tasks{process};

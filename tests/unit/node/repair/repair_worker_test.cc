@@ -45,7 +45,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
 
   bool has_disk(uint32_t disk_id) const override { return disk_id == kLocalDisk; }
 
-  Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) override {
+  Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) {
     FakeDisk& disk = disks[request.body.disk()];
     if (disk.busy_reply_count-- > 0) co_return make_error(ErrorCode::kBusy, "busy");
     ++disk.read_count;
@@ -182,7 +182,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
   size_t read_block_count = 0;
   RpcServer server{process, {}};
   RpcClient client{process, {}};
-  RepairWorker worker{process, client, *this, {.read_budget_bytes = kMiB}};
+  RepairWorker worker{process, client, *this, {.memory_bytes = kMiB}};
 };
 
 TEST_F(RepairWorkerTest, FourLostFragmentsAreRebuiltFromOneSetOfReadsAndARepeatReadsNothing) {
@@ -415,7 +415,7 @@ TEST_F(RepairWorkerTest, UrgentWriteDoesNotQueueBehindWritesThatWaitForGc) {
   add_chunk(8, 100);
   replace_failed_member(0, 13);
   disks[13].collection_wait = 3s;
-  RepairWorker small_worker(process, client, *this, {.write_budget_bytes = kBlockBytes});
+  RepairWorker small_worker(process, client, *this, {.memory_bytes = kBlockBytes});
   TaskScope scope(process);
   scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_1_LOST)}));
   simulator.run_for(500ms);

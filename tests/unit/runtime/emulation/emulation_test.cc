@@ -94,8 +94,7 @@ class EmulatedSocketTest : public EmulationTest {
 
   Connection connect() {
     auto peer = get_value(process.run(process.connect("node:1")));
-    return {std::make_unique<EmulatedSocket>(process, link, get_value(process.run(listener->accept()))),
-            std::move(peer)};
+    return {std::make_unique<EmulatedSocket>(link, get_value(process.run(listener->accept()))), std::move(peer)};
   }
 
   Buffer send_random(Socket& socket, size_t size) {
@@ -137,7 +136,7 @@ TEST_F(EmulatedSocketTest, SmallMessageArrivesBehindUnreadBytesOfAnotherConnecti
 
 TEST_F(EmulatedSocketTest, BothLinksOfAPathAndBothDirectionsOverlap) {
   EmulatedLink peer_link(bandwidth);
-  EmulatedSocket peer(process, peer_link, std::move(bulk.peer));
+  EmulatedSocket peer(peer_link, std::move(bulk.peer));
   const Buffer outbound = send_random(*bulk.emulated, 3 * kMiB);
   send_random(*small.peer, 3 * kMiB);
   StreamReader reader(*small.emulated);
@@ -150,7 +149,7 @@ TEST_F(EmulatedSocketTest, BothLinksOfAPathAndBothDirectionsOverlap) {
 
 TEST_F(EmulatedSocketTest, SwitchingTheLimitKeepsTheByteOrder) {
   EmulatedLink peer_link(bandwidth);
-  EmulatedSocket peer(process, peer_link, std::move(bulk.peer));
+  EmulatedSocket peer(peer_link, std::move(bulk.peer));
   const Buffer data = Buffer::allocate(8 * kMiB);
   process.fill_secure_random(data.span());
   TaskScope tasks(process);

@@ -74,8 +74,11 @@ class TlsTest : public testing::Test {
     connect();
     const ClusterKey client_key{kKey, client_encryption};
     const ClusterKey server_key{kKey, server_encryption};
-    const auto results = run_both(authenticate_as_client(process, client, client_key),
-                                  authenticate_as_server(process, server, server_key));
+    const auto run_server = [&]() -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await authenticate_as_server(process, server, server_key));
+      co_return {};
+    };
+    const auto results = run_both(authenticate_as_client(process, client, client_key), run_server());
     EXPECT_EQ(results[0].has_value(), results[1].has_value());
     return results[1].has_value();
   }
