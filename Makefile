@@ -9,7 +9,7 @@ SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
 LONGEST_TESTS := ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
 CHECK_BASE ?= HEAD
-PROFILE ?= small
+PROFILE ?= full-rate
 # About a minute on up to 10 cores.
 SEED_COUNT ?= $(shell echo $$(( $(JOBS) < 10 ? 30 * $(JOBS) : 300 )))
 SEED ?= 1
@@ -153,7 +153,7 @@ bench-catalog: build ## Measure a node's memory and start time with 16 million f
 	disk=$$(mktemp --tmpdir=/dev/shm) && trap 'rm "$$disk"' EXIT && truncate --size 8T "$$disk" \
 		&& build/bin/strew_catalog_bench "$$disk"
 
-bench: build ## Run the main job: make bench PROFILE=small|latency|spread|literal|wide|... BENCH_OPTIONS=...
+bench: build ## Run the main job: make bench PROFILE=full-rate|small|latency|spread|literal|wide|... BENCH_OPTIONS=...
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)
 
 clean: ## Remove the build directories

@@ -93,9 +93,13 @@ def pin_processes(cluster: LocalCluster, role: str, cores: range) -> None:
         os.sched_setaffinity(pid, [cores[index % len(cores)]])
 
 
-def preallocate_file(path: Path) -> None:
-    with path.open("r+b") as disk_file:
-        os.posix_fallocate(disk_file.fileno(), 0, path.stat().st_size)
+def preallocate_disks(cluster: LocalCluster, size_bytes: int) -> None:
+    def preallocate_file(path: Path) -> None:
+        with path.open("r+b") as disk_file:
+            os.posix_fallocate(disk_file.fileno(), 0, min(size_bytes, path.stat().st_size))
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(preallocate_file, cluster.directory.glob("node*/disk*")))
 
 
 def create_client_parser(description: str | None, gateway_count: int,
@@ -124,8 +128,8 @@ def run_client_cluster(options: argparse.Namespace, machine_count: int = CLIENT_
         settings.append(f"gateway.threads={options.threads}")
     shape = ClusterShape(machine_count, disks_per_machine, options.disk_mib * MIB, options.gateways, tuple(settings))
     with run_cluster(options, shape) as cluster:
-        with ThreadPoolExecutor(16) as pool:
-            list(pool.map(preallocate_file, [] if is_sparse else cluster.directory.glob("node*/disk*")))
+        if not is_sparse:
+            preallocate_disks(cluster, shape.disk_size_bytes)
         for role, cores in options.pin:
             pin_processes(cluster, role, cores)
         yield cluster

@@ -41,3 +41,9 @@ def read_event_counts(cluster: LocalCluster, names: Iterable[str]) -> Counter[st
         wait_until(lambda: len(read_lines(name)) > line_count, f"{name} logs its counters")
         counts.update({event: int(count) for event, count in re.findall(r"(\S+)=(\d+)", read_lines(name)[-1])})
     return counts
+
+
+def read_host_idle_seconds() -> float:
+    """Returns the idle time of all cores together."""
+    idle_ticks, io_wait_ticks = map(int, Path("/proc/stat").read_text().split()[4:6])
+    return (idle_ticks + io_wait_ticks) / os.sysconf("SC_CLK_TCK")

@@ -11,11 +11,12 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.benchmark_cluster import create_data_directory, create_load, create_parser, create_volumes, save_results
+from bench.benchmark_cluster import (create_data_directory, create_load, create_parser, create_volumes,
+                                     preallocate_disks, save_results)
 from bench.focused_fill import fill_disks
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
-from bench.process_metrics import read_peak_memory_bytes, sum_cpu_seconds
+from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, sum_cpu_seconds
 from bench.rebuild_measurement import compute_shares, find_first_read_seconds, read_settled_disks, time_recovery
 from bench.rebuild_profiles import PROFILES, Profile
 from bench.rebuild_report import Rebuild, format_rebuild, format_summary, make_results
@@ -31,8 +32,7 @@ class MainJob:
     profile: Profile
     fault: str
     links: ShapedLinks | None
-    volume_names: list[str]
-    load: LoadGenerator
+    options: argparse.Namespace
 
     def set_throttle(self, is_enabled: bool) -> None:
         link_bytes_per_second = self.profile.link_bytes_per_second * is_enabled
@@ -50,13 +50,14 @@ class MainJob:
             return [disk["id"] for disk in disks if disk["machine"] == victim["machine"]]
         return [victim["id"]]
 
-    def measure_rebuild(self, disk_ids: list[int]) -> Rebuild:
+    def measure_rebuild(self, disk_ids: list[int], load: LoadGenerator, earliest_fault_time: float) -> Rebuild:
         cluster = self.cluster
         cluster.wait_for_health("ok", self.profile.timeout_seconds)
+        time.sleep(max(0, earliest_fault_time - self.profile.warmup_seconds - time.monotonic()))
         self.set_throttle(True)
         pids = cluster.get_pids() | (self.links.node_pids if self.links else {})
         leader_pid = pids[cluster.api.get("/v1/status")["leader"]]
-        with self.load.start(*self.profile.load_options, "--timeout", 120) as run:
+        with load.start(*self.profile.load_options, "--timeout", 120) as run:
             load_start_time = time.time()
             time.sleep(self.profile.warmup_seconds)
             disks_before = cluster.get_disks()
@@ -73,8 +74,10 @@ class MainJob:
                     cluster.inject_fault(victim["path"], self.fault)
 
             node_cpu_seconds, leader_cpu_seconds = sum_cpu_seconds(node_pids), sum_cpu_seconds([leader_pid])
+            idle_seconds = read_host_idle_seconds()
             with run.mark_interval():
                 times = time_recovery(cluster, inject_fault, self.profile.timeout_seconds)
+            idle_seconds = read_host_idle_seconds() - idle_seconds
             node_cpu_seconds = sum_cpu_seconds(node_pids) - node_cpu_seconds
             leader_cpu_seconds = sum_cpu_seconds([leader_pid]) - leader_cpu_seconds
             shares = compute_shares(disks_before, read_settled_disks(cluster))
@@ -86,22 +89,40 @@ class MainJob:
                        sum(disks_before[disk_id]["used_bytes"] for disk_id in disk_ids), times, shares, report,
                        times.detection_unix_time - times.detection_seconds - load_start_time,
                        find_first_read_seconds(cluster, times), node_cpu_seconds, leader_cpu_seconds,
-                       read_peak_memory_bytes(leader_pid))
+                       read_peak_memory_bytes(leader_pid), idle_seconds)
 
     def run(self, generator: random.Random) -> list[Rebuild]:
-        if not self.profile.lost_mib:
-            self.load.fill_volumes("--sizes", "4M", "--depth", 2, "--threads", 4)
+        profile = self.profile
+        names = [f"volume{index}" for index in range(profile.volumes)]
+        load = self.create_volumes(profile.lost_mib)
+        if not profile.lost_mib:
+            load.fill_volumes("--sizes", "4M", "--depth", 2, "--threads", 4)
         rebuilds = []
-        for index in range(self.profile.failures):
+        for index in range(profile.failures):
+            earliest_fault_time = time.monotonic() + profile.quiet_seconds
+            if profile.small_lost_mib and index == (profile.failures + 1) // 2:
+                self.verify(load)
+                for name in names:
+                    self.cluster.run_command("volume", "delete", name, "--force")
+                load = self.create_volumes(profile.small_lost_mib)
             disk_ids = self.choose_victims(index % 2 == 0, generator)
-            if self.profile.lost_mib:
-                fill_disks(self.cluster, self.load, self.volume_names, disk_ids)
-            rebuilds.append(self.measure_rebuild(disk_ids))
-            print(format_rebuild(rebuilds[-1], self.profile), flush=True)
-        self.load.verify_volumes("--depth", 2, "--threads", 4)
+            if profile.lost_mib:
+                fill_disks(self.cluster, load, names, disk_ids)
+            rebuilds.append(self.measure_rebuild(disk_ids, load, earliest_fault_time))
+            print(format_rebuild(rebuilds[-1], profile), flush=True)
+        self.verify(load)
+        return rebuilds
+
+    def create_volumes(self, lost_mib: int) -> LoadGenerator:
+        volume_mib = compute_volume_mib(dataclasses.replace(self.profile, lost_mib=lost_mib))
+        print(f"Filling {self.profile.volumes} volumes of {volume_mib} MiB", flush=True)
+        uris = create_volumes(self.cluster, self.profile.volumes, volume_mib * MIB)
+        return create_load(self.cluster, self.options, uris, f"load{lost_mib}")
+
+    def verify(self, load: LoadGenerator) -> None:
+        load.verify_volumes("--depth", 2, "--threads", 4)
         self.cluster.wait_for_health("ok", self.profile.timeout_seconds)
         self.cluster.run_command("verify")
-        return rebuilds
 
 
 def compute_volume_mib(profile: Profile) -> int:
@@ -121,7 +142,7 @@ def create_double_size_disks(directory: Path, shape: ClusterShape) -> None:
 
 def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path) -> list[Rebuild]:
     shape = ClusterShape(profile.machines, profile.disks_per_machine, profile.disk_mib * MIB, profile.gateways,
-                         tuple(options.set))
+                         ("cluster.encryption=always", *options.set))
     print(f"Starting {profile.machines} machines x {profile.disks_per_machine} disks in {directory}", flush=True)
     if options.mixed_weights:
         create_double_size_disks(directory / "cluster", shape)
@@ -130,17 +151,17 @@ def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path)
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(run_local_cluster(options.strew, directory / "cluster", shape))
         links = stack.enter_context(move_nodes_behind_links(cluster)) if options.tc else None
-        volume_mib = compute_volume_mib(profile)
-        print(f"Filling {profile.volumes} volumes of {volume_mib} MiB", flush=True)
-        load = create_load(cluster, options, create_volumes(cluster, profile.volumes, volume_mib * MIB))
-        names = [f"volume{index}" for index in range(profile.volumes)]
-        rebuilds = MainJob(cluster, profile, options.fault, links, names, load).run(random.Random(options.seed))
+        if profile.lost_mib and profile.bandwidth_divisor <= 1:
+            # A real disk needs no page faults. Fragments take the lowest free sectors.
+            stored_mib = profile.lost_mib * DATA_FRAGMENT_COUNT * STORAGE_OVERHEAD
+            preallocate_disks(cluster, int(1.25 * stored_mib / profile.machines / profile.disks_per_machine + 48) * MIB)
+        rebuilds = MainJob(cluster, profile, options.fault, links, options).run(random.Random(options.seed))
     return rebuilds
 
 
 def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
     parser = create_parser(__doc__)
-    parser.add_argument("--profile", choices=PROFILES, default="small")
+    parser.add_argument("--profile", choices=PROFILES, default="full-rate")
     parser.add_argument("--fault", choices=("fail", "pause", "kill"), default="fail",
                         help="a disk returns errors, a disk goes silent, or a whole machine dies")
     parser.add_argument("--mixed-weights", action="store_true", help="double the size of every second disk")
@@ -152,7 +173,7 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
     options = parser.parse_args(arguments)
     overrides = {name: getattr(options, name) for name in field_names if getattr(options, name) is not None}
     for name, value in overrides.items():
-        minimum = 0 if name in ("lost_mib", "iops", "bandwidth_divisor") else 1
+        minimum = 0 if name in ("lost_mib", "iops", "bandwidth_divisor", "small_lost_mib", "quiet_seconds") else 1
         if value < minimum:
             parser.error(f"--{name.replace('_', '-')} must be at least {minimum}, not {value}")
     return dataclasses.replace(PROFILES[options.profile], **overrides), options

@@ -30,6 +30,9 @@ class Profile:
     gateways: int = 4
     warmup_seconds: int = 3
     timeout_seconds: int = 1800
+    # If set, half of the failures lose this much, and the projection scales the slope between the two sizes.
+    small_lost_mib: int = 0
+    quiet_seconds: int = 0  # The least time without repair traffic before a failure.
 
     @property
     def load_options(self) -> tuple[object, ...]:
@@ -65,6 +68,8 @@ LATENCY = Profile(24, 12, 10, iops=14400, failures=5, fill_mib_per_disk=128, war
 PROFILES = {
     "small": Profile(24, 4, 10, iops=4800, failures=2, lost_mib=0, fill_mib_per_disk=96, disk_mib=256,
                      warmup_seconds=5),
+    "full-rate": dataclasses.replace(LATENCY, machines=14, bandwidth_divisor=1, iops=21000, failures=10,
+                                     small_lost_mib=960, quiet_seconds=60),
     "latency": LATENCY,
     "doubled": dataclasses.replace(LATENCY, bandwidth_divisor=5),
     "disk-bound": dataclasses.replace(LATENCY, disks_per_machine=4, iops=4800),

@@ -1,6 +1,7 @@
 """The results of the main job, and their text form."""
 
 import dataclasses
+import os
 import statistics
 from collections import Counter
 from collections.abc import Callable
@@ -27,6 +28,7 @@ class Rebuild:
     node_cpu_seconds: float
     leader_cpu_seconds: float
     leader_peak_memory_bytes: int
+    host_idle_seconds: float
 
     @property
     def lost_bytes(self) -> int:
@@ -48,6 +50,16 @@ class Rebuild:
         return float(max((window[kind]["p99_us"] for window in windows), default=0)) / 1000
 
 
+def fit_projected_seconds(rebuilds: list[Rebuild], profile: Profile) -> float | None:
+    """Fits a line through the sizes of loss and their transfer times, and scales only its slope."""
+    if not profile.small_lost_mib or len(rebuilds) < 2:
+        return None
+    seconds_per_byte, fixed_seconds = statistics.linear_regression(
+        [float(rebuild.lost_bytes) for rebuild in rebuilds], [rebuild.times.transfer_seconds for rebuild in rebuilds])
+    detection_seconds = statistics.mean(rebuild.times.detection_seconds for rebuild in rebuilds)
+    return detection_seconds + max(fixed_seconds, 0) + profile.project_transfer_seconds(seconds_per_byte, 1)
+
+
 def summarize_rebuilds(rebuilds: list[Rebuild], profile: Profile) -> JsonObject:
     """Times are means. Ratios and latencies are those of the worst rebuild."""
     detection_seconds = statistics.mean(rebuild.times.detection_seconds for rebuild in rebuilds)
@@ -62,6 +74,7 @@ def summarize_rebuilds(rebuilds: list[Rebuild], profile: Profile) -> JsonObject:
         "total_lost_bytes": sum(rebuild.lost_bytes for rebuild in rebuilds),
         "sample_seconds": (detection_seconds + transfer_seconds) * len(rebuilds),
         "projected_seconds": detection_seconds + profile.project_transfer_seconds(transfer_seconds, lost_bytes),
+        "fitted_seconds": fit_projected_seconds(rebuilds, profile),
         "roofline_ratio": transfer_seconds / profile.compute_roofline_seconds(lost_bytes, code),
         "max_share_ratio": max(share.share_ratio for rebuild in rebuilds for share in rebuild.shares),
         "max_sender_ratio": max(rebuild.compute_machine_ratio(lambda share: share.read_bytes) for rebuild in rebuilds),
@@ -82,7 +95,8 @@ def format_summary(summary: JsonObject) -> str:
             f"worst 1 s window: {worst['reads']:.1f} ms, {worst['writes']:.1f} ms\n"
             f"  detection {summary['detection_seconds']:.3f} s, transfer {summary['transfer_seconds']:.3f} s "
             f"({summary['roofline_ratio']:.2f} x the {summary['code']} roofline), "
-            f"projected {summary['projected_seconds']:.0f} s")
+            f"projected {summary['projected_seconds']:.0f} s"
+            + (f", by the fit {summary['fitted_seconds']:.0f} s" if summary["fitted_seconds"] is not None else ""))
 
 
 def format_rebuild(rebuild: Rebuild, profile: Profile) -> str:
@@ -90,6 +104,7 @@ def format_rebuild(rebuild: Rebuild, profile: Profile) -> str:
     read_bytes = sum(share.read_bytes for share in shares)
     seconds = rebuild.times.detection_seconds + rebuild.times.transfer_seconds
     reads, writes = rebuild.load["marked"]["reads"], rebuild.load["marked"]["writes"]
+    idle_cores = rebuild.host_idle_seconds / seconds
     first_read = "" if rebuild.first_read_seconds is None else f"first read after {rebuild.first_read_seconds:.2f} s; "
     return (f"Disk {','.join(map(str, rebuild.disk_ids))}{' (in a journal lane)' * rebuild.is_in_journal_lane}: "
             f"lost {rebuild.lost_bytes / MIB:.0f} MiB, read {read_bytes / rebuild.lost_bytes:.2f} x that; "
@@ -97,7 +112,8 @@ def format_rebuild(rebuild: Rebuild, profile: Profile) -> str:
             f"  {first_read}nodes read {read_bytes / 1e9 / max(rebuild.node_cpu_seconds, 0.01):.2f} GB per CPU second "
             f"on {rebuild.node_cpu_seconds / seconds:.1f} cores; "
             f"leader {rebuild.leader_cpu_seconds / seconds:.2f} cores, "
-            f"{rebuild.leader_peak_memory_bytes / MIB:.0f} MiB\n"
+            f"{rebuild.leader_peak_memory_bytes / MIB:.0f} MiB; {idle_cores:.1f} idle cores"
+            f"{' (the processor was the limit)' * (idle_cores < 0.1 * (os.cpu_count() or 1))}\n"
             f"  clients {(reads['count'] + writes['count']) / seconds:.0f} IOPS, "
             f"{(reads['bytes'] + writes['bytes']) / seconds / 1e6:.0f} MB/s; "
             f"p50: reads {reads['p50_us'] / 1000:.1f} ms, writes {writes['p50_us'] / 1000:.1f} ms\n"
