@@ -5,6 +5,7 @@
 
 #include "erasure/checksum.h"
 #include "erasure/reed_solomon.h"
+#include "erasure/self_test.h"
 #include "journal/serialization.h"
 
 namespace strew {
@@ -33,8 +34,9 @@ StripePointers split_into_bodies(const Buffer& stripe) {
   return pointers;
 }
 
-Buffer encode_header(const BatchHeader& header, std::span<const Record> records) {
+Buffer encode_header(const BatchHeader& header, std::span<const Record> records, Bytes data_bodies) {
   wire::BatchHeader message;
+  if (header.format_version > 1) message.set_data_checksum(compute_checksum(data_bodies));
   message.set_format_version(header.format_version);
   message.set_journal(std::to_underlying(header.journal));
   message.set_sequence(header.sequence);
@@ -77,9 +79,9 @@ EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> rec
   uint8_t* cursor = stripe.data();
   for (const Record& record : coded_records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
   std::fill(cursor, stripe.data() + kDataFragmentCount * body_bytes, 0);
+  const Buffer encoded_header = encode_header(header, records, stripe.span().first(kDataFragmentCount * body_bytes));
   encode_reed_solomon(split_into_bodies(stripe), body_bytes);
 
-  const Buffer encoded_header = encode_header(header, records);
   const uint32_t header_checksum = compute_checksum(encoded_header.span());
   const Buffer prefixes = Buffer::allocate(kFragmentCount * kPrefixBytes);
   EncodedBatch slices;
@@ -145,6 +147,7 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   if (indexes_.none() && index_payload_bytes > 0)
     index_payloads_ = Buffer::copy_from(to_bytes(message.index_payloads()));
   header_ = {journal, sequence, message.commit(), message.truncation(), message.format_version()};
+  data_checksum_ = message.data_checksum();
   records_ = std::move(records);
   payload_sizes_ = std::move(payload_sizes);
   bodies_[index] = std::move(body);
@@ -152,20 +155,51 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   return {};
 }
 
+// Version 1 has no checksum, so the result is encoded again and must agree with every parity slice.
+bool BatchSlices::decode_data(FragmentSet sources, const Buffer& data) const {
+  const size_t body_bytes = data.size() / kDataFragmentCount;
+  StripePointers pointers;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    pointers[index] = kDataFragments[index] ? data.data() + index * body_bytes : bodies_[index].data();
+  }
+  decode_reed_solomon(pointers, body_bytes, sources, kDataFragments & ~sources);
+  if (header_.format_version > 1) return compute_checksum(data.span()) == data_checksum_;
+  const Buffer parity = Buffer::allocate(body_bytes);
+  for (size_t index = kDataFragmentCount; index < kFragmentCount; ++index) {
+    if (!indexes_[index]) continue;
+    pointers[index] = parity.data();
+    decode_reed_solomon(pointers, body_bytes, kDataFragments, FragmentSet().set(index));
+    if (!std::ranges::equal(parity, bodies_[index])) return false;
+  }
+  return true;
+}
+
+// Each choice of parity slices is tried twice, because a fault of this process may be transient.
+FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
+  const auto copy_bodies = [&] {
+    for (size_t index = 0; index < kDataFragmentCount; ++index) {
+      std::ranges::copy(bodies_[index], data.data() + index * (data.size() / kDataFragmentCount));
+    }
+  };
+  copy_bodies();
+  const FragmentSet missing = kDataFragments & ~indexes_;
+  if (missing.none() || !is_decodable()) return missing;
+  for (unsigned attempt = 0; attempt < 2U << kParityFragmentCount; ++attempt) {
+    const FragmentSet sources = indexes_ & (kDataFragments | FragmentSet(attempt << kDataFragmentCount));
+    if (sources.count() != kDataFragmentCount) continue;
+    if (decode_data(sources, data)) return {};
+    copy_bodies();
+  }
+  // A faulty process must not declare a loss. Another gateway takes the journal over.
+  STREW_CHECK(run_coding_self_test().has_value());
+  return missing;
+}
+
 std::vector<Record> BatchSlices::decode_records() const {
   STREW_CHECK(indexes_.any());
   const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
   const Buffer data = Buffer::allocate(kDataFragmentCount * body_bytes);
-  StripePointers pointers;
-  FragmentSet missing;
-  for (size_t index = 0; index < kFragmentCount; ++index) {
-    pointers[index] = bodies_[index].data();
-    if (index >= kDataFragmentCount) continue;
-    pointers[index] = data.data() + index * body_bytes;
-    std::copy_n(bodies_[index].data(), bodies_[index].size(), pointers[index]);
-    missing[index] = !indexes_[index];
-  }
-  if (missing.any() && is_decodable()) decode_reed_solomon(pointers, body_bytes, indexes_, std::exchange(missing, {}));
+  const FragmentSet missing = assemble_data(data);
   std::vector<Record> records = records_;
   size_t offset = 0;
   size_t index_offset = 0;

@@ -47,6 +47,11 @@ class BatchSlices {
   std::vector<Record> decode_records() const;
 
  private:
+  // Fills in the 8 data bodies, and returns those that are neither stored nor decoded to what the writer sent.
+  FragmentSet assemble_data(const Buffer& data) const;
+  bool decode_data(FragmentSet sources, const Buffer& data) const;
+
+  uint32_t data_checksum_ = 0;
   FragmentSet indexes_;
   BatchHeader header_;
   std::vector<Record> records_;

@@ -174,7 +174,13 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
 
 Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
   const BatchSlices& batch = evidence_.batches.at(write.slice.sequence);
-  BufferChain slice = encode_batch(batch.get_header(), batch.decode_records())[write.slice.index];
+  const std::vector<Record> records = batch.decode_records();
+  if (std::ranges::any_of(records, &Record::is_lost)) {
+    // The writer stored wrong parity, so no further slice can be computed.
+    evidence_.lanes[write.lane_index][write.member_index].spare_indexes[write.slice.sequence].set(write.slice.index);
+    co_return co_await yield_to_io();
+  }
+  BufferChain slice = encode_batch(batch.get_header(), records)[write.slice.index];
   wire::AppendSliceRequest request;
   *request.mutable_target() =
       make_lane_target(record_.id(), record_.lanes(static_cast<int>(write.lane_index)), write.member_index);

@@ -93,6 +93,21 @@ INSTANTIATE_TEST_SUITE_P(Faults, EncoderFaultTest,
                                           testing::Values(KernelFault::kWrongCoefficient,
                                                           KernelFault::kFlippedOutput)));
 
+TEST_P(EncoderFaultTest, JournalParityOfAFaultyEncoderNeverBecomesData) {
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  kernel_fault = std::get<KernelFault>(GetParam());
+  ASSERT_TRUE(is_success(write_blocks(0, 1, 'b')));
+  kernel_fault = KernelFault::kNone;
+  simulator.run_for(1s);
+  crash_gateway(0);
+  crash_nodes({0, 1, 2, 3});
+  simulator.run_for(20s);
+  EXPECT_EQ(read_block(1, 0), 'a');
+  const auto session = open_session(get_gateway(1), 0).value();
+  const Result<BufferChain> block = get_gateway(1).run(session->read(kBlockBytes, kBlockBytes));
+  EXPECT_TRUE(!block || std::ranges::equal(flatten(*block), make_block('b')));
+}
+
 TEST_P(EncoderFaultTest, ParityOfAFaultyEncoderNeverBecomesData) {
   kernel_fault = std::get<KernelFault>(GetParam());
   write_volume();
