@@ -186,7 +186,10 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
   Volume& volume = owned->get_volume();
   catalog_changed_.set();  // The volume may have been deleted since it was listed.
-  if (journal.is_all_undecided) co_return;
+  // An undecided root covers all blocks. The chunks of the root before it may be deleted, and would look lost.
+  const bool has_undecided_root =
+      !is_decided && journal.undecided_blocks[id].overlaps({kAllBlocks.end - 1, kAllBlocks.end});
+  if (journal.is_all_undecided || has_undecided_root) co_return;
   volume.set_undecided_blocks(std::move(journal.undecided_blocks[id]));
   std::vector<Record> records = std::move(journal.records[id]);
   std::erase_if(records, [&](const Record& entry) { return entry.epoch != record.epoch(); });
