@@ -25,7 +25,8 @@ Scripts wait for `ok`, and `machine check-stop` requires it. So a dead process t
 | A gateway that is cut off | Shorten the 4 s gateway timeout, which also starts takeovers. | A report confirms redundancy for 1 s, and `check-stop` waits for a new one. |
 
 Both false alarms were defaults that read as facts: no range was writable before the first pass over the map, and every volume
-had unchecked chunks while it loaded.
+had unchecked chunks while it loaded. A third appeared in a test with disks at 256 KiB/s: a gateway counts slow lane members as
+unhealthy, so health was `read_only`. That now takes 3 s without a writable report or a successful client write.
 
 The first test of a gateway without descriptors still failed after the fix. The NBD server had a branch for a failed `accept`, but
 the listener retried the error itself, so the branch never ran.

@@ -108,6 +108,22 @@ TEST_F(StatusTest, WritesThatReachTenMachinesLowerTheToleratedFailures) {
   EXPECT_EQ(get_json("/v1/status").at("tolerated_failure_count"), 2);
 }
 
+TEST_F(StatusTest, GatewaysThatCannotWriteMakeItReadOnlyAfterThreeSeconds) {
+  for (const size_t index : {0, 1, 2}) {
+    for (const size_t gateway : {0, 1})
+      simulator.get_network().partition(get_gateway(gateway), cluster.get_node(index).process);
+  }
+  std::vector<std::string> healths;
+  for (size_t count = 0; count < 40; ++count) {
+    simulator.run_for(250ms);
+    const nlohmann::json status = get_json("/v1/status");
+    if (status.at("is_writable") == false) healths.push_back(status.at("health"));
+  }
+  ASSERT_FALSE(healths.empty());
+  EXPECT_EQ(healths.front(), "degraded");
+  EXPECT_EQ(healths.back(), "read_only");
+}
+
 TEST_F(StatusTest, GatewayWithoutAFreshReportPreventsAStop) {
   EXPECT_EQ(get_json("/v1/machines/node5").at("can_stop"), true);
   partition_from_controllers(get_gateway(0));

@@ -373,10 +373,12 @@ class HealthAssessment {
   void check_gateways() {
     std::vector<std::string> blocked_gateways;
     bool has_full_gateway = false;
-    bool has_unreported_gateway = false;
+    bool may_take_writes = false;
     for (const auto& [id, journal] : state_.journals.get_journals()) {
       if (!state_.journals.is_gateway_up(journal)) continue;
-      has_unreported_gateway |= !journal.report;
+      // A gateway also reports that it cannot write while its lane is merely slow.
+      may_take_writes |=
+          !journal.report || (journal.writable_at && journal.heartbeat_at - *journal.writable_at < kMaxRequestWait);
       if (!journal.report) continue;
       has_full_gateway |= journal.report->is_full();
       report_.is_writable |= journal.report->is_writable();
@@ -388,7 +390,7 @@ class HealthAssessment {
                   "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");
     }
     for (const std::string& name : blocked_gateways) {
-      add_consequence(report_.is_writable || has_unreported_gateway ? Health::kDegraded : Health::kReadOnly,
+      add_consequence(report_.is_writable || may_take_writes ? Health::kDegraded : Health::kReadOnly,
                       "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,
                       kWriteQuorum);
     }

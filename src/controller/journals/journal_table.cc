@@ -229,6 +229,9 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
     const wire::GatewayHeartbeatRequest& request) {
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
   journal->heartbeat_at = detector_.get_observed_time();
+  const bool has_written =
+      journal->report && request.io_totals().writes().size_bytes() > journal->report->io_totals().writes().size_bytes();
+  if (request.is_writable() || has_written) journal->writable_at = journal->heartbeat_at;
   journal->report.emplace(request).clear_usages();
   journal->report->clear_clients();
   journal->clients.apply_heartbeat(request);

@@ -28,6 +28,7 @@ class JournalTable {
     std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages and clients.
     ClientTable clients;
     Duration heartbeat_at{};
+    std::optional<Duration> writable_at;  // It last reported that it can write, or that a client write has succeeded.
     std::map<MachineId, Duration> renewed_at;
 
     JournalId get_id() const { return JournalId{record.id()}; }
