@@ -40,6 +40,7 @@ A batch with 7 slices at the end of a journal was either acknowledged and damage
 give EIO for acknowledged data after a crash in mid-write and 4 erased machines, which is within the bound. So:
 
 - With more than 4 damaged disks in its lane, it is kept as lost. The first random seed found old data without this rule.
+- If it has no lost record, as with only a flush or a GC move, it is kept whole.
 - An idle journal appends one empty batch after 0.1 to 0.2 s, whose commit watermark is the proof. Sending the watermark with lease renewals would cost
   no write, but a node's restart would forget it.
 
@@ -65,6 +66,13 @@ some of it. So both only name **suspects**, and the owner **audits** them: it sc
 | Ranges with 5 removed disks stayed blocked. | Repair does not wait for a removed disk. |
 
 A scripted test found that overwriting the lost blocks ended the report and the retention before any operator saw them. Now only the return of the fragments does.
+
+## A loss within the bound
+
+Checking the manual's claim that any 4 machines may be destroyed at health `ok` found one more. A disk that returned with a copy 20 ms old had
+its chunks reconciled, but not its journal slices. The batch stayed at 11 slices with health `ok`, and 4 erased machines then lost the write. A gateway now
+rewrites the batches from before any restart of a lane member, which it sees in the lease replies. Asking the disk which slices it has would save
+the rewrite only for idle journals: a busy one has incomplete batches after every restart, and so rewrites all earlier ones anyway.
 
 ## Not done
 

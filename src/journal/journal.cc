@@ -232,7 +232,11 @@ uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {
 
 uint64_t Journal::get_redundancy_target() const {
   uint64_t target = lanes_.get_evacuation_target();
-  if (!incomplete_batches_.empty() && lanes_.count_healthy(*lanes_.get_active()) == kFragmentCount) {
+  const bool has_healthy_lane = lanes_.count_healthy(*lanes_.get_active()) == kFragmentCount;
+  if (has_healthy_lane && lanes_.get_reopened_end_sequence() > lanes_.get_truncation()) {
+    target = std::max(target, lanes_.get_reopened_end_sequence());
+  }
+  if (has_healthy_lane && !incomplete_batches_.empty()) {
     const TimePoint now = services_.runtime.now();
     if (target > 0 ||
         now - incomplete_batches_.begin()->second.acknowledgement_time > settings_.incomplete_batch_timeout) {
@@ -251,6 +255,7 @@ void Journal::truncate(uint64_t watermark) {
 }
 
 bool Journal::is_degraded() const {
+  if (lanes_.get_reopened_end_sequence() > lanes_.get_truncation()) return true;
   return !incomplete_batches_.empty() &&
          services_.runtime.now() - incomplete_batches_.begin()->second.acknowledgement_time > kStragglerThreshold;
 }

@@ -184,7 +184,12 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
       if (start_time >= member.probe_time) {
         member.probe_time = start_time;
         member.is_reachable = reply.has_value();
-        if (reply) member.open_id = reply->body.open_id();
+        if (reply && member.open_id != reply->body.open_id()) {
+          // A first reply says nothing about the batches that were sent before its request.
+          const uint64_t end_sequence = member.open_id == 0 ? request.unsent_sequence() : lane->end_sequence;
+          reopened_end_sequence_ = std::max(reopened_end_sequence_, end_sequence);
+          member.open_id = reply->body.open_id();
+        }
       }
       if (!reply) {
         report_failure(*lane, index, reply.error().code);

@@ -71,6 +71,8 @@ class LaneSet {
   void set_truncation(uint64_t truncation) { truncation_ = truncation; }
   // The truncation that would end the dependence on failed disks, or 0 if there is none or no better lane.
   uint64_t get_evacuation_target() const;
+  // A member that may have held a batch below this sequence has been opened again, which can hide a rollback.
+  uint64_t get_reopened_end_sequence() const { return reopened_end_sequence_; }
   // The disks of the lanes that hold needed batches.
   std::set<DiskId> get_needed_disks() const;
   uint64_t get_min_disk_capacity() const;
@@ -91,6 +93,7 @@ class LaneSet {
   std::set<LaneId> retiring_;    // No longer used, but still in the controller's record.
   TimePoint last_healthy_time_;  // When three lanes were last fully healthy, or an addition was last requested.
   uint64_t truncation_ = 0;
+  uint64_t reopened_end_sequence_ = 0;
   TimePoint lease_expiry_;
   TimePoint write_quorum_time_ = services_.runtime.now();
   Condition lease_changed_;

@@ -109,6 +109,37 @@ TEST_F(LossTest, LostLastWriteOfAnIdleJournalReturnsAnError) {
   EXPECT_EQ(read_value(7), kError);
 }
 
+TEST_F(LossTest, LastBatchWithSevenSlicesAndOnlyIndexRecordsIsKept) {
+  ASSERT_TRUE(write_blocks(0, 7, 'a'));
+  simulator.run_for(1s);
+  crash_nodes({0, 1});
+  ASSERT_TRUE(get_gateway(0).run(open_session(get_gateway(0), 0).value()->write_zeros(7 * kBlockBytes, kBlockBytes)));
+  crash_gateway(0);
+  erase_nodes({2, 3, 4});
+  restart_gateway();
+  EXPECT_EQ(read_value(7), 0);
+  EXPECT_EQ(simulator.get_event_count("recovery.possible_loss"), 0);
+}
+
+TEST_F(LossTest, WriteSurvivesFourLossesAfterAnUndetectedRollbackOfAnotherDisk) {
+  ASSERT_TRUE(write_blocks(0, 7, 'a'));
+  simulator.run_for(500ms);
+  SimulatedDisk& disk = SimulatedCluster::get_disk(cluster.get_node(0), 0);
+  const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  ASSERT_TRUE(write_blocks(0, 7, 'b'));
+  simulator.run_for(20ms);
+  crash_nodes({0});
+  disk.restore_snapshot(snapshot);
+  start_nodes({0});
+  simulator.run_for(1s);
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  ASSERT_EQ(simulator.get_event_count("flush.idle_volume_flushed"), 0);
+  crash_gateway(0);
+  erase_nodes({1, 2, 3, 4});
+  restart_gateway();
+  EXPECT_EQ(read_value(7), 'b');
+}
+
 TEST_F(LossTest, LostRootRecordsLoseNothing) {
   ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
   merge_index();

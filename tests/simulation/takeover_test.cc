@@ -44,6 +44,15 @@ class TakeoverTest : public SessionFixture {
   wire::JournalRecord update_lanes(const wire::UpdateLanesRequest& request) {
     return cluster.get_admin().run(cluster.get_admin_controller().call(kUpdateLanes, request)).value();
   }
+  // Nodes 0 and 1 miss the write. They are not restarted, because the gateway would then rewrite the batch at once.
+  Result<> write_with_ten_slices(uint64_t block, char value) {
+    SimulatedNetwork& network = simulator.get_network();
+    for (const size_t index : {0, 1}) network.partition(get_gateway(0), cluster.get_node(index).process);
+    Result<> written = write_blocks(0, block, value);
+    for (const size_t index : {0, 1}) network.reset_connections(cluster.get_node(index).process);
+    network.heal();
+    return written;
+  }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
 
   // Crashes the owner, and appends make_slice(index) on the first member_count members of a lane as its next batch.
@@ -110,9 +119,7 @@ TEST_F(TakeoverTest, KeptBatchWithEightSlicesSurvivesTwoDiskLossesBeforeItsAdopt
 }
 
 TEST_F(TakeoverTest, CommittedBatchWithSevenSlicesGivesAnErrorAndIsReported) {
-  crash_nodes({0, 1});
-  ASSERT_TRUE(write_blocks(0, 0, 'b'));
-  start_nodes({0, 1});
+  ASSERT_TRUE(write_with_ten_slices(0, 'b'));
   simulator.run_for(1500ms);
   ASSERT_TRUE(write_blocks(0, 1, 'c'));
   simulator.run_for(100ms);
@@ -215,9 +222,7 @@ TEST_F(TakeoverTest, BatchIsNotSentOnANewLaneBeforeItsFirstProbe) {
 }
 
 TEST_F(TakeoverTest, UnavailableCommittedBatchDoesNotBlockLaterOnes) {
-  crash_nodes({0, 1});
-  ASSERT_TRUE(write_blocks(0, 0, 'b'));
-  start_nodes({0, 1});
+  ASSERT_TRUE(write_with_ten_slices(0, 'b'));
   simulator.run_for(1500ms);
   ASSERT_TRUE(write_blocks(0, 1, 'c'));
   ASSERT_TRUE(write_blocks(0, 2, 'd'));

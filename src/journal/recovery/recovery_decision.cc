@@ -102,6 +102,11 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
       decision.undecided_end = find_undecided_end(evidence, sequence, commit);
       return decision;
     }
+    // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
+    if (sequence >= commit && indexes.any() &&
+        std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost)) {
+      continue;
+    }
     if (sequence >= commit && (indexes.none() || !is_beyond_fault_bound(evidence, sequence))) {
       decision.has_possible_loss = true;
       break;
