@@ -12,6 +12,7 @@ constexpr size_t kWindowsPerSample = 4;
 constexpr double kFastGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
+constexpr int kMaxDelayFactor = 3;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
 constexpr int kMinLatenciesPerProbe = 200;
 // Probes are not repeated from this timeout on, because more urgent pieces wait for them too.
@@ -66,6 +67,7 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   sample_.background_bytes += size;
   ++sample_.piece_count;
   sample_.total_latency += latency;
+  sample_.min_latency = std::min(sample_.min_latency, latency);
   if (has_base_latency) sample_.total_base_latency += std::ranges::min(history);
   if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
 }
@@ -84,7 +86,12 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
     const double target_seconds = to_seconds(base_latency + settings_.target_delay);
     // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
-    const double min_target_bytes = queue_delay < settings_.target_delay / 2 ? kGrowthWithoutQueue * window_bytes_ : 0;
+    double min_target_bytes = kGrowthWithoutQueue * window_bytes_;
+    if (sample_.min_latency - base_latency >= settings_.target_delay / 2) {
+      min_target_bytes = 0;
+    } else if (queue_delay >= settings_.target_delay / 2) {
+      min_target_bytes = std::min(min_target_bytes, rate * to_seconds(base_latency + kMaxDelayFactor * settings_.target_delay));
+    }
     const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
     floor_bytes_ = compute_floor_bytes(rate);
     queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;

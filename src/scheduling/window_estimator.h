@@ -5,6 +5,9 @@
 // The rate includes client bytes, and is sampled only while background work is waiting for the window. The base latency
 // is the minimum over the last few probes. A probe is one small piece sent after the others have drained; without it
 // the minimum would include the queue that the window itself keeps, and both would grow without bound.
+//
+// A piece also waits for threads and for its peer's resource. That is no queue here, and shows as latency that varies:
+// while the fastest pieces meet no queue, the window may grow until the mean delay is three times the target.
 #pragma once
 
 #include <algorithm>
@@ -66,6 +69,7 @@ class WindowEstimator {
     int64_t piece_count = 0;
     Duration total_latency{};
     Duration total_base_latency{};
+    Duration min_latency = Duration::max();
     bool was_window_full = false;
   };
   // The minimum latency since each of the last probes, the latest first. Duration::max() until a probe counts.
