@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import mmap
 import os
 import shutil
 import signal
@@ -96,7 +97,14 @@ def pin_processes(cluster: LocalCluster, role: str, cores: range) -> None:
 def preallocate_disks(cluster: LocalCluster, size_bytes: int) -> None:
     def preallocate_file(path: Path) -> None:
         with path.open("r+b") as disk_file:
-            os.posix_fallocate(disk_file.fileno(), 0, min(size_bytes, path.stat().st_size))
+            allocated_bytes = min(size_bytes, path.stat().st_size)
+            os.posix_fallocate(disk_file.fileno(), 0, allocated_bytes)
+            # The first two accesses to a page of tmpfs move it between the kernel's lists, under one lock.
+            with mmap.mmap(disk_file.fileno(), allocated_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
+                pass
+            with open(os.devnull, "wb") as sink:
+                for _ in range(2):
+                    os.sendfile(sink.fileno(), disk_file.fileno(), 0, allocated_bytes)
 
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(preallocate_file, cluster.directory.glob("node*/disk*")))

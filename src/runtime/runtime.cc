@@ -10,6 +10,17 @@ Task<Result<Buffer>> Socket::receive_buffer(size_t max_bytes) {
   co_return buffer.slice(0, size);
 }
 
+Task<Result<>> Device::read_spans(DeviceSpans spans, Buffer destination) {
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(spans.size());
+  for (size_t offset = 0; const DeviceSpan& span : spans) {
+    reads.push_back(read(span.offset, destination.slice(offset, span.size_bytes)));
+    offset += span.size_bytes;
+  }
+  for (const Result<>& result : co_await await_all(std::move(reads))) CO_RETURN_IF_ERROR(result);
+  co_return {};
+}
+
 Runtime::Runtime(size_t thread_index) : Executor(thread_index) {
   threads_[0] = std::make_unique<Thread>(*this, thread_epoch_);
 }

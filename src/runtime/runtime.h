@@ -50,6 +50,12 @@ class Listener {
   virtual Task<Result<std::unique_ptr<Socket>>> accept() = 0;
 };
 
+struct DeviceSpan {
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+};
+using DeviceSpans = absl::InlinedVector<DeviceSpan, 1>;
+
 // A file or block device. Offsets, sizes and buffer addresses are multiples of kBlockBytes. Errors are kIo.
 // Any thread of the runtime may read and write.
 class Device {
@@ -58,6 +64,8 @@ class Device {
   virtual uint64_t get_size_bytes() const = 0;
   // Fills destination. A short read is an error.
   virtual Task<Result<>> read(uint64_t offset, Buffer destination) = 0;
+  // Fills destination with the spans, in order.
+  virtual Task<Result<>> read_spans(DeviceSpans spans, Buffer destination);
   // Returns when data is durable. A crash before that keeps any subset of its 512-byte sectors. So does the error
   // kNoSpace, which means that the storage under a sparse device is full.
   virtual Task<Result<>> write(uint64_t offset, BufferChain data) = 0;

@@ -90,7 +90,8 @@ void WindowEstimator::finish_sample(TimePoint now) {
     if (sample_.min_latency - base_latency >= settings_.target_delay / 2) {
       min_target_bytes = 0;
     } else if (queue_delay >= settings_.target_delay / 2) {
-      min_target_bytes = std::min(min_target_bytes, rate * to_seconds(base_latency + kMaxDelayFactor * settings_.target_delay));
+      min_target_bytes =
+          std::min(min_target_bytes, rate * to_seconds(base_latency + kMaxDelayFactor * settings_.target_delay));
     }
     const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
     floor_bytes_ = compute_floor_bytes(rate);

@@ -65,19 +65,24 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
     return runtime_.get_main_thread().run([=, this] { return handle_error(is_write, extent, error); });
   };
   size_t offset = 0;
-  const auto start_transfer = [&](const DiskExtent& extent) {
+  const auto start_write = [&](const DiskExtent& extent) {
     BufferChain part = slice_chain(sectors, offset, extent.sector_count * kSectorBytes);
     offset += extent.sector_count * kSectorBytes;
-    return is_write ? scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class)
-                    : scheduler_.read(extent.first_sector * kSectorBytes, std::move(part.front()), traffic_class);
+    return scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class);
   };
   Result<> outcome;
-  if (extents.size() == 1) {
-    outcome = co_await start_transfer(extents.front());
+  if (!is_write) {
+    DeviceSpans spans;
+    for (const DiskExtent& extent : extents)
+      spans.push_back({extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes});
+    outcome = co_await scheduler_.read(std::move(spans), std::move(sectors.front()), traffic_class);
+    if (!outcome) outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));
+  } else if (extents.size() == 1) {
+    outcome = co_await start_write(extents.front());
     if (!outcome) outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));
   } else {
     std::vector<Task<Result<>>> transfers;
-    for (const DiskExtent& extent : extents) transfers.push_back(start_transfer(extent));
+    for (const DiskExtent& extent : extents) transfers.push_back(start_write(extent));
     const std::vector<Result<>> results = co_await await_all(std::move(transfers));
     for (size_t index = 0; index < results.size(); ++index) {
       if (results[index]) continue;

@@ -6,6 +6,28 @@
 #include "runtime/task_scope.h"
 
 namespace strew {
+namespace {
+
+DeviceSpans slice_spans(const DeviceSpans& spans, size_t begin, size_t size) {
+  DeviceSpans slice;
+  for (const DeviceSpan& span : spans) {
+    const size_t skipped = std::min(begin, span.size_bytes);
+    const size_t taken = std::min(size, span.size_bytes - skipped);
+    if (taken > 0) slice.push_back({span.offset + skipped, taken});
+    begin -= skipped;
+    size -= taken;
+  }
+  return slice;
+}
+
+// A write has one span.
+Task<Result<>> start_operation(Device& device, Operation operation, DeviceSpans spans, BufferChain data) {
+  if (operation == Operation::kWrite) return device.write(spans.front().offset, std::move(data));
+  if (spans.size() == 1) return device.read(spans.front().offset, std::move(data.front()));
+  return device.read_spans(std::move(spans), std::move(data.front()));
+}
+
+}  // namespace
 
 DiskScheduler::Admission::Admission(DiskScheduler& scheduler, size_t size_bytes)
     : scheduler_(&scheduler), size_bytes_(size_bytes) {
@@ -34,19 +56,25 @@ Result<DiskScheduler::Admission> DiskScheduler::admit(size_t size_bytes, wire::T
 }
 
 Task<Result<>> DiskScheduler::read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class) {
-  return transfer(Operation::kRead, offset, {std::move(destination)}, to_priority(traffic_class));
+  const DeviceSpan span{offset, destination.size()};
+  return read(DeviceSpans{span}, std::move(destination), traffic_class);
+}
+
+Task<Result<>> DiskScheduler::read(DeviceSpans spans, Buffer destination, wire::TrafficClass traffic_class) {
+  return transfer(Operation::kRead, std::move(spans), {std::move(destination)}, to_priority(traffic_class));
 }
 
 Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class) {
-  return transfer(Operation::kWrite, offset, std::move(data), to_priority(traffic_class));
+  const DeviceSpan span{offset, get_total_size(data)};
+  return transfer(Operation::kWrite, {span}, std::move(data), to_priority(traffic_class));
 }
 
-Task<Result<>> DiskScheduler::transfer(Operation operation, uint64_t offset, BufferChain data, Priority priority) {
-  if (priority == Priority::kClient) return submit(operation, offset, std::move(data), {});
-  return transfer_in_pieces(operation, offset, std::move(data), priority);
+Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority) {
+  if (priority == Priority::kClient) return submit(operation, std::move(spans), std::move(data), {});
+  return transfer_in_pieces(operation, std::move(spans), std::move(data), priority);
 }
 
-Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data,
+Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data,
                                                  Priority priority) {
   const size_t size = get_total_size(data);
   scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_.load() ? 0
@@ -58,8 +86,8 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t o
     TrafficScheduler::Permit permit = co_await scheduler_.acquire(scheduled, size - begin);
     if (!result) break;
     const size_t piece_size = permit.get_size();
-    pieces.spawn([&result, task = submit(operation, offset + begin, slice_chain(data, begin, piece_size),
-                                         std::move(permit))]() mutable -> Task<> {
+    pieces.spawn([&result, task = submit(operation, slice_spans(spans, begin, piece_size),
+                                         slice_chain(data, begin, piece_size), std::move(permit))]() mutable -> Task<> {
       if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
     });
     begin += piece_size;
@@ -69,7 +97,7 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, uint64_t o
 }
 
 // The permit of client I/O is empty.
-Task<Result<>> DiskScheduler::submit(Operation operation, uint64_t offset, BufferChain data,
+Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, BufferChain data,
                                      TrafficScheduler::Permit permit) {
   const TimePoint start_time = runtime_.now();
   const size_t size_bytes = get_total_size(data);
@@ -78,8 +106,7 @@ Task<Result<>> DiskScheduler::submit(Operation operation, uint64_t offset, Buffe
   if (was_idle || size_bytes > max_operation_bytes_) max_operation_bytes_ = size_bytes;
   ++operation_count_;
   const ScopeExit end_operation([this] { --operation_count_; });
-  Result<> result = co_await (operation == Operation::kRead ? device_.read(offset, std::move(data.front()))
-                                                            : device_.write(offset, std::move(data)));
+  Result<> result = co_await start_operation(device_, operation, std::move(spans), std::move(data));
   const TimePoint end_time = last_progress_time_ = runtime_.now();
   const bool was_slow = end_time - start_time > settings_.slow_latency + get_transfer_allowance(size_bytes);
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;

@@ -49,6 +49,8 @@ class DiskScheduler {
   DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings = {});
 
   Task<Result<>> read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class);
+  // The spans share pieces, so that each small one does not cost a turn of the scheduler.
+  Task<Result<>> read(DeviceSpans spans, Buffer destination, wire::TrafficClass traffic_class);
   Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class);
 
   // Bounds the memory that requests for a slow or hung disk can hold. A request handler calls it first and keeps the
@@ -63,9 +65,9 @@ class DiskScheduler {
   bool is_slow() const;
 
  private:
-  Task<Result<>> transfer(Operation operation, uint64_t offset, BufferChain data, Priority priority);
-  Task<Result<>> transfer_in_pieces(Operation operation, uint64_t offset, BufferChain data, Priority priority);
-  Task<Result<>> submit(Operation operation, uint64_t offset, BufferChain data, TrafficScheduler::Permit permit);
+  Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority);
+  Task<Result<>> transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data, Priority priority);
+  Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit);
   Duration get_transfer_allowance(size_t size_bytes) const;
 
   Runtime& runtime_;

@@ -188,16 +188,7 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
   std::optional<FragmentRecord> record = get_index().find(key);
   while (record) {
     CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
-    BufferChain stored;
-    if (runs.size() == 1) {
-      CO_ASSIGN_OR_RETURN(stored.emplace_back(), co_await read_run(*record, runs[0], request.traffic_class()));
-    } else {
-      std::vector<Task<Result<Buffer>>> reads;
-      for (const BlockRun& run : runs) reads.push_back(read_run(*record, run, request.traffic_class()));
-      for (Result<Buffer>& piece : co_await await_all(std::move(reads))) {
-        CO_ASSIGN_OR_RETURN(stored.emplace_back(), std::move(piece));
-      }
-    }
+    CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, request.traffic_class()));
     // The sectors may have been reused if the fragment was deleted or replaced meanwhile.
     const DiskExtents read_extents = std::move(record->extents);
     record = get_index().find(key);
@@ -208,16 +199,27 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
                        key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
 }
 
-Task<Result<Buffer>> FragmentStore::read_run(const FragmentRecord& record, BlockRun run,
-                                             wire::TrafficClass traffic_class) {
-  const uint64_t offset = run.first_block * get_stored_block_bytes(record.chunk);
-  const uint64_t size = run.block_count * get_stored_block_bytes(record.chunk);
-  const uint64_t sector_count = divide_rounding_up(offset % kSectorBytes + size, kSectorBytes);
-  CO_ASSIGN_OR_RETURN(
-      const Buffer sectors,
-      co_await io_.read(slice_extents(record.extents, offset / kSectorBytes, sector_count), traffic_class));
-  if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += size;
-  co_return sectors.slice(offset % kSectorBytes, size);
+Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record, const BlockRuns& runs,
+                                                   wire::TrafficClass traffic_class) {
+  const size_t stride = get_stored_block_bytes(record.chunk);
+  const auto get_sectors = [&](const BlockRun& run) {
+    const uint64_t offset = run.first_block * stride;
+    return DiskExtent{offset / kSectorBytes,
+                      divide_rounding_up(offset % kSectorBytes + run.block_count * stride, kSectorBytes)};
+  };
+  DiskExtents extents;
+  for (const BlockRun& run : runs) {
+    const DiskExtent part = get_sectors(run);
+    std::ranges::copy(slice_extents(record.extents, part.first_sector, part.sector_count), std::back_inserter(extents));
+  }
+  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(std::move(extents), traffic_class));
+  BufferChain stored;
+  for (size_t offset = 0; const BlockRun& run : runs) {
+    stored.push_back(sectors.slice(offset + run.first_block * stride % kSectorBytes, run.block_count * stride));
+    offset += get_sectors(run).sector_count * kSectorBytes;
+  }
+  if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += count_blocks(runs) * stride;
+  co_return stored;
 }
 
 void FragmentStore::delete_chunk(const ChunkId& id) {

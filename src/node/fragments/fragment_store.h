@@ -48,7 +48,8 @@ class FragmentStore {
   // Returns the reply to a write that a fence or a tombstone refuses.
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
-  Task<Result<Buffer>> read_run(const FragmentRecord& record, BlockRun run, wire::TrafficClass traffic_class);
+  Task<Result<BufferChain>> read_runs(const FragmentRecord& record, const BlockRuns& runs,
+                                      wire::TrafficClass traffic_class);
   Task<Result<>> verify_and_write(const FragmentRecord& record, Buffer stored, wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);

@@ -15,6 +15,14 @@ Task<Result<>> EmulatedDevice::read(uint64_t offset, Buffer destination) {
   return emulate(size_bytes, inner_->read(offset, std::move(destination)));
 }
 
+Task<Result<>> EmulatedDevice::read_spans(DeviceSpans spans, Buffer destination) {
+  const size_t size_bytes = destination.size();
+  for (const DeviceSpan& span : spans) {
+    if (contains_unreadable_block(span.offset, span.size_bytes)) return emulate(size_bytes, fail_transfer());
+  }
+  return emulate(size_bytes, inner_->read_spans(std::move(spans), std::move(destination)));
+}
+
 Task<Result<>> EmulatedDevice::write(uint64_t offset, BufferChain data) {
   const size_t size_bytes = get_total_size(data);
   if (contains_unreadable_block(offset, size_bytes)) *unreadable_block_end_ = 0;  // A drive remaps the sector.

@@ -15,6 +15,7 @@ class EmulatedDevice final : public Device {
 
   uint64_t get_size_bytes() const override { return inner_->get_size_bytes(); }
   Task<Result<>> read(uint64_t offset, Buffer destination) override;
+  Task<Result<>> read_spans(DeviceSpans spans, Buffer destination) override;
   Task<Result<>> write(uint64_t offset, BufferChain data) override;
   // As on real hardware, a disk that fails its I/O is still present.
   Task<Result<>> check_presence() override { return inner_->check_presence(); }

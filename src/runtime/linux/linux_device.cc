@@ -120,6 +120,14 @@ class LinuxDevice final : public Device {
   Task<Result<>> read(uint64_t offset, Buffer destination) override {
     return transfer(IORING_OP_READV, offset, {std::move(destination)});
   }
+  Task<Result<>> read_spans(DeviceSpans spans, Buffer destination) override {
+    if (!file_->is_in_memory) co_return co_await Device::read_spans(std::move(spans), std::move(destination));
+    for (size_t offset = 0; const DeviceSpan& span : spans) {
+      CO_RETURN_IF_ERROR(co_await read(span.offset, destination.slice(offset, span.size_bytes)));
+      offset += span.size_bytes;
+    }
+    co_return {};
+  }
   Task<Result<>> write(uint64_t offset, BufferChain data) override {
     return transfer(IORING_OP_WRITEV, offset, std::move(data));
   }
