@@ -7,6 +7,7 @@
 
 #include "base/scope_exit.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/stream.h"
 #include "runtime/tls/tls_socket.h"
 
 namespace strew {

@@ -32,13 +32,6 @@ Task<Result<>> StreamReader::fill(size_t size) {
 
 bool StreamReader::has_large_buffer() const { return std::max(buffer_.size(), receive_bytes_) > kMinReadBufferBytes; }
 
-Task<Result<>> StreamReader::fill_at_most(size_t max_bytes) {
-  if (buffer_.size() != max_bytes) buffer_ = Buffer::allocate(max_bytes);
-  begin_ = end_ = 0;
-  CO_ASSIGN_OR_RETURN(end_, co_await socket_.receive(buffer_));
-  co_return {};
-}
-
 Task<Result<Buffer>> StreamReader::read(size_t size) {
   if (size == 0) co_return Buffer();
   if (size < kDirectReadBytes && end_ - begin_ < size) CO_RETURN_IF_ERROR(co_await fill(size));

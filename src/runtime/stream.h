@@ -16,8 +16,6 @@ class StreamReader {
 
   // Waits until get_buffered() has at least size bytes. Meant for headers and other small items.
   Task<Result<>> fill(size_t size);
-  // As fill(1), but waits with a buffer of at most max_bytes. Requires that nothing is buffered.
-  Task<Result<>> fill_at_most(size_t max_bytes);
   // Valid until the next fill or read.
   Bytes get_buffered() const { return buffer_.span().subspan(begin_, end_ - begin_); }
   void consume(size_t size) { begin_ += size; }

@@ -15,7 +15,8 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
     run_tool("dpkg-deb", "--raw-extract", package_path, root)
     binary = root / "usr/bin/strew"
     dependencies = run_tool("dpkg-deb", "--field", package_path, "Depends")
-    assert all(name in dependencies for name in ("adduser", "liburing", "libisal", "libprotobuf", "libmimalloc"))
+    for name in ("adduser", "liburing", "libipsec-mb", "libisal", "libprotobuf", "libmimalloc"):
+        assert name in dependencies
     assert str(REPOSITORY_ROOT) not in run_tool("ldd", binary)
 
     for role in ("node", "gateway", "controller"):

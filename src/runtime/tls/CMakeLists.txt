@@ -1,1 +1,1 @@
-strew_add_library(tls strew_runtime OpenSSL::SSL)
+strew_add_library(tls strew_runtime OpenSSL::SSL IPSec_MB)

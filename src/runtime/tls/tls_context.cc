@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/tls/openssl_support.h"
+#include "runtime/tls/record_layer.h"
 
 namespace strew {
 namespace {
@@ -42,11 +43,17 @@ void configure_protocol(SSL_CTX* context, int min_version) {
               SSL_CTX_set_cipher_list(context, kTls12Ciphers) == 1);
 }
 
+// This callback is OpenSSL's only interface to the traffic secrets. Nothing is logged.
+void capture_traffic_secret(const SSL* ssl, const char* line) {
+  if (auto* secrets = static_cast<TrafficSecrets*>(SSL_get_app_data(ssl))) secrets->parse_key_log_line(line);
+}
+
 }  // namespace
 
 TlsContext::TlsContext(int min_version) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   STREW_CHECK(context_ != nullptr);
   configure_protocol(get(), min_version);
+  SSL_CTX_set_keylog_callback(get(), capture_traffic_secret);
   // The trust store starts empty, so by default this refuses every peer that does not use the pre-shared key.
   SSL_CTX_set_verify(get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
 }

@@ -4,14 +4,17 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "runtime/tls/openssl_support.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// A large send is encrypted in steps, which bounds its memory and lets the peer decrypt in parallel.
-constexpr size_t kRecordsPerSend = 16;
+// A large send is encrypted in steps, so that the kernel copies each from the cache and the peer decrypts in parallel.
+constexpr size_t kSendStepBytes = 16 * RecordLayer::kMaxContentBytes;
+// The last step may have one more record, so that the headers and checksums of a payload need no step of their own.
+constexpr size_t kMaxSendStepBytes = kSendStepBytes + RecordLayer::kMaxContentBytes;
+constexpr size_t kMaxInputBytes = kMaxSendStepBytes + kKiB;
 // The input buffer between records while the caller's buffer is smaller. It holds a message of one block.
 constexpr size_t kIdleInputBytes = 8 * kKiB;
 // A peer can provoke replies, such as key updates, that wait for the next send.
@@ -19,42 +22,6 @@ constexpr size_t kMaxUnsentRecordCount = 256;
 // OpenSSL treats a pre-shared key as a session. A server that verifies peers needs a context for it, and a client fails
 // if it has one.
 constexpr std::string_view kSessionContext = "strew";
-
-// Cuts a chain into full records. It copies only those that span several pieces.
-class RecordSplitter {
- public:
-  explicit RecordSplitter(const BufferChain& data) : data_(data), remaining_bytes_(get_total_size(data)) {}
-
-  bool has_records() const { return remaining_bytes_ > 0; }
-
-  // The result is valid until the next call.
-  Bytes take_record() {
-    const size_t size = std::min(remaining_bytes_, kRecordBytes);
-    remaining_bytes_ -= size;
-    Bytes part = take_contiguous(size);
-    if (part.size() == size) return part;
-    if (scratch_.empty()) scratch_ = Buffer::allocate(size);
-    for (size_t offset = 0;; part = take_contiguous(size - offset)) {
-      std::ranges::copy(part, scratch_.data() + offset);
-      offset += part.size();
-      if (offset == size) return scratch_.span().first(size);
-    }
-  }
-
- private:
-  Bytes take_contiguous(size_t max_size) {
-    while (piece_.empty()) piece_ = data_[next_index_++].span();
-    const Bytes part = piece_.first(std::min(max_size, piece_.size()));
-    piece_ = piece_.subspan(part.size());
-    return part;
-  }
-
-  const BufferChain& data_;
-  size_t remaining_bytes_;
-  size_t next_index_ = 0;
-  Bytes piece_;
-  Buffer scratch_;  // No record is larger than an earlier one.
-};
 
 std::string get_common_name(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
@@ -70,10 +37,9 @@ struct TlsSocket::Callbacks {
   static TlsSocket& get_socket(BIO* bio) { return *static_cast<TlsSocket*>(BIO_get_data(bio)); }
 
   static int read_input(BIO* bio, char* destination, size_t capacity, size_t* size) {
-    StreamReader& input = get_socket(bio).input_;
-    *size = std::min(capacity, input.get_buffered().size());
-    std::copy_n(input.get_buffered().data(), *size, reinterpret_cast<uint8_t*>(destination));
-    input.consume(*size);
+    ByteQueue& input = get_socket(bio).input_;
+    *size = std::min(capacity, input.size());
+    input.consume_into({reinterpret_cast<uint8_t*>(destination), *size});
     BIO_clear_retry_flags(bio);
     if (*size == 0) BIO_set_retry_read(bio);
     return *size > 0 ? 1 : 0;
@@ -118,20 +84,18 @@ struct TlsSocket::Callbacks {
 };
 
 TlsSocket::TlsSocket(std::unique_ptr<Socket> transport, const TlsContext& context, uint64_t records_per_key)
-    : transport_(std::move(transport)),
-      input_(*transport_),
-      ssl_(SSL_new(context.get()), SSL_free),
-      records_per_key_(records_per_key) {
+    : transport_(std::move(transport)), ssl_(SSL_new(context.get()), SSL_free), records_per_key_(records_per_key) {
   attach_callbacks();
 }
 
 TlsSocket::TlsSocket(std::unique_ptr<Socket> transport, const DetachedTlsSession& session)
     : transport_(std::move(transport)),
-      input_(*transport_, Buffer::copy_from(to_bytes(session.unread_input))),
+      input_(session.unread_input),
+      output_(session.unsent_output),
       ssl_(session.ssl),
+      record_layer_(session.record_layer),
       peer_name_(session.peer_name) {
-  if (!session.unsent_output.empty()) output_.push_back(Buffer::copy_from(to_bytes(session.unsent_output)));
-  attach_callbacks();
+  if (ssl_) attach_callbacks();
 }
 
 void TlsSocket::attach_callbacks() {
@@ -143,10 +107,7 @@ void TlsSocket::attach_callbacks() {
   SSL_set_bio(ssl_.get(), bio, bio);
 }
 
-DetachedTlsSession TlsSocket::detach_session() const {
-  return {ssl_, std::string(to_string_view(input_.get_buffered())),
-          std::string(to_string_view(flatten(output_).span())), peer_name_};
-}
+DetachedTlsSession TlsSocket::detach_session() const { return {ssl_, record_layer_, input_, output_, peer_name_}; }
 
 Task<Result<>> TlsSocket::handshake_as_client(std::string identity, Secret key) {
   peer_name_ = std::move(identity);
@@ -161,13 +122,13 @@ Task<Result<>> TlsSocket::handshake_as_server(KeyLookup find_key) {
   SSL_set_psk_server_callback(ssl_.get(), Callbacks::find_server_key);
   SSL_set_session_id_context(ssl_.get(), to_bytes(kSessionContext).data(), kSessionContext.size());
   SSL_set_accept_state(ssl_.get());
-  CO_RETURN_IF_ERROR(co_await run_handshake());
-  // A client may offer any identity, and then authenticate with a certificate instead.
-  if (const X509* certificate = SSL_get0_peer_certificate(ssl_.get())) peer_name_ = get_common_name(certificate);
-  co_return {};
+  return run_handshake();
 }
 
 Task<Result<>> TlsSocket::run_handshake() {
+  TrafficSecrets secrets;
+  SSL_set_app_data(ssl_.get(), &secrets);
+  const ScopeExit detach_secrets([ssl = ssl_] { SSL_set_app_data(ssl.get(), nullptr); });
   while (true) {
     ERR_clear_error();
     const int status = SSL_do_handshake(ssl_.get());
@@ -177,9 +138,23 @@ Task<Result<>> TlsSocket::run_handshake() {
       co_return failure;
     }
     if (!output_.empty()) CO_RETURN_IF_ERROR(co_await transport_->send(std::exchange(output_, {})));
-    if (status == 1) co_return {};
-    CO_RETURN_IF_ERROR(co_await input_.fill(1));
+    if (status == 1) break;
+    CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(kIdleInputBytes));
+    input_.append(std::move(received));
   }
+  // A client may offer any identity, and then authenticate with a certificate instead.
+  if (const X509* certificate = SSL_get0_peer_certificate(ssl_.get())) peer_name_ = get_common_name(certificate);
+  start_record_layer(secrets);
+  co_return {};
+}
+
+// Both sequence numbers are still 0, because OpenSSL neither reads ahead nor sends session tickets.
+void TlsSocket::start_record_layer(const TrafficSecrets& secrets) {
+  const bool is_aes_gcm = SSL_CIPHER_get_id(SSL_get_current_cipher(ssl_.get())) == TLS1_3_CK_AES_128_GCM_SHA256;
+  if (!is_aes_gcm || !secrets.client || !secrets.server || !TrafficKey::is_supported()) return;
+  const TlsRole role = SSL_is_server(ssl_.get()) == 1 ? TlsRole::kServer : TlsRole::kClient;
+  record_layer_ = std::make_shared<RecordLayer>(role, *secrets.client, *secrets.server, records_per_key_);
+  ssl_.reset();
 }
 
 std::unexpected<Error> TlsSocket::record_failure(ErrorCode code) {
@@ -187,40 +162,59 @@ std::unexpected<Error> TlsSocket::record_failure(ErrorCode code) {
   return std::unexpected(*failure_);
 }
 
+// A failure is reported after the records that precede it.
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   while (true) {
-    const Result<size_t> size = decrypt_input(destination.span());
-    if (!size || *size > 0) co_return size;
-    const bool may_be_idle = destination.size() < kIdleInputBytes && SSL_has_pending(ssl_.get()) == 0;
-    CO_RETURN_IF_ERROR(co_await (may_be_idle ? input_.fill_at_most(kIdleInputBytes) : input_.fill(1)));
+    if (const size_t size = decrypt_input(destination.span()); size > 0) co_return size;
+    if (failure_) co_return std::unexpected(*failure_);
+    const size_t max_bytes = choose_input_bytes(destination.size());
+    CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(max_bytes));
+    has_backlog_ = received.size() == max_bytes;
+    input_.append(std::move(received));
   }
 }
 
-// Returns 0 if more input is needed. A failure is reported after the records that precede it.
-Result<size_t> TlsSocket::decrypt_input(MutableBytes destination) {
+// A receive that may wait for long holds little more memory than its caller does.
+size_t TlsSocket::choose_input_bytes(size_t destination_bytes) const {
+  if (input_.empty() && destination_bytes < kIdleInputBytes) return kIdleInputBytes;
+  if (!input_.empty() && has_backlog_) return kMaxInputBytes;
+  return std::min(destination_bytes + RecordLayer::kMaxRecordBytes, kMaxInputBytes);
+}
+
+size_t TlsSocket::decrypt_input(MutableBytes destination) {
+  if (!record_layer_) return decrypt_with_openssl(destination);
+  const size_t size = record_layer_->decrypt(input_, destination);
+  failure_ = record_layer_->get_failure();
+  return size;
+}
+
+size_t TlsSocket::decrypt_with_openssl(MutableBytes destination) {
   size_t offset = 0;
-  while (offset < destination.size() && !failure_ && (!input_.get_buffered().empty() || SSL_pending(ssl_.get()) > 0)) {
+  while (offset < destination.size() && !failure_ && (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
     size_t size = 0;
     if (SSL_read_ex(ssl_.get(), destination.data() + offset, destination.size() - offset, &size) == 1) {
       offset += size;
     } else if (ERR_peek_error() == 0 && (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) {
       failure_ = {ErrorCode::kClosed, "the peer closed the connection"};
-    } else if (!SSL_want_read(ssl_.get()) || !input_.get_buffered().empty()) {
+    } else if (!SSL_want_read(ssl_.get()) || !input_.empty()) {
       record_failure(ErrorCode::kInvalidArgument);
     }
     if (output_.size() > kMaxUnsentRecordCount) {
       failure_ = {ErrorCode::kInvalidArgument, "the peer sent too many TLS control messages"};
     }
   }
-  if (offset == 0 && failure_) return std::unexpected(*failure_);
   return offset;
 }
 
 Task<Result<>> TlsSocket::send(BufferChain data) {
   is_sending_ = true;
-  for (RecordSplitter splitter(data); splitter.has_records();) {
-    for (size_t count = 0; count < kRecordsPerSend && splitter.has_records(); ++count) {
-      CO_RETURN_IF_ERROR(encrypt_record(splitter.take_record()));
+  for (ByteQueue plaintext(std::move(data)); !plaintext.empty();) {
+    if (failure_ && failure_->code != ErrorCode::kClosed) co_return std::unexpected(*failure_);
+    const size_t size = plaintext.size() <= kMaxSendStepBytes ? plaintext.size() : kSendStepBytes;
+    if (record_layer_) {
+      output_.push_back(record_layer_->encrypt(plaintext, size));
+    } else {
+      CO_RETURN_IF_ERROR(encrypt_with_openssl(plaintext, size));
     }
     CO_RETURN_IF_ERROR(co_await transport_->send(std::exchange(output_, {})));
   }
@@ -228,20 +222,29 @@ Task<Result<>> TlsSocket::send(BufferChain data) {
   co_return {};
 }
 
-Result<> TlsSocket::encrypt_record(Bytes plaintext) {
-  if (failure_ && failure_->code != ErrorCode::kClosed) return std::unexpected(*failure_);
-  if (++record_count_ > records_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
-      SSL_is_init_finished(ssl_.get()) == 1 && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-    record_count_ = 1;
+Result<> TlsSocket::encrypt_with_openssl(ByteQueue& plaintext, size_t size) {
+  const Buffer scratch = Buffer::allocate(std::min(size, RecordLayer::kMaxContentBytes));
+  for (size_t offset = 0; offset < size; offset += scratch.size()) {
+    if (++record_count_ > records_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
+        SSL_is_init_finished(ssl_.get()) == 1 && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      record_count_ = 1;
+    }
+    const MutableBytes content = scratch.span().first(std::min(scratch.size(), size - offset));
+    plaintext.consume_into(content);
+    if (size_t written_size = 0; SSL_write_ex(ssl_.get(), content.data(), content.size(), &written_size) != 1) {
+      return record_failure(ErrorCode::kUnavailable);
+    }
   }
-  size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
-  return record_failure(ErrorCode::kUnavailable);
+  return {};
 }
 
 Task<Result<>> TlsSocket::shut_down() {
   if (is_sending_ || (failure_ && failure_->code != ErrorCode::kClosed)) co_return {};
-  if (SSL_shutdown(ssl_.get()) < 0) co_return record_failure(ErrorCode::kUnavailable);
+  if (record_layer_) {
+    output_.push_back(record_layer_->encrypt_close_notify());
+  } else if (SSL_shutdown(ssl_.get()) < 0) {
+    co_return record_failure(ErrorCode::kUnavailable);
+  }
   co_return co_await transport_->send(std::exchange(output_, {}));
 }
 

@@ -1,4 +1,5 @@
-// A Socket that encrypts another one with TLS. OpenSSL does no I/O itself: it reads and writes this object's buffers.
+// A Socket that encrypts another one with TLS. OpenSSL runs the handshake on this object's buffers. RecordLayer then
+// replaces it if the result is TLS 1.3 with AES-128-GCM, as it always is between Strew's processes.
 //
 // Invariants:
 // - No byte of the application is sent or delivered before the handshake has authenticated the peer.
@@ -8,16 +9,18 @@
 #include <functional>
 #include <optional>
 
-#include "runtime/stream.h"
+#include "runtime/runtime.h"
+#include "runtime/tls/record_layer.h"
 #include "runtime/tls/tls_context.h"
 
 namespace strew {
 
-// An established connection between two threads. It refers to no Buffer.
+// An established connection between two threads.
 struct DetachedTlsSession {
   std::shared_ptr<SSL> ssl;
-  std::string unread_input;
-  std::string unsent_output;
+  std::shared_ptr<RecordLayer> record_layer;
+  ByteQueue unread_input;
+  BufferChain unsent_output;
   std::string peer_name;
 };
 
@@ -58,19 +61,25 @@ class TlsSocket final : public Socket {
 
   void attach_callbacks();
   Task<Result<>> run_handshake();
-  Result<size_t> decrypt_input(MutableBytes destination);
-  Result<> encrypt_record(Bytes plaintext);
+  void start_record_layer(const TrafficSecrets& secrets);
+  size_t choose_input_bytes(size_t destination_bytes) const;
+  size_t decrypt_input(MutableBytes destination);
+  size_t decrypt_with_openssl(MutableBytes destination);
+  Result<> encrypt_with_openssl(ByteQueue& plaintext, size_t size);
   std::unexpected<Error> record_failure(ErrorCode code);
 
   std::unique_ptr<Socket> transport_;
-  StreamReader input_;
+  ByteQueue input_;
   BufferChain output_;
+  // Exactly one of these two is set.
   std::shared_ptr<SSL> ssl_;
+  std::shared_ptr<RecordLayer> record_layer_;
   KeyLookup find_key_;
   std::string peer_name_;
   std::optional<Error> failure_;
   uint64_t records_per_key_ = kRecordsPerKey;
-  uint64_t record_count_ = 0;  // Sent under the current key.
+  uint64_t record_count_ = 0;  // Sent by OpenSSL under the current key.
+  bool has_backlog_ = false;   // The last receive from the transport filled its buffer.
   bool is_sending_ = false;    // It stays set after a failed or cancelled send.
 };
 

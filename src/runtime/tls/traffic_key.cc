@@ -1,0 +1,99 @@
+#include "runtime/tls/traffic_key.h"
+
+#include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+namespace strew {
+namespace {
+
+constexpr size_t kKeyBytes = 16;
+using Nonce = std::array<uint8_t, 12>;
+
+// Only its table of functions is used, so threads can share it. It is null on an unsupported processor.
+const IMB_MGR* get_manager() {
+  static const IMB_MGR* const manager = []() -> IMB_MGR* {
+    if ((imb_get_feature_flags() & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return nullptr;
+    IMB_MGR* created = alloc_mb_mgr(0);
+    STREW_CHECK(created != nullptr);
+    init_mb_mgr_auto(created, nullptr);
+    STREW_CHECK(imb_get_errno(created) == 0);
+    return created;
+  }();
+  return manager;
+}
+
+// HKDF-Expand-Label with an empty context, for at most one block of SHA-256. destination may overlap secret.
+void expand_label(const Secret& secret, std::string_view label, MutableBytes destination) {
+  std::string input{'\0', static_cast<char>(destination.size()), static_cast<char>(label.size())};
+  input.append(label).append({'\0', '\1'});
+  Secret block = derive_secret(secret, input);
+  std::copy_n(block.begin(), destination.size(), destination.begin());
+  OPENSSL_cleanse(block.data(), block.size());
+}
+
+}  // namespace
+
+struct TrafficKey::State {
+  alignas(64) gcm_key_data key;
+  gcm_context_data record;
+  Nonce base_nonce;
+  uint64_t record_count;
+  Secret secret;
+};
+
+bool TrafficKey::is_supported() { return get_manager() != nullptr; }
+
+TrafficKey::TrafficKey(const Secret& traffic_secret) : state_(std::make_unique<State>()) {
+  state_->secret = traffic_secret;
+  derive_key();
+}
+
+TrafficKey::~TrafficKey() { OPENSSL_cleanse(state_.get(), sizeof(State)); }
+
+void TrafficKey::derive_key() {
+  std::array<uint8_t, kKeyBytes> key{};
+  expand_label(state_->secret, "tls13 key", key);
+  IMB_AES128_GCM_PRE(get_manager(), key.data(), &state_->key);
+  OPENSSL_cleanse(key.data(), key.size());
+  expand_label(state_->secret, "tls13 iv", state_->base_nonce);
+  state_->record_count = 0;
+}
+
+void TrafficKey::update_secret() {
+  expand_label(state_->secret, "tls13 traffic upd", state_->secret);
+  derive_key();
+}
+
+uint64_t TrafficKey::get_record_count() const { return state_->record_count; }
+
+void TrafficKey::start_record(Bytes header) {
+  Nonce nonce = state_->base_nonce;
+  uint8_t* suffix = nonce.data() + nonce.size() - sizeof(uint64_t);
+  boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ state_->record_count++);
+  IMB_AES128_GCM_INIT(get_manager(), &state_->key, &state_->record, nonce.data(), header.data(), header.size());
+}
+
+void TrafficKey::encrypt(Bytes plaintext, uint8_t* destination) {
+  IMB_AES128_GCM_ENC_UPDATE(get_manager(), &state_->key, &state_->record, destination, plaintext.data(),
+                            plaintext.size());
+}
+
+void TrafficKey::decrypt(Bytes ciphertext, uint8_t* destination) {
+  IMB_AES128_GCM_DEC_UPDATE(get_manager(), &state_->key, &state_->record, destination, ciphertext.data(),
+                            ciphertext.size());
+}
+
+void TrafficKey::finish_encryption(uint8_t* tag_destination) {
+  IMB_AES128_GCM_ENC_FINALIZE(get_manager(), &state_->key, &state_->record, tag_destination, kTagBytes);
+}
+
+bool TrafficKey::finish_decryption(const Tag& tag) {
+  Tag expected{};
+  IMB_AES128_GCM_DEC_FINALIZE(get_manager(), &state_->key, &state_->record, expected.data(), kTagBytes);
+  return CRYPTO_memcmp(tag.data(), expected.data(), kTagBytes) == 0;
+}
+
+}  // namespace strew
