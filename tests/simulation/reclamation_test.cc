@@ -166,5 +166,43 @@ TEST_F(ExhaustedDisksTest, TakeoverGetsItsSpaceFromUncommittedChunks) {
   EXPECT_EQ(read_block(0, 0), 'a');
 }
 
+class SimultaneousTakeoverTest : public SessionFixture {
+ protected:
+  static constexpr size_t kGatewayCount = 16;
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings{.machine_count = 12, .gateway_count = kGatewayCount, .volume_count = kGatewayCount};
+    settings.gateway.volume = {};
+    return settings;
+  }
+  SimultaneousTakeoverTest() : SessionFixture(make_settings()) {}
+};
+
+// The memtables need 2.6 MiB of each disk, and 1 MiB is free.
+TEST_F(SimultaneousTakeoverTest, AllFinishInSpaceThatFitsOnlyAFew) {
+  const Buffer data = make_block('a', 112);
+  const auto write_volumes = [&]() -> Result<> {
+    for (size_t index = 0; index < kGatewayCount; ++index) {
+      ASSIGN_OR_RETURN(const auto session, open_session(get_gateway(index), index));
+      for (size_t count = 0; count < 3; ++count) {
+        RETURN_IF_ERROR(get_gateway(index).run(session->write(count * data.size(), data)));
+      }
+    }
+    return {};
+  };
+  ASSERT_TRUE(simulator.run_until([&] { return providers.size() == kGatewayCount; }, 10s));
+  ASSERT_TRUE(is_success(write_volumes()));
+  for (size_t index = 0; index < kGatewayCount; ++index) crash_gateway(index);
+  DiskFiller filler(cluster);
+  for (const ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    // Sweep keeps the chunks of a volume that does not exist yet.
+    ASSERT_TRUE(is_success(filler.fill_to_reserve(node, {.volume = VolumeId{1000}, .epoch = 1})));
+  }
+  simulator.run_for(2s);
+  cluster.start_all();
+  EXPECT_TRUE(simulator.run_until([&] { return simulator.get_event_count("volume.adopted") == kGatewayCount; }, 120s));
+  EXPECT_GT(simulator.get_event_count("volume.adoption_delayed"), 0);
+}
+
 }  // namespace
 }  // namespace strew

@@ -198,7 +198,7 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
   volume.set_phase(Volume::Phase::kRecovered);
   if (!is_decided) co_return;
   const Semaphore::Permit permit = co_await move_slots_.acquire();
-  const Result<wire::VolumeRecord> adopted = co_await adopt_volume(volume, record, has_records);
+  const Result<wire::VolumeRecord> adopted = co_await adopt_volume(volume, record, has_records, adoption_scheduler_);
   if (adopted) {
     owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
     volume.set_phase(Volume::Phase::kServing);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "gateway/io_meter.h"
+#include "gateway/ownership/adoption_scheduler.h"
 #include "gateway/ownership/owned_volume.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
@@ -69,6 +70,7 @@ class JournalOwner {
   std::set<uint64_t> started_takeovers_;
   std::set<VolumeId> handoffs_;
   Semaphore move_slots_{64};
+  AdoptionScheduler adoption_scheduler_;
   bool is_stopping_ = false;
 
   uint64_t term_ = 0;

@@ -116,12 +116,14 @@ Task<Result<>> release_volume(Volume& volume) {
   co_return {};
 }
 
-Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records) {
+Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records,
+                                              AdoptionScheduler& scheduler) {
   VolumeContext& context = volume.get_context();
   CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
   if (has_records) {
-    CO_RETURN_IF_ERROR(co_await carry_memtable_forward(volume, kNoSequence));
+    // The index goes first, because the first record starts the sweep that may free the memtable's space.
     CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));
+    CO_RETURN_IF_ERROR(co_await scheduler.carry_memtable(volume));
   }
   const JournalId journal = context.journal.get_id();
   CO_ASSIGN_OR_RETURN(

@@ -1,7 +1,7 @@
 // The three ways in which a volume changes its owner: attach, release and adoption.
 #pragma once
 
-#include "volume/volume.h"
+#include "gateway/ownership/adoption_scheduler.h"
 
 namespace strew {
 
@@ -18,6 +18,7 @@ Task<Result<>> release_volume(Volume& volume);
 
 // Carries a recovered volume into this journal and records that. The volume's epoch is one above the record's.
 // Returns the new record.
-Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records);
+Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records,
+                                              AdoptionScheduler& scheduler);
 
 }  // namespace strew

@@ -13,21 +13,32 @@ constexpr uint64_t kFinalTruncation = UINT32_MAX;
 
 }  // namespace
 
-Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration, std::optional<ChunkId> first_id) {
+Result<nlohmann::json> DiskFiller::find_disk(const ClusterMember& node) {
   ASSIGN_OR_RETURN(const nlohmann::json disks, cluster_.call_api("GET", "/v1/disks"));
   const auto disk = std::ranges::find_if(disks, [&](const nlohmann::json& entry) {
     return get_process_name(entry) == node.process.name && entry.at("state") == "up";
   });
   if (disk == disks.end()) return make_error(ErrorCode::kNotFound, "{} has no disk that is up", node.process.name);
+  return *disk;
+}
+
+Result<> DiskFiller::fill_to_reserve(const ClusterMember& node, ChunkId first_id) {
+  ASSIGN_OR_RETURN(const nlohmann::json disk, find_disk(node));
+  cluster_.get_admin().run(write_fragments(disk.at("id"), disk.at("address"), first_id));
+  return {};
+}
+
+Result<> DiskFiller::start_filling(const ClusterMember& node, Duration duration, std::optional<ChunkId> first_id) {
+  ASSIGN_OR_RETURN(const nlohmann::json disk, find_disk(node));
   if (!first_id) {
     ASSIGN_OR_RETURN(const VolumeId volume, create_deleted_volume());
     first_id = {.volume = volume, .epoch = 1};
   }
   wire::LaneTarget target;
-  target.set_disk(disk->at("id"));
-  target.set_incarnation(disk->at("incarnation"));
+  target.set_disk(disk.at("id"));
+  target.set_incarnation(disk.at("incarnation"));
   target.set_lane(next_lane_++);
-  tasks_.spawn(fill_disk(target, disk->at("address"), *first_id, duration));
+  tasks_.spawn(fill_disk(target, disk.at("address"), *first_id, duration));
   return {};
 }
 

@@ -15,8 +15,11 @@ class DiskFiller {
   // Keeps a disk of the node full for duration, and fragmented for as long again. Fails if the API does not answer.
   // With first_id, the fragments are instead those of uncommitted chunks from that ID on.
   Result<> start_filling(const ClusterMember& node, Duration duration, std::optional<ChunkId> first_id = {});
+  // Stores chunks from first_id on, until the node's disk has only the reserve of GC free.
+  Result<> fill_to_reserve(const ClusterMember& node, ChunkId first_id);
 
  private:
+  Result<nlohmann::json> find_disk(const ClusterMember& node);
   Result<VolumeId> create_deleted_volume();
   Task<> fill_disk(wire::LaneTarget target, std::string address, ChunkId first_id, Duration duration);
   Task<std::vector<ChunkId>> write_fragments(uint32_t disk, std::string address, ChunkId first_id);

@@ -1,0 +1,62 @@
+#include "gateway/ownership/adoption_scheduler.h"
+
+#include <algorithm>
+
+#include "volume/flush.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+// The mean time between two gateways of a disk that exceed their shares. It is the age of the view's used_bytes.
+constexpr Duration kMeanAdmissionInterval = 1s;
+
+// Returns the bytes that are free on each disk of some write quorum of the active lane.
+uint64_t get_quorum_free_bytes(VolumeContext& context) {
+  std::vector<uint64_t> free_sizes;
+  for (const Lane::Member& member : context.journal.get_lanes().get_active()->members) {
+    const wire::DiskInfo* disk = context.services.view.find_disk(DiskId{member.target.disk()});
+    // The journal itself waits for a disk that is not up.
+    const bool is_known = disk != nullptr && disk->state() == wire::DISK_UP;
+    free_sizes.push_back(is_known ? disk->capacity_bytes() - std::min(disk->capacity_bytes(), disk->used_bytes())
+                                  : UINT64_MAX);
+  }
+  std::ranges::sort(free_sizes, std::greater());
+  return free_sizes[kWriteQuorum - 1];
+}
+
+}  // namespace
+
+bool AdoptionScheduler::try_admit(VolumeContext& context, uint64_t size_bytes) {
+  const uint64_t free_bytes = get_quorum_free_bytes(context);
+  const auto journal_count = static_cast<uint64_t>(std::max(context.services.view.get_journals_per_disk(), 1.0));
+  if (may_exceed_share_ || (admitted_bytes_ + size_bytes) / kDataFragmentCount <= free_bytes / journal_count) {
+    return true;
+  }
+  may_exceed_share_ =
+      pending_bytes_ / kDataFragmentCount <= free_bytes &&
+      context.services.runtime.generate_random() % (journal_count * (kMeanAdmissionInterval / kPollInterval)) == 0;
+  return may_exceed_share_;
+}
+
+Task<Result<>> AdoptionScheduler::carry_memtable(Volume& volume) {
+  const uint64_t size_bytes = volume.get_state().get_memtable().size() * kBlockBytes;
+  pending_bytes_ += size_bytes;
+  const ScopeExit finish([&] {
+    pending_bytes_ -= size_bytes;
+    if (pending_bytes_ > 0) return;
+    admitted_bytes_ = 0;
+    may_exceed_share_ = false;
+  });
+  if (size_bytes > 0) {
+    const Semaphore::Permit permit = co_await lock_.acquire();
+    while (volume.get_phase() != Volume::Phase::kClosed && !try_admit(volume.get_context(), size_bytes)) {
+      volume.get_runtime().count_event("volume.adoption_delayed");
+      co_await sleep_for(kPollInterval);
+    }
+    admitted_bytes_ += size_bytes;
+  }
+  co_return co_await carry_memtable_forward(volume, kNoSequence);
+}
+
+}  // namespace strew
