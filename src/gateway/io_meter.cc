@@ -39,8 +39,9 @@ class IoMeter::MeteredSession final : public Session {
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
 
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
-    return session_->get_allocation(offset, size_bytes);
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                             uint32_t max_extent_count) override {
+    return session_->get_allocation(offset, size_bytes, max_extent_count);
   }
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
     return measure(session_->read(offset, size_bytes), size_bytes, *meter_.totals_.mutable_reads(), clients_.reads);

@@ -34,8 +34,9 @@ class Session {
   virtual Task<Result<>> write(uint64_t offset, Buffer data) = 0;
   // Makes the range read as zeros, and frees its whole blocks.
   virtual Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) = 0;
-  // Describes a non-empty prefix of the range.
-  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) = 0;
+  // Describes a non-empty prefix of the range. The caller needs only its first max_extent_count extents.
+  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                                     uint32_t max_extent_count) = 0;
   // Once it is set, the connection must close and drop its requests, buffered ones too.
   virtual Event& get_end_event() = 0;
   // True while the volume's rate limits are delaying requests.

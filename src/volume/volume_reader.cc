@@ -126,7 +126,8 @@ Task<Result<BufferChain>> read_unstored_extent(Volume& volume, Extent extent) {
 }
 
 // Stops at the first page that is not loaded.
-std::vector<AllocationExtent> find_allocation(Volume& volume, uint64_t offset, uint64_t size_bytes) {
+std::vector<AllocationExtent> find_allocation(Volume& volume, uint64_t offset, uint64_t size_bytes,
+                                              uint32_t max_extent_count) {
   std::vector<AllocationExtent> extents;
   const uint64_t end_offset = offset + size_bytes;
   size_t source_count = 0;
@@ -135,12 +136,16 @@ std::vector<AllocationExtent> find_allocation(Volume& volume, uint64_t offset, u
     if (extent != nullptr && extent->kind == Extent::Kind::kUnknown) return false;
     const uint64_t end_block = extent != nullptr ? extent->blocks.end : offset / kBlockBytes + 1;
     const bool is_allocated = extent == nullptr || extent->kind != Extent::Kind::kZeros;
-    if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
+    if (extents.empty() || extents.back().is_allocated != is_allocated) {
+      if (!extents.empty() && extents.size() == max_extent_count) return false;
+      extents.push_back({0, is_allocated});
+    }
     const uint64_t next_offset = std::min(end_block * kBlockBytes, end_offset);
     extents.back().size_bytes += next_offset - offset;
     offset = next_offset;
     return ++source_count < kMaxAllocationSources;
   });
+  volume.get_runtime().count_event("volume.allocation_sources_visited", source_count);
   return extents;
 }
 
@@ -187,14 +192,15 @@ Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t 
 }
 
 Task<Result<std::vector<AllocationExtent>>> get_volume_allocation(Volume& volume, uint64_t offset, uint64_t size_bytes,
-                                                                  TimePoint deadline) {
+                                                                  uint32_t max_extent_count, TimePoint deadline) {
   const BlockRange blocks = get_touched_blocks(offset, size_bytes);
   std::vector<AllocationExtent> extents;
   while (true) {
     CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(blocks, deadline));
-    extents = find_allocation(volume, offset, size_bytes);
+    extents = find_allocation(volume, offset, size_bytes, max_extent_count);
     if (!extents.empty()) break;
-    const Result<> loaded = co_await volume.get_state().get_index().load_pages(blocks.first, kScanPageCount);
+    const Result<> loaded =
+        co_await volume.get_state().get_index().load_pages(blocks.first, max_extent_count == 1 ? 1 : kScanPageCount);
     if (loaded) continue;
     if (volume.get_runtime().now() >= deadline) co_return std::unexpected(loaded.error());
     co_await sleep_for(kRetryDelay);

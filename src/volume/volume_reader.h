@@ -17,9 +17,9 @@ inline BlockRange get_touched_blocks(uint64_t offset, uint64_t size_bytes) {
 
 Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t size_bytes, TimePoint deadline);
 
-// Describes a non-empty prefix of the range.
+// Describes a non-empty prefix of the range, in up to max_extent_count extents. 0 is no limit.
 Task<Result<std::vector<AllocationExtent>>> get_volume_allocation(Volume& volume, uint64_t offset, uint64_t size_bytes,
-                                                                  TimePoint deadline);
+                                                                  uint32_t max_extent_count, TimePoint deadline);
 
 // One attempt to read an extent, with no lease check. For an unknown one, it loads its page and returns kNotFound.
 Task<Result<BufferChain>> read_extent(Volume& volume, Extent extent);

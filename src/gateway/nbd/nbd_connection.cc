@@ -27,9 +27,12 @@ ChunkHeader make_final_chunk(const Request& request, ChunkType type, size_t size
   return {.type = std::to_underlying(type), .cookie = request.cookie, .size_bytes = size_bytes};
 }
 
+uint32_t get_max_descriptor_count(const Request& request) {
+  return (request.flags & kRequestOne) != 0 ? 1 : kMaxDescriptorCount;
+}
+
 // Merges equal neighbors, and describes no more than the request asks for.
 std::vector<BlockDescriptor> make_descriptors(const Request& request, const std::vector<AllocationExtent>& extents) {
-  const size_t max_count = (request.flags & kRequestOne) != 0 ? 1 : kMaxDescriptorCount;
   std::vector<BlockDescriptor> descriptors;
   uint64_t remaining_bytes = request.size_bytes;
   for (const AllocationExtent& extent : extents) {
@@ -37,7 +40,7 @@ std::vector<BlockDescriptor> make_descriptors(const Request& request, const std:
     if (size_bytes == 0) continue;
     const uint32_t flags = extent.is_allocated ? 0 : kStateHoleAndZero;
     if (descriptors.empty() || descriptors.back().flags != flags) {
-      if (descriptors.size() == max_count) break;
+      if (descriptors.size() == get_max_descriptor_count(request)) break;
       descriptors.push_back({.flags = flags});
     }
     descriptors.back().size_bytes += size_bytes;
@@ -265,7 +268,8 @@ Task<> Connection::execute_request(Request request, Buffer payload, std::unique_
     co_return data ? send_data(request, std::move(*data)) : handle_failure(request, data.error());
   }
   if (command == Command::kBlockStatus) {
-    const auto extents = co_await session.get_allocation(request.offset, request.size_bytes);
+    const auto extents =
+        co_await session.get_allocation(request.offset, request.size_bytes, get_max_descriptor_count(request));
     co_return extents ? send_allocation(request, *extents) : handle_failure(request, extents.error());
   }
   if (payload.size() >= LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(payload.size());

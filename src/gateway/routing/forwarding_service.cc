@@ -111,8 +111,9 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
     CO_ASSIGN_OR_RETURN(reply.payload, co_await read_volume(volume, body.offset(), body.size_bytes(), deadline));
     co_return reply;
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<AllocationExtent> extents,
-                      co_await get_volume_allocation(volume, body.offset(), body.size_bytes(), deadline));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<AllocationExtent> extents,
+      co_await get_volume_allocation(volume, body.offset(), body.size_bytes(), body.max_extent_count(), deadline));
   for (const AllocationExtent& extent : extents) reply.body.add_allocation(2 * extent.size_bytes + extent.is_allocated);
   co_return reply;
 }

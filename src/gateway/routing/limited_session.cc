@@ -24,8 +24,9 @@ class LimitedSession final : public Session {
   Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override {
     return apply_limits(session_->write_zeros(offset, size_bytes), 0);
   }
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
-    return apply_limits(session_->get_allocation(offset, size_bytes), 0);
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                             uint32_t max_extent_count) override {
+    return apply_limits(session_->get_allocation(offset, size_bytes, max_extent_count), 0);
   }
 
  private:

@@ -139,13 +139,15 @@ Task<Result<BufferChain>> RoutedSession::read(uint64_t offset, uint64_t size_byt
       });
 }
 
-Task<Result<std::vector<AllocationExtent>>> RoutedSession::get_allocation(uint64_t offset, uint64_t size_bytes) {
+Task<Result<std::vector<AllocationExtent>>> RoutedSession::get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                                          uint32_t max_extent_count) {
   return route_request<std::vector<AllocationExtent>>(
       choose_timeout(router_.get_settings().read_timeout),
       [=, this](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr
-                   ? get_volume_allocation(destination.local->get_volume(), offset, size_bytes, deadline)
-                   : forward_allocation(destination.remote_address, offset, size_bytes, deadline);
+                   ? get_volume_allocation(destination.local->get_volume(), offset, size_bytes, max_extent_count,
+                                           deadline)
+                   : forward_allocation(destination.remote_address, offset, size_bytes, max_extent_count, deadline);
       });
 }
 
@@ -246,10 +248,12 @@ Task<Result<BufferChain>> RoutedSession::forward_read(std::string address, uint6
 }
 
 Task<Result<std::vector<AllocationExtent>>> RoutedSession::forward_allocation(std::string address, uint64_t offset,
-                                                                              uint64_t size_bytes, TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await forward_query(
-                          address, make_request(wire::ForwardRequest::GET_ALLOCATION, offset, size_bytes), deadline));
+                                                                              uint64_t size_bytes,
+                                                                              uint32_t max_extent_count,
+                                                                              TimePoint deadline) {
+  wire::ForwardRequest request = make_request(wire::ForwardRequest::GET_ALLOCATION, offset, size_bytes);
+  request.set_max_extent_count(max_extent_count);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await forward_query(address, std::move(request), deadline));
   std::vector<AllocationExtent> extents;
   for (const uint64_t value : reply.body.allocation()) extents.push_back({value / 2, value % 2 == 1});
   co_return extents;

@@ -30,7 +30,8 @@ class RoutedSession final : public Session {
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override;
   Task<Result<>> write(uint64_t offset, Buffer data) override;
   Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override;
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override;
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                             uint32_t max_extent_count) override;
   Event& get_end_event() override { return end_.event; }
 
   bool has_limits() const {
@@ -61,7 +62,8 @@ class RoutedSession final : public Session {
                                                              TimePoint deadline);
   Task<Result<BufferChain>> forward_read(std::string address, uint64_t offset, uint64_t size_bytes, TimePoint deadline);
   Task<Result<std::vector<AllocationExtent>>> forward_allocation(std::string address, uint64_t offset,
-                                                                 uint64_t size_bytes, TimePoint deadline);
+                                                                 uint64_t size_bytes, uint32_t max_extent_count,
+                                                                 TimePoint deadline);
   Task<Result<>> forward_write(std::string address, WriteRequest request, TimePoint deadline);
 
   VolumeRouter& router_;

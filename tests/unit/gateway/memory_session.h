@@ -52,7 +52,8 @@ class MemorySession : public Session {
   }
 
   // Returns one extent per block, which is allocated if it is not all zeros.
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes) override {
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
+                                                             uint32_t /*max_extent_count*/) override {
     STREW_CHECK(size_bytes > 0);
     CO_ASSIGN_OR_RETURN(MutableBytes bytes, co_await access_bytes(offset, size_bytes));
     std::vector<AllocationExtent> extents;
