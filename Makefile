@@ -148,10 +148,11 @@ bench-index: build ## Measure a volume's index with 10 million extents
 	cmake --build build --parallel $(JOBS) --target strew_index_bench
 	build/bin/strew_index_bench
 
-bench-catalog: build ## Measure a node's memory and start time with 16 million fragments on one disk
+CATALOG_DISKS ?= 3
+bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fragments: memory, start, idle CPU, stalls
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
-	disk=$$(mktemp --tmpdir=/dev/shm) && trap 'rm "$$disk"' EXIT && truncate --size 8T "$$disk" \
-		&& build/bin/strew_catalog_bench "$$disk"
+	directory=$$(mktemp --directory --tmpdir=/dev/shm) && trap 'rm -r "$$directory"' EXIT \
+		&& build/bin/strew_catalog_bench "$$directory" $(CATALOG_DISKS)
 
 bench: build ## Run the main job: make bench PROFILE=full-rate|small|latency|spread|literal|wide|... BENCH_OPTIONS=...
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)

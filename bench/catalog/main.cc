@@ -1,77 +1,223 @@
-// Measures a node's memory and start time with 16 million fragments on one disk.
+// Measures a node whose disks hold 16 million fragments each: its memory, start time and idle CPU use, and how long
+// each kind of maintenance holds its main thread. The metadata is real, and the fragments have no data.
 //
-// Usage: strew_catalog_bench FILE, where FILE is an empty sparse file of 8 TiB. Only the catalog is written.
+// Usage: strew_catalog_bench DIRECTORY DISK_COUNT, where DIRECTORY is empty. A disk needs 2 GiB of memory on tmpfs.
 #include <fmt/format.h>
 #include <malloc.h>
 
-#include "node/catalog/catalog.h"
+#include <charconv>
+#include <future>
+
+#include "bench/catalog/catalog_fill.h"
+#include "bench/catalog/node_thread.h"
+#include "protocol/conversions.h"
+#include "protocol/methods.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace strew {
 namespace {
 
-constexpr uint32_t kFragmentTarget = 16'000'000;
-constexpr uint32_t kFragmentsPerSync = 10'000;
-constexpr uint32_t kFirstPacedFragment = 15'000'000;
-constexpr int kStartCount = 3;
+constexpr uint32_t kBulkThreadCount = 4;
+constexpr uint32_t kRangesPerDisk = 4800;
+constexpr uint32_t kSampledRangeCount = 600;
+constexpr uint32_t kMissedDeleteCount = 500 * 3600;  // An hour of a disk that replaces 500 fragments per second.
+constexpr uint32_t kDeletesPerRequest = 512;
+constexpr uint32_t kChunksPerVolume = 16'000;
+constexpr uint32_t kSweptVolumeCount = 240;
+constexpr Duration kIdleTime = 10s;
 
 size_t get_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
-// Adds full-size fragments at random ring positions, in the order of their sectors.
-Task<Result<>> fill_catalog(Runtime& runtime, Catalog& catalog, const SuperblockStore& superblock) {
-  for (uint32_t sequence = 1; sequence <= kFragmentTarget; ++sequence) {
-    const Chunk chunk{{static_cast<RingPosition>(runtime.generate_random()), VolumeId{1}, 1, sequence},
-                      kMaxChunkBlocks};
-    std::optional<DiskExtents> extents = catalog.get_allocator().allocate(count_fragment_sectors(chunk));
-    if (!extents) co_return make_error(ErrorCode::kNoSpace, "the file is full after {} fragments", sequence - 1);
-    catalog.append(FragmentRecord{chunk, 0, 1, std::move(*extents)});
-    if (sequence % kFragmentsPerSync != 0) continue;
-    CO_RETURN_IF_ERROR(co_await catalog.sync());
-    // A real disk takes 500 fragments per second, so its log never outgrows a running checkpoint as this one would.
-    while (sequence > kFirstPacedFragment && superblock.get().is_other_log_in_use != 0) co_await sleep_for(10ms);
+// The layout names no disk of the node.
+Range make_range(uint32_t index) {
+  constexpr uint32_t kWidth = UINT32_MAX / kRangesPerDisk;
+  Range range{index * kWidth, (index + 1) * kWidth - 1, 2};
+  range.layout.fill(DiskId{UINT16_MAX});
+  return range;
+}
+
+// Plays the controller and the gateways.
+class CatalogBenchmark {
+ public:
+  CatalogBenchmark(Runtime& runtime, NodeSettings settings) : runtime_(runtime), settings_(std::move(settings)) {
+    server_.add_handler(kNodeHeartbeat, std::bind_front(&CatalogBenchmark::handle_heartbeat, this));
+    server_.add_handler(kGetSweepRecords, std::bind_front(&CatalogBenchmark::get_sweep_records, this));
   }
-  co_return {};
-}
 
-Task<Result<>> measure_start(Runtime& runtime, std::string path) {
-  const size_t initial_heap_bytes = get_heap_bytes();
-  const TimePoint start_time = runtime.now();
-  const DiskSettings settings;
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<Device> device, co_await runtime.open_device(path));
-  DiskIo io(runtime, std::move(device), settings.scheduler, [](const Error&) {});
-  SuperblockStore superblock(io);
-  Catalog catalog(io, superblock, settings);
-  CO_RETURN_IF_ERROR(co_await superblock.open(false));
-  CO_RETURN_IF_ERROR(co_await catalog.open());
-  const bool is_empty = catalog.get_state().fragments.get_fragment_count() == 0;
-  if (is_empty) CO_RETURN_IF_ERROR(co_await fill_catalog(runtime, catalog, superblock));
+  Task<Result<>> run() {
+    CO_RETURN_IF_ERROR(server_.listen(settings_.controller_addresses.front()));
+    const size_t initial_heap_bytes = get_heap_bytes();
+    node_.emplace(settings_);
+    CO_RETURN_IF_ERROR(co_await run_phase("start", &CatalogBenchmark::wait_for_registration));
+    const auto heap_bytes = static_cast<double>(get_heap_bytes() - initial_heap_bytes);
+    CO_RETURN_IF_ERROR(co_await run_phase("list", &CatalogBenchmark::list_ranges));
+    CO_RETURN_IF_ERROR(co_await run_phase("measure", &CatalogBenchmark::measure_ranges));
+    CO_RETURN_IF_ERROR(co_await run_phase("sweep", &CatalogBenchmark::wait_for_sweep));
+    CO_RETURN_IF_ERROR(co_await run_phase("drop", &CatalogBenchmark::drop_ranges));
+    CO_RETURN_IF_ERROR(co_await run_phase("missed_deletes", &CatalogBenchmark::delete_chunks));
+    node_->set_probing(false);
+    co_await sleep_for(kIdleTime);  // The last checkpoints finish.
+    const Duration start_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+    co_await sleep_for(kIdleTime);
+    fmt::print("{}disks={} heap_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", report_,
+               settings_.disk_paths.size(), heap_bytes / kFragmentsPerDisk / settings_.disk_paths.size(),
+               100.0 * (read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - start_time) / kIdleTime);
+    co_return {};
+  }
 
-  const uint64_t fragment_count = catalog.get_state().fragments.get_fragment_count();
-  const Superblock& stored = superblock.get();
-  fmt::print("{} fragments={} seconds={:.2f} heap_bytes_per_fragment={:.1f} checkpoint_bytes={}\n",
-             is_empty ? "fill" : "start", fragment_count, to_seconds(runtime.now() - start_time),
-             static_cast<double>(get_heap_bytes() - initial_heap_bytes) / fragment_count,
-             stored.checkpoint.sector_count * kSectorBytes);
-  co_return {};
-}
+ private:
+  // Runs function for all disks at once.
+  Task<Result<>> run_phase(std::string_view name, Task<Result<>> (CatalogBenchmark::*function)(uint32_t disk)) {
+    const TimePoint start_time = runtime_.now();
+    std::vector<Task<Result<>>> tasks;
+    for (uint32_t disk = 1; disk <= settings_.disk_paths.size(); ++disk) tasks.push_back((this->*function)(disk));
+    for (const Result<>& result : co_await await_all(std::move(tasks))) CO_RETURN_IF_ERROR(result);
+    const double seconds = to_seconds(runtime_.now() - start_time);
+    const std::vector<Duration> times = node_->take_iteration_times();
+    report_ += fmt::format("{:<14} seconds={:.2f} iterations={} iteration_p99.9_ms={:.2f} iteration_max_ms={:.2f}\n",
+                           name, seconds, times.size(), 1000 * to_seconds(times.at(times.size() * 999 / 1000)),
+                           1000 * to_seconds(times.back()));
+    co_return {};
+  }
 
-Result<> run_benchmark(const std::string& path) {
+  template <typename Request, typename Response>
+  Task<Result<Message<Response>>> call_disk(Method<Request, Response> method, uint32_t disk, Request request) {
+    request.set_disk(disk);
+    co_return co_await client_.call(method, settings_.listen_address, request,
+                                    {.timeout = 60s, .channel = Channel::kBackground});
+  }
+
+  Task<Result<>> wait_for_registration(uint32_t disk) {
+    for (const TimePoint deadline = runtime_.now() + 300s;; co_await sleep_for(20ms)) {
+      const auto reply = co_await call_disk(kDropFragments, disk, {});
+      if (reply) co_return {};
+      if (runtime_.now() > deadline) co_return std::unexpected(reply.error());
+    }
+  }
+
+  Task<Result<>> list_ranges(uint32_t disk) {
+    for (uint32_t index = 0; index < kSampledRangeCount; ++index) {
+      wire::FenceRangeRequest request;
+      *request.mutable_range() = to_wire(make_range(index));
+      while (true) {
+        CO_ASSIGN_OR_RETURN(const auto page, co_await call_disk(kFenceRange, disk, request));
+        if (!page.body.has_more()) break;
+        *request.mutable_list_after() = page.body.entries().rbegin()->chunk().id();
+      }
+    }
+    co_return {};
+  }
+
+  // As the check of a restarted disk does.
+  Task<Result<>> measure_ranges(uint32_t disk) {
+    wire::MeasureRangesRequest request;
+    for (uint32_t index = 0; index < kRangesPerDisk; ++index) {
+      request.add_intervals(make_range(index).first);
+      request.add_intervals(make_range(index).last);
+    }
+    CO_RETURN_IF_ERROR(co_await call_disk(kMeasureRanges, disk, request));
+    co_return {};
+  }
+
+  // A scan has ended when the last range has lost a fragment. The time includes the wait for the node's next pull.
+  Task<Result<>> wait_for_sweep(uint32_t disk) {
+    wire::MeasureRangesRequest request;
+    request.add_intervals(make_range(kRangesPerDisk - 1).first);
+    request.add_intervals(UINT32_MAX);
+    CO_ASSIGN_OR_RETURN(const auto initial, co_await call_disk(kMeasureRanges, disk, request));
+    for (published_volume_count_ = kSweptVolumeCount;; co_await sleep_for(100ms)) {
+      CO_ASSIGN_OR_RETURN(const auto current, co_await call_disk(kMeasureRanges, disk, request));
+      if (current.body.usages(0).stored_bytes() < initial.body.usages(0).stored_bytes()) co_return {};
+    }
+  }
+
+  Task<Result<>> drop_ranges(uint32_t disk) {
+    wire::DropFragmentsRequest request;
+    for (uint32_t index = 0; index < kSampledRangeCount; ++index) *request.add_ranges() = to_wire(make_range(index));
+    CO_RETURN_IF_ERROR(co_await call_disk(kDropFragments, disk, request));
+    co_return {};
+  }
+
+  // It causes several checkpoints.
+  Task<Result<>> delete_chunks(uint32_t disk) {
+    wire::DeleteChunksRequest request;
+    for (uint32_t index = 1; index <= kMissedDeleteCount; ++index) {
+      *request.add_chunks() = to_wire(make_filled_chunk_id(index));
+      if (index % kDeletesPerRequest != 0 && index != kMissedDeleteCount) continue;
+      CO_RETURN_IF_ERROR(co_await call_disk(kDeleteChunks, disk, std::exchange(request, {})));
+    }
+    co_return {};
+  }
+
+  Task<Result<Message<wire::NodeHeartbeatResponse>>> handle_heartbeat(Message<wire::NodeHeartbeatRequest> request) {
+    Message<wire::NodeHeartbeatResponse> response;
+    response.body.set_cluster_id(settings_.name);
+    response.body.set_machine(1);
+    for (int index = 0; index < request.body.disks_size(); ++index) {
+      if (request.body.disks(index).uuid().empty()) continue;
+      wire::NodeHeartbeatResponse::Disk& disk = *response.body.add_disks();
+      disk.set_uuid(request.body.disks(index).uuid());
+      disk.set_id(index + 1);
+    }
+    co_return response;
+  }
+
+  // Each page has one volume, of whose chunks those on the node are garbage.
+  Task<Result<Message<wire::GetSweepRecordsResponse>>> get_sweep_records(
+      Message<wire::GetSweepRecordsRequest> request) const {
+    Message<wire::GetSweepRecordsResponse> response;
+    response.body.set_cursor(std::min<uint64_t>(request.body.cursor() + 1, published_volume_count_));
+    response.body.set_has_more(response.body.cursor() < published_volume_count_);
+    if (response.body.cursor() == request.body.cursor()) co_return response;
+    wire::SweepRecord& record = *response.body.add_records();
+    record.set_volume(response.body.cursor());
+    record.set_watermark(UINT64_MAX);
+    record.add_live_serial_deltas(make_filled_chunk_id(0).get_serial() + 1);
+    record.mutable_live_serial_deltas()->Resize(kChunksPerVolume, 2);
+    co_return response;
+  }
+
+  Runtime& runtime_;
+  NodeSettings settings_;
+  uint32_t published_volume_count_ = 0;
+  std::string report_;
+  RpcServer server_{runtime_, settings_.cluster_key};
+  RpcClient client_{runtime_, settings_.cluster_key};
+  std::optional<NodeThread> node_;
+};
+
+Result<> run_benchmark(std::span<char*> arguments) {
+  const std::string_view count_text = arguments.size() == 3 ? arguments[2] : "";
+  uint8_t disk_count = 0;
+  if (std::from_chars(count_text.begin(), count_text.end(), disk_count).ptr != count_text.end() || disk_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "usage: strew_catalog_bench DIRECTORY DISK_COUNT");
+  }
+  NodeSettings settings{.name = "catalog_bench",
+                        .listen_address = fmt::format("unix:{}/node", arguments[1]),
+                        .controller_addresses = {fmt::format("unix:{}/controller", arguments[1])},
+                        .bulk_thread_count = kBulkThreadCount};
+  std::vector<std::future<Result<>>> fills;
+  for (uint32_t index = 0; index < disk_count; ++index) {
+    const std::string path = settings.disk_paths.emplace_back(fmt::format("{}/disk{}", arguments[1], index));
+    fills.push_back(std::async(std::launch::async, [path]() -> Result<> {
+      ASSIGN_OR_RETURN(const std::unique_ptr<LinuxRuntime> runtime, LinuxRuntime::create("fill"));
+      return runtime->run_until_complete(fill_catalog(*runtime, path));
+    }));
+  }
+  for (std::future<Result<>>& fill : fills) RETURN_IF_ERROR(fill.get());
+  ::malloc_trim(0);  // The node pays for its page faults, as a new process would.
   ASSIGN_OR_RETURN(const std::unique_ptr<LinuxRuntime> runtime, LinuxRuntime::create("catalog_bench"));
-  for (int index = 0; index <= kStartCount; ++index) {
-    RETURN_IF_ERROR(runtime->run_until_complete(measure_start(*runtime, path)));
-    runtime->run_until_complete(
-        []() -> Task<> { co_await sleep_for(100ms); }());  // Lets cancelled I/O release the file.
-  }
-  return {};
+  CatalogBenchmark benchmark(*runtime, std::move(settings));
+  return runtime->run_until_complete(benchmark.run());
 }
 
 }  // namespace
 }  // namespace strew
 
 int main(int argument_count, char** arguments) {
-  const strew::Result<> result =
-      argument_count == 2 ? strew::run_benchmark(arguments[1])
-                          : strew::make_error(strew::ErrorCode::kInvalidArgument, "usage: strew_catalog_bench FILE");
+  const strew::Result<> result = strew::run_benchmark({arguments, static_cast<size_t>(argument_count)});
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
   return result ? 0 : 1;
 }
