@@ -20,7 +20,6 @@ class DiskService : public LocalFragmentService {
 
   bool has_disk(uint32_t disk_id) const override { return disks_.find_open_disk(DiskId{disk_id}).has_value(); }
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request);
-  // Cancelling it leaks the fragment's sectors until the next start, so callers run it to completion.
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
       Message<wire::WriteFragmentRequest> request) override;
 

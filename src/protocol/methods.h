@@ -21,6 +21,7 @@ inline constexpr Method<wire::RenewLeaseRequest, wire::RenewLeaseResponse> kRene
 inline constexpr Method<wire::RecoverLaneRequest, wire::RecoverLaneResponse> kRecoverLane{108};
 inline constexpr Method<wire::ReconcileRequest, wire::ReconcileResponse> kReconcile{109};
 inline constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeResponse> kProbeNode{110};
+inline constexpr Method<wire::ScrubFragmentsRequest, wire::ScrubFragmentsResponse> kScrubFragments{340};
 
 // Node, as a holder of the control log.
 inline constexpr Method<wire::OpenControlLogRequest, wire::ControlLogStatus> kOpenControlLog{150};

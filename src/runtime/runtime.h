@@ -69,6 +69,10 @@ class Device {
   // Returns when data is durable. A crash before that keeps any subset of its 512-byte sectors. So does the error
   // kNoSpace, which means that the storage under a sparse device is full.
   virtual Task<Result<>> write(uint64_t offset, BufferChain data) = 0;
+  // As write, but data is durable only after a sync that starts when this has returned. Reads see it at once.
+  virtual Task<Result<>> write_unsynced(uint64_t offset, BufferChain data) { return write(offset, std::move(data)); }
+  // After an error, any unsynced write may be lost, whatever later syncs return.
+  virtual Task<Result<>> sync() { co_return {}; }
   // Fails if the open device was deleted or has shrunk, whatever its path names now. Refreshes get_size_bytes() and
   // is_out_of_space().
   virtual Task<Result<>> check_presence() = 0;
@@ -77,6 +81,8 @@ class Device {
   // Two hints for a sparse device. preallocate keeps the content of the interval, and discard may destroy it.
   virtual Task<> preallocate(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
   virtual Task<> discard(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
+  // Whether discarding free space is worth its cost while the storage is not full.
+  virtual bool benefits_from_discard() const { return false; }
 };
 
 class Thread;

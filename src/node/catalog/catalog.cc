@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "node/catalog/incomplete_fragments.h"
+#include "runtime/thread.h"
+
 namespace strew {
 namespace {
 
@@ -65,17 +68,10 @@ class ExtentSorter {
 Task<Result<>> Catalog::open() {
   const Superblock superblock = superblock_.get();
   areas_ = superblock.get_areas();
-  log_slot_ = superblock.checkpoint_slot;
-  DiskExtent checkpoint_area = areas_.checkpoints[log_slot_];
-  checkpoint_area.sector_count = std::min(checkpoint_area.sector_count, superblock.checkpoint.sector_count);
-  CO_RETURN_IF_ERROR(co_await replay_region(checkpoint_area, superblock.checkpoint, kMaxCheckpointCommitSectors));
-  for (uint32_t index = 0; index <= superblock.is_other_log_in_use; ++index) {
-    log_slot_ = superblock.checkpoint_slot ^ index;
-    log_record_bytes_ = 0;
-    CO_ASSIGN_OR_RETURN(
-        log_, co_await replay_region(areas_.logs[log_slot_], superblock.logs[log_slot_], kMaxLogCommitSectors));
-  }
-  CO_RETURN_IF_ERROR(co_await rebuild_allocator());
+  Thread& thread = io_.get_runtime().choose_bulk_thread();
+  CO_ASSIGN_OR_RETURN(const auto incomplete, co_await thread.run([=, this] { return load_state(superblock); }));
+  // They fit in the next commit. A crash before that leaves the last commit as it is, to be verified again.
+  for (const FragmentRecord& record : incomplete) append(record);
 
   co_await preallocate_regions();
   scope_.spawn(io_.fail_on_error(write_log(), progress_made_));
@@ -87,11 +83,29 @@ Task<Result<>> Catalog::open() {
   co_return {};
 }
 
+Task<Result<std::vector<FragmentRecord>>> Catalog::load_state(Superblock superblock) {
+  DiskExtent checkpoint_area = areas_.checkpoints[superblock.checkpoint_slot];
+  checkpoint_area.sector_count = std::min(checkpoint_area.sector_count, superblock.checkpoint.sector_count);
+  Buffer last_commit;
+  CO_RETURN_IF_ERROR(
+      co_await replay_region(checkpoint_area, superblock.checkpoint, kMaxCheckpointCommitSectors, last_commit));
+  last_commit = {};  // A checkpoint is in use only after its sync.
+  for (uint32_t index = 0; index <= superblock.is_other_log_in_use; ++index) {
+    log_slot_ = superblock.checkpoint_slot ^ index;
+    log_record_bytes_ = 0;
+    CO_ASSIGN_OR_RETURN(log_, co_await replay_region(areas_.logs[log_slot_], superblock.logs[log_slot_],
+                                                     kMaxLogCommitSectors, last_commit));
+  }
+  CO_RETURN_IF_ERROR(co_await rebuild_allocator());
+  co_return co_await find_incomplete_fragments(io_, state_.fragments, last_commit);
+}
+
 Task<Result<CommitRegion>> Catalog::replay_region(DiskExtent area, Superblock::Region stored,
-                                                  uint64_t max_commit_sectors) {
+                                                  uint64_t max_commit_sectors, Buffer& last_commit) {
   CommitRegion region{.extents = {area}, .nonce = stored.nonce};
   const Result<> replayed =
-      co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, [this](const Commit& commit) {
+      co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, [&](const Commit& commit) {
+        last_commit = commit.payload;
         log_record_bytes_ += commit.payload.size();
         return state_.replay(commit.payload, areas_.data);
       });
@@ -120,6 +134,7 @@ uint64_t Catalog::append(const CatalogRecord& record) {
     ++batch_count_;
     batch_added_.notify_all();
   }
+  batches_.back().has_fragment |= std::holds_alternative<FragmentRecord>(record);
   for (const DiskExtent& extent : state_.apply(record)) {
     batches_.back().freed_extents.push_back(extent);
     releasing_sector_count_ += extent.sector_count;
@@ -142,15 +157,23 @@ Task<Result<>> Catalog::write_log() {
     CO_RETURN_IF_ERROR(co_await switch_log_if_needed());
     const Batch batch = std::move(batches_.front());
     batches_.pop_front();
-    const Bytes payload = batch.records;
-    CO_RETURN_IF_ERROR(co_await append_payload(log_, payload, wire::TRAFFIC_CLIENT));
-    log_record_bytes_ += payload.size();
+    CO_RETURN_IF_ERROR(co_await commit_batch(batch));
     if (io_.is_out_of_space()) co_await io_.discard(batch.freed_extents);
     allocator_.release(batch.freed_extents);
     releasing_sector_count_ -= count_sectors(batch.freed_extents);
     ++durable_batch_count_;
     progress_made_.notify_all();
   }
+}
+
+Task<Result<>> Catalog::commit_batch(const Batch& batch) {
+  CommitRegion log = log_;  // The superblock may record the length of log_ at any time.
+  const WriteMode mode = batch.has_fragment ? WriteMode::kUnsynced : WriteMode::kDurable;
+  CO_RETURN_IF_ERROR(co_await append_payload(log, batch.records, wire::TRAFFIC_CLIENT, mode));
+  if (batch.has_fragment) CO_RETURN_IF_ERROR(co_await io_.sync());
+  log_ = log;
+  log_record_bytes_ += batch.records.size();
+  co_return {};
 }
 
 // Switches to the other log and starts a checkpoint when this log would take longer to load than a checkpoint.
@@ -197,8 +220,9 @@ Task<Result<>> Catalog::write_checkpoint() {
     if (count_commit_sectors(records.size()) > region.get_free_sector_count()) {
       co_return make_error(ErrorCode::kNoSpace, "the checkpoint exceeds its {} sectors", count_sectors(region.extents));
     }
-    CO_RETURN_IF_ERROR(co_await append_payload(region, records, wire::TRAFFIC_FLUSH));
+    CO_RETURN_IF_ERROR(co_await append_payload(region, records, wire::TRAFFIC_FLUSH, WriteMode::kUnsynced));
   }
+  CO_RETURN_IF_ERROR(co_await io_.sync());  // Also covers the data of the fragments that it has captured.
   CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
     superblock.checkpoint = {region.nonce, region.end_sector};
     superblock.checkpoint_slot = log_slot_;
@@ -210,9 +234,10 @@ Task<Result<>> Catalog::write_checkpoint() {
   co_return {};
 }
 
-Task<Result<>> Catalog::append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class) {
+Task<Result<>> Catalog::append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class,
+                                       WriteMode mode) {
   co_return co_await io_.retry_while_out_of_space(
-      [&] { return append_commit(io_, region, {&payload, 1}, traffic_class); });
+      [&] { return append_commit(io_, region, {&payload, 1}, traffic_class, mode); });
 }
 
 // Covers what the regions use while the catalog does not grow, so that a sparse device whose storage is full still

@@ -3,6 +3,8 @@
 // Invariants:
 // - A record changes the state at once and becomes durable later, in order. An answer that depends on the state is sent
 //   only after sync.
+// - A fragment's record may be appended while its data is unsynced. The sync of its commit covers both, and so does
+//   that of a checkpoint (incomplete_fragments.h).
 // - An extent returns to the allocator only when the record that frees it is durable.
 // - A checkpoint starts after the switch to the other log, and replaces the previous one only when it is complete. It
 //   captures the fragments while they change, which the replay of that log corrects, and all else at one instant.
@@ -56,14 +58,19 @@ class Catalog {
   struct Batch {
     std::vector<uint8_t> records;
     DiskExtents freed_extents;
+    bool has_fragment = false;
   };
 
-  Task<Result<CommitRegion>> replay_region(DiskExtent area, Superblock::Region region, uint64_t max_commit_sectors);
+  // Returns the incomplete fragments. It runs on a bulk thread, while nothing else uses the catalog.
+  Task<Result<std::vector<FragmentRecord>>> load_state(Superblock superblock);
+  Task<Result<CommitRegion>> replay_region(DiskExtent area, Superblock::Region region, uint64_t max_commit_sectors,
+                                           Buffer& last_commit);
   Task<Result<>> rebuild_allocator();
   Task<Result<>> write_log();
+  Task<Result<>> commit_batch(const Batch& batch);
   Task<Result<>> switch_log_if_needed();
   Task<Result<>> write_checkpoint();
-  Task<Result<>> append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class);
+  Task<Result<>> append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class, WriteMode mode);
   Task<> preallocate_regions();
   Task<Result<>> run_scrub();
   Task<Result<>> verify_region(DiskExtent area, Superblock::Region stored, uint64_t max_commit_sectors);

@@ -7,6 +7,8 @@ namespace {
 
 using Output = std::vector<uint8_t>;
 
+constexpr uint8_t kIncompleteFlag = 0x80;  // In the byte of the fragment index.
+
 void encode_extents(const DiskExtents& extents, Output& output) {
   append_values(output, static_cast<uint16_t>(extents.size()));
   for (const DiskExtent& extent : extents) append_values(output, pack_extent(extent));
@@ -21,7 +23,8 @@ bool decode_extents(ByteReader& reader, DiskExtents& extents) {
 }
 
 void encode_fields(const FragmentRecord& record, Output& output) {
-  append_values(output, record.chunk.id, record.chunk.block_count, record.chunk.get_encoding(), record.fragment_index,
+  append_values(output, record.chunk.id, record.chunk.block_count, record.chunk.get_encoding(),
+                static_cast<uint8_t>(record.fragment_index | (record.is_incomplete ? kIncompleteFlag : 0)),
                 record.range_version);
   encode_extents(record.extents, output);
 }
@@ -31,7 +34,9 @@ bool decode_fields(ByteReader& reader, FragmentRecord& record) {
   const auto block_count = reader.read<uint16_t>();
   const auto encoding = reader.read<uint8_t>();
   record.chunk = Chunk::from_encoding(id, block_count, encoding);
-  record.fragment_index = reader.read<uint8_t>();
+  const auto flagged_index = reader.read<uint8_t>();
+  record.fragment_index = flagged_index & ~kIncompleteFlag;
+  record.is_incomplete = (flagged_index & kIncompleteFlag) != 0;
   record.range_version = reader.read<uint32_t>();
   return decode_extents(reader, record.extents) && record.fragment_index < kFragmentCount &&
          encoding < Chunk::kEncodingCount && record.chunk.block_count > 0 &&

@@ -43,6 +43,9 @@ struct FragmentRecord {
   uint8_t fragment_index = 0;
   uint32_t range_version = 0;  // The highest that it was written with, saturated.
   DiskExtents extents;
+  // Its data failed the check after a start. It is not listed or measured, and any write replaces it. It stays
+  // readable, because the cause may also be damage to one block of an acknowledged fragment.
+  bool is_incomplete = false;
 
   FragmentKey get_key() const { return {chunk.id, fragment_index}; }
 };

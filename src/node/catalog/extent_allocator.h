@@ -33,4 +33,21 @@ class ExtentAllocator {
   uint64_t free_sector_count_ = 0;
 };
 
+// Allocated extents that no record refers to yet. Its destruction releases them.
+class ExtentReservation {
+ public:
+  ExtentReservation(ExtentAllocator& allocator, DiskExtents extents)
+      : allocator_(allocator), extents_(std::move(extents)) {}
+  ExtentReservation(const ExtentReservation&) = delete;
+  ExtentReservation& operator=(const ExtentReservation&) = delete;
+  ~ExtentReservation() { allocator_.release(extents_); }
+
+  const DiskExtents& get_extents() const { return extents_; }
+  DiskExtents take_extents() { return std::exchange(extents_, {}); }
+
+ private:
+  ExtentAllocator& allocator_;
+  DiskExtents extents_;
+};
+
 }  // namespace strew

@@ -25,6 +25,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
                             .block_count = record.chunk.block_count,
                             .fragment_index = record.fragment_index,
                             .encoding = record.chunk.get_encoding(),
+                            .is_incomplete = record.is_incomplete,
                             .is_split = record.extents.size() > 1};
   const std::scoped_lock lock(mutex_);
   DiskExtents previous;
@@ -55,7 +56,8 @@ DiskExtents FragmentIndex::erase(const FragmentKey& key) {
 }
 
 FragmentRecord FragmentIndex::make_record(const FragmentEntry& entry) const {
-  return {entry.get_chunk(), entry.get_key().fragment_index, entry.range_version, get_extents(entry)};
+  return {entry.get_chunk(), entry.get_key().fragment_index, entry.range_version, get_extents(entry),
+          entry.is_incomplete != 0};
 }
 
 DiskExtents FragmentIndex::get_extents(const FragmentEntry& entry) const {

@@ -22,7 +22,8 @@ struct FragmentEntry {
   uint32_t first_sector_high : 8 = 0;
   uint32_t block_count : 11 = 0;
   uint32_t fragment_index : 4 = 0;
-  uint32_t encoding : 8 = 0;
+  uint32_t encoding : 7 = 0;
+  uint32_t is_incomplete : 1 = 0;
   uint32_t is_split : 1 = 0;  // It has several extents, which are stored apart.
 
   FragmentKey get_key() const { return {chunk_id, static_cast<uint8_t>(fragment_index)}; }

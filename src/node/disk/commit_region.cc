@@ -45,13 +45,13 @@ Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sec
 }
 
 Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,
-                             wire::TrafficClass traffic_class) {
+                             wire::TrafficClass traffic_class, WriteMode mode) {
   const auto tag = static_cast<uint32_t>(io.get_runtime().generate_random());
   Buffer sectors = encode_commit({region.nonce, region.end_sector}, tag, pieces);
   const uint64_t sector_count = sectors.size() / kSectorBytes;
   STREW_CHECK(sector_count <= region.get_free_sector_count());
   CO_RETURN_IF_ERROR(co_await io.write(slice_extents(region.extents, region.end_sector, sector_count),
-                                       std::move(sectors), traffic_class));
+                                       BufferChain{std::move(sectors)}, traffic_class, mode));
   region.end_sector += sector_count;
   co_return {};
 }

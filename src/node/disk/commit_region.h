@@ -12,7 +12,7 @@ namespace strew {
 struct CommitRegion {
   DiskExtents extents;
   uint64_t nonce = 0;
-  uint64_t end_sector = 0;  // Of the durable commits.
+  uint64_t end_sector = 0;  // Of the written commits.
 
   uint64_t get_free_sector_count() const { return count_sectors(extents) - end_sector; }
 };
@@ -24,8 +24,8 @@ Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sec
                               std::function<Result<>(const Commit&)> visit,
                               wire::TrafficClass traffic_class = wire::TRAFFIC_CLIENT);
 
-// Advances region.end_sector when the commit is durable. Preconditions: it fits, and no other is being written.
+// Advances region.end_sector when the commit is written. Preconditions: it fits, and no other is being written.
 Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,
-                             wire::TrafficClass traffic_class);
+                             wire::TrafficClass traffic_class, WriteMode mode = WriteMode::kDurable);
 
 }  // namespace strew

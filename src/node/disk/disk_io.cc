@@ -40,7 +40,7 @@ Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::Traf
       result = co_await transfer(false, source, {destination}, traffic_class);
       if (result) break;
     }
-    CO_RETURN_IF_ERROR(status_);
+    if (has_failed_) co_return std::unexpected(status_.error());
     if (result) continue;
     if (const uint64_t half_count = part.sector_count / 2; half_count > 0) {
       parts.push_back({part.first_sector, half_count});
@@ -52,13 +52,21 @@ Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::Traf
   co_return sectors;
 }
 
-Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class) {
+Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class,
+                             WriteMode mode) {
   STREW_CHECK(get_total_size(sectors) == count_sectors(extents) * kSectorBytes);
-  co_return co_await transfer(true, extents, std::move(sectors), traffic_class);
+  co_return co_await transfer(true, extents, std::move(sectors), traffic_class, mode);
+}
+
+Task<Result<>> DiskIo::sync() {
+  CO_RETURN_IF_ERROR(status_);
+  const auto operation = track_operation();
+  if (const Result<> result = co_await scheduler_.sync(); !result) fail(result.error());
+  co_return status_;
 }
 
 Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
-                                wire::TrafficClass traffic_class) {
+                                wire::TrafficClass traffic_class, WriteMode mode) {
   const auto operation = track_operation();  // First, so that close() cannot miss the operation.
   if (has_failed_) co_return status_;
   const auto report_error = [&](DiskExtent extent, const Error& error) {
@@ -68,7 +76,7 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
   const auto start_write = [&](const DiskExtent& extent) {
     BufferChain part = slice_chain(sectors, offset, extent.sector_count * kSectorBytes);
     offset += extent.sector_count * kSectorBytes;
-    return scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class);
+    return scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class, mode);
   };
   Result<> outcome;
   if (!is_write) {

@@ -1,8 +1,8 @@
 // The one path to a disk's device: addresses it by extents, schedules the I/O and records a failure.
 //
 // Invariants:
-// - The disk fails on a write error other than kNoSpace, on a read error while no superblock copy is readable, and on
-//   read errors at many distinct locations. Any other read error is damage to the data that was read.
+// - The disk fails on a sync error, a write error other than kNoSpace, a read error while no superblock copy is
+//   readable, and read errors at many distinct locations. Any other read error is damage to the data that was read.
 // - After the disk has failed, every operation fails, including those that were in progress.
 #pragma once
 
@@ -17,7 +17,7 @@
 
 namespace strew {
 
-// Bulk threads may call read, write and has_failed.
+// Bulk threads may call the reads, write and has_failed.
 class DiskIo {
  public:
   // The disk fails at this many disjoint unreadable extents within kReadErrorWindow.
@@ -37,10 +37,12 @@ class DiskIo {
   // Returns zeros for each sector that stays unreadable, for data whose sectors are validated separately.
   Task<Result<Buffer>> read_with_zero_fill(DiskExtents extents, wire::TrafficClass traffic_class);
   // The pieces of sectors are aligned, and together as large as the extents. Returns kNoSpace as Device::write does.
-  Task<Result<>> write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class);
+  Task<Result<>> write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class,
+                       WriteMode mode = WriteMode::kDurable);
   Task<Result<>> write(DiskExtents extents, Buffer sectors, wire::TrafficClass traffic_class) {
     return write(std::move(extents), BufferChain{std::move(sectors)}, traffic_class);
   }
+  Task<Result<>> sync();
   // Repeats start_write, which returns Task<Result<>>, while it gives kNoSpace. Metadata writes cannot be refused.
   Task<Result<>> retry_while_out_of_space(std::function<Task<Result<>>()> start_write);
   Task<> preallocate(DiskExtent extent);
@@ -66,7 +68,7 @@ class DiskIo {
 
  private:
   Task<Result<>> transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
-                          wire::TrafficClass traffic_class);
+                          wire::TrafficClass traffic_class, WriteMode mode = {});
   Task<Error> handle_error(bool is_write, DiskExtent extent, Error error);
   Task<bool> is_superblock_readable();
   size_t record_read_error(DiskExtent extent);

@@ -20,8 +20,11 @@ DeviceSpans slice_spans(const DeviceSpans& spans, size_t begin, size_t size) {
   return slice;
 }
 
-// A write has one span.
-Task<Result<>> start_operation(Device& device, Operation operation, DeviceSpans spans, BufferChain data) {
+// A write has one span. Without any, it is a sync.
+Task<Result<>> start_operation(Device& device, Operation operation, DeviceSpans spans, BufferChain data,
+                               WriteMode mode) {
+  if (operation == Operation::kWrite && spans.empty()) return device.sync();
+  if (mode == WriteMode::kUnsynced) return device.write_unsynced(spans.front().offset, std::move(data));
   if (operation == Operation::kWrite) return device.write(spans.front().offset, std::move(data));
   if (spans.size() == 1) return device.read(spans.front().offset, std::move(data.front()));
   return device.read_spans(std::move(spans), std::move(data.front()));
@@ -64,18 +67,22 @@ Task<Result<>> DiskScheduler::read(DeviceSpans spans, Buffer destination, wire::
   return transfer(Operation::kRead, std::move(spans), {std::move(destination)}, to_priority(traffic_class));
 }
 
-Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class) {
+Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class,
+                                    WriteMode mode) {
   const DeviceSpan span{offset, get_total_size(data)};
-  return transfer(Operation::kWrite, {span}, std::move(data), to_priority(traffic_class));
+  return transfer(Operation::kWrite, {span}, std::move(data), to_priority(traffic_class), mode);
 }
 
-Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority) {
-  if (priority == Priority::kClient) return submit(operation, std::move(spans), std::move(data), {});
-  return transfer_in_pieces(operation, std::move(spans), std::move(data), priority);
+Task<Result<>> DiskScheduler::sync() { return submit(Operation::kWrite, {}, {}, {}, WriteMode::kDurable); }
+
+Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
+                                       WriteMode mode) {
+  if (priority == Priority::kClient) return submit(operation, std::move(spans), std::move(data), {}, mode);
+  return transfer_in_pieces(operation, std::move(spans), std::move(data), priority, mode);
 }
 
 Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data,
-                                                 Priority priority) {
+                                                 Priority priority, WriteMode mode) {
   const size_t size = get_total_size(data);
   scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_.load() ? 0
                                                                               : settings_.piece_bytes_without_journal);
@@ -86,10 +93,11 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
     TrafficScheduler::Permit permit = co_await scheduler_.acquire(scheduled, size - begin);
     if (!result) break;
     const size_t piece_size = permit.get_size();
-    pieces.spawn([&result, task = submit(operation, slice_spans(spans, begin, piece_size),
-                                         slice_chain(data, begin, piece_size), std::move(permit))]() mutable -> Task<> {
-      if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
-    });
+    pieces.spawn(
+        [&result, task = submit(operation, slice_spans(spans, begin, piece_size), slice_chain(data, begin, piece_size),
+                                std::move(permit), mode)]() mutable -> Task<> {
+          if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
+        });
     begin += piece_size;
   }
   co_await pieces.join();
@@ -98,7 +106,7 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
 
 // The permit of client I/O is empty.
 Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, BufferChain data,
-                                     TrafficScheduler::Permit permit) {
+                                     TrafficScheduler::Permit permit, WriteMode mode) {
   const TimePoint start_time = runtime_.now();
   const size_t size_bytes = get_total_size(data);
   const bool was_idle = operation_count_ == 0;
@@ -106,11 +114,12 @@ Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, Buf
   if (was_idle || size_bytes > max_operation_bytes_) max_operation_bytes_ = size_bytes;
   ++operation_count_;
   const ScopeExit end_operation([this] { --operation_count_; });
-  Result<> result = co_await start_operation(device_, operation, std::move(spans), std::move(data));
+  Result<> result = co_await start_operation(device_, operation, std::move(spans), std::move(data), mode);
   const TimePoint end_time = last_progress_time_ = runtime_.now();
   const bool was_slow = end_time - start_time > settings_.slow_latency + get_transfer_allowance(size_bytes);
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
   if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", size_bytes);
+  if (operation == Operation::kWrite && mode == WriteMode::kDurable) runtime_.count_event("disk.synced");
   if (permit.get_size() == 0) scheduler_.record_client_bytes(size_bytes);
   permit.complete();
   co_return result;

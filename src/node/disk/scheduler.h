@@ -30,6 +30,9 @@ struct DiskSchedulerSettings {
   size_t max_admitted_bytes = 64 * kMiB;
 };
 
+// Selects Device::write or Device::write_unsynced.
+enum class WriteMode : uint8_t { kDurable, kUnsynced };
+
 // Thread-safe. It must outlive its operations and admissions, and the device must outlive it.
 class DiskScheduler {
  public:
@@ -51,7 +54,9 @@ class DiskScheduler {
   Task<Result<>> read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class);
   // The spans share pieces, so that each small one does not cost a turn of the scheduler.
   Task<Result<>> read(DeviceSpans spans, Buffer destination, wire::TrafficClass traffic_class);
-  Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class);
+  Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class,
+                       WriteMode mode = WriteMode::kDurable);
+  Task<Result<>> sync();
 
   // Bounds the memory that requests for a slow or hung disk can hold. A request handler calls it first and keeps the
   // result until it ends. Returns kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
@@ -65,9 +70,12 @@ class DiskScheduler {
   bool is_slow() const;
 
  private:
-  Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority);
-  Task<Result<>> transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data, Priority priority);
-  Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit);
+  Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
+                          WriteMode mode = {});
+  Task<Result<>> transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
+                                    WriteMode mode);
+  Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit,
+                        WriteMode mode);
   Duration get_transfer_allowance(size_t size_bytes) const;
 
   Runtime& runtime_;

@@ -88,16 +88,14 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
 
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
-  if (is_repair || !get_index().find(key)) {
-    CO_ASSIGN_OR_RETURN(record.extents, allocate_fragment(chunk, request.traffic_class()));
-    const Result<> written = co_await verify_and_write(record, stored, request.traffic_class());
-    if (!written) catalog_.get_allocator().release(record.extents);
-    CO_RETURN_IF_ERROR(written);
+  if (const auto existing = get_index().find(key); is_repair || !existing || existing->is_incomplete) {
+    CO_ASSIGN_OR_RETURN(const auto reservation, co_await write_data(record, stored, request.traffic_class()));
+    if (get_index().find(key)) CO_RETURN_IF_ERROR(co_await io_.sync());
     if (auto refusal = find_refusal(request)) {
       io_.get_runtime().count_event("fragments.refused_after_write");
-      catalog_.get_allocator().release(record.extents);
       co_return std::move(*refusal);
     }
+    record.extents = reservation->take_extents();
     if (is_repair) repair_written_bytes_ += stored.size();
   }
   if (const std::optional<FragmentRecord> existing = get_index().find(key)) {
@@ -112,14 +110,30 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   co_return response;
 }
 
-Task<Result<>> FragmentStore::verify_and_write(const FragmentRecord& record, Buffer stored,
-                                               wire::TrafficClass traffic_class) {
+Task<Result<std::shared_ptr<ExtentReservation>>> FragmentStore::write_data(const FragmentRecord& record, Buffer stored,
+                                                                           wire::TrafficClass traffic_class) {
+  struct DataWrite {
+    DataWrite(ExtentAllocator& allocator, const DiskExtents& extents) : reservation(allocator, extents) {}
+
+    ExtentReservation reservation;
+    Result<> result;
+    Event finished;
+  };
+  CO_ASSIGN_OR_RETURN(const DiskExtents extents, allocate_fragment(record.chunk, traffic_class));
+  const auto verify_and_write = [=, this]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
+    co_return co_await io_.write(extents, pad_to_sectors(stored), traffic_class, WriteMode::kUnsynced);
+  };
   Runtime& runtime = io_.get_runtime();
   Thread& thread = stored.size() > kMaxInlineWriteBytes ? runtime.choose_bulk_thread() : runtime.get_main_thread();
-  return thread.run([=, this]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
-    co_return co_await io_.write(record.extents, pad_to_sectors(stored), traffic_class);
+  const auto shared = std::make_shared<DataWrite>(catalog_.get_allocator(), extents);
+  data_writes_.spawn([=, &thread]() -> Task<> {
+    shared->result = co_await thread.run(verify_and_write);
+    shared->finished.set();
   });
+  co_await shared->finished.wait();
+  CO_RETURN_IF_ERROR(shared->result);
+  co_return std::shared_ptr<ExtentReservation>(shared, &shared->reservation);
 }
 
 std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
@@ -269,7 +283,7 @@ void FragmentStore::list_range(const Range& range, std::optional<ChunkId> after,
   std::optional<ChunkId> last_id;
   get_index().visit_from({first_id}, [&](const FragmentEntry& entry) {
     if (entry.chunk_id.position > range.last) return false;
-    if (entry.chunk_id == after) return true;
+    if (entry.chunk_id == after || entry.is_incomplete) return true;
     if (entry.chunk_id != last_id) {
       response.set_has_more(response.entries_size() == settings_.max_listing_count);
       if (response.has_more()) return false;
@@ -330,6 +344,7 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
     }
     wire::MeasureRangesResponse::Usage usage;
     visit_interval(first, last, [&](const FragmentEntry& entry) {
+      if (entry.is_incomplete) return;
       const Chunk chunk = entry.get_chunk();
       const size_t stored_bytes = get_stored_fragment_bytes(chunk);
       const size_t read_bytes =

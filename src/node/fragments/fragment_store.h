@@ -1,7 +1,9 @@
 // The fragments of one disk. node.proto states the contract of each operation.
 //
 // Invariants:
-// - A fragment's data is durable before its catalog record is appended, and goes to sectors that nothing refers to.
+// - A fragment's data goes to sectors that nothing refers to, unsynced, before its catalog record is appended. Data
+//   that replaces a fragment is synced first, so that a power loss cannot leave it torn in place of the intact one.
+// - Sectors stay allocated while a write to them is in progress, also if its caller was cancelled.
 // - Fences and tombstones are checked again at the instant when the record is appended. So a fence need not wait for
 //   the writes in progress: each is either in its listing or refused.
 #pragma once
@@ -23,7 +25,7 @@ class FragmentStore {
         settings_(settings),
         tombstones_(settings.tombstone_lifetime, settings.max_tombstone_count) {}
 
-  // Leaves the response's machine unset. Cancelling it leaks the fragment's sectors until the next start.
+  // Leaves the response's machine unset.
   Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
@@ -50,7 +52,8 @@ class FragmentStore {
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<BufferChain>> read_runs(const FragmentRecord& record, const BlockRuns& runs,
                                       wire::TrafficClass traffic_class);
-  Task<Result<>> verify_and_write(const FragmentRecord& record, Buffer stored, wire::TrafficClass traffic_class);
+  Task<Result<std::shared_ptr<ExtentReservation>>> write_data(const FragmentRecord& record, Buffer stored,
+                                                              wire::TrafficClass traffic_class);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
   void visit_interval(RingPosition first, RingPosition last, auto visit) const;
@@ -67,6 +70,7 @@ class FragmentStore {
   bool expects_deletes_ = true;  // False from a wait_for_collection that saw no delete until the next delete.
   std::atomic<uint64_t> repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
+  TaskScope data_writes_{io_.get_runtime()};
 };
 
 }  // namespace strew

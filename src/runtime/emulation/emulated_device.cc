@@ -24,9 +24,24 @@ Task<Result<>> EmulatedDevice::read_spans(DeviceSpans spans, Buffer destination)
 }
 
 Task<Result<>> EmulatedDevice::write(uint64_t offset, BufferChain data) {
+  return emulate_write(&Device::write, offset, std::move(data));
+}
+
+Task<Result<>> EmulatedDevice::write_unsynced(uint64_t offset, BufferChain data) {
+  return emulate_write(&Device::write_unsynced, offset, std::move(data));
+}
+
+// The writes have already paid for their bandwidth.
+Task<Result<>> EmulatedDevice::sync() {
+  CO_RETURN_IF_ERROR(co_await apply_fault());
+  co_return co_await inner_->sync();
+}
+
+Task<Result<>> EmulatedDevice::emulate_write(decltype(&Device::write) write_function, uint64_t offset,
+                                             BufferChain data) {
   const size_t size_bytes = get_total_size(data);
   if (contains_unreadable_block(offset, size_bytes)) *unreadable_block_end_ = 0;  // A drive remaps the sector.
-  return emulate(size_bytes, inner_->write(offset, std::move(data)));
+  return emulate(size_bytes, std::invoke(write_function, *inner_, offset, std::move(data)));
 }
 
 bool EmulatedDevice::contains_unreadable_block(uint64_t offset, size_t size_bytes) const {

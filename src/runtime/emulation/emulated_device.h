@@ -17,15 +17,19 @@ class EmulatedDevice final : public Device {
   Task<Result<>> read(uint64_t offset, Buffer destination) override;
   Task<Result<>> read_spans(DeviceSpans spans, Buffer destination) override;
   Task<Result<>> write(uint64_t offset, BufferChain data) override;
+  Task<Result<>> write_unsynced(uint64_t offset, BufferChain data) override;
+  Task<Result<>> sync() override;
   // As on real hardware, a disk that fails its I/O is still present.
   Task<Result<>> check_presence() override { return inner_->check_presence(); }
   bool is_out_of_space() const override { return inner_->is_out_of_space(); }
   Task<> preallocate(uint64_t offset, uint64_t size_bytes) override { return inner_->preallocate(offset, size_bytes); }
   Task<> discard(uint64_t offset, uint64_t size_bytes) override { return inner_->discard(offset, size_bytes); }
+  bool benefits_from_discard() const override { return inner_->benefits_from_discard(); }
 
  private:
   // Starts transfer once the device has served size_bytes.
   Task<Result<>> emulate(size_t size_bytes, Task<Result<>> transfer);
+  Task<Result<>> emulate_write(decltype(&Device::write) write_function, uint64_t offset, BufferChain data);
   Task<Result<>> run_emulated(size_t size_bytes, Task<Result<>> transfer);
   Task<Result<>> apply_fault();
   bool contains_unreadable_block(uint64_t offset, size_t size_bytes) const;

@@ -59,7 +59,7 @@ Result<uint64_t> get_current_size(const OpenFile& file, const struct statx& stat
 // O_EXCL claims a block device against mounts and other exclusive users. Linux ignores it for a regular file.
 Result<FileDescriptor> open_exclusively(const std::string& path) {
   for (Duration elapsed{}; elapsed < kReleaseTimeout; elapsed += kReleasePollInterval) {
-    FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_DSYNC | O_EXCL | O_CLOEXEC));
+    FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
     if (descriptor.is_open() && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
     if (errno != EBUSY && errno != EWOULDBLOCK) return make_system_error(ErrorCode::kIo, "open", path);
     std::this_thread::sleep_for(kReleasePollInterval);
@@ -84,7 +84,7 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   ASSIGN_OR_RETURN(const uint64_t size_bytes, get_current_size(*file, file->identity));
   file->size_bytes = size_bytes / kBlockBytes * kBlockBytes;
   file->is_in_memory = is_regular && file_system.f_type == TMPFS_MAGIC;
-  // A file system without O_DIRECT returns EINVAL. O_DSYNC alone still makes writes durable.
+  // A file system without O_DIRECT returns EINVAL. Syncs still make writes durable.
   if (!file->is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
     return make_system_error(ErrorCode::kIo, "set O_DIRECT on", path);
   }
@@ -96,11 +96,14 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   return file;
 }
 
+bool is_sparse(const struct statx& status) {
+  return S_ISREG(status.stx_mode) && status.stx_blocks * S_BLKSIZE < status.stx_size;
+}
+
 // A file system without a size limit reports 0 blocks.
 bool is_sparse_on_full_file_system(const OpenFile& file, const struct statx& status) {
   struct statfs file_system{};
-  return S_ISREG(status.stx_mode) && status.stx_blocks * S_BLKSIZE < status.stx_size &&
-         ::fstatfs(file.descriptor.get(), &file_system) == 0 && file_system.f_blocks != 0 &&
+  return is_sparse(status) && ::fstatfs(file.descriptor.get(), &file_system) == 0 && file_system.f_blocks != 0 &&
          file_system.f_bavail * file_system.f_bsize < kMinFileSystemFreeBytes;
 }
 
@@ -129,7 +132,20 @@ class LinuxDevice final : public Device {
     co_return {};
   }
   Task<Result<>> write(uint64_t offset, BufferChain data) override {
+    return transfer(IORING_OP_WRITEV, offset, std::move(data), RWF_DSYNC);
+  }
+  Task<Result<>> write_unsynced(uint64_t offset, BufferChain data) override {
     return transfer(IORING_OP_WRITEV, offset, std::move(data));
+  }
+  Task<Result<>> sync() override {
+    if (file_->is_in_memory) co_return {};
+    FileUser& user = get_user(co_await get_executor());
+    IoRing::Request request(*user.ring, file_);
+    request->permit = co_await user.operation_slots.acquire();
+    io_uring_prep_fsync(request.allocate_entry(), file_->descriptor.get(), IORING_FSYNC_DATASYNC);
+    const int result = co_await request;
+    if (result < 0) co_return make_system_error(ErrorCode::kIo, "sync", file_->path, -result);
+    co_return {};
   }
 
   Task<Result<>> check_presence() override {
@@ -170,6 +186,10 @@ class LinuxDevice final : public Device {
   Task<> discard(uint64_t offset, uint64_t size_bytes) override {
     return change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes);
   }
+  // On tmpfs a hole costs page faults when it is written again. A file that was allocated whole keeps its space.
+  bool benefits_from_discard() const override {
+    return S_ISBLK(file_->identity.stx_mode) || (!file_->is_in_memory && is_sparse(file_->identity));
+  }
 
  private:
   Task<> change_allocation(int mode, uint64_t offset, uint64_t size_bytes) {
@@ -181,7 +201,7 @@ class LinuxDevice final : public Device {
     (void)co_await request;
   }
 
-  Task<Result<>> transfer(int opcode, uint64_t offset, BufferChain buffers) {
+  Task<Result<>> transfer(int opcode, uint64_t offset, BufferChain buffers, int flags = 0) {
     STREW_CHECK(offset % kBlockBytes == 0 && std::ranges::all_of(buffers, is_aligned));
     const std::string_view action = opcode == IORING_OP_READV ? "read" : "write";
     const size_t size = get_total_size(buffers);
@@ -205,10 +225,10 @@ class LinuxDevice final : public Device {
         result = transfer_inline(opcode, offset + transferred, request->vectors);
         user.record_inline_bytes(size);
       } else {
-        prepare_transfer(request, opcode, offset + transferred);
+        prepare_transfer(request, opcode, offset + transferred, flags);
         result = co_await request;
         if (is_transient_failure(result)) {
-          prepare_transfer(request, opcode, offset + transferred).flags |= IOSQE_ASYNC;  // A worker thread may block.
+          prepare_transfer(request, opcode, offset + transferred, flags).flags |= IOSQE_ASYNC;  // A worker may block.
           result = co_await request;
         }
       }
@@ -227,9 +247,10 @@ class LinuxDevice final : public Device {
     co_return {};
   }
 
-  io_uring_sqe& prepare_transfer(IoRing::Request& request, int opcode, uint64_t offset) const {
+  io_uring_sqe& prepare_transfer(IoRing::Request& request, int opcode, uint64_t offset, int flags) const {
     io_uring_sqe* entry = request.allocate_entry();
     io_uring_prep_rw(opcode, entry, file_->descriptor.get(), request->vectors.data(), request->vectors.size(), offset);
+    entry->rw_flags = flags;
     return *entry;
   }
 

@@ -1,4 +1,4 @@
-// Files and block devices, opened with O_DIRECT and O_DSYNC.
+// Files and block devices, opened with O_DIRECT. A durable write has RWF_DSYNC, and a sync is an fdatasync.
 //
 // Invariants:
 // - The loop's thread makes no call that can block on a disk. Files on tmpfs have no disk and are accessed inline.

@@ -4,12 +4,15 @@
 #include <array>
 #include <cstring>
 #include <iterator>
+#include <ranges>
 
 namespace strew {
 namespace {
 
 constexpr uint64_t kAtomicSectorBytes = 512;
+constexpr Duration kDiscardLatency = 20ms;  // Writes that start later can overtake it.
 constexpr std::array<uint8_t, kBlockBytes> kZeroBlock{};
+constexpr std::array kSurvivalProbabilities{0.0, 0.1, 0.5, 0.9, 0.99, 1.0};
 
 }  // namespace
 
@@ -30,6 +33,10 @@ class SimulatedDisk::OpenDevice : public Device {
   Task<Result<>> write(uint64_t offset, BufferChain data) override {
     return disk_.submit(true, offset, std::move(data));
   }
+  Task<Result<>> write_unsynced(uint64_t offset, BufferChain data) override {
+    return disk_.submit(true, offset, std::move(data), true);
+  }
+  Task<Result<>> sync() override { return disk_.submit(true, 0, {}); }
   Task<Result<>> check_presence() override {
     if (disk_.faults_.is_missing) co_return make_error(ErrorCode::kIo, "the device is missing");
     if (disk_.size_bytes_ < size_bytes_) co_return make_error(ErrorCode::kIo, "the device has shrunk");
@@ -45,10 +52,11 @@ class SimulatedDisk::OpenDevice : public Device {
     }
   }
   Task<> discard(uint64_t offset, uint64_t size_bytes) override {
+    co_await sleep_for(kDiscardLatency);
     Snapshot& blocks = disk_.blocks_;
     blocks.erase(blocks.lower_bound(offset / kBlockBytes), blocks.lower_bound((offset + size_bytes) / kBlockBytes));
-    co_return;
   }
+  bool benefits_from_discard() const override { return true; }
 
  private:
   SimulatedDisk& disk_;
@@ -94,9 +102,15 @@ void SimulatedDisk::truncate(uint64_t size_bytes) {
   blocks_.erase(blocks_.lower_bound(size_bytes / kBlockBytes), blocks_.end());
 }
 
+void SimulatedDisk::restore_snapshot(Snapshot snapshot) {
+  blocks_ = std::move(snapshot);
+  for (auto& [index, write] : unsynced_writes_) write.previous_blocks.clear();
+}
+
 void SimulatedDisk::tear_pending_writes() {
+  tear_unsynced_writes();
   for (const auto& [operation_id, operation] : std::exchange(pending_, {})) {
-    if (operation->is_write && !faults_.is_missing) {
+    if (operation->is_write && !operation->data.empty() && !faults_.is_missing) {
       tear_write(*operation);
       report_if_stored(operation->offset, flatten(operation->data));
     }
@@ -123,6 +137,47 @@ void SimulatedDisk::copy_bytes(uint64_t offset, MutableBytes destination) const 
 }
 
 void SimulatedDisk::write_bytes(uint64_t offset, Bytes data) {
+  for (auto& [index, write] : unsynced_writes_) {
+    auto& blocks = write.previous_blocks;
+    blocks.erase(blocks.lower_bound(offset / kBlockBytes),
+                 blocks.lower_bound(divide_rounding_up(offset + data.size(), kBlockBytes)));
+  }
+  store_bytes(offset, data);
+}
+
+void SimulatedDisk::store_unsynced(uint64_t offset, const Buffer& data) {
+  UnsyncedWrite& write = unsynced_writes_[unsynced_write_count_++] = {offset, data};
+  for (uint64_t index = offset / kBlockBytes; index < (offset + data.size()) / kBlockBytes; ++index) {
+    const auto block = blocks_.find(index);
+    write.previous_blocks.emplace(index, block == blocks_.end() ? Buffer() : block->second);
+  }
+  store_bytes(offset, data.span());
+}
+
+void SimulatedDisk::sync_writes(uint64_t write_count) {
+  while (!unsynced_writes_.empty() && unsynced_writes_.begin()->first < write_count) {
+    const auto write = unsynced_writes_.extract(unsynced_writes_.begin());
+    if (write_observer_) write_observer_(write.mapped().offset, write.mapped().data);
+  }
+}
+
+void SimulatedDisk::tear_unsynced_writes() {
+  SeededRandom& random = events_.get_random();
+  for (const auto& [write_index, write] : std::views::reverse(unsynced_writes_)) {
+    const double survival_probability = random.choose_element(kSurvivalProbabilities);
+    for (const auto& [index, block] : write.previous_blocks) {
+      const Bytes previous = block.empty() ? Bytes(kZeroBlock) : Bytes(block.span());
+      for (uint64_t offset = 0; offset < kBlockBytes; offset += kAtomicSectorBytes) {
+        if (random.generate_bool(survival_probability)) continue;
+        store_bytes((index * kBlockBytes) + offset, previous.subspan(offset, kAtomicSectorBytes));
+      }
+    }
+    if (write_observer_) failed_writes_.emplace_back(write.offset, write.data);
+  }
+  unsynced_writes_.clear();
+}
+
+void SimulatedDisk::store_bytes(uint64_t offset, Bytes data) {
   while (!data.empty()) {
     const uint64_t block_index = offset / kBlockBytes;
     const size_t size = std::min(data.size(), kBlockBytes - (offset % kBlockBytes));
@@ -138,13 +193,15 @@ void SimulatedDisk::write_bytes(uint64_t offset, Bytes data) {
   }
 }
 
-Task<Result<>> SimulatedDisk::submit(bool is_write, uint64_t offset, BufferChain data) {
+Task<Result<>> SimulatedDisk::submit(bool is_write, uint64_t offset, BufferChain data, bool is_unsynced) {
   STREW_CHECK(offset % kBlockBytes == 0);
   for (const Buffer& piece : data) {
     STREW_CHECK(piece.size() % kBlockBytes == 0 && reinterpret_cast<uintptr_t>(piece.data()) % kBlockBytes == 0);
   }
   const auto operation = std::make_shared<Operation>();
   operation->is_write = is_write;
+  operation->is_unsynced = is_unsynced;
+  operation->covered_write_count = unsynced_write_count_;
   operation->offset = offset;
   operation->data = std::move(data);
   pending_.emplace(next_operation_id_, operation);
@@ -185,7 +242,7 @@ Result<> SimulatedDisk::execute(const Operation& operation) {
   }
   const double probability = operation.is_write ? faults_.write_error_probability : faults_.read_error_probability;
   if (events_.get_random().generate_bool(probability)) {
-    if (operation.is_write && probability < 1) {
+    if (operation.is_write && !data.empty() && probability < 1) {
       tear_write(operation);
       if (write_observer_) failed_writes_.emplace_back(operation.offset, Buffer::copy_from(data.span()));
     }
@@ -206,8 +263,14 @@ Result<> SimulatedDisk::execute(const Operation& operation) {
     return make_error(ErrorCode::kNoSpace, "no space is left for offset={}", operation.offset);
   }
   unreadable_blocks_.erase(first_unreadable, end_unreadable);
-  write_bytes(operation.offset, data.span());
-  if (write_observer_) write_observer_(operation.offset, data);
+  if (data.empty()) {
+    sync_writes(operation.covered_write_count);
+  } else if (operation.is_unsynced) {
+    store_unsynced(operation.offset, data);
+  } else {
+    write_bytes(operation.offset, data.span());
+    if (write_observer_) write_observer_(operation.offset, data);
+  }
   return {};
 }
 
@@ -219,7 +282,6 @@ bool SimulatedDisk::needs_allocation(uint64_t first_block, uint64_t end_block) c
 }
 
 void SimulatedDisk::tear_write(const Operation& operation) {
-  static constexpr std::array kSurvivalProbabilities{0.0, 0.1, 0.5, 0.9, 0.99, 1.0};
   SeededRandom& random = events_.get_random();
   const double survival_probability = random.choose_element(kSurvivalProbabilities);
   const Buffer data = flatten(operation.data);

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - A write takes effect when it completes, also if its task was cancelled. Concurrent writes complete in any order.
-// - Closing the device or crashing its process keeps a random subset of the sectors of each write in flight.
+// - Closing the device or crashing its process is a power loss. It keeps a random subset of the sectors of each write
+//   that is in flight or unsynced. A sync covers only the writes that completed before it started.
 // - A stored block is never modified, only replaced, so that snapshots share blocks.
 #pragma once
 
@@ -49,18 +50,18 @@ class SimulatedDisk {
   void make_unreadable(uint64_t offset) { unreadable_blocks_.insert(offset / kBlockBytes); }
   // Chooses a block that is not all zeros, or the block after it, where a log may end.
   void make_random_block_unreadable();
-  void erase() { blocks_.clear(); }
+  void erase() { restore_snapshot({}); }
   void truncate(uint64_t size_bytes);
   Snapshot take_snapshot() const { return blocks_; }
-  void restore_snapshot(Snapshot snapshot) { blocks_ = std::move(snapshot); }
+  void restore_snapshot(Snapshot snapshot);
   void tear_pending_writes();
 
   // Immediate access without faults, at any alignment.
   Buffer read_bytes(uint64_t offset, size_t size) const;
   void write_bytes(uint64_t offset, Bytes data);
 
-  // The observer is called when a write has completed successfully, or a crash interrupted it with all bytes stored.
-  // A write that returned an error with all bytes stored is reported only when it is read back.
+  // The observer is called when a write has become durable, or a crash interrupted it with all bytes stored. A write
+  // that returned an error or was never synced, with all bytes stored, is reported only when it is read back.
   void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
   uint64_t get_size_bytes() const { return size_bytes_; }
   size_t get_pending_operation_count() const { return pending_.size(); }
@@ -68,14 +69,26 @@ class SimulatedDisk {
  private:
   class OpenDevice;
   struct Operation {
-    bool is_write = false;
+    bool is_write = false;  // Without data, it is a sync.
+    bool is_unsynced = false;
+    uint64_t covered_write_count = 0;  // unsynced_write_count_ at the start.
     uint64_t offset = 0;
     BufferChain data;
     Result<> result;
     Event completed;
   };
 
-  Task<Result<>> submit(bool is_write, uint64_t offset, BufferChain data);
+  struct UnsyncedWrite {
+    uint64_t offset = 0;
+    Buffer data;
+    std::map<uint64_t, Buffer> previous_blocks;  // Empty for zeros. Without those that were overwritten durably.
+  };
+
+  Task<Result<>> submit(bool is_write, uint64_t offset, BufferChain data, bool is_unsynced = false);
+  void store_bytes(uint64_t offset, Bytes data);
+  void store_unsynced(uint64_t offset, const Buffer& data);
+  void sync_writes(uint64_t write_count);
+  void tear_unsynced_writes();
   void schedule_completion(uint64_t operation_id);
   void complete(uint64_t operation_id);
   Result<> execute(const Operation& operation);
@@ -97,6 +110,8 @@ class SimulatedDisk {
   std::map<uint64_t, std::shared_ptr<Operation>> pending_;
   std::vector<uint64_t> hung_operation_ids_;
   uint64_t next_operation_id_ = 0;
+  std::map<uint64_t, UnsyncedWrite> unsynced_writes_;  // In the order of their completion.
+  uint64_t unsynced_write_count_ = 0;
   WriteObserver write_observer_;
   std::vector<std::pair<uint64_t, Buffer>> failed_writes_;  // Offset and data, until they are read back.
 };

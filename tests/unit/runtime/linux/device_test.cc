@@ -37,15 +37,13 @@ TEST_P(DeviceTest, ReadsBackAWriteOfMorePiecesThanIovMax) {
   EXPECT_TRUE(std::ranges::equal(destination, flatten(data)));
 }
 
-// The simulator assumes that a completed write is durable, and no test on real processes can cut the power.
-TEST_P(DeviceTest, IsOpenedForSynchronousWrites) {
-  std::vector<bool> are_synchronous;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    std::error_code error;
-    if (!std::filesystem::equivalent(entry.path(), path, error)) continue;
-    are_synchronous.push_back((::fcntl(std::stoi(entry.path().filename()), F_GETFL) & O_DSYNC) != 0);
-  }
-  EXPECT_EQ(are_synchronous, std::vector{true});
+TEST_P(DeviceTest, UnsyncedWriteIsReadableBeforeItsSync) {
+  const Buffer data = create_random_blocks(2);
+  ASSERT_TRUE(run(device->write_unsynced(0, {data})));
+  const Buffer destination = Buffer::allocate_aligned(data.size());
+  ASSERT_TRUE(run(device->read(0, destination)));
+  EXPECT_TRUE(std::ranges::equal(destination, data));
+  EXPECT_TRUE(run(device->sync()));
 }
 
 using DeviceOpenTest = LinuxTest;

@@ -1,13 +1,13 @@
-// Makes the ring report failures that only some kernels and block drivers produce, by wrapping a liburing function.
+// Wraps a liburing function, to see what a device submits and to report failures that only some kernels produce.
 #include <dlfcn.h>
 
-#include "runtime/linux/linux_device.h"
 #include "tests/unit/runtime/linux/linux_fixture.h"
 
 namespace {
 
 // The next completions that transferred one block report these errors instead, the last element first.
 std::vector<int> injected_errors;
+thread_local std::vector<std::string> submitted_operations;  // Writes and syncs.
 
 }  // namespace
 
@@ -15,6 +15,12 @@ extern "C" int io_uring_submit_and_wait_timeout(io_uring* ring, io_uring_cqe** c
                                                 __kernel_timespec* ts, sigset_t* sigmask) {
   static const auto library_function =
       reinterpret_cast<decltype(&io_uring_submit_and_wait_timeout)>(::dlsym(RTLD_NEXT, __func__));
+  for (unsigned index = ring->sq.sqe_head; index != ring->sq.sqe_tail; ++index) {
+    const io_uring_sqe& entry = ring->sq.sqes[index & ring->sq.ring_mask];
+    if (entry.opcode == IORING_OP_FSYNC) submitted_operations.emplace_back("sync");
+    if (entry.opcode != IORING_OP_WRITEV) continue;
+    submitted_operations.emplace_back((entry.rw_flags & RWF_DSYNC) != 0 ? "durable write" : "write");
+  }
   const int result = library_function(ring, cqe_ptr, wait_nr, ts, sigmask);
   if (!injected_errors.empty() && *cqe_ptr != nullptr && (*cqe_ptr)->res == strew::kBlockBytes) {
     (*cqe_ptr)->res = -injected_errors.back();
@@ -28,23 +34,17 @@ namespace {
 
 class TransientFailureTest : public LinuxTest {
  protected:
-  // The device has a ring of its own, so that all of its completions pass through the wrapped function.
   Result<> write_block(std::vector<int> errors) {
     injected_errors = std::move(errors);
     const Buffer block = Buffer::allocate_aligned(kBlockBytes);
     runtime->fill_secure_random(block.span());
-    std::optional<Result<>> result;
-    TaskScope scope(*runtime);
-    scope.spawn([&]() -> Task<> { result = co_await device->write(0, {block}); });
-    for (run_for(1ms); !result; run_for(1ms)) ring->poll(1s);
+    Result<> result = run(device->write(0, {block}));
     EXPECT_THAT(std::exchange(injected_errors, {}), testing::IsEmpty());
-    return *result;
+    return result;
   }
 
   TemporaryDirectory device_directory{"/var/tmp"};
-  std::unique_ptr<IoRing> ring = get_value(IoRing::create());
-  std::unique_ptr<Device> device =
-      get_value(run(open_linux_device(*ring, runtime->get_mailbox(), device_directory.create_file("disk", kMiB))));
+  std::unique_ptr<Device> device = get_value(run(runtime->open_device(device_directory.create_file("disk", kMiB))));
 };
 
 TEST_F(TransientFailureTest, RefusedNonblockingAttemptDoesNotFailTheDisk) {
@@ -54,6 +54,17 @@ TEST_F(TransientFailureTest, RefusedNonblockingAttemptDoesNotFailTheDisk) {
 TEST_F(TransientFailureTest, IoErrorAndSecondRefusalFailTheDisk) {
   EXPECT_TRUE(has_error(write_block({EIO}), ErrorCode::kIo));
   EXPECT_TRUE(has_error(write_block({EAGAIN, EAGAIN}), ErrorCode::kIo));
+}
+
+using DeviceSyncTest = TransientFailureTest;
+
+// The simulator assumes what these operations promise, and no test on real processes can cut the power.
+TEST_F(DeviceSyncTest, DurableWriteItsRetryAndSyncReachTheKernel) {
+  submitted_operations.clear();
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  runtime->fill_secure_random(block.span());
+  ASSERT_TRUE(write_block({EAGAIN}) && run(device->write_unsynced(0, {block})) && run(device->sync()));
+  EXPECT_THAT(submitted_operations, testing::ElementsAre("durable write", "durable write", "write", "sync"));
 }
 
 }  // namespace

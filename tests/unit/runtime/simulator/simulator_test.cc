@@ -107,6 +107,24 @@ TEST(SimulatedDiskTest, CrashTearsAWriteAtSectorBoundaries) {
   for (const size_t size : surviving_sizes) EXPECT_EQ(size % 512, 0);
 }
 
+TEST(SimulatedDiskTest, CrashTearsOnlyTheWritesThatNoSyncCovers) {
+  std::set<size_t> surviving_sizes;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    Simulator simulator(seed);
+    SimulatedProcess& process = simulator.add_process("node");
+    const SimulatedDisk& disk = process.add_disk("disk", kMiB);
+    const auto device = process.run(process.open_device("disk")).value();
+    ASSERT_TRUE(process.run(device->write_unsynced(0, {make_block(1)})) && process.run(device->sync()));
+    ASSERT_TRUE(process.run(device->write_unsynced(kBlockBytes, {make_block(2), make_block(2)})));
+    ASSERT_TRUE(process.run(device->write(kBlockBytes, {make_block(1)})));
+    process.crash();
+    EXPECT_EQ(std::ranges::count(disk.read_bytes(0, 2 * kBlockBytes), 1), 2 * kBlockBytes);
+    surviving_sizes.insert(std::ranges::count(disk.read_bytes(2 * kBlockBytes, kBlockBytes), 2));
+  }
+  EXPECT_THAT(surviving_sizes, testing::IsSupersetOf({0, 4096}));
+  EXPECT_GT(surviving_sizes.size(), 2);
+}
+
 TEST(SimulatedDiskTest, FailedWriteIsObservedOnlyWhenReadBack) {
   Simulator simulator;
   SimulatedProcess& process = simulator.add_process("node");
