@@ -15,9 +15,10 @@ class ByteQueue {
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 
+  // Requires that no piece is empty.
   // Merges the earlier pieces first, so that a peer that sends single bytes cannot make each retain a large buffer.
   void append(Buffer piece) {
-    if (pieces_.size() > index_ + 1) *this = ByteQueue({copy_all()});
+    if (pieces_.size() > index_ + 1) *this = ByteQueue({take_prefix(size_)});
     pieces_.erase(pieces_.begin(), pieces_.begin() + std::exchange(index_, 0));
     size_ += piece.size();
     pieces_.push_back(std::move(piece));
@@ -43,6 +44,15 @@ class ByteQueue {
     uint8_t* cursor = destination.data();
     consume(destination.size(), [&](Bytes part) { cursor = std::copy_n(part.data(), part.size(), cursor); });
   }
+  // Copies only if the bytes span several pieces. Requires that size is positive.
+  Buffer take_prefix(size_t size) {
+    STREW_CHECK(size > 0 && size <= size_);
+    const bool is_contiguous = size <= pieces_[index_].size() - offset_;
+    Buffer prefix = is_contiguous ? pieces_[index_].slice(offset_, size) : Buffer::allocate(size);
+    if (!is_contiguous) copy_prefix(prefix.span());
+    consume(size, [](Bytes) {});
+    return prefix;
+  }
 
   void copy_prefix(MutableBytes destination) const {
     STREW_CHECK(destination.size() <= size_);
@@ -51,11 +61,6 @@ class ByteQueue {
       std::copy_n(pieces_[index].data() + offset, size, destination.data());
       destination = destination.subspan(size);
     }
-  }
-  Buffer copy_all() const {
-    Buffer copy = Buffer::allocate(size_);
-    copy_prefix(copy.span());
-    return copy;
   }
 
  private:

@@ -223,14 +223,12 @@ Task<Result<>> TlsSocket::send(BufferChain data) {
 }
 
 Result<> TlsSocket::encrypt_with_openssl(ByteQueue& plaintext, size_t size) {
-  const Buffer scratch = Buffer::allocate(std::min(size, RecordLayer::kMaxContentBytes));
-  for (size_t offset = 0; offset < size; offset += scratch.size()) {
+  for (size_t offset = 0; offset < size; offset += RecordLayer::kMaxContentBytes) {
     if (++record_count_ > records_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
         SSL_is_init_finished(ssl_.get()) == 1 && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
       record_count_ = 1;
     }
-    const MutableBytes content = scratch.span().first(std::min(scratch.size(), size - offset));
-    plaintext.consume_into(content);
+    const Buffer content = plaintext.take_prefix(std::min(RecordLayer::kMaxContentBytes, size - offset));
     if (size_t written_size = 0; SSL_write_ex(ssl_.get(), content.data(), content.size(), &written_size) != 1) {
       return record_failure(ErrorCode::kUnavailable);
     }
