@@ -39,8 +39,8 @@ endif
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
 .NOTPARALLEL:
-.PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index $(BENCHMARK_TARGETS)
-.PHONY: test test-dependencies test-unit test-seeds test-sanitize test-cluster test-long test-model model fuzz
+.PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
+.PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
 .PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs
 
 build: ## Build the optimized build/bin/strew
@@ -58,7 +58,7 @@ help: ## List the targets
 demo: build ## Start a local cluster, fail a disk under load, show the rebuild, verify and stop
 	$(PYTHON) -m bench.demo
 
-test: lint test-model test-unit test-seeds test-sanitize test-cluster ## Run the linters and all tests except the long ones
+test: lint test-model test-unit test-seeds test-sanitize test-threads test-cluster ## Run the linters and all tests except the long ones
 
 check: lint-quick ## Run the quick checks for one change: CHECK_BASE=HEAD~3 lints what changed since that commit
 	git diff --name-only --diff-filter=d $(CHECK_BASE) -- $(SOURCE_DIRECTORIES:%='%/*.cc') | $(TIDY)
@@ -101,6 +101,12 @@ test-sanitize: test-dependencies ## Run the unit and simulation tests, and each 
 	cmake --build build-sanitize --parallel $(JOBS) --target $(SANITIZED_TARGETS)
 	for directory in $(SANITIZED_TEST_DIRECTORIES); do \
 		$(CTEST) --test-dir build-sanitize/$$directory $(SANITIZED_TEST_OPTIONS) || exit; done
+
+test-threads: test-dependencies ## Run the thread tests, and a cluster through faults and shutdowns, under TSan
+	cmake --preset threads
+	cmake --build build-threads --parallel $(JOBS) --target strew thread_test
+	build-threads/bin/thread_test
+	STREW_BINARY=$(CURDIR)/build-threads/bin/strew $(PYTHON) -m pytest tests/system/test_threads.py
 
 test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
@@ -154,8 +160,12 @@ bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fr
 	directory=$$(mktemp --directory --tmpdir=/dev/shm) && trap 'rm -r "$$directory"' EXIT \
 		&& build/bin/strew_catalog_bench "$$directory" $(CATALOG_DISKS)
 
+bench-node: build ## Measure one node's repair rate, CPU cost and client latency: BENCH_OPTIONS='--unthrottled --cores 8'
+	cmake --build build --parallel $(JOBS) --target strew_node_driver
+	$(PYTHON) -m bench.single_node $(BENCH_OPTIONS)
+
 bench: build ## Run the main job: make bench PROFILE=full-rate|small|latency|spread|literal|wide|... BENCH_OPTIONS=...
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)
 
 clean: ## Remove the build directories
-	rm -rf build build-sanitize build-fuzz build-planted
+	rm -rf build build-sanitize build-threads build-fuzz build-planted

@@ -94,20 +94,21 @@ def pin_processes(cluster: LocalCluster, role: str, cores: range) -> None:
         os.sched_setaffinity(pid, [cores[index % len(cores)]])
 
 
-def preallocate_disks(cluster: LocalCluster, size_bytes: int) -> None:
-    def preallocate_file(path: Path) -> None:
-        with path.open("r+b") as disk_file:
-            allocated_bytes = min(size_bytes, path.stat().st_size)
-            os.posix_fallocate(disk_file.fileno(), 0, allocated_bytes)
-            # The first two accesses to a page of tmpfs move it between the kernel's lists, under one lock.
-            with mmap.mmap(disk_file.fileno(), allocated_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
-                pass
-            with open(os.devnull, "wb") as sink:
-                for _ in range(2):
-                    os.sendfile(sink.fileno(), disk_file.fileno(), 0, allocated_bytes)
+def preallocate_file(path: Path, size_bytes: int) -> None:
+    with path.open("r+b") as disk_file:
+        allocated_bytes = min(size_bytes, path.stat().st_size)
+        os.posix_fallocate(disk_file.fileno(), 0, allocated_bytes)
+        # The first two accesses to a page of tmpfs move it between the kernel's lists, under one lock.
+        with mmap.mmap(disk_file.fileno(), allocated_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
+            pass
+        with open(os.devnull, "wb") as sink:
+            for _ in range(2):
+                os.sendfile(sink.fileno(), disk_file.fileno(), 0, allocated_bytes)
 
+
+def preallocate_disks(cluster: LocalCluster, size_bytes: int) -> None:
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(preallocate_file, cluster.directory.glob("node*/disk*")))
+        list(pool.map(lambda path: preallocate_file(path, size_bytes), cluster.directory.glob("node*/disk*")))
 
 
 def create_client_parser(description: str | None, gateway_count: int,

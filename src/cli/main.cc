@@ -373,6 +373,8 @@ class CommandLine {
     node.add_option("--disk", role_.disk_paths, "A block device or file")->type_name("PATH")->required();
     node.add_option("--rack", role_.rack, "The label of the machine's rack")->type_name("NAME");
     node.add_flag("--force", role_.force_format, "Format disks that hold foreign data, which destroys it");
+    node.add_flag("--benchmark-iterations", role_.profiles_iterations,
+                  "For benchmarks: on SIGUSR1, log the CPU time of the main thread's iterations");
     CLI::App& gateway = add_role("gateway", "Serve volumes over NBD", run_gateway);
     add_address(gateway, "--nbd-listen", role_.nbd_listen_address, "HOST:PORT or unix:PATH")->capture_default_str();
     gateway.add_flag("--nbd-tls", role_.requires_nbd_tls, "Require TLS, and a volume's credentials to open it");

@@ -12,6 +12,7 @@
 #include "cli/api_server.h"
 #include "cli/certificates.h"
 #include "cli/gateway_threads.h"
+#include "cli/iteration_profile.h"
 #include "controller/controller.h"
 #include "erasure/self_test.h"
 #include "protocol/volume_credential.h"
@@ -137,10 +138,10 @@ void log_event_counts(Runtime& runtime) {
   runtime.get_logger().info("event_counts heap.allocated_bytes={}{}", count_allocated_bytes(), fields);
 }
 
-Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_other_threads = {}) {
+Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_more = {}) {
   while (co_await runtime.wait_for_signal(block_role_signals()) == SIGUSR1) {
     log_event_counts(runtime);
-    if (log_other_threads) log_other_threads();
+    if (log_more) log_more();
   }
 }
 
@@ -252,7 +253,13 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   delay_page_release();
   is_block_cache_enabled = true;
   Node node(*runtime, std::move(settings));
-  return runtime->run_until_complete(supervise_role(*runtime, node.run(), wait_for_termination(*runtime)));
+  IterationProfile profile;
+  std::function<void()> log_profile;
+  if (options.profiles_iterations) {
+    runtime->set_iteration_observer([&] { profile.record_iteration(); });
+    log_profile = [&] { runtime->get_logger().info("iteration_profile {}", profile.take_summary()); };
+  }
+  return runtime->run_until_complete(supervise_role(*runtime, node.run(), wait_for_termination(*runtime, log_profile)));
 }
 
 Result<> run_gateway(const Config& config, const RoleOptions& options) {

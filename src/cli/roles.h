@@ -17,6 +17,7 @@ struct RoleOptions {
   // Node.
   std::vector<std::string> disk_paths;
   bool force_format = false;
+  bool profiles_iterations = false;
   std::string rack;
 
   // Gateway.

@@ -41,6 +41,22 @@ def test_main_job_reports_rebuild(run_benchmark, data_directory, name):
                         cwd=REPOSITORY_ROOT).startswith("<svg")
 
 
+@pytest.mark.parametrize("options, bytes_read_per_byte", [("--code clay", 2.75),
+                                                          ("--code reed-solomon --unthrottled", 8)])
+def test_single_node_repairs_in_both_directions_beside_its_clients(run_benchmark, options, bytes_read_per_byte):
+    output, results = run_benchmark("single_node", f"{options} --cores 1 --seconds 2 --baseline-seconds 1 "
+                                    "--warmup-seconds 0 --connections 24 --append-rate 500 --disk-mib 32 "
+                                    "--chunks-per-range 1")
+    assert output.endswith(f"{results['summary']['cpu_seconds_per_gb']:.2f} CPU s/GB\n")
+    repair = results["repair"]
+    assert repair["inbound_bytes"] > 0 and repair["outbound_bytes"] > 0
+    assert repair["appends"]["count"] > 500 and repair["reads"]["count"] > 400
+    assert 0 < repair["iterations"]["p999_us"] <= repair["iterations"]["max_us"]
+    counters = results["final_counters"]
+    assert counters["rpc.tls_started"] > 24
+    assert counters["repair.read_bytes"] >= bytes_read_per_byte * counters["repair.written_bytes"] > 0
+
+
 def test_overwrites_of_a_nearly_full_cluster_succeed_with_bounded_amplification(run_benchmark):
     _, rows = run_benchmark("aging", "--load uniform --disk-mib 64 --live-percent 60 --volumes 2 --aging-passes 1 "
                                      "--passes 1 --runs 1 --seconds 0.2")

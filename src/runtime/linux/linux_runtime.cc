@@ -83,6 +83,7 @@ void LinuxRuntime::run_loop(Task<> task) {
   while (true) {
     run_until_idle();
     if (scope.get_task_count() == 0) break;
+    if (iteration_observer_) iteration_observer_();
     wait_for_event();
   }
 }

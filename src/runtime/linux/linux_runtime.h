@@ -38,6 +38,8 @@ class LinuxRuntime : public Runtime {
   // Under load, the loop polls for up to this long before it sleeps. The default of 0 disables polling.
   void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
   void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
+  // For profiling. The loop calls observer once in each iteration.
+  void set_iteration_observer(Function observer) { iteration_observer_ = std::move(observer); }
 
   // For other threads to post functions to this loop.
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
@@ -75,6 +77,7 @@ class LinuxRuntime : public Runtime {
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   spdlog::logger logger_;
   PollPolicy poll_policy_;
+  Function iteration_observer_;
   TaskScope scope_{*this};
   std::vector<std::unique_ptr<BulkLoop>> bulk_loops_;
 };

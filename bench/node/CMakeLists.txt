@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(strew_node_driver ${sources})
+target_include_directories(strew_node_driver PRIVATE ${PROJECT_SOURCE_DIR})
+if(NOT STREW_SANITIZERS)
+  target_link_libraries(strew_node_driver PRIVATE mimalloc strew_allocation)
+endif()
+target_link_libraries(strew_node_driver PRIVATE strew_cli)
