@@ -68,6 +68,7 @@ class NodeDriver {
     TaskScope repair(context_.runtime);
     repair.spawn(sources_.run_repair_reads());
     repair.spawn(targets_.run_repairs());
+    while (!targets_.has_rebuilt_each_range()) co_await send_client_requests(1);
     co_await measure_phase(options_.at("seconds"));
     context_.inbound.is_stopping = context_.outbound.is_stopping = true;
     co_await repair.join();
@@ -105,15 +106,17 @@ class NodeDriver {
     }
   }
 
+  Task<ClientLoad::Measurement> send_client_requests(uint32_t second_count) {
+    return clients_.send_requests(second_count, options_.at("append_rate"), options_.at("read_rate"));
+  }
+
   Task<> measure_phase(uint32_t second_count) {
-    const double append_rate = options_.at("append_rate");
-    const double read_rate = options_.at("read_rate");
-    co_await clients_.send_requests(options_.at("warmup_seconds"), append_rate, read_rate);
+    co_await send_client_requests(options_.at("warmup_seconds"));
     print_line(json::object());
     const TimePoint start_time = context_.runtime.now();
     const uint64_t inbound_start = context_.inbound.total_bytes;
     const uint64_t outbound_start = context_.outbound.total_bytes;
-    const ClientLoad::Measurement latencies = co_await clients_.send_requests(second_count, append_rate, read_rate);
+    const ClientLoad::Measurement latencies = co_await send_client_requests(second_count);
     print_line({{"seconds", to_seconds(context_.runtime.now() - start_time)},
                 {"inbound_bytes", context_.inbound.total_bytes - inbound_start},
                 {"outbound_bytes", context_.outbound.total_bytes - outbound_start}});

@@ -104,6 +104,7 @@ Task<> TargetLoad::repair_repeatedly(uint32_t range_index) {
     const Chunk sample = get_chunk(range_index, context_.runtime.generate_random() % chunks_per_range_);
     STREW_CHECK(FragmentSet(response.complete_mask()).all());
     STREW_CHECK(response.written_bytes() == chunks_per_range_ * get_stored_fragment_bytes(sample));
+    if (version == 1) ++rebuilt_range_count_;
     if (context_.inbound.is_stopping) break;
 
     const uint32_t block_index = context_.runtime.generate_random() % sample.get_fragment_blocks();

@@ -18,6 +18,7 @@ class TargetLoad {
   Task<> encode_chunks();
   // Returns after context.inbound.is_stopping is set, and each last rebuilt fragment has matched its original.
   Task<> run_repairs();
+  bool has_rebuilt_each_range() const { return rebuilt_range_count_ == kDiskCount; }
 
  private:
   Chunk get_chunk(uint32_t range_index, uint32_t sequence) const;
@@ -31,6 +32,7 @@ class TargetLoad {
   uint32_t chunks_per_range_;
   uint16_t first_port_;
   std::array<std::vector<StoredFragments>, kDiskCount> fragments_;  // By range index and chunk sequence.
+  std::atomic<uint32_t> rebuilt_range_count_ = 0;
   RpcClient rpc_{context_.runtime, context_.key};
   RpcServer server_{context_.runtime, context_.key, context_.peer_settings};
 };
