@@ -74,7 +74,7 @@ Task<> use_fragments(FragmentStore& fragments) {
     read.set_fragment_index(std::countr_zero(entry.fragment_mask()));
     read.add_block_runs(0);
     read.add_block_runs(1);
-    (void)co_await fragments.read(read);
+    (void)co_await fragments.read(read, read.chunk());
     fragments.delete_chunk(from_wire(entry.chunk().id()));
   }
 }
