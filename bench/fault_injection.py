@@ -25,10 +25,17 @@ def kill_and_restart(cluster: LocalCluster, names: Sequence[str]) -> Iterator[No
 
 
 @contextlib.contextmanager
-def inject_disk_fault(cluster: LocalCluster, disk_path: str, fault: str) -> Iterator[None]:
-    cluster.inject_fault(disk_path, fault)
+def inject_disk_fault(cluster: LocalCluster, disk_path: str, fault: str, *options: object) -> Iterator[None]:
+    cluster.run_command("local", "fault", cluster.directory, disk_path, fault, *options)
     yield
     cluster.inject_fault(disk_path, "resume")
+
+
+@contextlib.contextmanager
+def degrade_node(cluster: LocalCluster, name: str, *options: object) -> Iterator[None]:
+    cluster.run_command("local", "degrade", cluster.directory, name, *options)
+    yield
+    cluster.run_command("local", "degrade", cluster.directory, name)
 
 
 @contextlib.contextmanager

@@ -25,7 +25,8 @@ class DiskMonitor {
   // Whether this client has recently seen the disk fail or stall.
   bool is_avoided(DiskId disk, Access access, TimePoint now) const;
   bool is_healthy(DiskId disk, Access access, TimePoint now) const {
-    return is_up(disk) && !is_avoided(disk, access, now);
+    const wire::DiskInfo* info = view_.find_disk(disk);
+    return is_up(info) && !info->is_slow() && !is_avoided(disk, access, now);
   }
   // Includes this client's writes in progress.
   uint64_t estimate_used_bytes(const wire::DiskInfo& disk, TimePoint now) const;

@@ -158,7 +158,22 @@ class CommandLine {
     fault
         .add_option("--offset", local_.fault_offset, "For unreadable: the sector that fails reads until it is written")
         ->type_name("SIZE");
+    fault.add_option("--delay", local_.disk_delay, "For slow: the time added to each request, instead of 1 s")
+        ->type_name("DURATION");
+    fault.add_option("--bandwidth", local_.disk_bandwidth, "For slow: the disk's bytes per second")->type_name("SIZE");
+    add_degrade_command(local);
     add_partition_commands(local);
+  }
+
+  void add_degrade_command(CLI::App& local) {
+    CLI::App& degrade =
+        add_local_command(local, "degrade", "Slow down one node; without options, restore it", degrade_local_node);
+    degrade.add_option("NODE", local_.node_name, "A name as in `strew local list`")->required();
+    degrade.add_option("--link-bandwidth", local_.link_bandwidth, "Per second and direction")->type_name("SIZE");
+    degrade.add_option("--loss-percent", local_.loss_percent, "Of its packets")->check(CLI::Range(0, 100));
+    degrade.add_option("--max-packet-size", local_.max_packet_size, "Larger packets are dropped")->type_name("SIZE");
+    degrade.add_option("--processor-percent", local_.processor_percent, "The share of the time in which it runs")
+        ->check(CLI::Range(1, 100));
   }
 
   void add_partition_commands(CLI::App& local) {

@@ -248,6 +248,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
     settings.bulk_thread_count =
         choose_bulk_thread_count(options.emulation_file.empty() ? 1 : config.local.machine_count);
   }
+  if (!options.emulation_file.empty()) settings.max_standby_connections /= config.local.machine_count;
   settings.force_format = options.force_format;
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();

@@ -5,6 +5,7 @@
 #include "controller/control_log/state_verifier.h"
 #include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
+#include "controller/membership/slowness_detector.h"
 #include "controller/repair/placement_service.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
@@ -49,6 +50,7 @@ struct ControlState {
   StateVerifier verifier{runtime, store, replicator};
   HolderManager holders{runtime, store, registry, disks, nodes, replicator};
   FailureDetector detector;
+  SlownessDetector slowness{runtime, registry};
   SweepRecordTable sweep_records;
   VolumeCatalog catalog;
   SnapshotCatalog snapshots;

@@ -97,6 +97,7 @@ Task<> LeaderTerm::load_and_tick() {
     const bool lacks_holders = !state_.store.get_holders().disks().empty() && !state_.replicator.is_quorum_appending();
     duration_without_holders_ = lacks_holders ? duration_without_holders_ + FailureDetector::kTickInterval : 0s;
     state_.detector.tick(is_serving());
+    state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
@@ -177,6 +178,8 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   wire::NodeHeartbeatResponse response;
   state_.registry.apply_heartbeat(request, response);
   state_.detector.record_heartbeat(request, is_registration);
+  state_.slowness.record_heartbeat(MachineId{response.machine()}, request);
+  if (has_map()) state_.slowness.assign_peers(MachineId{response.machine()}, response);
   state_.verifier.add_checked_machine(MachineId{response.machine()});
   state_.journals.apply_node_heartbeat(request, response);
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);

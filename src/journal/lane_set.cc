@@ -77,6 +77,13 @@ size_t LaneSet::count_healthy(const Lane& lane) const {
   return end - machines.begin();
 }
 
+size_t LaneSet::count_fast(const Lane& lane) const {
+  return std::ranges::count_if(lane.members, [&](const Lane::Member& member) {
+    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+    return disk != nullptr && !disk->is_slow();
+  });
+}
+
 // Counts the members that must not be depended on: failed, draining or rolled back, or sharing a machine.
 size_t LaneSet::count_failed(const Lane& lane) const {
   std::set<uint32_t> machines;
@@ -89,9 +96,11 @@ size_t LaneSet::count_failed(const Lane& lane) const {
 }
 
 void LaneSet::select_active() {
-  const auto get_rank = [&](const Lane& lane) { return std::pair(lane.has_write_quorum(), count_healthy(lane)); };
+  const auto get_rank = [&](const Lane& lane) {
+    return std::tuple(lane.has_write_quorum(), count_healthy(lane), count_fast(lane));
+  };
   auto best_rank = get_rank(*active_);
-  if (best_rank.first && best_rank.second == kFragmentCount) return;
+  if (best_rank == std::tuple(true, kFragmentCount, kFragmentCount)) return;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     const auto rank = get_rank(*lane);
     if (rank <= best_rank) continue;
@@ -213,7 +222,8 @@ Task<> LaneSet::renew_periodically() {
 
 wire::UpdateLanesRequest LaneSet::plan_update() {
   const TimePoint now = services_.runtime.now();
-  std::ranges::stable_sort(lanes_, std::greater(), [&](const auto& lane) { return count_healthy(*lane); });
+  std::ranges::stable_sort(lanes_, std::greater(),
+                           [&](const auto& lane) { return std::pair(count_healthy(*lane), count_fast(*lane)); });
   for (size_t index = lanes_.size(); index-- > kPreferredLaneCount;) {
     if (lanes_[index] == active_ || lanes_[index]->end_sequence > truncation_) continue;
     retiring_.insert(lanes_[index]->id);
@@ -226,14 +236,16 @@ wire::UpdateLanesRequest LaneSet::plan_update() {
   request.set_truncation(truncation_);
   for (const LaneId id : retiring_) request.add_retired_lanes(std::to_underlying(id));
 
-  const size_t weakest_count = count_healthy(*lanes_[std::min(kPreferredLaneCount, lanes_.size()) - 1]);
-  if (weakest_count == kFragmentCount) last_healthy_time_ = now;
+  const Lane& weakest = *lanes_[std::min(kPreferredLaneCount, lanes_.size()) - 1];
+  const size_t weakest_count = count_healthy(weakest);
+  if (weakest_count == kFragmentCount && count_fast(weakest) == kFragmentCount) last_healthy_time_ = now;
   const bool is_urgent = count_failed(*active_) > 0 || count_healthy(*active_) < kWriteQuorum;
   if (lanes_.size() >= kMaxLaneCount || now - last_healthy_time_ < (is_urgent ? kUpdateInterval : kReplacementDelay)) {
     return request;
   }
   last_healthy_time_ = now;
-  request.set_min_up_count(std::max(weakest_count + 1, kLeaseQuorum));
+  request.set_min_up_count(std::clamp(weakest_count + 1, kLeaseQuorum, kFragmentCount));
+  if (weakest_count == kFragmentCount) request.set_min_fast_count(count_fast(weakest) + 1);
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     for (const Lane::Member& member : lane->members) {
       const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});

@@ -79,6 +79,7 @@ class LaneSet {
 
  private:
   bool is_healthy(const Lane::Member& member, TimePoint now) const;
+  size_t count_fast(const Lane& lane) const;
   size_t count_failed(const Lane& lane) const;
   void adopt_record(const wire::JournalRecord& record);
   Task<> renew_periodically();

@@ -165,6 +165,8 @@ void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   report.set_used_bytes(stores_->fragments.get_used_bytes());
   report.set_control_log_bytes(stores_->control_log.get_used_bytes());
   report.set_is_slow(get_scheduler().is_slow());
+  *report.mutable_read_timing() = get_scheduler().get_timer(Operation::kRead).take_timing();
+  *report.mutable_write_timing() = get_scheduler().get_timer(Operation::kWrite).take_timing();
   report.set_is_out_of_space(stores_->io.is_out_of_space());
   report.set_repair_read_bytes(stores_->fragments.get_repair_read_bytes());
   report.set_repair_written_bytes(stores_->fragments.get_repair_written_bytes());

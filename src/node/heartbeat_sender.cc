@@ -51,6 +51,7 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
   }
   cluster_id_ = reply->cluster_id();
   disks_.apply_membership(*reply);
+  peers_.apply_heartbeat_reply(*reply);
   refuse_disks_of_other_clusters();
   for (const auto& disk : disks_.get_disks()) {
     const Superblock* superblock = disk->find_superblock();
@@ -89,6 +90,7 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   request.set_start_id(start_id_);
   request.set_rack(settings_.rack);
   request.set_cluster_id(cluster_id);
+  *request.mutable_transfers() = peers_.take_report();
   absl::btree_set<JournalId> renewed_journals;
   for (const auto& disk : disks_.get_disks()) {
     if (belongs_to_other_cluster(*disk, cluster_id)) continue;

@@ -4,17 +4,20 @@
 #include <string>
 
 #include "node/disk_set.h"
+#include "node/peer_monitor.h"
 #include "protocol/controller_client.h"
 
 namespace strew {
 
 class HeartbeatSender {
  public:
-  HeartbeatSender(Runtime& runtime, const NodeSettings& settings, DiskSet& disks, ControllerClient& controller)
+  HeartbeatSender(Runtime& runtime, const NodeSettings& settings, DiskSet& disks, ControllerClient& controller,
+                  PeerMonitor& peers)
       : runtime_(runtime),
         settings_(settings),
         disks_(disks),
         controller_(controller),
+        peers_(peers),
         start_id_(runtime.generate_random()) {}
 
   Task<> run();
@@ -31,6 +34,7 @@ class HeartbeatSender {
   const NodeSettings& settings_;
   DiskSet& disks_;
   ControllerClient& controller_;
+  PeerMonitor& peers_;
   uint64_t start_id_;
   std::string cluster_id_;  // From the first reply.
   size_t refusal_count_ = 0;

@@ -26,7 +26,8 @@ struct Node::State {
   DamageReporter damage_reporter{runtime, controller, reporter_settings};
   DiskService disk_service{runtime, disks, damage_reporter};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
-  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller};
+  PeerMonitor peer_monitor{runtime, settings, rpc, repair_worker};
+  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor};
   Sweeper sweeper{runtime, settings, disks, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
   TaskScope scope{runtime};
@@ -62,6 +63,7 @@ Task<Result<>> Node::run() {
   add_control_log_handlers(state.server, state.disks);
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));
   state.server.add_handler(kProbeNode, std::bind_front(&State::probe_node, &state));
+  state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));
   state.disks.start();
   state.scope.spawn(state.heartbeat_sender.run());

@@ -22,6 +22,8 @@ struct NodeSettings {
   // Formats a device that holds foreign data. A device with a valid Strew superblock is never formatted.
   bool force_format = false;
   uint32_t bulk_thread_count = 0;
+  // The idle connections to other nodes that it keeps open for repair. The nodes of a local cluster share this number.
+  uint32_t max_standby_connections = 8192;
 
   Duration heartbeat_interval = 500ms;
   Duration sweep_interval = 5s;         // Between two pulls of new sweep records.

@@ -79,7 +79,7 @@ class PositionChooser::Search {
     const uint64_t used_bytes = context_.monitor.estimate_used_bytes(*disk, now_) + fragment_bytes_;
     if (used_bytes + get_reserved_bytes(disk->capacity_bytes(), traffic_class_) > disk->capacity_bytes()) return;
     rating.usable.set(index);
-    if (disk->state() == wire::DISK_UP && !context_.monitor.is_avoided(id, Access::kWrite, now_)) {
+    if (disk->state() == wire::DISK_UP && !disk->is_slow() && !context_.monitor.is_avoided(id, Access::kWrite, now_)) {
       ++rating.healthy_count;
     }
     const double fill = static_cast<double>(used_bytes) /
@@ -107,7 +107,7 @@ Result<WriteTarget> PositionChooser::choose_target(wire::TrafficClass traffic_cl
   for (size_t count = 0; count < kMaxSampleCount && search.get_healthy_range_count() < compared_count; ++count) {
     search.consider_position(draw_position());
   }
-  if (!search.has_target()) search.consider_position(state.last_position);
+  if (search.get_healthy_range_count() == 0) search.consider_position(state.last_position);
   if (!search.has_target()) {
     const PlacementMap& map = context_.view.get_map();
     const auto first =

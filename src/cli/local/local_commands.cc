@@ -79,8 +79,8 @@ Result<std::vector<uint16_t>> find_ports(const LocalCluster& cluster, const std:
     }
     ASSIGN_OR_RETURN(const Address address, parse_address(plan->address));
     if (address.is_unix()) {
-      return make_error(ErrorCode::kInvalidArgument, "{} cannot be partitioned with local.node_transport=unix",
-                        plan->name);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} cannot be partitioned or degraded with local.node_transport=unix", plan->name);
     }
     ports.push_back(address.port);
   }
@@ -163,9 +163,40 @@ Result<> set_local_fault(const LocalOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const auto control, ControlFile::open(cluster.get_layout().get_emulation_path()));
   ASSIGN_OR_RETURN(std::atomic<DiskFault>* const slot, control->find_disk_fault(path));
   ASSIGN_OR_RETURN(std::atomic<uint32_t>* const block_end, control->find_unreadable_block_end(path));
+  ASSIGN_OR_RETURN(DiskDegradation* const degradation, control->find_disk_degradation(path));
+  const bool has_degree = options.disk_bandwidth || !options.disk_delay.empty();
+  if (has_degree && fault != DiskFault::kSlow) {
+    return make_error(ErrorCode::kInvalidArgument, "only the fault slow takes --delay and --bandwidth");
+  }
+  ASSIGN_OR_RETURN(const uint64_t bandwidth, choose_bandwidth(options.disk_bandwidth, 0));
+  ASSIGN_OR_RETURN(const Duration delay, options.disk_delay.empty() ? Duration() : parse_duration(options.disk_delay));
   ASSIGN_OR_RETURN(*block_end, parse_unreadable_block_end(options, path));
-  *slot = fault;
+  degradation->bandwidth = bandwidth;
+  degradation->delay_us = delay / 1us;
+  *slot = has_degree ? DiskFault::kNone : fault;
   print_object(format, {{"path", path}, {"fault", options.fault}});
+  return {};
+}
+
+Result<> degrade_local_node(const LocalOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(options.directory));
+  ASSIGN_OR_RETURN(const std::vector<uint16_t> ports, find_ports(cluster, {options.node_name}));
+  if (std::ranges::find(cluster.get_plans(), options.node_name, &ProcessPlan::name)->role != Role::kNode) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a node", options.node_name);
+  }
+  ASSIGN_OR_RETURN(const uint64_t link_bandwidth, choose_bandwidth(options.link_bandwidth, 0));
+  ASSIGN_OR_RETURN(const uint64_t max_packet_bytes, parse_size(options.max_packet_size));
+  ASSIGN_OR_RETURN(const auto control, ControlFile::open(cluster.get_layout().get_emulation_path()));
+  MachineDegradation& degradation = control->get_machine_degradation(ports.front());
+  degradation.link_bandwidth = link_bandwidth;
+  degradation.max_packet_bytes = std::min<uint64_t>(max_packet_bytes, UINT32_MAX);
+  degradation.loss_percent = options.loss_percent;
+  degradation.stolen_processor_percent = 100 - options.processor_percent;
+  print_object(format, {{"node", options.node_name},
+                        {"link_bandwidth", link_bandwidth},
+                        {"max_packet_bytes", max_packet_bytes},
+                        {"loss_percent", options.loss_percent},
+                        {"processor_percent", options.processor_percent}});
   return {};
 }
 

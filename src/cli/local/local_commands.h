@@ -22,6 +22,10 @@ struct LocalOptions {
   std::vector<std::string> source_names;
   std::vector<std::string> destination_names;
   bool is_one_way = false;
+  std::string disk_delay;
+  std::string max_packet_size = "0";
+  uint32_t loss_percent = 0;
+  uint32_t processor_percent = 100;
 };
 
 Result<> start_local_cluster(const LocalOptions& options, OutputFormat format);
@@ -32,6 +36,8 @@ Result<> add_local_machine(const LocalOptions& options, OutputFormat format);
 Result<> add_local_disk(const LocalOptions& options, OutputFormat format);
 Result<> set_local_throttle(const LocalOptions& options, OutputFormat format);
 Result<> set_local_fault(const LocalOptions& options, OutputFormat format);
+// Replaces the node's earlier degradation.
+Result<> degrade_local_node(const LocalOptions& options, OutputFormat format);
 // Heals the network if options names no processes.
 Result<> set_local_partition(const LocalOptions& options, OutputFormat format);
 

@@ -202,13 +202,20 @@ class HealthAssessment {
       add_problem(Health::kDegraded,
                   "machine {} answers probes but sends no heartbeat: check its route to the controllers", name);
     }
+    if (const std::string cause = state_.slowness.get_cause(id); !cause.empty()) {
+      add_problem(Health::kOk, "machine {} is slow and is avoided: {}", name, cause);
+    }
     for (const DiskId disk : remaining_disks) {
       const DiskEntry& entry = *state_.disks.find_disk(disk);
       const DiskRegistry::Disk& registered = state_.registry.get_disks().at(disk);
       if (registered.is_out_of_space) {
         add_problem(Health::kOk, "{} counts as full: free space on the file system under it", describe_disk(disk));
       }
-      if (entry.state != wire::DISK_SUSPECT) continue;
+      if (entry.state != wire::DISK_SUSPECT) {
+        const std::string cause = state_.slowness.get_cause(disk);
+        if (!cause.empty()) add_problem(Health::kOk, "{} is slow and is avoided: {}", describe_disk(disk), cause);
+        continue;
+      }
       const char* silence = registered.record.start_id() == machine.record.start_id() ? "hung" : "not open yet";
       add_problem(get_health_without({disk}), "{} is {}: check the device; it fails in {:.0f} s without progress",
                   describe_disk(disk), entry.is_silent ? silence : "slow",

@@ -47,6 +47,7 @@ Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>&
           {"path", disk.record.path()},
           {"state", get_disk_state_name(state, entry)},
           {"is_draining", entry.is_draining},
+          {"is_slow", entry.is_slow},
           {"failure", disk.record.failure()},
           {"incarnation", disk.record.incarnation()},
           {"weight", static_cast<double>(entry.get_weight_bytes()) / kGiB},

@@ -173,7 +173,7 @@ Result<wire::JournalRecord> JournalTable::update_lanes(const wire::UpdateLanesRe
     has_changed = true;
   }
   if (request.min_up_count() > 0 && record.lanes_size() < kMaxLaneCount) {
-    LaneRequirements requirements{.min_up_count = request.min_up_count()};
+    LaneRequirements requirements{.min_up_count = request.min_up_count(), .min_fast_count = request.min_fast_count()};
     for (const uint32_t disk : request.avoided_disks()) requirements.avoided_disks.insert(DiskId{disk});
     has_changed |= add_lane(record, requirements);
   }

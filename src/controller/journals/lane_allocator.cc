@@ -10,12 +10,13 @@ namespace {
 constexpr uint32_t kProposalCount = 256;
 
 // From best to worst.
-enum class DiskRank : uint8_t { kUp, kUpAndFull, kAvoided, kSuspect, kFailed };
+enum class DiskRank : uint8_t { kUp, kUpAndFull, kSlow, kAvoided, kSuspect, kFailed };
 
 DiskRank rank_disk(const DiskEntry& disk, const LaneRequirements& requirements) {
   if (disk.state == wire::DISK_FAILED) return DiskRank::kFailed;
   if (disk.state != wire::DISK_UP) return DiskRank::kSuspect;
   if (requirements.avoided_disks.contains(disk.id)) return DiskRank::kAvoided;
+  if (disk.is_slow) return DiskRank::kSlow;
   const uint64_t reserved_bytes = get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_GC);
   return disk.used_bytes + reserved_bytes <= disk.capacity_bytes ? DiskRank::kUp : DiskRank::kUpAndFull;
 }
@@ -53,7 +54,9 @@ std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire:
   }
   const size_t up_count =
       std::ranges::count_if(members, [](const Candidate& member) { return member.rank < DiskRank::kAvoided; });
-  if (up_count < requirements.min_up_count) return std::nullopt;
+  const size_t fast_count =
+      std::ranges::count_if(members, [](const Candidate& member) { return member.rank < DiskRank::kSlow; });
+  if (up_count < requirements.min_up_count || fast_count < requirements.min_fast_count) return std::nullopt;
 
   wire::Lane lane;
   lane.set_id(lane_id);

@@ -13,6 +13,7 @@ namespace strew {
 
 struct LaneRequirements {
   size_t min_up_count = kDataFragmentCount;  // Of up disks that are not avoided.
+  size_t min_fast_count = 0;                 // Of those that are not slow either.
   std::set<DiskId> avoided_disks;
 };
 

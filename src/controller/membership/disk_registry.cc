@@ -307,6 +307,11 @@ void DiskRegistry::set_silence_long(DiskId id, bool is_long) {
   if (std::exchange(disk.is_silence_long, is_long) != is_long) publish_disk(disk);
 }
 
+void DiskRegistry::set_slow(DiskId id, bool is_slow) {
+  Disk& disk = disks_.at(id);
+  if (std::exchange(disk.is_slow, is_slow) != is_slow) publish_disk(disk);
+}
+
 void DiskRegistry::set_machine_silent(MachineId id, bool is_silent) {
   Machine& machine = machines_.at(id);
   if (machine.record.is_silent() == is_silent) return;
@@ -414,7 +419,8 @@ void DiskRegistry::publish_disk(const Disk& disk) {
                    .is_removed = disk.record.is_removed(),
                    .weight_bytes = disk.record.weight_bytes(),
                    .rack = rack_id,
-                   .start_id = disk.record.start_id()});
+                   .start_id = disk.record.start_id(),
+                   .is_slow = disk.is_slow});
 }
 
 }  // namespace strew

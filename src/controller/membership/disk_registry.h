@@ -29,6 +29,7 @@ class DiskRegistry {
     stored::ProgressPage::Entry progress;
     Suspicion suspicion = Suspicion::kNone;
     bool is_silence_long = false;
+    bool is_slow = false;
     bool is_out_of_space = false;
 
     DiskId get_id() const { return DiskId{record.id()}; }
@@ -63,6 +64,7 @@ class DiskRegistry {
 
   void fail_disk(DiskId id, const std::string& cause);
   void set_suspicion(DiskId id, Suspicion suspicion);
+  void set_slow(DiskId id, bool is_slow);
   void set_silence_long(DiskId id, bool is_long);
   void set_machine_silent(MachineId id, bool is_silent);
 

@@ -21,6 +21,7 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
       continue;
     }
     (disk.is_silent ? result.silent : result.reachable).set(index);
+    if (is_impaired(disk)) result.impaired.set(index);
     if (disk.is_briefly_silent) result.briefly_silent.set(index);
     if (disk.state == wire::DISK_DRAINING) result.draining.set(index);
     if (std::ranges::count(machines, disk.machine) != 0) result.colocated.set(index);
@@ -30,13 +31,14 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
   FragmentSet other_homes;
   for (const FormerHome& home : range.former_homes) {
     const DiskEntry& disk = disks.get_disk(home.disk);
+    // The later homes of an index are targets that were replaced before they had all fragments.
+    if (!result.moving[home.fragment_index] && !is_reachable(disk)) result.rebuilding.set(home.fragment_index);
     result.moving.set(home.fragment_index);
     if (is_reachable(disk)) reachable_homes.set(home.fragment_index);
     if (disk.state != wire::DISK_DRAINING && !(home.is_copy_source && is_reachable(disk)))
       other_homes.set(home.fragment_index);
   }
   result.copying = result.moving & ~other_homes;
-  result.rebuilding = result.moving & ~reachable_homes;
   result.sources = result.reachable | reachable_homes;
   return result;
 }

@@ -27,6 +27,8 @@ class DiskIndex {
 };
 
 inline bool is_reachable(const DiskEntry& disk) { return disk.state != wire::DISK_FAILED && !disk.is_silent; }
+// Whether work that depends on the disk would take much longer than on another.
+inline bool is_impaired(const DiskEntry& disk) { return disk.is_slow || disk.state == wire::DISK_SUSPECT; }
 
 // Each set holds fragment indexes.
 struct RangeAssessment {
@@ -40,12 +42,13 @@ struct RangeAssessment {
   FragmentSet silent;
   FragmentSet briefly_silent;  // A subset of silent.
   FragmentSet reachable;
+  FragmentSet impaired;  // Slow or silent.
   FragmentSet draining;
   FragmentSet colocated;  // A lower index is on the same machine.
 
   FragmentSet moving;      // A move is recorded and not committed.
   FragmentSet copying;     // It is moving, and every former home is draining or a reachable copy source.
-  FragmentSet rebuilding;  // It is moving, and no former home is reachable.
+  FragmentSet rebuilding;  // It is moving, and the former home that held all of its fragments is unreachable.
   FragmentSet sources;     // The disk in the layout or a former home is reachable.
 };
 

@@ -46,6 +46,7 @@ Task<Result<>> RepairCoordinator::load() {
 Task<Result<>> RepairCoordinator::run() {
   TaskScope scope(context_.runtime);
   scope.spawn(run_planning());
+  scope.spawn(keep_nodes_connected());
   scope.spawn(scrub_scheduler_.run());
   scope.spawn(restart_checker_.run());
   scope.spawn(cleaner_.run());
@@ -71,6 +72,10 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
   const ScopeExit remove_moved_bytes([&] { partial_bytes_ -= moved_bytes; });
   while (const std::optional<wire::TrafficClass> traffic_class = queue_.get_traffic_class(task)) {
     task.request.set_traffic_class(*traffic_class);
+    for (wire::DiskInfo& disk : *task.request.mutable_disks()) {
+      disk.set_state(context_.disks.get_disk(DiskId{disk.id()}).state);
+      disk.set_is_slow(context_.disks.get_disk(DiskId{disk.id()}).is_slow);
+    }
     const int64_t running_count = count_phase(queue_.get_totals(), RepairPhase::kRunning);
     if (*traffic_class != wire::TRAFFIC_SCRUB) {
       task.request.set_max_reply_delay_ns(std::max(kMinReportInterval, kReportIntervalPerTask * running_count).count());
@@ -92,6 +97,7 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
       co_return;
     }
     if (queue_.get_traffic_class(task)) {
+      queue_.record_progress(task, reply->body);
       const RepairItem& item = *queue_.find_item(task.first);
       partial_bytes_ -=
           std::exchange(moved_bytes, std::min(std::max(moved_bytes, written_bytes + reply->body.partial_bytes()),
@@ -101,6 +107,24 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
     }
     co_await sleep_until(next_poll_time);
   }
+  // The next task stops this one with its fence, except on an impaired disk, which it leaves out.
+  if (!is_impaired(context_.disks.get_disk(task.executor_disk))) co_return;
+  partial_bytes_ -= std::exchange(moved_bytes, 0);
+  task.request.set_is_cancelled(true);
+  (void)co_await context_.client.call(kReconcile, context_.get_address(task.executor_disk), task.request);
+}
+
+// A failure then needs no handshakes before its ranges are measured.
+Task<> RepairCoordinator::keep_nodes_connected() {
+  TaskScope calls(context_.runtime);
+  const auto& machines = context_.disk_table.get_machines();
+  for (auto next = machines.begin(); !machines.empty(); ++next) {
+    if (next == machines.end()) next = machines.begin();
+    co_await sleep_for(RpcSettings().idle_timeout * 3 / 4 / std::ssize(machines));
+    calls.spawn([this, address = next->second.address]() -> Task<> {
+      (void)co_await context_.client.call(kEcho, address, {});
+    });
+  }
 }
 
 // Scans and plans alternate, so that a plan sees all ranges of a failure and balances them together.
@@ -109,6 +133,12 @@ Task<> RepairCoordinator::run_planning() {
   for (;;) {
     queue_.get_planning_event().reset();
     if (scanner_.needs_scan()) co_await scanner_.scan();
+    // No target is replaced while silence is not trusted.
+    if (!context_.disk_table.is_silence_trusted()) {
+      has_impairment_changed_ = true;
+    } else if (std::exchange(has_impairment_changed_, false)) {
+      co_await planning_.reassess_targets();
+    }
     if (scanner_.is_current() && queue_.get_totals().degraded_count == 0) queue_.get_rebuilt_bytes().clear();
     queue_.get_rebuilt_bytes().flush();
     if (context_.runtime.now() >= replan_time_) {
@@ -127,6 +157,10 @@ Task<> RepairCoordinator::run_planning() {
 void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   scanner_.observe_disk(previous, current);
   rebalancer_.observe_disk(previous, current);
+  if (previous != nullptr && is_impaired(*previous) != is_impaired(current)) {
+    has_impairment_changed_ = true;
+    queue_.get_planning_event().set();
+  }
   const bool has_failed = previous != nullptr && previous->state != current.state && current.state == wire::DISK_FAILED;
   if (has_failed && context_.placement.is_disk_referenced(current.id)) progress_.restart();
   if (previous != nullptr && (previous->incarnation != current.incarnation || previous->start_id != current.start_id)) {

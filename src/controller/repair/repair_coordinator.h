@@ -38,6 +38,7 @@ class RepairCoordinator {
   };
 
   Task<> run_planning();
+  Task<> keep_nodes_connected();
   Task<> run_task(RepairDispatch task);
   void update_repair_period();
   void update_progress();
@@ -53,6 +54,7 @@ class RepairCoordinator {
   RestartChecker restart_checker_{context_, queue_, damage_log_};
   ScrubScheduler scrub_scheduler_{context_, queue_};
   TimePoint replan_time_;
+  bool has_impairment_changed_ = true;
   RepairPeriod period_;
   RepairProgress progress_{context_.runtime, context_.store};
   uint64_t partial_bytes_ = 0;  // The part of the queue's remaining_bytes that running tasks have written.

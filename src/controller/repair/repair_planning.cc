@@ -33,7 +33,7 @@ std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem*
     const DiskEntry& disk = disks.get_disk(range.layout[index]);
     if (!is_reachable(disk) || moving[index]) continue;
     const std::pair cost(unresponsive_disks.count(disk.id),
-                         disk.state == wire::DISK_SUSPECT || (item != nullptr && item->lost[index]));
+                         is_impaired(disk) || (item != nullptr && item->lost[index]));
     if (best && cost >= best_cost) continue;
     best = disk.id;
     best_cost = cost;
@@ -57,8 +57,12 @@ void RepairPlanning::update_ring() {
 }
 
 Task<> RepairPlanning::plan_batch() {
-  const std::vector<RingPosition> positions = queue_.list_unplanned(kMaxBatchSize);
+  std::vector<RingPosition> positions = queue_.list_unplanned(kMaxBatchSize);
   if (positions.empty()) co_return;
+  const bool accepts_slow_targets = queue_.find_item(positions.front())->accepts_impaired_target;
+  std::erase_if(positions, [&](RingPosition first) {
+    return queue_.find_item(first)->accepts_impaired_target != accepts_slow_targets;
+  });
   const TimePoint start_time = context_.runtime.now();
   std::vector<MoveRequest> requests;
   uint64_t total_bytes = 0;
@@ -73,7 +77,8 @@ Task<> RepairPlanning::plan_batch() {
   if (requests.empty()) co_return;
 
   update_ring();
-  RepairPlanner planner(ring_, get_target_states(requests), total_bytes, get_min_piece_bytes(requests));
+  RepairPlanner planner(ring_, get_target_states(requests, accepts_slow_targets), total_bytes,
+                        get_min_piece_bytes(requests));
   co_await add_chunk_lists(requests, planner.get_max_piece_bytes());
   for (size_t index = 0; index < requests.size(); ++index) {
     planner.add_request(requests[index]);
@@ -103,6 +108,15 @@ Task<> RepairPlanning::retry_placements() {
   }
   for (size_t index = 0; index < positions.size(); ++index) {
     queue_.retry_placement(positions[index]);
+    if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+  }
+}
+
+Task<> RepairPlanning::reassess_targets() {
+  std::vector<RingPosition> positions;
+  for (const auto& [first, item] : queue_.get_items()) positions.push_back(first);
+  for (size_t index = 0; index < positions.size(); ++index) {
+    queue_.reassess_targets(positions[index]);
     if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
   }
 }
@@ -182,7 +196,9 @@ std::optional<MoveRequest> RepairPlanning::make_request(RingPosition first) cons
                       .fragments = item->to_move,
                       .is_rebalance = !item->is_degraded,
                       .stored_bytes = *item->stored_bytes};
-  if (!request.is_rebalance && request.fragments.count() == 1) request.read_amplification = item->read_amplification;
+  if (!request.is_rebalance && (request.fragments | assess_range(item->range, context_.disks).impaired).count() == 1) {
+    request.read_amplification = item->read_amplification;
+  }
   for (size_t index = 0; index < kFragmentCount; ++index) {
     request.machines[index] = context_.disks.get_disk(item->range.layout[index]).machine;
   }
@@ -205,7 +221,8 @@ uint64_t RepairPlanning::get_min_piece_bytes(const std::vector<MoveRequest>& req
   return max_used_bytes / kMaxPiecesPerDisk;
 }
 
-std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<MoveRequest>& requests) const {
+std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<MoveRequest>& requests,
+                                                           bool accepts_slow_targets) const {
   std::vector<uint64_t> assigned_bytes(context_.disks.get_id_limit());
   absl::btree_set<RingPosition> replanned;
   for (const MoveRequest& request : requests) replanned.insert(request.range.first);
@@ -222,7 +239,7 @@ std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<Mov
   std::vector<TargetState> states;
   for (const RingDisk& ring_disk : ring_.get_disks()) {
     const DiskEntry& disk = *context_.disk_table.find_disk(ring_disk.id);
-    states.push_back({.is_eligible = disk.state == wire::DISK_UP && !disk.is_silent,
+    states.push_back({.is_eligible = disk.state == wire::DISK_UP && (accepts_slow_targets || !disk.is_slow),
                       .assigned_bytes = assigned_bytes[std::to_underlying(disk.id)],
                       .rebuilt_bytes = queue_.get_rebuilt_bytes().get_bytes(disk.id),
                       .repair_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST),

@@ -17,6 +17,8 @@ class RepairPlanning {
   Task<> plan_batch();
   // Has the next batch plan the fragments that found no target.
   Task<> retry_placements();
+  // Calls RepairQueue::reassess_targets for every item.
+  Task<> reassess_targets();
   // Returns the usage of each range according to one of its disks, or nothing where none answered.
   Task<std::vector<std::optional<IntervalUsage>>> measure_ranges(const std::vector<Range>& ranges,
                                                                  bool includes_chunks);
@@ -26,7 +28,7 @@ class RepairPlanning {
   Task<> add_chunk_lists(std::vector<MoveRequest>& requests, uint64_t max_piece_bytes);
   std::optional<MoveRequest> make_request(RingPosition first) const;
   uint64_t get_min_piece_bytes(const std::vector<MoveRequest>& requests) const;
-  std::vector<TargetState> get_target_states(const std::vector<MoveRequest>& requests) const;
+  std::vector<TargetState> get_target_states(const std::vector<MoveRequest>& requests, bool accepts_slow_targets) const;
 
   const PlacementContext& context_;
   RepairQueue& queue_;

@@ -11,6 +11,10 @@ namespace {
 constexpr uint8_t kScrubPriority = 0;
 constexpr uint8_t kRebalancePriority = 1;
 constexpr uint32_t kMaxTargetFailureCount = 3;
+// After this many failed tasks, which take a minute or more, a slow disk that lacks fragments is replaced.
+constexpr uint32_t kMaxInPlaceFailureCount = 12;
+// Bounds the former homes of an index whose targets become impaired in turn.
+constexpr int kMaxReplacedTargetCount = 3;
 
 wire::TrafficClass get_class_of_priority(uint8_t priority) {
   constexpr std::array kClasses = {wire::TRAFFIC_SCRUB, wire::TRAFFIC_REBALANCE, wire::TRAFFIC_REPAIR_1_LOST,
@@ -33,7 +37,25 @@ size_t find_fragment(FragmentSet fragments, size_t start) {
 // Its reply will be ignored. The node stops it when a newer version fences the range.
 void abandon_task(RepairItem& item) {
   item.task_id = 0;
+  item.completed_part = {};
   item.damage.merge(std::exchange(item.active_damage, {}));
+}
+
+void restrict_item(RepairItem& item, RingPosition first, RingPosition last, uint64_t stored_bytes) {
+  item.range.first = first;
+  item.range.last = last;
+  item.stored_bytes = stored_bytes;
+  std::erase_if(item.damage.corrupt_chunks,
+                [&](const ChunkId& chunk) { return chunk.position < first || chunk.position > last; });
+}
+
+// A rebuild needs only its targets, and leaves the other damage of an impaired member to a later task.
+FragmentSet find_optional_members(const RepairItem& item, const RangeAssessment& assessment) {
+  if (item.is_held) return {};
+  if (assessment.rebuilding.any()) return ~assessment.moving;
+  const RangeDamage& damage = item.active_damage;
+  if (damage.needs_check || damage.needs_scrub || item.is_scrub_due || !item.is_degraded) return {};
+  return ~(assessment.moving | damage.fragments);
 }
 
 void drop_planned_copies(RepairItem& item) {
@@ -131,7 +153,7 @@ bool RepairQueue::derive_state(RepairItem& item) {
   item.lost = ~assessment.reachable | item.unavailable | item.damage.fragments | item.active_damage.fragments;
   item.is_degraded = (item.lost | assessment.colocated | (item.incoming & ~assessment.copying)).any() || needs_check;
 
-  item.to_move = assessment.get_required_moves() | item.full;
+  item.to_move = assessment.get_required_moves() | item.full | find_replaced_targets(item, assessment);
   if ((item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount && !item.is_known_empty &&
       context_.disk_table.is_silence_trusted()) {
     item.to_move |= assessment.silent & ~assessment.briefly_silent;
@@ -158,6 +180,22 @@ bool RepairQueue::derive_state(RepairItem& item) {
          item.planned_copies.any();
 }
 
+// Only fragments that the impaired disk does not have yet are a reason to replace it.
+FragmentSet RepairQueue::find_replaced_targets(const RepairItem& item, const RangeAssessment& assessment) const {
+  if (assessment.impaired.none() || item.accepts_impaired_target || !context_.disk_table.is_silence_trusted())
+    return {};
+  FragmentSet replaced = assessment.rebuilding & item.incoming;
+  if (item.failure_count >= kMaxInPlaceFailureCount && !item.is_held) {
+    replaced |= item.damage.fragments & assessment.reachable;
+  }
+  for (uint8_t index = 0; index < kFragmentCount; ++index) {
+    if (std::ranges::count(item.range.former_homes, index, &FormerHome::fragment_index) > kMaxReplacedTargetCount) {
+      replaced.reset(index);
+    }
+  }
+  return replaced & assessment.impaired;
+}
+
 // Discards the targets whose reason has ended, or that can no longer take the fragment.
 void RepairQueue::prune_targets(RepairItem& item) {
   for (bool has_pruned = item.targets != Layout{}; std::exchange(has_pruned, false);) {
@@ -170,6 +208,7 @@ void RepairQueue::prune_targets(RepairItem& item) {
       if (item.targets[index] == DiskId{}) continue;
       const DiskEntry& target = context_.disks.get_disk(item.targets[index]);
       const bool is_usable = is_reachable(target) && target.state != wire::DISK_DRAINING &&
+                             !(is_impaired(target) && item.is_degraded && !item.accepts_impaired_target) &&
                              std::ranges::count(machines, target.machine) == 1;
       if (item.to_move[index] && is_usable) continue;
       context_.runtime.count_event(item.to_move[index] ? "repair.target_lost" : "repair.move_cancelled");
@@ -210,6 +249,7 @@ void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& asses
   FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
   // The controller cannot see a partition between that node and the sources, so the other members run it in rotation.
   if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
+  if (const FragmentSet fast = candidates & (planned | ~assessment.impaired); fast.any()) candidates = fast;
   const auto get_disk = [&](size_t index) -> const DiskEntry& {
     return context_.disks.get_disk(planned[index] ? item.targets[index] : item.range.layout[index]);
   };
@@ -224,6 +264,10 @@ void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& asses
   }
   item.executor_disk = get_disk(chosen).id;
   item.executor = get_disk(chosen).machine;
+  // All less urgent tasks of the cluster would wait until this node has a slot.
+  if (get_disk(chosen).is_slow && item.lost.count() < kUrgentLostCount) {
+    item.priority = std::min<uint8_t>(item.priority, kRebalancePriority + 1);
+  }
 }
 
 int64_t RepairQueue::count_backlog_bytes(MachineId machine, uint8_t priority) const {
@@ -301,6 +345,12 @@ void RepairQueue::set_measurement(const Range& range, const std::optional<Interv
 void RepairQueue::apply_plan(const Range& range, FragmentSet fragments, const std::vector<PlannedPiece>& pieces) {
   const RepairItem* current = find_item(range.first);
   if (current == nullptr || current->range.version != range.version) return;
+  const auto lacks_target = [&](const PlannedPiece& piece) {
+    return (fragments & ~get_planned_fragments(piece.targets)).any();
+  };
+  if (!current->accepts_impaired_target && std::ranges::any_of(pieces, lacks_target)) {
+    return update_item(range, [](RepairItem& item) { item.accepts_impaired_target = true; });
+  }
   RepairItem parent = *current;
   if (pieces.size() > 1) {
     abandon_task(parent);
@@ -312,12 +362,8 @@ void RepairQueue::apply_plan(const Range& range, FragmentSet fragments, const st
   for (const PlannedPiece& piece : pieces) {
     update_item({.first = piece.first}, [&](RepairItem& item) {
       item = parent;
-      item.range.first = piece.first;
-      item.range.last = piece.last;
+      restrict_item(item, piece.first, piece.last, piece.stored_bytes);
       if (pieces.size() > 1) context_.placement.update_range(item.range);
-      std::erase_if(item.damage.corrupt_chunks,
-                    [&](const ChunkId& chunk) { return chunk.position < piece.first || chunk.position > piece.last; });
-      item.stored_bytes = piece.stored_bytes;
       item.targets = piece.targets;
       item.unplaceable = fragments & ~get_planned_fragments(piece.targets);
       item.is_short_of_space = piece.is_short_of_space || (item.unplaceable & item.full).any();
@@ -330,6 +376,38 @@ void RepairQueue::retry_placement(RingPosition first) {
   if (current == nullptr || current->unplaceable.none()) return;
   // The flags stay until the new plan replaces them, so that status does not flap.
   update_item(current->range, [](RepairItem& item) { item.stored_bytes.reset(); });
+}
+
+void RepairQueue::reassess_targets(RingPosition first) {
+  if (!items_.contains(first)) return;
+  update_item(items_.at(first).range, [](RepairItem& item) { item.accepts_impaired_target = false; });
+  const RepairItem* current = find_item(first);
+  if (current == nullptr || (current->incoming & current->to_move).none()) return;
+  const CompletedPart part = current->completed_part;
+  const bool is_inside = part.end > first && part.end <= current->range.last;
+  if (!is_inside || part.written_bytes == 0 || (current->incoming & ~part.fragments).any()) return;
+
+  context_.runtime.count_event("repair.completed_part_committed");
+  RepairItem remainder = *current;
+  abandon_task(remainder);
+  for (const uint64_t id : remainder.damage_records) damage_log_.retain(id);
+  const uint64_t total_bytes = remainder.stored_bytes.value_or(0);
+  const uint64_t completed_bytes = std::min(total_bytes, part.written_bytes / remainder.incoming.count());
+  update_item({.first = first}, [&](RepairItem& item) {
+    item = remainder;
+    restrict_item(item, first, part.end - 1, completed_bytes);
+    context_.placement.update_range(item.range);
+    commit_moves(item, item.incoming);
+  });
+  update_item({.first = part.end}, [&](RepairItem& item) {
+    item = remainder;
+    restrict_item(item, part.end, remainder.range.last, total_bytes - completed_bytes);
+    context_.placement.update_range(item.range);
+  });
+}
+
+void RepairQueue::record_progress(const RepairDispatch& task, const wire::ReconcileResponse& response) {
+  items_.at(task.first).completed_part = {response.completed_end(), response.complete_mask(), response.written_bytes()};
 }
 
 bool RepairQueue::has_task_slot(MachineId machine, uint8_t priority) const {
@@ -376,7 +454,10 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
   const FragmentSet planned = get_planned_fragments(item.targets);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (!planned[index]) continue;
-    if (context_.disks.get_disk(item.range.layout[index]).is_silent && !item.full[index]) {
+    const DiskEntry& replaced = context_.disks.get_disk(item.range.layout[index]);
+    if (item.incoming[index] && is_impaired(replaced)) {
+      context_.runtime.count_event("repair.target_replaced");
+    } else if (replaced.is_silent && !item.full[index]) {
       context_.runtime.count_event("repair.grace_skipped");
     }
     cleaner_.mark_former_home(item.range.layout[index]);
@@ -399,6 +480,8 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
   task.request.set_task_id(item.task_id);
   *task.request.mutable_range() = to_wire(item.range);
   task.request.set_avoided_source_mask(choose_avoided_sources(item).to_ulong());
+  task.request.set_optional_member_mask(
+      find_optional_members(item, assess_range(item.range, context_.disks)).to_ulong());
   task.request.set_scrub(item.is_scrub_due || item.active_damage.needs_scrub);
   for (const ChunkId& chunk : item.active_damage.corrupt_chunks) *task.request.add_scrub_chunks() = to_wire(chunk);
   const auto add_disk = [&](DiskId disk) {
@@ -421,7 +504,8 @@ FragmentSet RepairQueue::choose_avoided_sources(const RepairItem& item) {
   };
   std::vector<std::pair<uint64_t, size_t>> sources;
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (assessment.reachable[index] && !assessment.moving[index]) sources.emplace_back(get_source_bytes(index), index);
+    if ((assessment.reachable & ~assessment.impaired & ~assessment.moving)[index])
+      sources.emplace_back(get_source_bytes(index), index);
   }
   std::ranges::sort(sources);
   // The Clay chunks of a range read a quarter of all 11 survivors, whatever the advice.

@@ -33,6 +33,12 @@ enum class RepairPhase : uint8_t {
   kRunning,
 };
 
+struct CompletedPart {
+  RingPosition end = 0;  // Exclusive.
+  FragmentSet fragments;
+  uint64_t written_bytes = 0;
+};
+
 struct RepairItem {
   Range range;
 
@@ -55,8 +61,10 @@ struct RepairItem {
   FragmentSet settled;  // Held, and complete for every chunk that can have been acknowledged.
   // Lost and since rebuilt. They count for the priority while the range is degraded.
   FragmentSet rebuilt;
+  bool accepts_impaired_target = false;  // The last plan found no other.
 
   uint64_t task_id = 0;
+  CompletedPart completed_part;  // Of the running task.
   uint32_t failure_count = 0;
   TimePoint retry_time;
 
@@ -114,11 +122,16 @@ class RepairQueue {
   void apply_plan(const Range& range, FragmentSet fragments, const std::vector<PlannedPiece>& pieces);
   // Plans the item again if it has a fragment without a target.
   void retry_placement(RingPosition first);
+  // Evaluates the item again because a disk has become impaired, or has recovered. If the item's target is to be
+  // replaced, commits the part of the range that it has completed.
+  void reassess_targets(RingPosition first);
 
   // Records the moves of the tasks that may start now. The caller flushes and syncs before it sends them.
   std::vector<RepairDispatch> start_tasks();
   // Returns nothing if the task was superseded.
   std::optional<wire::TrafficClass> get_traffic_class(const RepairDispatch& task) const;
+  // Precondition: the task was not superseded.
+  void record_progress(const RepairDispatch& task, const wire::ReconcileResponse& response);
   // Commits the moves that are complete, and schedules what remains.
   void finish_task(const RepairDispatch& task, const Result<wire::ReconcileResponse>& response);
   TimePoint get_next_retry_time() const { return delayed_.empty() ? kNoDeadline : delayed_.begin()->first; }
@@ -148,6 +161,7 @@ class RepairQueue {
   void count_item(const RepairItem& item, int64_t increment);
   // Returns whether the item is still needed.
   bool derive_state(RepairItem& item);
+  FragmentSet find_replaced_targets(const RepairItem& item, const RangeAssessment& assessment) const;
   void prune_targets(RepairItem& item);
   void derive_phase(RepairItem& item, const RangeAssessment& assessment);
   void choose_executor(RepairItem& item, const RangeAssessment& assessment) const;

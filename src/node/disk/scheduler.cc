@@ -115,7 +115,9 @@ Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, Buf
   ++operation_count_;
   const ScopeExit end_operation([this] { --operation_count_; });
   Result<> result = co_await start_operation(device_, operation, std::move(spans), std::move(data), mode);
-  const TimePoint end_time = last_progress_time_ = runtime_.now();
+  const TimePoint end_time = runtime_.now();
+  const Duration busy_time = end_time - last_progress_time_.exchange(end_time);
+  get_timer(operation).record_operation(size_bytes, busy_time, end_time - start_time);
   const bool was_slow = end_time - start_time > settings_.slow_latency + get_transfer_allowance(size_bytes);
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
   if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", size_bytes);

@@ -4,6 +4,7 @@
 // and durability are as for Device.
 #pragma once
 
+#include "node/disk/device_timer.h"
 #include "protocol/common.pb.h"
 #include "runtime/runtime.h"
 #include "scheduling/traffic_scheduler.h"
@@ -68,6 +69,7 @@ class DiskScheduler {
   bool is_hung() const;
   // Also true while the disk is hung.
   bool is_slow() const;
+  DeviceTimer& get_timer(Operation operation) { return timers_[std::to_underlying(operation)]; }
 
  private:
   Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
@@ -83,6 +85,7 @@ class DiskScheduler {
   DiskSchedulerSettings settings_;
   TrafficScheduler::Flow flow_;
   TrafficScheduler scheduler_;
+  std::array<DeviceTimer, 2> timers_;
   std::atomic<size_t> operation_count_ = 0;
   std::atomic<size_t> max_operation_bytes_ = 0;  // Since the device was idle.
   // The last completion, or the start of an operation on an idle device.

@@ -18,6 +18,7 @@ struct RepairScope {
   DiskDirectory disks;
   FragmentSet avoided_sources;
   std::atomic<wire::TrafficClass> traffic_class;
+  FragmentSet optional_members;
   std::atomic<uint64_t> partial_bytes = 0;  // See RepairTask::get_partial_bytes.
 };
 

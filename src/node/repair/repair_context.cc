@@ -58,6 +58,7 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
   };
   CO_ASSIGN_OR_RETURN(const Message<wire::Empty> reply,
                       co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, send_request));
+  unreported_received_bytes_ += get_total_size(reply.payload);
   runtime_.count_event("repair.read_bytes", get_total_size(reply.payload));
   co_return flatten(reply.payload);
 }
@@ -76,8 +77,28 @@ size_t RepairContext::get_load(const wire::DiskInfo& disk) {
   return reads_by_machine_[disk.machine()] + reads_by_disk_[disk.id()];
 }
 
+void RepairContext::update_disk(const wire::DiskInfo& disk) {
+  const std::scoped_lock lock(mutex_);
+  if (disk.is_slow() || disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) {
+    impaired_disks_.insert(disk.id());
+  } else {
+    impaired_disks_.erase(disk.id());
+  }
+}
+
+bool RepairContext::is_impaired(const wire::DiskInfo& disk) {
+  const std::scoped_lock lock(mutex_);
+  return impaired_disks_.contains(disk.id());
+}
+
+void RepairContext::move_observations_to(wire::TransferReport& report) {
+  report.set_repair_received_bytes(unreported_received_bytes_.exchange(0));
+  const std::scoped_lock lock(mutex_);
+  for (const uint32_t disk : std::exchange(unreported_late_disks_, {})) report.add_late_disks(disk);
+}
+
 bool RepairContext::is_avoided(const wire::DiskInfo& disk) {
-  if (disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) return true;
+  if (is_impaired(disk)) return true;
   const std::scoped_lock lock(mutex_);
   const auto avoidance = avoidances_.find(disk.id());
   return avoidance != avoidances_.end() && avoidance->second.is_active(runtime_.now());
@@ -85,6 +106,7 @@ bool RepairContext::is_avoided(const wire::DiskInfo& disk) {
 
 void RepairContext::avoid_disk(const wire::DiskInfo& disk) {
   const std::scoped_lock lock(mutex_);
+  unreported_late_disks_.insert(disk.id());
   avoidances_[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
 }
 

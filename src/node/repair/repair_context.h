@@ -1,6 +1,7 @@
 // What the repair tasks of one node share: access to disks, their observed load, and the memory budget.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <mutex>
@@ -28,10 +29,15 @@ class RepairContext {
 
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk);
-  // True if the disk is not up, or was recently slow or unreachable.
+  // Records the controller's latest view, which then also applies to the tasks that have started with an older one.
+  void update_disk(const wire::DiskInfo& disk);
+  // True if the controller reports the disk as slow, suspect or failed.
+  bool is_impaired(const wire::DiskInfo& disk);
+  // Also true if this node has recently found it slow or unreachable.
   bool is_avoided(const wire::DiskInfo& disk);
   void avoid_disk(const wire::DiskInfo& disk);
   void clear_avoidance(const wire::DiskInfo& disk);
+  void move_observations_to(wire::TransferReport& report);
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc() { return rpc_; }
@@ -50,10 +56,13 @@ class RepairContext {
   RepairSettings settings_;
   RepairBudget budget_{settings_.memory_bytes};
   std::atomic<TimePoint> idle_start_time_ = TimePoint::min();  // A later read is logged as the start of a repair.
-  std::mutex mutex_;                                           // Guards the three maps.
+  std::atomic<uint64_t> unreported_received_bytes_ = 0;
+  std::mutex mutex_;  // Guards the containers.
   absl::flat_hash_map<uint32_t, size_t> reads_by_machine_;
   absl::flat_hash_map<uint32_t, size_t> reads_by_disk_;
   absl::flat_hash_map<uint32_t, Avoidance> avoidances_;  // By disk ID.
+  absl::btree_set<uint32_t> impaired_disks_;
+  absl::btree_set<uint32_t> unreported_late_disks_;
   TaskScope local_calls_;
 };
 

@@ -1,9 +1,15 @@
 #include "node/repair/repair_inventory.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "protocol/conversions.h"
 
 namespace strew {
 namespace {
+
+// A Clay repair without one survivor reads up to three times as much, so a late listing is given a generous time.
+constexpr int kStragglerFactor = 4;
 
 struct DiskListing {
   DiskId disk{};
@@ -74,30 +80,57 @@ bool has_fence_quorum(const Range& range, const std::set<DiskId>& fenced_disks) 
 }
 
 Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range& range, const DiskDirectory& disks,
-                                            bool includes_failed_disks) {
-  std::vector<Task<Result<DiskListing>>> calls;
+                                            FragmentSet optional_members, bool includes_all_disks) {
+  const TimePoint start_time = context.get_runtime().now();
+  std::map<DiskId, bool> pending;  // Whether each is optional.
+  std::set<DiskId> fenced_disks;
+  std::vector<DiskListing> listings;
+  Condition answered;
+  TaskScope calls(co_await get_executor());
   for (const DiskId home : list_homes(range)) {
     const auto disk = disks.find(home);
-    if (disk == disks.end() || (disk->second.state() == wire::DISK_FAILED && !includes_failed_disks)) continue;
-    calls.push_back(fence_and_list_disk(context, range, disk->second));
+    if (disk == disks.end() || (disk->second.state() == wire::DISK_FAILED && !includes_all_disks)) continue;
+    const size_t index = std::ranges::find(range.layout, home) - range.layout.begin();
+    const bool is_optional =
+        !includes_all_disks && (index < kFragmentCount ? optional_members.test(index) : optional_members.any());
+    if (is_optional && context.is_impaired(disk->second)) continue;
+    pending[home] = is_optional;
+    calls.spawn([&, disk]() -> Task<> {
+      if (Result<DiskListing> listing = co_await fence_and_list_disk(context, range, disk->second)) {
+        fenced_disks.insert(disk->first);
+        listings.push_back(std::move(*listing));
+      }
+      pending.erase(disk->first);
+      answered.notify_all();
+    });
   }
-  std::vector<Result<DiskListing>> listings = co_await await_all(std::move(calls));
-  std::erase_if(listings, [](const Result<DiskListing>& listing) { return !listing; });
+  TimePoint deadline = kNoDeadline;
+  while (!pending.empty()) {
+    if (deadline == kNoDeadline && std::ranges::all_of(pending | std::views::values, std::identity()) &&
+        has_fence_quorum(range, fenced_disks)) {
+      const TimePoint now = context.get_runtime().now();
+      deadline = now + kStragglerFactor * (now - start_time) + context.get_settings().suspect_fence_timeout;
+    }
+    if (!co_await answered.wait(deadline)) break;
+  }
+  for (const DiskId disk : pending | std::views::keys) {
+    context.get_runtime().count_event("repair.listing_abandoned");
+    context.avoid_disk(disks.at(disk));
+  }
 
-  RangeInventory inventory;
-  for (const Result<DiskListing>& listing : listings) {
-    if (listing->is_superseded) {
-      co_return make_error(ErrorCode::kConflict, "disk {} has seen a range version above {}", listing->disk,
+  RangeInventory inventory{.fenced_disks = std::move(fenced_disks)};
+  for (const DiskListing& listing : listings) {
+    if (listing.is_superseded) {
+      co_return make_error(ErrorCode::kConflict, "disk {} has seen a range version above {}", listing.disk,
                            range.version);
     }
-    inventory.fenced_disks.insert(listing->disk);
-    for (const auto& [chunk, fragments] : listing->entries) {
+    for (const auto& [chunk, fragments] : listing.entries) {
       ChunkInventory& entry = inventory.chunks.try_emplace(chunk.id, chunk).first->second;
-      entry.holders.emplace_back(listing->disk, fragments);
+      entry.holders.emplace_back(listing.disk, fragments);
     }
   }
-  for (const Result<DiskListing>& listing : listings) {
-    for (const ChunkId& id : listing->deleted_chunks) inventory.chunks.erase(id);
+  for (const DiskListing& listing : listings) {
+    for (const ChunkId& id : listing.deleted_chunks) inventory.chunks.erase(id);
   }
   co_return inventory;
 }

@@ -29,7 +29,9 @@ std::set<DiskId> list_homes(const Range& range);
 bool has_fence_quorum(const Range& range, const std::set<DiskId>& fenced_disks);
 
 // Disks that do not answer are left out. Returns kConflict if one has seen a newer version of the range.
+// Unless includes_all_disks is set, the following are left out too: failed disks, and former homes and optional_members
+// that are impaired, or much later than a quorum of the others.
 Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range& range, const DiskDirectory& disks,
-                                            bool includes_failed_disks);
+                                            FragmentSet optional_members, bool includes_all_disks);
 
 }  // namespace strew

@@ -24,7 +24,11 @@ FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
 
 RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence)
     : context_(context),
-      scope_(new RepairScope{std::move(range), {}, request.avoided_source_mask(), request.traffic_class()}),
+      scope_(new RepairScope{std::move(range),
+                             {},
+                             request.avoided_source_mask(),
+                             request.traffic_class(),
+                             request.optional_member_mask()}),
       account_{.priority = to_priority(request.traffic_class()), .sequence = sequence},
       is_scrub_(request.scrub()) {
   for (const wire::DiskInfo& disk : request.disks()) scope_->disks[DiskId{disk.id()}] = disk;
@@ -44,13 +48,13 @@ Task<Result<wire::ReconcileResponse>> RepairTask::run() {
   co_return std::unexpected(result.error());
 }
 
-Task<Result<RangeInventory>> RepairTask::list_range(bool includes_failed_disks) {
-  return context_.get_runtime().choose_bulk_thread().run([&context = context_, scope = scope_, includes_failed_disks] {
-    return fence_and_list(context, scope->range, scope->disks, includes_failed_disks);
+Task<Result<RangeInventory>> RepairTask::list_range(bool includes_all_disks) {
+  return context_.get_runtime().choose_bulk_thread().run([&context = context_, scope = scope_, includes_all_disks] {
+    return fence_and_list(context, scope->range, scope->disks, scope->optional_members, includes_all_disks);
   });
 }
 
-// Failed disks are queried only when the others do not suffice, because an unresponsive one costs a timeout.
+// Failed and slow disks are queried only when the others do not suffice, because an unresponsive one costs a timeout.
 Task<Result<>> RepairTask::repair_range() {
   CO_ASSIGN_OR_RETURN(RangeInventory inventory, co_await list_range(false));
   if (!has_fence_quorum(range_, inventory.fenced_disks)) {
@@ -61,6 +65,7 @@ Task<Result<>> RepairTask::repair_range() {
 
   // A chunk that was being written or deleted during the listing looks unrecoverable.
   context_.get_runtime().count_event("repair.range_relisted");
+  is_relisting_ = true;
   co_await sleep_for(context_.get_settings().relist_delay);
   CO_ASSIGN_OR_RETURN(inventory, co_await list_range(true));
   std::erase_if(inventory.chunks, [this](const auto& entry) { return !unrecoverable_chunks_.contains(entry.first); });
@@ -102,6 +107,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
       jobs.push_back({entry, needs_scrub(id)});
     }
     if (jobs.empty()) break;
+    unfinished_batches_.insert(jobs.front().inventory.chunk.id);
     batches.spawn(repair_batch(std::move(jobs), co_await context_.get_budget().reserve(account_, batch_bytes)));
   }
   co_await batches.join();
@@ -149,6 +155,14 @@ Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reserv
   }
   co_await writes.join();
   for (const RebuiltChunk& rebuilt : results) scope_->partial_bytes -= rebuilt.partial_bytes;
+  unfinished_batches_.erase(jobs.front().inventory.chunk.id);
+}
+
+// Batches start in ascending position, and the next one is in unfinished_batches_ while it waits for the budget.
+void RepairTask::describe_completed_part(wire::ReconcileResponse& response) const {
+  if (unfinished_batches_.empty() || !unrecoverable_chunks_.empty() || is_relisting_ || is_superseded_) return;
+  response.set_completed_end(unfinished_batches_.begin()->position);
+  response.set_complete_mask((writable_ & ~incomplete_).to_ulong());
 }
 
 Task<> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {

@@ -18,6 +18,8 @@ class RepairTask {
   uint64_t get_written_bytes() const { return written_bytes_; }
   // The share of the unwritten fragments that is done, if a byte read counts as much as a byte written.
   uint64_t get_partial_bytes() const { return scope_->partial_bytes; }
+  // Sets completed_end and complete_mask for a task that is still running.
+  void describe_completed_part(wire::ReconcileResponse& response) const;
 
  private:
   struct ChunkJob {
@@ -25,7 +27,7 @@ class RepairTask {
     bool is_scrub;
   };
 
-  Task<Result<RangeInventory>> list_range(bool includes_failed_disks);
+  Task<Result<RangeInventory>> list_range(bool includes_all_disks);
   Task<Result<>> repair_range();
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
   Task<> repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation reservation);
@@ -43,6 +45,8 @@ class RepairTask {
   FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.
   FragmentSet incomplete_;                      // A fragment could not be obtained.
   bool is_superseded_ = false;
+  bool is_relisting_ = false;
+  std::set<ChunkId> unfinished_batches_;  // The first chunk of each.
   std::set<DiskId> unreachable_disks_;
   std::set<DiskId> full_disks_;
   std::set<ChunkId> unrecoverable_chunks_;

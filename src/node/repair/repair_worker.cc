@@ -55,6 +55,13 @@ struct RepairWorker::State {
     }
   }
 
+  void cancel_job(const JobKey& key) {
+    const auto entry = jobs.extract(key);
+    if (entry.empty()) return;
+    entry.mapped()->is_replaced = true;
+    entry.mapped()->finished.set();
+  }
+
   // A result that no request is waiting for stays for one reply interval.
   Task<> run_job(JobKey key, std::shared_ptr<Job> job) {
     Runtime& runtime = context.get_runtime();
@@ -87,10 +94,17 @@ RepairWorker::RepairWorker(Runtime& runtime, RpcClient& rpc, LocalFragmentServic
 
 RepairWorker::~RepairWorker() = default;
 
+void RepairWorker::move_observations_to(wire::TransferReport& report) { state_->context.move_observations_to(report); }
+
 Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<wire::ReconcileRequest> request) {
   const wire::ReconcileRequest& body = request.body;
   CO_RETURN_IF_ERROR(check_traffic_class(body.traffic_class()));
   const JobKey key{.first = body.range().first(), .version = body.range().version(), .task_id = body.task_id()};
+  if (body.is_cancelled()) {
+    state_->cancel_job(key);
+    co_return Message<wire::ReconcileResponse>();
+  }
+  for (const wire::DiskInfo& disk : body.disks()) state_->context.update_disk(disk);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Job> job, state_->find_or_start_job(key, body));
   const RepairSettings& settings = state_->context.get_settings();
   const TimePoint now = state_->context.get_runtime().now();
@@ -105,6 +119,7 @@ Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<w
     state_->remove_job(key, job);
     CO_ASSIGN_OR_RETURN(response.body, *job->result);
   } else {
+    job->task.describe_completed_part(response.body);
     response.body.set_is_running(true);
     response.body.set_partial_bytes(job->task.get_partial_bytes());
     response.body.set_written_bytes(job->task.get_written_bytes());

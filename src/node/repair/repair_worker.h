@@ -15,6 +15,7 @@ class RepairWorker {
 
   // The handler of kReconcile. The work continues between requests, and stops when they stop coming.
   Task<Result<Message<wire::ReconcileResponse>>> reconcile(Message<wire::ReconcileRequest> request);
+  void move_observations_to(wire::TransferReport& report);
 
  private:
   struct State;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/crc.hpp>
+#include <cstddef>
 
 #include "runtime/linux/file_descriptor.h"
 
@@ -52,16 +53,19 @@ struct ControlFile::Layout {
   std::atomic<uint64_t> link_bandwidth;
   std::array<Disk, kMaxDiskCount> disks;  // A hash table with linear probing and no removal.
   std::array<Port, kPortCount> ports;
+  // A file of release 0.1.0 ends here, and is extended when it is opened.
+  std::array<DiskDegradation, kMaxDiskCount> disk_degradations;
+  std::array<MachineDegradation, kPortCount> machine_degradations;
 };
 
 Result<std::unique_ptr<ControlFile>> ControlFile::open(const std::string& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   struct stat status{};
-  if (!file.is_open() || ::fstat(file.get(), &status) != 0 ||
-      (status.st_size == 0 && ::ftruncate(file.get(), sizeof(Layout)) != 0)) {
-    return make_system_error(ErrorCode::kIo, "open", path);
-  }
-  if (status.st_size == 0 || status.st_size == sizeof(Layout)) {
+  if (!file.is_open() || ::fstat(file.get(), &status) != 0) return make_system_error(ErrorCode::kIo, "open", path);
+  const bool is_short = status.st_size == 0 || status.st_size == offsetof(Layout, disk_degradations);
+  if (is_short && ::ftruncate(file.get(), sizeof(Layout)) != 0)
+    return make_system_error(ErrorCode::kIo, "extend", path);
+  if (is_short || status.st_size == sizeof(Layout)) {
     void* mapping = ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
     if (mapping == MAP_FAILED) return make_system_error(ErrorCode::kIo, "map", path);
     std::unique_ptr<ControlFile> control(new ControlFile(static_cast<Layout*>(mapping)));
@@ -84,6 +88,15 @@ Result<std::atomic<DiskFault>*> ControlFile::find_disk_fault(std::string_view di
 Result<std::atomic<uint32_t>*> ControlFile::find_unreadable_block_end(std::string_view disk_path) {
   ASSIGN_OR_RETURN(const size_t index, find_disk_index(disk_path));
   return &layout_->disks[index].unreadable_block_end;
+}
+
+Result<DiskDegradation*> ControlFile::find_disk_degradation(std::string_view disk_path) {
+  ASSIGN_OR_RETURN(const size_t index, find_disk_index(disk_path));
+  return &layout_->disk_degradations[index];
+}
+
+MachineDegradation& ControlFile::get_machine_degradation(uint16_t port) const {
+  return layout_->machine_degradations[port];
 }
 
 Result<size_t> ControlFile::find_disk_index(std::string_view disk_path) {

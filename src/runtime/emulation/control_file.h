@@ -20,6 +20,18 @@ enum class DiskFault : uint8_t {
   kSlow = 3,   // Reads and writes take one more second.
 };
 
+// How one disk, or one machine, differs from the others. 0 means no difference.
+struct DiskDegradation {
+  std::atomic<uint64_t> bandwidth;
+  std::atomic<uint64_t> delay_us;
+};
+struct MachineDegradation {
+  std::atomic<uint64_t> link_bandwidth;
+  std::atomic<uint32_t> max_packet_bytes;
+  std::atomic<uint8_t> loss_percent;
+  std::atomic<uint8_t> stolen_processor_percent;
+};
+
 class ControlFile {
  public:
   // Creates the file if it does not exist. The references below stay valid for the life of the result.
@@ -36,6 +48,9 @@ class ControlFile {
   Result<std::atomic<DiskFault>*> find_disk_fault(std::string_view disk_path);
   // Likewise returns one more than the index of the disk's block that fails reads until it is written, or 0 for none.
   Result<std::atomic<uint32_t>*> find_unreadable_block_end(std::string_view disk_path);
+  Result<DiskDegradation*> find_disk_degradation(std::string_view disk_path);
+  // A machine is identified by the port that its node listens on.
+  MachineDegradation& get_machine_degradation(uint16_t port) const;
 
   // Replaces the partition: traffic from source_ports to destination_ports is blocked, and the reverse unless
   // is_one_way.

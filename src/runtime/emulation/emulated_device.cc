@@ -50,18 +50,23 @@ bool EmulatedDevice::contains_unreadable_block(uint64_t offset, size_t size_byte
 }
 
 Task<Result<>> EmulatedDevice::emulate(size_t size_bytes, Task<Result<>> transfer) {
-  if (throttle_.is_unlimited() && fault_ == DiskFault::kNone) return transfer;
+  if (throttle_.is_unlimited() && fault_ == DiskFault::kNone && get_delay() == 0s) return transfer;
   return run_emulated(size_bytes, std::move(transfer));
 }
 
 // A fault applies before the queue, so that a paused disk accumulates no bandwidth, and after it, for queued requests.
 Task<Result<>> EmulatedDevice::run_emulated(size_t size_bytes, Task<Result<>> transfer) {
-  if (fault_ == DiskFault::kSlow) co_await sleep_for(kSlowDiskDelay);
+  if (const Duration delay = get_delay(); delay > 0s) co_await sleep_for(delay);
   CO_RETURN_IF_ERROR(co_await apply_fault());
   const TimePoint now = (co_await get_executor()).now();
   co_await throttle_.wait_until_served(throttle_.enqueue(now, round_up(size_bytes, kBlockBytes)));
   CO_RETURN_IF_ERROR(co_await apply_fault());
   co_return co_await transfer;
+}
+
+Duration EmulatedDevice::get_delay() const {
+  if (fault_ == DiskFault::kSlow) return kSlowDiskDelay;
+  return std::chrono::microseconds(degradation_ == nullptr ? 0 : degradation_->delay_us.load());
 }
 
 Task<Result<>> EmulatedDevice::apply_fault() {

@@ -10,8 +10,13 @@ namespace strew {
 class EmulatedDevice final : public Device {
  public:
   EmulatedDevice(std::unique_ptr<Device> inner, const std::atomic<uint64_t>& bandwidth,
-                 const std::atomic<DiskFault>& fault, std::atomic<uint32_t>* unreadable_block_end = nullptr)
-      : inner_(std::move(inner)), throttle_(bandwidth), fault_(fault), unreadable_block_end_(unreadable_block_end) {}
+                 const std::atomic<DiskFault>& fault, std::atomic<uint32_t>* unreadable_block_end = nullptr,
+                 const DiskDegradation* degradation = nullptr)
+      : inner_(std::move(inner)),
+        throttle_(bandwidth, degradation == nullptr ? nullptr : &degradation->bandwidth),
+        fault_(fault),
+        unreadable_block_end_(unreadable_block_end),
+        degradation_(degradation) {}
 
   uint64_t get_size_bytes() const override { return inner_->get_size_bytes(); }
   Task<Result<>> read(uint64_t offset, Buffer destination) override;
@@ -32,12 +37,14 @@ class EmulatedDevice final : public Device {
   Task<Result<>> emulate_write(decltype(&Device::write) write_function, uint64_t offset, BufferChain data);
   Task<Result<>> run_emulated(size_t size_bytes, Task<Result<>> transfer);
   Task<Result<>> apply_fault();
+  Duration get_delay() const;
   bool contains_unreadable_block(uint64_t offset, size_t size_bytes) const;
 
   std::unique_ptr<Device> inner_;
   Throttle throttle_;
   const std::atomic<DiskFault>& fault_;
   std::atomic<uint32_t>* unreadable_block_end_;  // See ControlFile::find_unreadable_block_end.
+  const DiskDegradation* degradation_;
 };
 
 }  // namespace strew

@@ -17,7 +17,10 @@ class EmulatedRuntime final : public PartitionedRuntime {
   Task<Result<std::unique_ptr<Device>>> open_device(std::string path) override;
 
  private:
-  EmulatedLink link_{get_control().get_link_bandwidth()};
+  Task<> steal_processor_time();
+
+  EmulatedLink link_{get_control().get_link_bandwidth(), &get_degradation().link_bandwidth};
+  TaskScope tasks_{*this};
 };
 
 }  // namespace strew

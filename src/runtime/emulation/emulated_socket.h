@@ -18,7 +18,8 @@
 namespace strew {
 
 struct EmulatedLink {
-  explicit EmulatedLink(const std::atomic<uint64_t>& bandwidth) : outbound(bandwidth), inbound(bandwidth) {}
+  explicit EmulatedLink(const std::atomic<uint64_t>& bandwidth, const std::atomic<uint64_t>* own_bandwidth = nullptr)
+      : outbound(bandwidth, own_bandwidth), inbound(bandwidth, own_bandwidth) {}
 
   Throttle outbound;
   Throttle inbound;

@@ -3,6 +3,7 @@
 // Invariants:
 // - The connecting side applies both directions, because only it knows both ends.
 // - A blocked direction holds its bytes and its end of stream, and delivers them after the heal, as TCP does.
+// - A transfer above either machine's max_packet_bytes is blocked likewise, and a lost packet delays its stream.
 // - A connection is established only while neither direction is blocked.
 #pragma once
 
@@ -21,6 +22,7 @@ class PartitionedRuntime : public LinuxRuntime {
 
  protected:
   ControlFile& get_control() { return *control_; }
+  const MachineDegradation& get_degradation() const { return control_->get_machine_degradation(listen_port_); }
 
  private:
   std::unique_ptr<ControlFile> control_;

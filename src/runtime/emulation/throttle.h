@@ -22,10 +22,15 @@ class Throttle {
   // A waiting request notices a change in the control file within this time.
   static constexpr Duration kControlPollInterval = 50ms;
 
-  // bandwidth is in bytes per second, and may change at any time. 0 is unlimited.
-  explicit Throttle(const std::atomic<uint64_t>& bandwidth) : bandwidth_(bandwidth) {}
+  // bandwidth is in bytes per second, and may change at any time. 0 is unlimited. own_bandwidth replaces it unless it
+  // is 0.
+  explicit Throttle(const std::atomic<uint64_t>& bandwidth, const std::atomic<uint64_t>* own_bandwidth = nullptr)
+      : bandwidth_(bandwidth), own_bandwidth_(own_bandwidth) {}
 
-  uint64_t get_bandwidth() const { return bandwidth_.load(std::memory_order_relaxed); }
+  uint64_t get_bandwidth() const {
+    const uint64_t own = own_bandwidth_ == nullptr ? 0 : own_bandwidth_->load(std::memory_order_relaxed);
+    return own != 0 ? own : bandwidth_.load(std::memory_order_relaxed);
+  }
   bool is_unlimited() const { return get_bandwidth() == 0; }
 
   // Returns the position of the end of the request.
@@ -39,6 +44,7 @@ class Throttle {
   double advance(TimePoint now);
 
   const std::atomic<uint64_t>& bandwidth_;
+  const std::atomic<uint64_t>* own_bandwidth_;
   std::mutex mutex_;
   uint64_t end_position_ = 0;
   double backlog_bytes_ = 0;  // Negative for saved service.

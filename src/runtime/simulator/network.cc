@@ -1,8 +1,10 @@
 #include "runtime/simulator/network.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <deque>
+#include <optional>
 
 #include "runtime/sync.h"
 
@@ -11,6 +13,7 @@ namespace {
 
 constexpr Duration kSynRetransmitInterval = 1s;
 constexpr DurationRange kRetransmitDelay{0ms, 200ms};
+constexpr size_t kPacketBytes = 9000;
 
 }  // namespace
 
@@ -38,7 +41,9 @@ struct SimulatedNetwork::Endpoint {
   std::weak_ptr<Endpoint> peer;
   std::deque<Buffer> pieces;
   uint64_t sent_offset = 0;
-  uint64_t arrived_offset = 0;  // Would have been delivered if the link were not blocked.
+  uint64_t transmitted_offset = 0;
+  std::optional<uint64_t> dropped_offset;  // Of the first packet that is too large for a link.
+  uint64_t arrived_offset = 0;             // Would have been delivered if the link were not blocked.
   uint64_t delivered_offset = 0;
   uint64_t consumed_offset = 0;
   Duration last_arrival_time{};
@@ -135,6 +140,9 @@ class SimulatedNetwork::StreamSocket : public Socket {
   }
 
   void transmit_from(uint64_t offset) {
+    if (!remote_->dropped_offset && network_.drops_packet(*remote_, remote_->sent_offset - offset)) {
+      remote_->dropped_offset = offset;
+    }
     while (offset < remote_->sent_offset) {
       offset += choose_segment_size(remote_->sent_offset - offset);
       network_.transmit(remote_, offset, false);
@@ -222,6 +230,11 @@ void SimulatedNetwork::partition(const SimulatedHost& first, const SimulatedHost
   block_link(second, first);
 }
 
+void SimulatedNetwork::set_link_conditions(const SimulatedHost& host, const LinkConditions& conditions) {
+  const HostLink previous = std::exchange(host_links_[host.index], {.conditions = conditions});
+  if (previous.conditions.max_packet_bytes != 0) retransmit_all();
+}
+
 void SimulatedNetwork::heal() {
   links_.clear();
   retransmit_all();
@@ -261,10 +274,39 @@ Duration SimulatedNetwork::generate_latency(const SimulatedHost& source, const S
   return events_.get_random().generate_duration(settings_.latency) + get_link(source, destination).delay;
 }
 
+bool SimulatedNetwork::drops_packet(const Endpoint& receiver, size_t size_bytes) const {
+  return std::ranges::any_of(std::array{receiver.host, receiver.peer_host}, [&](const SimulatedHost* host) {
+    const auto link = host_links_.find(host->index);
+    const size_t max_bytes = link == host_links_.end() ? 0 : link->second.conditions.max_packet_bytes;
+    return max_bytes != 0 && size_bytes > max_bytes;
+  });
+}
+
+Duration SimulatedNetwork::enqueue_bytes(const SimulatedHost& host, Duration HostLink::* idle_time, size_t size_bytes) {
+  const auto entry = host_links_.find(host.index);
+  if (entry == host_links_.end()) return {};
+  HostLink& link = entry->second;
+  Duration delay{};
+  if (link.conditions.bytes_per_second != 0) {
+    link.*idle_time = std::max(link.*idle_time, events_.get_time()) +
+                      Duration(size_bytes * Duration(1s).count() / link.conditions.bytes_per_second);
+    delay = link.*idle_time - events_.get_time();
+  }
+  if (link.conditions.loss_probability == 0) return delay;
+  const auto packet_count = static_cast<double>(divide_rounding_up(size_bytes, kPacketBytes));
+  SeededRandom& random = events_.get_random();
+  const bool is_intact = random.generate_bool(std::pow(1 - link.conditions.loss_probability, packet_count));
+  return is_intact ? delay : delay + random.generate_duration(kRetransmitDelay);
+}
+
 void SimulatedNetwork::transmit(const EndpointPointer& receiver, uint64_t end_offset, bool is_final) {
   const Duration time = events_.get_time();
+  const size_t size_bytes = end_offset - std::exchange(receiver->transmitted_offset, end_offset);
+  const Duration egress_delay = enqueue_bytes(*receiver->peer_host, &HostLink::egress_idle_time, size_bytes);
+  const Duration delay =
+      std::max(egress_delay, enqueue_bytes(*receiver->host, &HostLink::ingress_idle_time, size_bytes));
   receiver->last_arrival_time =
-      std::max(receiver->last_arrival_time, time + generate_latency(*receiver->peer_host, *receiver->host));
+      std::max(receiver->last_arrival_time, time + delay + generate_latency(*receiver->peer_host, *receiver->host));
   events_.schedule(receiver->last_arrival_time - time, [this, receiver, end_offset, is_final] {
     events_.record_trace(end_offset);
     receiver->arrived_offset = end_offset;
@@ -287,8 +329,9 @@ void SimulatedNetwork::deliver(const EndpointPointer& receiver) {
   }
   if (receiver->is_reset) return;
   if (sender == nullptr || !sender->is_dropped) {
-    receiver->delivered_offset = receiver->arrived_offset;
-    receiver->is_end_delivered = receiver->has_end_arrived;
+    if (receiver->dropped_offset && !drops_packet(*receiver, SIZE_MAX)) receiver->dropped_offset.reset();
+    receiver->delivered_offset = std::min(receiver->arrived_offset, receiver->dropped_offset.value_or(UINT64_MAX));
+    receiver->is_end_delivered = receiver->has_end_arrived && !receiver->dropped_offset;
   }
   receiver->is_reset = receiver->has_reset_arrived;
   receiver->changed.notify_all();

@@ -25,6 +25,13 @@ struct NetworkSettings {
   Duration connect_timeout = 127s;
 };
 
+// The limits of one host's link, which apply in each direction.
+struct LinkConditions {
+  uint64_t bytes_per_second = 0;  // All connections queue for this bandwidth. 0 is unlimited.
+  double loss_probability = 0;    // For each packet. A loss delays its stream until the retransmission.
+  size_t max_packet_bytes = 0;    // A larger send stalls its stream until this is reset to 0.
+};
+
 struct SimulatedHost {
   std::string name;
   size_t index = 0;
@@ -50,6 +57,7 @@ class SimulatedNetwork {
   void set_link_delay(const SimulatedHost& source, const SimulatedHost& destination, Duration delay);
   // Blocks both directions.
   void partition(const SimulatedHost& first, const SimulatedHost& second);
+  void set_link_conditions(const SimulatedHost& host, const LinkConditions& conditions);
   // Removes all blocks and delays.
   void heal();
 
@@ -72,6 +80,11 @@ class SimulatedNetwork {
     unsigned block_count = 0;
     Duration delay{};
   };
+  struct HostLink {
+    LinkConditions conditions;
+    Duration egress_idle_time{};
+    Duration ingress_idle_time{};
+  };
   struct Binding {
     const SimulatedHost* host = nullptr;
     StreamListener* listener = nullptr;  // Null after the listener has closed.
@@ -80,6 +93,9 @@ class SimulatedNetwork {
   Link get_link(const SimulatedHost& source, const SimulatedHost& destination) const;
   bool is_reachable(const SimulatedHost& source, const SimulatedHost& destination) const;
   Duration generate_latency(const SimulatedHost& source, const SimulatedHost& destination);
+  bool drops_packet(const Endpoint& receiver, size_t size_bytes) const;
+  // Returns the time until size_bytes more have passed one direction of the host's link.
+  Duration enqueue_bytes(const SimulatedHost& host, Duration HostLink::* idle_time, size_t size_bytes);
   void transmit(const EndpointPointer& receiver, uint64_t end_offset, bool is_final);
   void deliver(const EndpointPointer& receiver);
   void retransmit(const EndpointPointer& receiver);
@@ -87,6 +103,7 @@ class SimulatedNetwork {
   EventQueue& events_;
   NetworkSettings settings_;
   std::map<std::pair<size_t, size_t>, Link> links_;
+  std::map<size_t, HostLink> host_links_;
   std::map<std::string, Binding> bindings_;
   std::list<EndpointPointer> open_endpoints_;
   ConnectionObserver connection_observer_;

@@ -121,7 +121,9 @@ Duration SimulatedProcess::get_wake_time() {
   if (is_paused_) return earliest;
   const auto convert = std::bind_front(&SimulatedProcess::to_true_time, this);
   visit_loops([&](auto& loop) { earliest = std::min(earliest, loop.get_loop_wake_time(convert)); });
-  return earliest;
+  if (processor_percent_ == 100 || earliest == Duration::max()) return earliest;
+  const Duration time = std::max(earliest, simulator_.get_time());
+  return time % 100ms < processor_percent_ * 1ms ? earliest : time - time % 100ms + 100ms;
 }
 
 void SimulatedProcess::run_iteration() {

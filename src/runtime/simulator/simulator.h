@@ -77,6 +77,8 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   // While paused, the process runs no code. Its clock, its disk operations and its kernel's sockets continue.
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
+  // The process runs only in the first percent milliseconds of every 100, as under a cgroup quota.
+  void set_processor_percent(uint32_t percent) { processor_percent_ = percent; }
   void jump_clock_forward(Duration duration);
 
  private:
@@ -97,6 +99,7 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   TimePoint clock_origin_;
   double clock_rate_error_ = 0;
   bool is_paused_ = false;
+  uint32_t processor_percent_ = 100;
   std::vector<std::unique_ptr<SimulatedBulkLoop>> bulk_loops_;
   TaskScope tasks_{*this};
 };

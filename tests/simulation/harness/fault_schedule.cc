@@ -30,6 +30,11 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.partial_partition", &FaultSchedule::partition_partially},
       {"fault.network_split", &FaultSchedule::split_network},
       {"fault.delay", &FaultSchedule::delay_packets},
+      {"fault.slow_link", &FaultSchedule::limit_bandwidth},
+      {"fault.packet_loss", &FaultSchedule::lose_packets},
+      {"fault.large_packet_loss", &FaultSchedule::drop_large_packets},
+      {"fault.starved_processor", &FaultSchedule::starve_processor},
+      {"fault.permanent_partition", &FaultSchedule::partition_permanently},
       {"fault.connection_reset", &FaultSchedule::reset_connections},
       {"fault.metadata_errors", &FaultSchedule::inject_metadata_errors},
       {"fault.metadata_rollback", &FaultSchedule::roll_back_metadata},
@@ -385,10 +390,6 @@ bool FaultSchedule::set_disk_faults(ClusterMember& member, DiskFaults faults, bo
     schedule_restart(member, 0s);
   });
   return true;
-}
-
-bool FaultSchedule::slow_disk(ClusterMember& member) {
-  return set_disk_faults(member, {.extra_latency = random_.generate_bool(0.5) ? 30ms : 1000ms}, false);
 }
 
 bool FaultSchedule::restart_with_late_device(ClusterMember& member) {

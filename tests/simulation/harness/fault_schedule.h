@@ -50,6 +50,11 @@ class FaultSchedule {
   bool partition_partially(ClusterMember& member);
   bool split_network(ClusterMember& member);
   bool delay_packets(ClusterMember& member);
+  bool limit_bandwidth(ClusterMember& member);
+  bool lose_packets(ClusterMember& member) { return set_link_conditions(member, {.loss_probability = 0.1}); }
+  bool drop_large_packets(ClusterMember& member) { return set_link_conditions(member, {.max_packet_bytes = 1500}); }
+  bool starve_processor(ClusterMember& member);
+  bool partition_permanently(ClusterMember& member);
   bool reset_connections(ClusterMember& member);
   bool inject_metadata_errors(ClusterMember& member);
   bool roll_back_metadata(ClusterMember& member);
@@ -88,6 +93,7 @@ class FaultSchedule {
   void schedule_restart(ClusterMember& member, Duration duration);
   bool stop_temporarily(ClusterMember& member, bool is_power_loss, Duration duration);
   bool set_disk_faults(ClusterMember& member, DiskFaults faults, bool needs_restart);
+  bool set_link_conditions(ClusterMember& member, const LinkConditions& conditions);
   void block_links(const ClusterMember& member, bool blocks_outgoing, bool blocks_incoming,
                    const std::function<bool(const ClusterMember&)>& is_affected, Duration duration);
 
@@ -107,6 +113,7 @@ class FaultSchedule {
   std::set<std::pair<size_t, size_t>> corrupt_disks_;  // An index into data_loss_nodes_, and a disk index.
   Duration phase_start_time_{};
   bool has_moved_disks_ = false;
+  bool has_permanent_partition_ = false;
   bool rolls_back_four_disks_ = false;
 };
 

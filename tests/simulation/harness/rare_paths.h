@@ -88,6 +88,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "repair.range_superseded",
         "repair.rolled_back_range_queued",
         "repair.scrub_pass_finished",
+        "repair.target_replaced",
         "repair.too_few_fenced",
         "rpc.server_busy",
         "scheduler.request_refused",

@@ -1,0 +1,334 @@
+#include "controller/membership/slowness_detector.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+// A slow member takes this many times as long as the median, and at least the excess longer.
+constexpr double kSlowFactor = 3;
+constexpr double kMinProbeExcessSeconds = 0.010;
+constexpr double kMinDeviceExcessSeconds = 0.001;
+// With this excess, kMinReporterCount probes suffice instead of half of them.
+constexpr double kSevereProbeExcessSeconds = 0.1;
+// Its peers also do this many times as much work.
+constexpr double kMinWorkRatio = 2;
+constexpr size_t kMinReporterCount = 3;
+constexpr double kFailedProbeSeconds = 4;
+constexpr size_t kMinReferenceCount = 7;
+constexpr uint32_t kConsecutiveTimingCount = 4;
+constexpr uint64_t kMaxKindRatio = 4;
+// Less time in all can be the effect of a few preemptions of the node.
+constexpr double kMinSlowTimingSeconds = 0.1;
+// Each machine probes the same few others in turn, so that probes need no new connections.
+constexpr size_t kProbedPeerCount = 8;
+constexpr uint32_t kMinProbeBytes = 4 * kKiB;
+constexpr Duration kProbeLifetime = 5s;
+constexpr Duration kLateReportLifetime = 2s;
+constexpr Duration kMaxHeartbeatAge = 1s;
+constexpr Duration kMinHoldTime = 2s;
+constexpr Duration kMaxHoldTime = 64s;
+constexpr Duration kUnprovenHoldTime = 60s;
+constexpr Duration kRelapseWindow = 300s;
+
+double compute_quantile(std::vector<double> values, double fraction) {
+  const auto selected = values.begin() + static_cast<ptrdiff_t>(fraction * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, selected);
+  return *selected;
+}
+
+double compute_median(const auto& samples, auto projection) {
+  std::vector<double> values;
+  std::ranges::transform(samples, std::back_inserter(values), projection);
+  return compute_quantile(std::move(values), 0.5);
+}
+
+bool is_slower(double seconds, double reference_seconds, double min_excess_seconds) {
+  return seconds > std::max(kSlowFactor * reference_seconds, reference_seconds + min_excess_seconds);
+}
+
+}  // namespace
+
+void SlowPeriod::record_evidence(TimePoint now, std::string cause) {
+  if (!is_active()) {
+    hold_time_ = now < evidence_time_ + kRelapseWindow ? std::min(2 * hold_time_, kMaxHoldTime) : kMinHoldTime;
+  }
+  evidence_time_ = now;
+  cause_ = std::move(cause);
+}
+
+void SlowPeriod::end_if_due(TimePoint now, bool is_proven_fast) {
+  if (now >= evidence_time_ + hold_time_ + (is_proven_fast ? 0s : kUnprovenHoldTime)) cause_.clear();
+}
+
+void SlownessDetector::record_heartbeat(MachineId id, const wire::NodeHeartbeatRequest& request) {
+  MachineState& machine = machines_[id];
+  if (machine.start_id != request.start_id()) machine = {.start_id = request.start_id()};
+  record_transfers(id, request.transfers());
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  for (const DiskRegistry::DiskReport& report : request.disks()) {
+    const DiskRegistry::Disk* disk = registry_.find_disk(report.uuid());
+    if (disk == nullptr || disk->get_machine() != id) continue;
+    const wire::DeviceTiming& reads = report.read_timing();
+    const wire::DeviceTiming& writes = report.write_timing();
+    // A few operations among many of the other kind are charged some of the time of those.
+    if (kMaxKindRatio * reads.size_bytes() >= writes.size_bytes()) record_timing(disks_[disk->get_id()], false, reads);
+    if (kMaxKindRatio * writes.size_bytes() >= reads.size_bytes()) record_timing(disks_[disk->get_id()], true, writes);
+    read_bytes += reads.size_bytes();
+    written_bytes += writes.size_bytes();
+  }
+  const auto moved_bytes =
+      static_cast<double>(std::max({read_bytes, written_bytes, request.transfers().repair_received_bytes()}));
+  const TimePoint now = runtime_.now();
+  // A moving average over about one second.
+  const double seconds = to_seconds(now - std::min(now, std::exchange(machine.heartbeat_time, now)));
+  machine.bytes_per_second = (machine.bytes_per_second + moved_bytes) / (1 + seconds);
+  for (auto& [reporter, probe] : machine.probes) {
+    if (now - probe.time > kMaxHeartbeatAge) continue;
+    probe.bytes_per_second = std::max(probe.bytes_per_second, machine.bytes_per_second);
+  }
+  machine.scheduling_delay_seconds = request.transfers().scheduling_delay_us() * 1e-6;
+}
+
+void SlownessDetector::record_transfers(MachineId reporter, const wire::TransferReport& report) {
+  const TimePoint now = runtime_.now();
+  for (const wire::LinkProbeResult& probe : report.probes()) {
+    const auto probed = machines_.find(MachineId{probe.machine()});
+    if (probed == machines_.end()) continue;
+    ProbeSample& sample = probed->second.probes[reporter];
+    // A lost payload blocks its connection for some seconds, also for the next probe's empty request.
+    const bool is_still_blocked =
+        sample.outcome == wire::LinkProbeResult::PAYLOAD_LOST && probe.outcome() == wire::LinkProbeResult::UNREACHABLE;
+    const double seconds =
+        probe.outcome() == wire::LinkProbeResult::ANSWERED ? probe.latency_us() * 1e-6 : kFailedProbeSeconds;
+    sample = {now, is_still_blocked ? sample.outcome : probe.outcome(), seconds, probed->second.bytes_per_second};
+  }
+  for (const uint32_t id : report.late_disks()) {
+    const auto disk = registry_.get_disks().find(DiskId{id});
+    if (disk == registry_.get_disks().end()) continue;
+    DiskState& state = disks_[disk->first];
+    state.late_reports[reporter] = now;
+    const bool is_explained_by_disk =
+        state.period.is_active() || disk->second.is_failed() || disk->second.suspicion != Suspicion::kNone;
+    if (!is_explained_by_disk) machines_[disk->second.get_machine()].late_reports[reporter] = now;
+  }
+}
+
+// Large operations take longer each, small ones longer per byte, and an idle device overlaps none of them. So only a
+// device that is worse in all three measures is slow, unless other machines wait for it.
+void SlownessDetector::record_timing(DiskState& disk, bool is_write, const wire::DeviceTiming& timing) {
+  if (timing.operation_count() == 0 || timing.size_bytes() == 0) return;
+  const double busy_seconds = static_cast<double>(timing.busy_ns()) * 1e-9;
+  const auto operation_count = static_cast<double>(timing.operation_count());
+  const DeviceSpeed speed{.per_operation = busy_seconds / operation_count,
+                          .per_byte = busy_seconds / static_cast<double>(timing.size_bytes()),
+                          .latency = static_cast<double>(timing.latency_ns()) * 1e-9 / operation_count};
+  DeviceReference& reference = device_references_[is_write ? 1 : 0];
+  if (!disk.period.is_active()) reference.samples.push_back(speed);
+  if (!reference.median) return;
+  const DeviceSpeed& median = *reference.median;
+  const bool has_slow_operations = is_slower(speed.per_operation, median.per_operation, kMinDeviceExcessSeconds) &&
+                                   speed.latency > 2 * median.latency;
+  SlowTimings& slow = disk.slow_timings[is_write ? 1 : 0];
+  if (!is_slower(speed.per_byte, median.per_byte, 0) || !(has_slow_operations || is_awaited(disk.late_reports))) {
+    slow = {};
+    ++disk.fast_count;
+    return;
+  }
+  disk.fast_count = 0;
+  slow.busy_seconds += busy_seconds;
+  if (++slow.count < kConsecutiveTimingCount || slow.busy_seconds < kMinSlowTimingSeconds) return;
+  disk.period.record_evidence(runtime_.now(),
+                              fmt::format("its {} take {:.0f} times as long as those of other disks: check the device",
+                                          is_write ? "writes" : "reads", speed.per_byte / median.per_byte));
+}
+
+void SlownessDetector::assign_peers(MachineId id, wire::NodeHeartbeatResponse& response) {
+  const auto member = std::ranges::lower_bound(members_, id);
+  if (member == members_.end() || *member != id || members_.size() <= kProbedPeerCount) return;
+  const auto get_peer = [&](size_t distance) -> const stored::Machine& {
+    return registry_.get_machines().at(members_[(member - members_.begin() + 1 + distance) % members_.size()]).record;
+  };
+  const size_t peer_count = members_.size() - 1;
+  const uint64_t count = machines_[id].assignment_count++;
+  if (const stored::Machine& peer = get_peer(count % members_.size()); !peer.is_silent()) {
+    response.set_peer_address(peer.address());
+  }
+  const stored::Machine& probed = get_peer(count % kProbedPeerCount * peer_count / kProbedPeerCount);
+  // A link can be so slow that its machine is silent for most of the time.
+  if (probed.is_silent() && !machines_[MachineId{probed.id()}].period.is_active()) return;
+  response.mutable_probe()->set_machine(probed.id());
+  response.mutable_probe()->set_address(probed.address());
+  response.mutable_probe()->set_size_bytes(probe_bytes_);
+}
+
+bool SlownessDetector::is_reporter_trusted(MachineId id) const { return !machines_.at(id).period.is_active(); }
+
+bool SlownessDetector::is_awaited(ReportTimes& late_reports) const {
+  absl::erase_if(late_reports, [&](const auto& report) {
+    return runtime_.now() - report.second > kLateReportLifetime || !is_reporter_trusted(report.first);
+  });
+  return late_reports.size() >= kMinReporterCount;
+}
+
+void SlownessDetector::tick() {
+  members_.clear();
+  for (const auto& [id, registered] : registry_.get_machines()) {
+    MachineState& machine = machines_[id];
+    if (!registered.disks.empty()) members_.push_back(id);
+    absl::erase_if(machine.probes, [&](const auto& probe) {
+      return runtime_.now() - probe.second.time > kProbeLifetime || !is_reporter_trusted(probe.first);
+    });
+  }
+  compare_recent_probes();
+  evaluate_machines();
+  update_device_references();
+  publish_disks();
+}
+
+// When the load of the whole cluster changes, the median of some machines follows before that of the others.
+void SlownessDetector::compare_recent_probes() {
+  std::vector<ProbeSample*> recent;
+  std::vector<double> latencies;
+  for (auto& [id, machine] : machines_) {
+    for (auto& [reporter, probe] : machine.probes) {
+      if (runtime_.now() - probe.time > kMaxHeartbeatAge) continue;
+      recent.push_back(&probe);
+      if (!machine.period.is_active()) latencies.push_back(probe.seconds);
+    }
+  }
+  if (latencies.empty()) return;
+  const double seconds = compute_quantile(std::move(latencies), 2.0 / 3);
+  for (ProbeSample* probe : recent) probe->peer_seconds = std::max(probe->peer_seconds, seconds);
+}
+
+void SlownessDetector::evaluate_machines() {
+  const TimePoint now = runtime_.now();
+  std::map<MachineId, double> probe_seconds;
+  std::vector<double> rates;
+  size_t slow_count = 0;
+  for (auto& [id, machine] : machines_) {
+    machine.period.end_if_due(now, false);
+    if (machine.period.is_active() && !registry_.get_machines().at(id).record.is_silent()) ++slow_count;
+    if (now - machine.heartbeat_time > kMaxHeartbeatAge) {
+      machine.bytes_per_second /= 2;
+      machine.report_gap_time = now;
+    }
+    if (machine.probes.size() < kMinReporterCount) continue;
+    probe_seconds[id] = compute_median(machine.probes, [](const auto& probe) { return probe.second.seconds; });
+    rates.push_back(machine.bytes_per_second);
+  }
+  if (probe_seconds.size() < kMinReferenceCount) return;
+  const auto get_capacity = [&](const auto& entry) {
+    return compute_median(machines_.at(entry.first).probes,
+                          [&](const auto& probe) { return estimate_capacity(probe.second); });
+  };
+  const LinkReference reference{
+      .probe_seconds = compute_median(probe_seconds, [](const auto& entry) { return entry.second; }),
+      .capacity = compute_median(probe_seconds, get_capacity),
+      .busy_bytes_per_second = compute_quantile(std::move(rates), 0.75)};
+  for (const auto& entry : probe_seconds) {
+    MachineState& machine = machines_.at(entry.first);
+    const stored::Machine& record = registry_.get_machines().at(entry.first).record;
+    if (record.is_silent() && !machine.period.is_active()) continue;
+    std::string cause = find_cause(machine, reference);
+    if (cause.empty()) {
+      machine.period.end_if_due(now, kMinWorkRatio * get_capacity(entry) >= reference.capacity);
+      continue;
+    }
+    if (!machine.period.is_active()) {
+      if (4 * ++slow_count > members_.size()) continue;  // So many have a common cause, and cannot all be avoided.
+      runtime_.count_event("controller.machine_slow");
+      runtime_.get_logger().warn("machine_slow machine={} cause={:?}", record.name(), cause);
+    }
+    machine.period.record_evidence(now, std::move(cause));
+  }
+  adjust_probe_size(reference.probe_seconds);
+}
+
+// While a probe was under way, the link moved the probe and all other traffic.
+double SlownessDetector::estimate_capacity(const ProbeSample& probe) const {
+  return probe.bytes_per_second + 2.0 * probe_bytes_ / std::max(probe.seconds, 1e-6);
+}
+
+std::string SlownessDetector::find_cause(MachineState& machine, const LinkReference& reference) const {
+  std::vector<double> latencies;  // Of the probes that are evidence.
+  size_t unreachable_count = 0;
+  size_t lost_payload_count = 0;
+  for (const auto& [reporter, probe] : machine.probes) {
+    if (runtime_.now() - probe.time < kMaxHeartbeatAge / 2 ||
+        !is_slower(probe.seconds, std::max(reference.probe_seconds, probe.peer_seconds), kMinProbeExcessSeconds) ||
+        kMinWorkRatio * estimate_capacity(probe) >= reference.capacity) {
+      continue;
+    }
+    latencies.push_back(probe.seconds);
+    if (probe.outcome == wire::LinkProbeResult::UNREACHABLE) ++unreachable_count;
+    if (probe.outcome == wire::LinkProbeResult::PAYLOAD_LOST) ++lost_payload_count;
+  }
+  std::ranges::sort(latencies, std::greater());
+  const bool has_slow_probes =
+      latencies.size() >= kMinReporterCount &&
+      (2 * latencies.size() > machine.probes.size() ||
+       is_slower(latencies[kMinReporterCount - 1], reference.probe_seconds, kSevereProbeExcessSeconds));
+  if (!has_slow_probes) {
+    const bool is_busy = kMinWorkRatio * machine.bytes_per_second >= reference.busy_bytes_per_second;
+    const bool is_rate_known = runtime_.now() - machine.report_gap_time > kLateReportLifetime;
+    if (!is_awaited(machine.late_reports) || is_busy || !is_rate_known) return "";
+    return fmt::format("repair waits for it, and it moves {:.1f} MB/s where others move {:.1f}: check its network link",
+                       machine.bytes_per_second / 1e6, reference.busy_bytes_per_second / 1e6);
+  }
+  if (unreachable_count + lost_payload_count >= kMinReporterCount) {
+    return lost_payload_count > 0
+               ? "it answers small requests but not large ones: check the MTU and the speed of its network link"
+               : fmt::format("{} of {} probing machines cannot reach it: check its network", unreachable_count,
+                             machine.probes.size());
+  }
+  const double seconds = latencies[latencies.size() / 2];
+  const bool is_starved = 4 * machine.scheduling_delay_seconds > seconds;
+  return fmt::format("a probe takes {:.0f} ms instead of {:.1f}: check its {}", seconds * 1e3,
+                     reference.probe_seconds * 1e3,
+                     is_starved ? "processor load" : "network link for its speed and for packet loss");
+}
+
+// Keeps probes below a few percent of a slow or busy link.
+void SlownessDetector::adjust_probe_size(double probe_seconds) {
+  if (runtime_.now() < probe_resize_time_ + kProbeLifetime) return;
+  probe_resize_time_ = runtime_.now();
+  if (probe_seconds > kMinProbeExcessSeconds) probe_bytes_ = std::max(probe_bytes_ / 2, kMinProbeBytes);
+  if (probe_seconds < kMinProbeExcessSeconds / 2) probe_bytes_ = std::min(probe_bytes_ * 2, kMaxProbeBytes);
+}
+
+void SlownessDetector::update_device_references() {
+  for (auto& [samples, median] : device_references_) {
+    if (samples.size() < std::max(kMinReferenceCount, members_.size())) continue;
+    median = {compute_median(samples, &DeviceSpeed::per_operation), compute_median(samples, &DeviceSpeed::per_byte),
+              compute_median(samples, &DeviceSpeed::latency)};
+    samples.clear();
+  }
+}
+
+void SlownessDetector::publish_disks() {
+  for (const auto& [id, disk] : registry_.get_disks()) {
+    DiskState& state = disks_[id];
+    state.period.end_if_due(runtime_.now(), state.fast_count >= kConsecutiveTimingCount);
+    const bool is_slow =
+        !disk.is_failed() && (state.period.is_active() || machines_[disk.get_machine()].period.is_active());
+    if (is_slow == disk.is_slow) continue;
+    runtime_.count_event(is_slow ? "controller.disk_avoided" : "controller.disk_no_longer_avoided");
+    runtime_.get_logger().info("disk_speed_changed disk={} is_slow={} cause={:?}", id, is_slow,
+                               state.period.get_cause());
+    registry_.set_slow(id, is_slow);
+  }
+}
+
+std::string SlownessDetector::get_cause(MachineId id) const {
+  return machines_.contains(id) ? machines_.at(id).period.get_cause() : "";
+}
+
+std::string SlownessDetector::get_cause(DiskId id) const {
+  const bool has_own_cause = disks_.contains(id) && get_cause(registry_.get_disks().at(id).get_machine()).empty();
+  return has_own_cause ? disks_.at(id).period.get_cause() : "";
+}
+
+}  // namespace strew

@@ -1,0 +1,124 @@
+// Finds the machines and disks that are much slower than their peers (docs/slow-machines.md).
+//
+// Invariants:
+// - Every limit is relative to the other members at the same time, so an overloaded cluster has no slow member.
+// - A long queue is no evidence by itself: a slow member also does less work per unit of time.
+// - Slowness changes only preferences. It is not stored, fails no disk and moves no complete fragment.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/membership/disk_registry.h"
+
+namespace strew {
+
+// Whether one member counts as slow. Each relapse doubles the time that it must then go without evidence.
+class SlowPeriod {
+ public:
+  bool is_active() const { return !cause_.empty(); }
+  const std::string& get_cause() const { return cause_; }
+  void record_evidence(TimePoint now, std::string cause);
+  // An avoided member may get no work that shows its speed, so the period also ends without proof, but later.
+  void end_if_due(TimePoint now, bool is_proven_fast);
+
+ private:
+  std::string cause_;
+  TimePoint evidence_time_ = TimePoint::min();
+  Duration hold_time_{};
+};
+
+class SlownessDetector {
+ public:
+  SlownessDetector(Runtime& runtime, DiskRegistry& registry) : runtime_(runtime), registry_(registry) {}
+
+  // Called after the registry has applied the heartbeat.
+  void record_heartbeat(MachineId id, const wire::NodeHeartbeatRequest& request);
+  // Sets the response's probe and peer_address.
+  void assign_peers(MachineId id, wire::NodeHeartbeatResponse& response);
+  // Called several times per second.
+  void tick();
+
+  // Each returns an empty string unless the member is slow. The disks of a slow machine have no cause of their own.
+  std::string get_cause(MachineId id) const;
+  std::string get_cause(DiskId id) const;
+
+ private:
+  static constexpr uint32_t kMaxProbeBytes = 32 * kKiB;
+
+  using ReportTimes = absl::btree_map<MachineId, TimePoint>;  // By reporter.
+  struct ProbeSample {
+    TimePoint time;
+    wire::LinkProbeResult::Outcome outcome{};
+    double seconds = 0;
+    double bytes_per_second = 0;  // The most that the probed machine has reported around that time.
+    double peer_seconds = 0;      // What the probes of other machines took around that time.
+  };
+  struct MachineState {
+    uint64_t start_id = 0;
+    uint64_t assignment_count = 0;
+    TimePoint heartbeat_time;
+    TimePoint report_gap_time;  // When a heartbeat was last overdue. bytes_per_second lacks the traffic of a lost one.
+    double bytes_per_second = 0;  // In the busier direction of its link, judged by its devices and its repair reads.
+    double scheduling_delay_seconds = 0;
+    absl::btree_map<MachineId, ProbeSample> probes;  // The latest of each machine that probes this one.
+    ReportTimes late_reports;
+    SlowPeriod period;
+  };
+  struct LinkReference {
+    double probe_seconds = 0;
+    double capacity = 0;
+    double busy_bytes_per_second = 0;
+  };
+  // In seconds.
+  struct DeviceSpeed {
+    double per_operation = 0;
+    double per_byte = 0;
+    double latency = 0;
+  };
+  struct DeviceReference {
+    std::vector<DeviceSpeed> samples;  // Since median was computed.
+    std::optional<DeviceSpeed> median;
+  };
+  // Consecutive ones.
+  struct SlowTimings {
+    uint32_t count = 0;
+    double busy_seconds = 0;
+  };
+  struct DiskState {
+    std::array<SlowTimings, 2> slow_timings;  // Of reads, and of writes.
+    uint32_t fast_count = 0;                  // Timings of either kind since the last slow one.
+    ReportTimes late_reports;
+    SlowPeriod period;
+  };
+
+  void record_transfers(MachineId reporter, const wire::TransferReport& report);
+  void record_timing(DiskState& disk, bool is_write, const wire::DeviceTiming& timing);
+  bool is_reporter_trusted(MachineId id) const;
+  bool is_awaited(ReportTimes& late_reports) const;
+
+  void compare_recent_probes();
+  void evaluate_machines();
+  double estimate_capacity(const ProbeSample& probe) const;
+  // Returns an empty string if there is no evidence.
+  std::string find_cause(MachineState& machine, const LinkReference& reference) const;
+  void adjust_probe_size(double probe_seconds);
+  void update_device_references();
+  void publish_disks();
+
+  Runtime& runtime_;
+  DiskRegistry& registry_;
+  std::map<MachineId, MachineState> machines_;
+  std::map<DiskId, DiskState> disks_;
+  std::vector<MachineId> members_;                    // The machines that have a disk, in ascending order.
+  std::array<DeviceReference, 2> device_references_;  // Of reads, and of writes.
+  uint32_t probe_bytes_ = kMaxProbeBytes;
+  TimePoint probe_resize_time_ = TimePoint::min();
+};
+
+}  // namespace strew

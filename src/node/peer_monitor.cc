@@ -1,0 +1,67 @@
+#include "node/peer_monitor.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr Duration kEchoTimeout = 1s;
+constexpr Duration kMaxProbeDelay = 100ms;
+constexpr size_t kMaxEchoBytes = kMiB;
+
+}  // namespace
+
+wire::TransferReport PeerMonitor::take_report() {
+  repair_.move_observations_to(report_);
+  report_.set_scheduling_delay_us(scheduling_delay_ / 1us);
+  return std::exchange(report_, {});
+}
+
+void PeerMonitor::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply) {
+  if (reply.has_probe()) tasks_.spawn(run_probe(reply.probe()));
+  const bool has_capacity =
+      (connected_addresses_.size() + 1) * count_repair_threads() <= settings_.max_standby_connections;
+  if (has_capacity && !reply.peer_address().empty() && connected_addresses_.insert(reply.peer_address()).second) {
+    tasks_.spawn(keep_connected(reply.peer_address()));
+  }
+}
+
+// The empty request keeps a handshake out of the measurement. The delay after it keeps the measured request from
+// always meeting a starved peer while that runs.
+Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
+  wire::LinkProbeResult result;
+  result.set_machine(probe.machine());
+  result.set_outcome(wire::LinkProbeResult::UNREACHABLE);
+  if (co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
+    const TimePoint planned_time = runtime_.now() + Duration(runtime_.generate_random() % kMaxProbeDelay.count());
+    co_await sleep_until(planned_time);
+    const TimePoint start_time = runtime_.now();
+    scheduling_delay_ += (std::min(start_time - planned_time, kEchoTimeout) - scheduling_delay_) / 4;
+    const size_t size_bytes = std::min<size_t>(probe.size_bytes(), kMaxEchoBytes);
+    const Result<> answer = co_await send_echo(0, probe.address(), size_bytes, 2 * kEchoTimeout);
+    result.set_outcome(answer ? wire::LinkProbeResult::ANSWERED : wire::LinkProbeResult::PAYLOAD_LOST);
+    result.set_latency_us((runtime_.now() - start_time) / 1us);
+  }
+  *report_.add_probes() = std::move(result);
+}
+
+// A peer that does not answer is dropped until the controller names it again.
+Task<> PeerMonitor::keep_connected(std::string address) {
+  for (size_t count = 1; co_await send_echo(count % count_repair_threads(), address, 0, CallOptions().timeout);
+       ++count) {
+    if (count % count_repair_threads() == 0) co_await sleep_for(settings_.rpc.idle_timeout * 3 / 4);
+  }
+  connected_addresses_.erase(address);
+}
+
+Task<Result<>> PeerMonitor::send_echo(size_t thread_rank, std::string address, size_t size_bytes, Duration timeout) {
+  Thread& thread = runtime_.get_thread(std::min(1 + thread_rank, runtime_.get_bulk_thread_count()));
+  return thread.run([&rpc = rpc_, peer = std::move(address), size_bytes, timeout]() -> Task<Result<>> {
+    CallOptions options{.timeout = timeout, .channel = Channel::kBackground};
+    if (size_bytes > 0) std::ranges::fill(options.payload.emplace_back(Buffer::allocate(size_bytes)), uint8_t{0});
+    CO_RETURN_IF_ERROR(co_await rpc.call(kEcho, peer, {}, std::move(options)));
+    co_return {};
+  });
+}
+
+}  // namespace strew

@@ -1,0 +1,37 @@
+// Observes other nodes for the controller's SlownessDetector, and keeps the connections that repair needs open.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "node/node_settings.h"
+#include "node/repair/repair_worker.h"
+
+namespace strew {
+
+class PeerMonitor {
+ public:
+  PeerMonitor(Runtime& runtime, const NodeSettings& settings, RpcClient& rpc, RepairWorker& repair)
+      : runtime_(runtime), settings_(settings), rpc_(rpc), repair_(repair), tasks_(runtime) {}
+
+  // Returns what was observed since the previous call.
+  wire::TransferReport take_report();
+  void apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply);
+
+ private:
+  Task<> run_probe(wire::LinkProbe probe);
+  Task<> keep_connected(std::string address);
+  Task<Result<>> send_echo(size_t thread_rank, std::string address, size_t size_bytes, Duration timeout);
+  size_t count_repair_threads() const { return std::max<size_t>(1, runtime_.get_bulk_thread_count()); }
+
+  Runtime& runtime_;
+  const NodeSettings& settings_;
+  RpcClient& rpc_;
+  RepairWorker& repair_;
+  wire::TransferReport report_;
+  Duration scheduling_delay_{};
+  std::set<std::string> connected_addresses_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew

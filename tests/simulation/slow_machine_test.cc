@@ -1,0 +1,275 @@
+// One slow, frozen or half-reachable machine among 24 whose links limit a rebuild. All times are simulated.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "chunk/codec/fragment_format.h"
+#include "tests/simulation/assertions.h"
+#include "tests/simulation/harness/recovery_checks.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr size_t kMachineCount = 24;
+constexpr size_t kFailedNode = 0;
+constexpr size_t kSlowNode = 5;
+constexpr uint64_t kChunkBlocks = 128;  // The smallest with the Clay code.
+constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
+constexpr uint64_t kFragmentBytes = kChunkBlocks / kDataFragmentCount * kStoredBlockBytes;
+constexpr uint64_t kLostFragmentCount = 420;
+// With these, the rebuild lasts about 30 s.
+constexpr uint64_t kRebuildLinkBytesPerSecond = 300'000;
+constexpr uint64_t kClientLinkBytesPerSecond = 50'000'000;
+
+enum class SlowPart : uint8_t { kNone, kLink, kLoss, kLargePackets, kProcessor, kDisk, kFrozen, kPartition };
+
+std::string get_part_name(const testing::TestParamInfo<SlowPart>& info) {
+  return std::array{"None", "Link", "Loss", "LargePackets", "Processor", "Disk", "Frozen", "Partition"}.at(
+      std::to_underlying(info.param));
+}
+
+ClusterSettings make_settings(bool fills_one_disk) {
+  ClusterSettings settings{.machine_count = kMachineCount,
+                           .disk_bytes = 256 * kMiB,
+                           .gateway_count = 1,
+                           .controller_count = 1,
+                           .volume_count = 1,
+                           .volume_bytes = 2 * kLostFragmentCount * kChunkBytes,
+                           .controller = {}};
+  // These shrink with the chunks and the links, which the polls of more tasks would fill.
+  settings.controller.placement.repair_window_factor = 1;
+  settings.controller.placement.max_tasks_per_node = 4;
+  settings.node.repair.memory_bytes = 4 * kChunkBytes;
+  if (fills_one_disk) settings.gateway.chunk_client.benchmark_disks = {1};
+  return settings;
+}
+
+class SlowCluster {
+ public:
+  explicit SlowCluster(bool fills_one_disk) : cluster(1, make_settings(fills_one_disk)) {
+    EXPECT_TRUE(is_success(cluster.bring_up([this](SimulatedProcess& /*process*/, SessionProvider& provider) -> Task<> {
+      sessions_ = &provider;
+      co_return;
+    })));
+    session_ = gateway_.run(sessions_->open_session(cluster.get_volumes().front().export_name)).value();
+    disks_ = list_disks();
+  }
+
+  nlohmann::json list_disks() { return cluster.call_api("GET", "/v1/disks").value(); }
+  // Nodes are numbered in the order of their disks' IDs.
+  ClusterMember& get_node(size_t index) { return cluster.find_member(get_process_name(disks_.at(index))); }
+  std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
+  uint64_t get_repaired_bytes() { return simulator.get_event_count("repair.written_bytes"); }
+
+  void append_chunks(uint64_t count) {
+    const Buffer data = Buffer::allocate(kChunkBytes);
+    gateway_.fill_secure_random(data.span());
+    for (; count > 0; --count) ASSERT_TRUE(gateway_.run(session_->write(chunk_count_++ * kChunkBytes, data)));
+  }
+
+  size_t count_fragments(size_t node_index) {
+    FragmentHolders holders;
+    (void)cluster.get_admin().run(list_fragments(cluster, list_disks().at(node_index), holders));
+    return holders.size();
+  }
+
+  // Of random reads of 16 KiB.
+  Duration measure_read_p99() {
+    std::vector<Duration> latencies;
+    while (latencies.size() < 1000) {
+      const Duration start_time = simulator.get_time();
+      const uint64_t offset = simulator.get_random().generate_below(chunk_count_ * kChunkBlocks / 4) * 4 * kBlockBytes;
+      EXPECT_TRUE(gateway_.run(session_->read(offset, 4 * kBlockBytes)));
+      latencies.push_back(simulator.get_time() - start_time);
+    }
+    std::ranges::sort(latencies);
+    return latencies.at(990);
+  }
+
+  // Also ends the faults of links.
+  void limit_links(uint64_t bytes_per_second) {
+    link_bytes_per_second_ = bytes_per_second;
+    for (size_t index = 0; index < kMachineCount; ++index) {
+      simulator.get_network().set_link_conditions(get_node(index).process, {.bytes_per_second = bytes_per_second});
+    }
+  }
+
+  void start_fault(SlowPart part) {
+    ClusterMember& node = get_node(kSlowNode);
+    SimulatedNetwork& network = simulator.get_network();
+    network.set_link_conditions(node.process,
+                                {.bytes_per_second = link_bytes_per_second_ / (part == SlowPart::kLink ? 13 : 1),
+                                 .loss_probability = part == SlowPart::kLoss ? 0.2 : 0,
+                                 .max_packet_bytes = part == SlowPart::kLargePackets ? 1500U : 0});
+    if (part == SlowPart::kProcessor) node.process.set_processor_percent(2);
+    if (part == SlowPart::kDisk) {
+      SimulatedCluster::get_disk(node, 0).set_faults({.bytes_per_second = link_bytes_per_second_ / 30});
+    }
+    if (part == SlowPart::kFrozen) node.process.pause();
+    for (size_t index = 0; part == SlowPart::kPartition && index < kMachineCount; index += 2) {
+      network.partition(node.process, get_node(index).process);
+    }
+  }
+
+  void end_fault() {
+    ClusterMember& node = get_node(kSlowNode);
+    limit_links(link_bytes_per_second_);
+    simulator.get_network().heal();
+    SimulatedCluster::get_disk(node, 0).set_faults({});
+    node.process.set_processor_percent(100);
+    node.process.resume();
+  }
+
+  SimulatedCluster cluster;
+  Simulator& simulator = cluster.get_simulator();
+
+ private:
+  SimulatedProcess& gateway_ = cluster.get_member(ClusterMember::Role::kGateway, 0).process;
+  SessionProvider* sessions_ = nullptr;
+  std::unique_ptr<Session> session_;
+  nlohmann::json disks_;
+  uint64_t chunk_count_ = 0;
+  uint64_t link_bytes_per_second_ = 0;
+};
+
+// The fault starts fault_delay after the disk has failed, or before it if that is negative.
+Duration measure_rebuild(SlowPart part, Duration fault_delay) {
+  SlowCluster test(true);
+  test.append_chunks(kLostFragmentCount);
+  const uint64_t lost_bytes = test.count_fragments(kFailedNode) * kFragmentBytes;
+  test.limit_links(kRebuildLinkBytesPerSecond);
+  test.simulator.run_for(20s);
+  if (fault_delay < 0s) test.start_fault(part);
+  test.simulator.run_for(std::max(-fault_delay, Duration::zero()));
+
+  const Duration start_time = test.simulator.get_time();
+  SimulatedCluster::get_disk(test.get_node(kFailedNode), 0).set_faults({.is_missing = true});
+  test.simulator.run_for(std::max(fault_delay, Duration::zero()));
+  if (fault_delay >= 0s) test.start_fault(part);
+  const auto check_rebuilt = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const nlohmann::json repair, test.cluster.call_api("GET", "/v1/repair"));
+    if (test.get_repaired_bytes() > 0 && repair.at("degraded_ranges") == 0) return {};
+    return make_error(ErrorCode::kTimeout, "the rebuild has not ended: {}", repair.dump());
+  };
+  EXPECT_TRUE(is_success(test.cluster.wait_until(check_rebuilt, 280s, 250ms)));
+  const Duration duration = test.simulator.get_time() - start_time;
+  fmt::print("rebuild_seconds={:.1f} written_ratio={:.3f} read_ratio={:.2f} avoided_count={}\n", to_seconds(duration),
+             static_cast<double>(test.get_repaired_bytes()) / static_cast<double>(lost_bytes),
+             static_cast<double>(test.simulator.get_event_count("repair.read_bytes")) / static_cast<double>(lost_bytes),
+             test.simulator.get_event_count("controller.disk_avoided"));
+  EXPECT_LE(test.get_repaired_bytes(), lost_bytes * 102 / 100);
+  if (part == SlowPart::kNone) EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 0);
+
+  test.end_fault();
+  test.limit_links(0);
+  test.simulator.run_for(10s);
+  for (const nlohmann::json& disk : test.list_disks()) {
+    EXPECT_LE(disk.at("repair_written_bytes").get<uint64_t>(), 2 * lost_bytes / (kMachineCount - 1));
+  }
+  EXPECT_TRUE(is_success(wait_for_health(test.cluster, "ok")));
+  EXPECT_TRUE(is_success(verify_chunks(test.cluster)));
+  return duration;
+}
+
+// Twice the time of the healthy rebuild. One that waits for the slow part takes several minutes.
+constexpr double kMaxRebuildSeconds = 60;
+
+TEST(SaturatedRebuildTest, NoMachineIsSlow) {
+  EXPECT_LE(to_seconds(measure_rebuild(SlowPart::kNone, 0s)), kMaxRebuildSeconds);
+}
+
+TEST(SaturatedRebuildTest, LinkThatWasSlowBeforeDoesNotSetThePace) {
+  EXPECT_LE(to_seconds(measure_rebuild(SlowPart::kLink, -10s)), kMaxRebuildSeconds);
+}
+
+class SlowRebuildTest : public testing::TestWithParam<SlowPart> {};
+
+TEST_P(SlowRebuildTest, FaultDuringTheRebuildDoesNotSetItsPace) {
+  EXPECT_LE(to_seconds(measure_rebuild(GetParam(), 8s)), kMaxRebuildSeconds);
+}
+
+INSTANTIATE_TEST_SUITE_P(Parts, SlowRebuildTest,
+                         testing::Values(SlowPart::kLink, SlowPart::kLargePackets, SlowPart::kDisk, SlowPart::kFrozen,
+                                         SlowPart::kPartition),
+                         get_part_name);
+
+class SlowMachineTest : public testing::TestWithParam<SlowPart> {
+ protected:
+  static std::string get_expected_remedy() {
+    const std::map<SlowPart, std::string> remedies{
+        {SlowPart::kLink, "speed"},       {SlowPart::kLoss, "packet loss"},
+        {SlowPart::kLargePackets, "MTU"}, {SlowPart::kProcessor, "processor"},
+        {SlowPart::kDisk, "device"},      {SlowPart::kPartition, "cannot reach it"}};
+    return remedies.at(GetParam());
+  }
+};
+
+TEST_P(SlowMachineTest, IsNamedAndAvoidedUntilItRecoversAndFlappingMovesNothing) {
+  SlowCluster test(false);
+  test.limit_links(kClientLinkBytesPerSecond);
+  test.append_chunks(20);
+  test.simulator.run_for(10s);
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    size_t fragment_count = test.count_fragments(kSlowNode);
+    test.start_fault(GetParam());
+    for (const Duration end_time = test.simulator.get_time() + 9s; test.simulator.get_time() < end_time;) {
+      if (GetParam() == SlowPart::kDisk) test.append_chunks(1);  // A disk is measured only by its work.
+      test.simulator.run_for(200ms);
+    }
+    if (GetParam() == SlowPart::kDisk) fragment_count = test.count_fragments(kSlowNode);
+    EXPECT_THAT(test.get_problems(), testing::ContainsRegex(test.get_node(kSlowNode).process.name +
+                                                            "\\)? is slow[^\"]*" + get_expected_remedy()));
+    test.append_chunks(20);
+    test.end_fault();
+    test.simulator.run_for(20s);
+    EXPECT_LE(test.count_fragments(kSlowNode), fragment_count);
+    EXPECT_THAT(test.get_problems(), Not(HasSubstr("slow")));
+    test.append_chunks(20);
+    test.simulator.run_for(10s);
+    EXPECT_GT(test.count_fragments(kSlowNode), fragment_count);
+  }
+  EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 2);
+  EXPECT_EQ(test.simulator.get_event_count("repair.move_recorded"), 0);
+  EXPECT_EQ(test.get_repaired_bytes(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineTest,
+                         testing::Values(SlowPart::kLink, SlowPart::kLoss, SlowPart::kLargePackets,
+                                         SlowPart::kProcessor, SlowPart::kDisk, SlowPart::kPartition),
+                         get_part_name);
+
+TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
+  SlowCluster test(false);
+  test.append_chunks(50);
+  test.simulator.run_for(10s);
+  ASSERT_THAT(test.list_disks().at(kSlowNode).at("lane_indexes"), testing::Contains(0));
+  const Duration healthy_p99 = test.measure_read_p99();
+  test.start_fault(SlowPart::kProcessor);
+  test.simulator.run_for(10s);
+  EXPECT_LE(to_seconds(test.measure_read_p99()), 1.5 * to_seconds(healthy_p99));
+
+  SimulatedProcess& node = test.get_node(kSlowNode).process;
+  const uint64_t written_bytes = node.get_event_count("disk.written_bytes");
+  test.append_chunks(100);  // Each also appends a slice to every disk of the active lane.
+  EXPECT_LT(node.get_event_count("disk.written_bytes") - written_bytes, 10 * kBlockBytes);
+}
+
+TEST(StandbyConnectionTest, RebuildAfterAnIdlePeriodOpensNoConnectionToANode) {
+  SlowCluster test(false);
+  test.append_chunks(50);
+  test.simulator.run_for(90s);
+  size_t connection_count = 0;
+  test.simulator.get_network().set_connection_observer([&](const SimulatedHost& client, const SimulatedHost& server) {
+    if (server.name.starts_with("node") && !client.name.starts_with("gateway")) ++connection_count;
+    return nullptr;
+  });
+  SimulatedCluster::get_disk(test.get_node(kFailedNode), 0).set_faults({.is_missing = true});
+  test.simulator.run_for(3s);
+  EXPECT_GT(test.get_repaired_bytes(), 0);
+  EXPECT_EQ(connection_count, 0);
+}
+
+}  // namespace
+}  // namespace strew
