@@ -23,6 +23,8 @@ void DiskService::add_handlers(RpcServer& server) {
   server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this));
   server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this),
                      RpcServer::Affinity::kConnectionThread);
+  server.add_handler(kScrubFragments, std::bind_front(&DiskService::scrub_fragments, this),
+                     RpcServer::Affinity::kConnectionThread);
   server.add_handler(kDeleteChunks, std::bind_front(&DiskService::delete_chunks, this));
   server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this));
   server.add_handler(kDropFragments, std::bind_front(&DiskService::drop_fragments, this));
@@ -93,6 +95,26 @@ Task<Result<BufferChain>> DiskService::read_runs(Disk& disk, const wire::ReadFra
         });
   }
   co_return stored;
+}
+
+Task<Result<Message<wire::ScrubFragmentsResponse>>> DiskService::scrub_fragments(
+    Message<wire::ScrubFragmentsRequest> request) {
+  if (request.body.chunks_size() > kMaxChunksPerRead) {
+    co_return make_error(ErrorCode::kInvalidArgument, "chunks has {} entries, and the limit is {}",
+                         request.body.chunks_size(), kMaxChunksPerRead);
+  }
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
+  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, kMaxFragmentBlocks * kStoredBlockBytes, wire::TRAFFIC_SCRUB));
+  Message<wire::ScrubFragmentsResponse> response;
+  for (const wire::ChunkId& chunk : request.body.chunks()) {
+    const Result<> result = co_await disk->get_fragments().verify_fragment(chunk, request.body.fragment_index());
+    if (has_error(result, ErrorCode::kCorrupt) || has_error(result, ErrorCode::kNotFound)) {
+      *response.body.add_damaged_chunks() = chunk;
+    } else {
+      CO_RETURN_IF_ERROR(result);
+    }
+  }
+  co_return response;
 }
 
 Task<Result<Message<wire::DeleteChunksResponse>>> DiskService::delete_chunks(

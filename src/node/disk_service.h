@@ -24,6 +24,7 @@ class DiskService : public LocalFragmentService {
       Message<wire::WriteFragmentRequest> request) override;
 
  private:
+  Task<Result<Message<wire::ScrubFragmentsResponse>>> scrub_fragments(Message<wire::ScrubFragmentsRequest> request);
   Task<Result<Message<wire::DeleteChunksResponse>>> delete_chunks(Message<wire::DeleteChunksRequest> request);
   Task<Result<Message<wire::FenceRangeResponse>>> fence_range(Message<wire::FenceRangeRequest> request);
   Task<Result<Message<wire::Empty>>> drop_fragments(Message<wire::DropFragmentsRequest> request);

@@ -76,6 +76,7 @@ Task<Result<>> Catalog::open() {
   co_await preallocate_regions();
   scope_.spawn(io_.fail_on_error(write_log(), progress_made_));
   scope_.spawn(io_.fail_on_error(run_scrub(), progress_made_));
+  scope_.spawn(discarder_.run(settings_.discard_interval));
   if (superblock.is_other_log_in_use != 0) {
     io_.get_runtime().count_event("catalog.checkpoint_restarted");
     scope_.spawn(io_.fail_on_error(write_checkpoint(), progress_made_));
@@ -160,6 +161,7 @@ Task<Result<>> Catalog::write_log() {
     CO_RETURN_IF_ERROR(co_await commit_batch(batch));
     if (io_.is_out_of_space()) co_await io_.discard(batch.freed_extents);
     allocator_.release(batch.freed_extents);
+    for (const DiskExtent& extent : batch.freed_extents) discarder_.record_release(extent);
     releasing_sector_count_ -= count_sectors(batch.freed_extents);
     ++durable_batch_count_;
     progress_made_.notify_all();

@@ -16,6 +16,7 @@
 
 #include "node/catalog/catalog_state.h"
 #include "node/catalog/extent_allocator.h"
+#include "node/catalog/space_discarder.h"
 #include "node/disk/commit_region.h"
 #include "node/disk/disk_settings.h"
 #include "node/disk/superblock_store.h"
@@ -47,8 +48,10 @@ class Catalog {
   ExtentAllocator& get_allocator() { return allocator_; }
   uint64_t get_capacity_bytes() const { return areas_.data.sector_count * kSectorBytes; }
   uint64_t get_free_bytes() const { return allocator_.get_free_sector_count() * kSectorBytes; }
-  // The bytes that become free once the records so far are durable.
-  uint64_t get_releasing_bytes() const { return releasing_sector_count_ * kSectorBytes; }
+  // The bytes that become free once the records so far are durable and a discard has ended.
+  uint64_t get_releasing_bytes() const {
+    return (releasing_sector_count_ + discarder_.get_withheld_sector_count()) * kSectorBytes;
+  }
   // Whether a checkpoint would still fit in its slot with one more such record.
   bool has_capacity_for_fragment() const;
   bool has_capacity_for_fence() const;
@@ -82,6 +85,7 @@ class Catalog {
   DiskAreas areas_;
   CatalogState state_;
   ExtentAllocator allocator_;
+  SpaceDiscarder discarder_{io_, allocator_};
   CommitRegion log_;
   size_t log_slot_ = 0;
   uint64_t log_record_bytes_ = 0;

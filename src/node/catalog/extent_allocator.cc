@@ -10,14 +10,35 @@ std::optional<DiskExtents> ExtentAllocator::allocate(uint64_t sector_count) {
   while (sector_count > 0) {
     auto best_fit = extents_by_size_.lower_bound({sector_count, 0});
     if (best_fit == extents_by_size_.end()) --best_fit;
-    const DiskExtent source{best_fit->second, best_fit->first};
-    const DiskExtent taken{source.first_sector, std::min(sector_count, source.sector_count)};
-    erase_free_extent(source);
-    if (taken != source) insert_free_extent({taken.get_end_sector(), source.sector_count - taken.sector_count});
+    const DiskExtent taken{best_fit->second, std::min(sector_count, best_fit->first)};
+    allocate_extent(taken);
     extents.push_back(taken);
     sector_count -= taken.sector_count;
   }
   return extents;
+}
+
+std::optional<DiskExtent> ExtentAllocator::find_free_extent(DiskExtent window) const {
+  auto entry = counts_by_first_sector_.upper_bound(window.first_sector);
+  if (entry != counts_by_first_sector_.begin()) --entry;
+  for (; entry != counts_by_first_sector_.end() && entry->first < window.get_end_sector(); ++entry) {
+    const uint64_t first_sector = std::max(entry->first, window.first_sector);
+    const uint64_t end_sector = std::min(entry->first + entry->second, window.get_end_sector());
+    if (first_sector < end_sector) return DiskExtent{first_sector, end_sector - first_sector};
+  }
+  return std::nullopt;
+}
+
+void ExtentAllocator::allocate_extent(DiskExtent extent) {
+  const auto entry = std::prev(counts_by_first_sector_.upper_bound(extent.first_sector));
+  const DiskExtent source{entry->first, entry->second};
+  STREW_CHECK(extent.get_end_sector() <= source.get_end_sector());
+  erase_free_extent(source);
+  for (const DiskExtent rest :
+       {DiskExtent{source.first_sector, extent.first_sector - source.first_sector},
+        DiskExtent{extent.get_end_sector(), source.get_end_sector() - extent.get_end_sector()}}) {
+    if (rest.sector_count > 0) insert_free_extent(rest);
+  }
 }
 
 void ExtentAllocator::release(const DiskExtents& extents) {

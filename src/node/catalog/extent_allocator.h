@@ -19,6 +19,10 @@ namespace strew {
 class ExtentAllocator {
  public:
   std::optional<DiskExtents> allocate(uint64_t sector_count);
+  // Returns the first run of free sectors within window.
+  std::optional<DiskExtent> find_free_extent(DiskExtent window) const;
+  // Precondition: all sectors of extent are free.
+  void allocate_extent(DiskExtent extent);
   // Precondition: no sector of the extents is free.
   void release(const DiskExtents& extents);
 

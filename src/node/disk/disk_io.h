@@ -47,6 +47,7 @@ class DiskIo {
   Task<Result<>> retry_while_out_of_space(std::function<Task<Result<>>()> start_write);
   Task<> preallocate(DiskExtent extent);
   Task<> discard(DiskExtents extents);
+  bool benefits_from_discard() const { return !has_failed_ && device_->benefits_from_discard(); }
   Task<Result<>> check_presence();
   // True from a write that gave kNoSpace until check_presence finds space under the device.
   bool is_out_of_space() const { return is_out_of_space_; }

@@ -27,6 +27,8 @@ struct DiskSettings {
 
   // The least that the catalog's log may cost to load, in bytes of checkpoint, before the next checkpoint starts.
   uint64_t min_checkpoint_interval_bytes = 256 * kKiB;
+  // Freed space is discarded after one to two of these intervals, unless it is reused.
+  Duration discard_interval = 30s;
   // A lane segment is sealed at this age, which records its length and frees its unused sectors.
   Duration max_segment_age = 5s;
 };

@@ -32,6 +32,11 @@ Result<FragmentKey> parse_key(const wire::ChunkId& id, uint32_t fragment_index) 
   return FragmentKey{from_wire(id), static_cast<uint8_t>(fragment_index)};
 }
 
+auto make_not_found_error(const FragmentKey& key) {
+  return make_error(ErrorCode::kNotFound, "the disk does not hold fragment {} of chunk {}/{}/{}", key.fragment_index,
+                    key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
+}
+
 Result<BlockRuns> parse_runs(const wire::ReadFragmentRequest& request, const Chunk& chunk) {
   BlockRuns runs;
   uint64_t block_count = 0;
@@ -209,8 +214,7 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
     if (record && record->extents == read_extents) co_return stored;
     io_.get_runtime().count_event("fragments.changed_during_read");
   }
-  co_return make_error(ErrorCode::kNotFound, "the disk does not hold fragment {} of chunk {}/{}/{}", key.fragment_index,
-                       key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
+  co_return make_not_found_error(key);
 }
 
 Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record, const BlockRuns& runs,
@@ -234,6 +238,17 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
   }
   if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += count_blocks(runs) * stride;
   co_return stored;
+}
+
+// A fragment that is replaced during the read may look corrupt. That costs only a repair task's second read.
+Task<Result<>> FragmentStore::verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index) {
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, fragment_index));
+  const std::optional<FragmentRecord> record = get_index().find(key);
+  if (!record) co_return make_not_found_error(key);
+  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(record->extents, wire::TRAFFIC_SCRUB));
+  const Bytes stored = sectors.span().first(get_stored_fragment_bytes(record->chunk));
+  io_.get_runtime().count_event("fragments.scrubbed_bytes", stored.size());
+  co_return verify_stored_fragment(record->chunk, key.fragment_index, stored);
 }
 
 void FragmentStore::delete_chunk(const ChunkId& id) {

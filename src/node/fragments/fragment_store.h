@@ -29,8 +29,10 @@ class FragmentStore {
   Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
-  // The only call that bulk threads may make.
+  // Bulk threads may call only read and verify_fragment.
   Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk);
+  // Returns kCorrupt or kNotFound unless the fragment is intact.
+  Task<Result<>> verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index);
   void delete_chunk(const ChunkId& id);
   Task<Result<wire::FenceRangeResponse>> fence_range(const wire::FenceRangeRequest& request);
   Task<Result<>> drop_fragments(const wire::DropFragmentsRequest& request);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/fragment_requests.h"
+#include "node/scrub/range_scrub.h"
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -61,6 +62,7 @@ Task<Result<>> RepairTask::repair_range() {
     CO_ASSIGN_OR_RETURN(inventory, co_await list_range(true));
   }
   CO_RETURN_IF_ERROR(co_await repair_chunks(inventory));
+  if (is_scrub_ && writable_.any()) CO_RETURN_IF_ERROR(co_await repair_damaged_chunks(inventory));
   if (unrecoverable_chunks_.empty()) co_return {};
 
   // A chunk that was being written or deleted during the listing looks unrecoverable.
@@ -71,6 +73,17 @@ Task<Result<>> RepairTask::repair_range() {
   std::erase_if(inventory.chunks, [this](const auto& entry) { return !unrecoverable_chunks_.contains(entry.first); });
   unrecoverable_chunks_.clear();
   co_return co_await repair_chunks(inventory);
+}
+
+Task<Result<>> RepairTask::repair_damaged_chunks(const RangeInventory& inventory) {
+  ScrubFindings findings = co_await scrub_range(context_, range_, scope_->disks, inventory);
+  unreachable_disks_.merge(findings.unreachable_disks);
+  RangeInventory damaged{.fenced_disks = inventory.fenced_disks};
+  for (const auto& entry : inventory.chunks) {
+    if (findings.damaged_chunks.contains(entry.first)) damaged.chunks.insert(entry);
+  }
+  scrub_chunks_.merge(findings.damaged_chunks);
+  co_return co_await repair_chunks(damaged);
 }
 
 Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {

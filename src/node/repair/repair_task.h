@@ -29,10 +29,11 @@ class RepairTask {
 
   Task<Result<RangeInventory>> list_range(bool includes_all_disks);
   Task<Result<>> repair_range();
+  Task<Result<>> repair_damaged_chunks(const RangeInventory& inventory);
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
   Task<> repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation reservation);
   Task<> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
-  bool needs_scrub(const ChunkId& id) const { return is_scrub_ || scrub_chunks_.contains(id); }
+  bool needs_scrub(const ChunkId& id) const { return scrub_chunks_.contains(id); }
   wire::ReconcileResponse make_response() const;
 
   RepairContext& context_;

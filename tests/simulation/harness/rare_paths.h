@@ -28,6 +28,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "controller.disk_rejoined",
         "controller.takeover_started",
         "controller.volume_fenced",
+        "disk.discarded_bytes",
         "forward.older_write_awaited",
         "forward.stale_token_refused",
         "fragments.swept",

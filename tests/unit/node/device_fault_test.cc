@@ -23,6 +23,21 @@ TEST_F(DeviceFaultTest, UnreadableSectorDamagesOneFragmentHoweverOftenItIsRead) 
   EXPECT_TRUE(check_fragment(make_chunk(1)));
 }
 
+TEST_F(DeviceFaultTest, ScrubNamesCorruptUnreadableAndAbsentFragments) {
+  wire::ScrubFragmentsRequest request;
+  request.set_disk(1);
+  for (const uint32_t sequence : {1, 2, 3, 4}) *request.add_chunks() = to_wire(make_chunk(sequence).id);
+  for (const uint32_t sequence : {1, 2, 3}) ASSERT_TRUE(write_fragment(make_chunk(sequence)));
+  disk.flip_bit(find_fragment(make_chunk(1)) + kStoredBlockBytes);
+  disk.make_unreadable(find_fragment(make_chunk(3)));
+  const wire::ScrubFragmentsResponse response = call(kScrubFragments, request).value().body;
+  std::vector<uint32_t> sequences;
+  for (const wire::ChunkId& id : response.damaged_chunks()) sequences.push_back(from_wire(id).sequence);
+  EXPECT_THAT(sequences, testing::ElementsAre(1, 3, 4));
+  disk.set_faults({.is_missing = true});
+  EXPECT_EQ(get_error_code(call(kScrubFragments, request)), ErrorCode::kIo);
+}
+
 TEST_F(DeviceFaultTest, ManyUnreadableSectorsFailTheDisk) {
   for (uint32_t sequence = 1; sequence <= DiskIo::kMaxReadErrorCount; ++sequence) {
     ASSERT_TRUE(write_fragment(make_chunk(sequence)));

@@ -236,6 +236,34 @@ TEST_F(FragmentTest, DeleteReportsTheSpaceThatItFrees) {
   EXPECT_EQ(call(kDeleteChunks, make_delete(make_chunk(2))).value().body.used_bytes(), used_bytes);
 }
 
+TEST_F(FragmentTest, FreedSpaceIsDiscardedUnlessItWasReused) {
+  for (const uint32_t sequence : {1, 2, 3}) ASSERT_TRUE(write_fragment(make_chunk(sequence, 40)));
+  const uint64_t first_block = find_on_disk(make_fragment(make_chunk(2, 40)).span().first(64)) / kBlockBytes;
+  ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(2))));
+  simulator.run_for(1s);
+  ASSERT_TRUE(write_fragment(make_chunk(4, 10)));
+  simulator.run_for(3 * settings.disk.discard_interval);
+  EXPECT_TRUE(disk.take_snapshot().contains(first_block));
+  EXPECT_FALSE(disk.take_snapshot().contains(first_block + 20));
+  for (const Chunk& chunk : {make_chunk(1, 40), make_chunk(3, 40), make_chunk(4, 10)})
+    EXPECT_TRUE(check_fragment(chunk));
+}
+
+TEST_F(FragmentTest, WriteDuringADiscardGetsOtherSectors) {
+  settings.disk.discard_interval = 10ms;
+  restart_node();
+  for (uint32_t delay_ms = 2; delay_ms < 60; delay_ms += 2) {
+    const Chunk deleted = make_chunk(delay_ms, 10);
+    const Chunk kept = make_chunk(delay_ms + 1, 10);
+    ASSERT_TRUE(write_fragment(deleted) && call(kDeleteChunks, make_delete(deleted)));
+    simulator.run_for(1ms * delay_ms);
+    ASSERT_TRUE(write_fragment(kept));
+    simulator.run_for(20s);
+    ASSERT_TRUE(check_fragment(kept));
+  }
+  EXPECT_GT(simulator.get_event_count("disk.discarded_bytes"), 0);
+}
+
 TEST_F(FragmentTest, SweepDeletesOnlyUnreferencedChunks) {
   Chunk of_deleted_volume = make_chunk(9);
   of_deleted_volume.id.volume = VolumeId{4};

@@ -39,6 +39,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     for (uint32_t index = 0; index < kFragmentCount; ++index) current_range.layout[index] = DiskId{index + 1};
     server.add_handler(kReadFragment, [this](auto request) { return read_fragment(std::move(request)); });
     server.add_handler(kWriteFragment, [this](auto request) { return write_fragment(std::move(request)); });
+    server.add_handler(kScrubFragments, [this](auto request) { return scrub_fragments(std::move(request.body)); });
     server.add_handler(kFenceRange, [this](auto request) { return fence_range(std::move(request)); });
     EXPECT_TRUE(server.listen("node:1"));
   }
@@ -77,6 +78,18 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     const ChunkId id = from_wire(request.body.chunk().id());
     disk.fragments[id][request.body.fragment_index()] = flatten(request.payload);
     written_classes.push_back(request.body.traffic_class());
+    co_return response;
+  }
+
+  Task<Result<Message<wire::ScrubFragmentsResponse>>> scrub_fragments(wire::ScrubFragmentsRequest request) {
+    FakeDisk& disk = disks[request.disk()];
+    co_await sleep_for(disk.read_latency);
+    Message<wire::ScrubFragmentsResponse> response;
+    for (const wire::ChunkId& id : request.chunks()) {
+      const Buffer& stored = disk.fragments.at(from_wire(id)).at(request.fragment_index());
+      if (verify_stored_fragment(chunks.at(from_wire(id)).first, request.fragment_index(), stored)) continue;
+      *response.body.add_damaged_chunks() = id;
+    }
     co_return response;
   }
 
@@ -310,6 +323,15 @@ TEST_F(RepairWorkerTest, ScrubReplacesCorruptFragmentsWithARepairClass) {
   EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
   EXPECT_TRUE(is_fully_stored());
   EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_1_LOST, wire::TRAFFIC_REPAIR_1_LOST));
+}
+
+TEST_F(RepairWorkerTest, ScrubOfIntactChunksTransfersNoFragmentAndNamesTheDiskThatDidNotVerify) {
+  for (int count = 0; count < 20; ++count) add_chunk();
+  wire::ReconcileRequest request = make_request(wire::TRAFFIC_SCRUB);
+  request.set_scrub(true);
+  get_member(3).read_latency = 1h;
+  EXPECT_THAT(reconcile(request).unreachable_disks(), ElementsAre(4));
+  EXPECT_EQ(get_read_count(), 0);
 }
 
 TEST_F(RepairWorkerTest, HungSourceIsHedged) {

@@ -106,6 +106,13 @@ TEST_P(DeviceTest, PreallocationKeepsTheContentAndDiscardReturnsTheSpace) {
   EXPECT_TRUE(std::ranges::equal(destination, data));
 }
 
+TEST_P(DeviceTest, OnlyASparseFileOnADiskBenefitsFromDiscard) {
+  EXPECT_EQ(device->benefits_from_discard(), std::string_view(GetParam()) != "/dev/shm");
+  run(device->preallocate(0, kDeviceBytes + 1));
+  device.reset();
+  EXPECT_FALSE(get_value(run(runtime->open_device(path)))->benefits_from_discard());
+}
+
 TEST_P(DeviceTest, SecondOpenIsRefused) { EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kBusy)); }
 
 TEST_P(DeviceTest, ReopensAfterDestructionWithCancelledWrites) {
