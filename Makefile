@@ -158,7 +158,8 @@ CATALOG_DISKS ?= 3
 bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fragments: memory, start, idle CPU, stalls
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
 	directory=$$(mktemp --directory --tmpdir=/dev/shm) && trap 'rm -r "$$directory"' EXIT \
-		&& build/bin/strew_catalog_bench "$$directory" $(CATALOG_DISKS)
+		&& build/bin/strew_catalog_bench fill "$$directory" $(CATALOG_DISKS) \
+		&& build/bin/strew_catalog_bench measure "$$directory" $(CATALOG_DISKS)
 
 bench-node: build ## Measure one node's repair rate, CPU cost and client latency: BENCH_OPTIONS='--unthrottled --cores 8'
 	cmake --build build --parallel $(JOBS) --target strew_node_driver

@@ -1,15 +1,17 @@
 // Measures a node whose disks hold 16 million fragments each: its memory, start time and idle CPU use, and how long
 // each kind of maintenance holds its main thread. The metadata is real, and the fragments have no data.
 //
-// Usage: strew_catalog_bench DIRECTORY DISK_COUNT, where DIRECTORY is empty. A disk needs 2 GiB of memory on tmpfs.
+// Usage: strew_catalog_bench fill|measure DIRECTORY DISK_COUNT, in that order. A disk needs 2 GiB of memory on tmpfs.
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <charconv>
+#include <fstream>
 #include <future>
 
 #include "bench/catalog/catalog_fill.h"
 #include "bench/catalog/node_thread.h"
+#include "cli/allocation/block_cache.h"
+#include "cli/allocator.h"
 #include "protocol/conversions.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"
@@ -28,7 +30,12 @@ constexpr uint32_t kChunksPerVolume = 16'000;
 constexpr uint32_t kSweptVolumeCount = 240;
 constexpr Duration kIdleTime = 10s;
 
-size_t get_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+size_t read_resident_bytes() {
+  size_t mapped_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * ::getpagesize();
+}
 
 // The layout names no disk of the node.
 Range make_range(uint32_t index) {
@@ -48,10 +55,8 @@ class CatalogBenchmark {
 
   Task<Result<>> run() {
     CO_RETURN_IF_ERROR(server_.listen(settings_.controller_addresses.front()));
-    const size_t initial_heap_bytes = get_heap_bytes();
     node_.emplace(settings_);
     CO_RETURN_IF_ERROR(co_await run_phase("start", &CatalogBenchmark::wait_for_registration));
-    const auto heap_bytes = static_cast<double>(get_heap_bytes() - initial_heap_bytes);
     CO_RETURN_IF_ERROR(co_await run_phase("list", &CatalogBenchmark::list_ranges));
     CO_RETURN_IF_ERROR(co_await run_phase("measure", &CatalogBenchmark::measure_ranges));
     CO_RETURN_IF_ERROR(co_await run_phase("sweep", &CatalogBenchmark::wait_for_sweep));
@@ -61,8 +66,9 @@ class CatalogBenchmark {
     co_await sleep_for(kIdleTime);  // The last checkpoints finish.
     const Duration start_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     co_await sleep_for(kIdleTime);
-    fmt::print("{}disks={} heap_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", report_,
-               settings_.disk_paths.size(), heap_bytes / kFragmentsPerDisk / settings_.disk_paths.size(),
+    fmt::print("{}disks={} resident_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", report_,
+               settings_.disk_paths.size(),
+               static_cast<double>(read_resident_bytes()) / kFragmentsPerDisk / settings_.disk_paths.size(),
                100.0 * (read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - start_time) / kIdleTime);
     co_return {};
   }
@@ -76,9 +82,10 @@ class CatalogBenchmark {
     for (const Result<>& result : co_await await_all(std::move(tasks))) CO_RETURN_IF_ERROR(result);
     const double seconds = to_seconds(runtime_.now() - start_time);
     const std::vector<Duration> times = node_->take_iteration_times();
-    report_ += fmt::format("{:<14} seconds={:.2f} iterations={} iteration_p99.9_ms={:.2f} iteration_max_ms={:.2f}\n",
-                           name, seconds, times.size(), 1000 * to_seconds(times.at(times.size() * 999 / 1000)),
-                           1000 * to_seconds(times.back()));
+    report_ += fmt::format(
+        "{:<14} seconds={:.2f} iterations={} iteration_p99.9_ms={:.2f} iteration_max_ms={:.2f} resident_mib={}\n", name,
+        seconds, times.size(), 1000 * to_seconds(times.at(times.size() * 999 / 1000)), 1000 * to_seconds(times.back()),
+        read_resident_bytes() / kMiB);
     co_return {};
   }
 
@@ -189,25 +196,30 @@ class CatalogBenchmark {
 };
 
 Result<> run_benchmark(std::span<char*> arguments) {
-  const std::string_view count_text = arguments.size() == 3 ? arguments[2] : "";
+  const std::string_view count_text = arguments.size() == 4 ? arguments[3] : "";
+  const std::string_view action = arguments.size() == 4 ? arguments[1] : "";
   uint8_t disk_count = 0;
-  if (std::from_chars(count_text.begin(), count_text.end(), disk_count).ptr != count_text.end() || disk_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "usage: strew_catalog_bench DIRECTORY DISK_COUNT");
+  if (std::from_chars(count_text.begin(), count_text.end(), disk_count).ptr != count_text.end() || disk_count == 0 ||
+      (action != "fill" && action != "measure")) {
+    return make_error(ErrorCode::kInvalidArgument, "usage: strew_catalog_bench fill|measure DIRECTORY DISK_COUNT");
   }
   NodeSettings settings{.name = "catalog_bench",
-                        .listen_address = fmt::format("unix:{}/node", arguments[1]),
-                        .controller_addresses = {fmt::format("unix:{}/controller", arguments[1])},
+                        .listen_address = fmt::format("unix:{}/node", arguments[2]),
+                        .controller_addresses = {fmt::format("unix:{}/controller", arguments[2])},
                         .bulk_thread_count = kBulkThreadCount};
   std::vector<std::future<Result<>>> fills;
   for (uint32_t index = 0; index < disk_count; ++index) {
-    const std::string path = settings.disk_paths.emplace_back(fmt::format("{}/disk{}", arguments[1], index));
+    const std::string path = settings.disk_paths.emplace_back(fmt::format("{}/disk{}", arguments[2], index));
+    if (action != "fill") continue;
     fills.push_back(std::async(std::launch::async, [path]() -> Result<> {
       ASSIGN_OR_RETURN(const std::unique_ptr<LinuxRuntime> runtime, LinuxRuntime::create("fill"));
       return runtime->run_until_complete(fill_catalog(*runtime, path));
     }));
   }
   for (std::future<Result<>>& fill : fills) RETURN_IF_ERROR(fill.get());
-  ::malloc_trim(0);  // The node pays for its page faults, as a new process would.
+  if (action == "fill") return {};
+  delay_page_release();
+  is_block_cache_enabled = true;
   ASSIGN_OR_RETURN(const std::unique_ptr<LinuxRuntime> runtime, LinuxRuntime::create("catalog_bench"));
   CatalogBenchmark benchmark(*runtime, std::move(settings));
   return runtime->run_until_complete(benchmark.run());

@@ -39,8 +39,8 @@ struct ChunkClientSettings {
 
   // Beyond this many chunks, damage is left to the controller's background pass.
   size_t max_unreported_chunks = 65536;
-  // Beyond this many chunks for one disk, deletes are left to sweep.
-  size_t max_queued_deletes = 16384;
+  // Beyond this many chunks for one disk, at 16 bytes each, deletes are left to sweep.
+  size_t max_queued_deletes = 2'000'000;
 
   // Restricts new chunks to the ranges that contain one of these disk IDs. A benchmark can then fill a disk with 12
   // times its bytes instead of filling every disk. It ruins the balance of a real cluster (journal/rebuild-speed.md).

@@ -13,19 +13,21 @@ constexpr Duration kOpenRetryDelay = 2s;
 }  // namespace
 
 Disk::Stores::Stores(Disk& disk, std::unique_ptr<Device> device)
-    : io(disk.runtime_, std::move(device), disk.settings_.scheduler, std::bind_front(&Disk::report_failure, &disk)),
+    : io(disk.runtime_, std::move(device), disk.settings_.scheduler, std::bind_front(&Disk::report_failure, &disk),
+         disk.maintenance_lock_),
       superblock(io),
       catalog(io, superblock, disk.settings_),
       fragments(io, catalog, disk.settings_),
       lanes(io, catalog, disk.settings_) {}
 
 Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-           std::function<void(Disk&)> on_change)
+           std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock)
     : runtime_(runtime),
       path_(std::move(path)),
       settings_(settings),
       foreign_data_policy_(foreign_data_policy),
       on_change_(std::move(on_change)),
+      maintenance_lock_(std::move(maintenance_lock)),
       scope_(runtime) {}
 
 Task<> Disk::run() {

@@ -22,7 +22,7 @@ class Disk {
  public:
   // Starts to open the device. on_change is called when the disk has opened, registered or failed.
   Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-       std::function<void(Disk&)> on_change);
+       std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock);
   void start() { scope_.spawn(run()); }
 
   // Both return kIo for a failed disk, and kUnavailable for one that is not yet in that state.
@@ -87,6 +87,7 @@ class Disk {
   const DiskSettings& settings_;
   ForeignDataPolicy foreign_data_policy_;
   std::function<void(Disk&)> on_change_;
+  std::shared_ptr<Semaphore> maintenance_lock_;
   std::optional<Stores> stores_;
   std::string failure_;
   bool has_identity_ = false;

@@ -120,7 +120,7 @@ Task<Result<Message<wire::ScrubFragmentsResponse>>> DiskService::scrub_fragments
 Task<Result<Message<wire::DeleteChunksResponse>>> DiskService::delete_chunks(
     Message<wire::DeleteChunksRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
-  for (const wire::ChunkId& id : request.body.chunks()) disk->get_fragments().delete_chunk(from_wire(id));
+  CO_RETURN_IF_ERROR(co_await disk->get_fragments().delete_chunks(request.body));
   Message<wire::DeleteChunksResponse> response;
   response.body.set_used_bytes(disk->get_fragments().get_used_bytes());
   co_return response;

@@ -10,8 +10,8 @@ DiskSet::DiskSet(Runtime& runtime, const NodeSettings& settings) : runtime_(runt
 }
 
 Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy) {
-  return *disks_.emplace_back(
-      std::make_unique<Disk>(runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this)));
+  return *disks_.emplace_back(std::make_unique<Disk>(
+      runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this), maintenance_lock_));
 }
 
 void DiskSet::retire_disk(std::string path) {

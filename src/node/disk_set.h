@@ -36,6 +36,7 @@ class DiskSet {
 
   Runtime& runtime_;
   const NodeSettings& settings_;
+  std::shared_ptr<Semaphore> maintenance_lock_ = std::make_shared<Semaphore>(1);
   std::optional<std::map<std::string, uint64_t>> added_devices_;  // The request IDs of the last reply, by path.
   Event changed_;
   std::vector<std::unique_ptr<Disk>> disks_;

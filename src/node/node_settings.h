@@ -27,7 +27,7 @@ struct NodeSettings {
 
   Duration heartbeat_interval = 500ms;
   Duration sweep_interval = 5s;         // Between two pulls of new sweep records.
-  Duration full_sweep_interval = 600s;  // Between two pulls of all sweep records.
+  Duration full_sweep_interval = 600s;  // The least time between two pulls of all sweep records.
   DiskSettings disk;
   RepairSettings repair;
   RpcSettings rpc;

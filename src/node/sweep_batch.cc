@@ -12,6 +12,7 @@ void SweepBatch::add_page(const wire::GetSweepRecordsResponse& page) {
                      volume.live_serials.begin());
     if (!std::ranges::is_sorted(volume.live_serials)) continue;  // The deltas overflow.
     serial_count_ += volume.live_serials.size() + 1;
+    volume_filter_.set(record.volume() % kFilterBits);
     Volume& stored = volumes_[VolumeId{record.volume()}];
     if (volume.watermark >= stored.watermark) stored = std::move(volume);
   }
@@ -19,6 +20,9 @@ void SweepBatch::add_page(const wire::GetSweepRecordsResponse& page) {
     uint32_t first = page.deleted_volume_runs(index);
     uint32_t last = page.deleted_volume_runs(index + 1);
     if (first > last) continue;
+    for (uint64_t volume = first; volume <= last && volume - first < kFilterBits; ++volume) {
+      volume_filter_.set(volume % kFilterBits);
+    }
     for (auto run = deleted_runs_.lower_bound(first); run != deleted_runs_.end() && run->second <= last;
          run = deleted_runs_.erase(run)) {
       first = std::min(first, run->second);

@@ -6,14 +6,17 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxBatchSerials = 4'000'000;
-// Scans take at most about 5% of the time.
-constexpr int kIdleToScanRatio = 20;
+// Scans take at most about 1% of the time.
+constexpr int kIdleToScanRatio = 100;
+// A full sweep that needs many batches is in progress for at most about a tenth of the time.
+constexpr int kIdleToFullSweepRatio = 10;
 
 }  // namespace
 
 Task<> Sweeper::run() {
   std::vector<Disk*> previous_disks;
   TimePoint next_full_time{};
+  Duration full_sweep_time{};  // The sum of the delays after its batches.
   for (Duration delay = settings_.sweep_interval;; delay = std::max(delay, settings_.sweep_interval)) {
     co_await sleep_for(std::exchange(delay, {}));
     std::vector<Disk*> ready_disks;
@@ -24,18 +27,23 @@ Task<> Sweeper::run() {
     if (ready_disks != previous_disks || runtime_.now() >= next_full_time) {
       position_.Clear();
       next_full_time = kNoDeadline;
+      full_sweep_time = {};
     }
     previous_disks = ready_disks;
 
     SweepBatch batch;
     const bool is_up_to_date = co_await pull_batch(batch);
-    if (is_up_to_date && next_full_time == kNoDeadline) next_full_time = runtime_.now() + settings_.full_sweep_interval;
+    if (is_up_to_date && next_full_time == kNoDeadline) {
+      next_full_time =
+          runtime_.now() + std::max(settings_.full_sweep_interval, full_sweep_time * kIdleToFullSweepRatio);
+    }
     if (batch.is_empty()) continue;
     const TimePoint start_time = runtime_.now();
     for (Disk* disk : ready_disks) {
-      co_await disk->get_fragments().sweep([&](const ChunkId& id) { return batch.is_garbage(id); });
+      co_await disk->get_fragments().sweep(batch);
     }
     delay = std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.full_sweep_interval);
+    full_sweep_time += delay;
   }
 }
 

@@ -1,7 +1,8 @@
 // Pulls sweep records from the controller and deletes the chunks that they prove unreferenced.
 //
-// A record is applied once, to the disks that are registered then. All records are pulled again when
-// that set changes, and every full_sweep_interval for the fragments that arrived after their record.
+// A record that is not routine is applied once, to the disks that are registered then. A full sweep pulls all records.
+// It runs when that set changes, and periodically for garbage that no owner knows of, such as a fragment that repair
+// moved while its chunk was deleted. Its period grows with its cost.
 #pragma once
 
 #include "node/disk_set.h"

@@ -83,7 +83,9 @@ Task<> use_fragments(FragmentStore& fragments) {
 Task<bool> open_and_use_disk(SimulatedProcess& process) {
   const DiskSettings settings{.min_checkpoint_interval_bytes = 4 * kSectorBytes};
   Event has_changed;
-  Disk disk(process, kDiskPath, settings, ForeignDataPolicy::kRefuse, [&](Disk&) { has_changed.set(); });
+  Disk disk(
+      process, kDiskPath, settings, ForeignDataPolicy::kRefuse, [&](Disk&) { has_changed.set(); },
+      std::make_shared<Semaphore>(1));
   disk.start();
   co_await has_changed.wait();
   if (!disk.check_open()) co_return false;

@@ -1,13 +1,18 @@
 #include "chunk/write/chunk_deleter.h"
 
+#include <algorithm>
+
 #include "protocol/conversions.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kMaxRecentDeletionCount = 16384;
-constexpr size_t kMaxAttempts = 3;
-constexpr Duration kRetryDelay = 1s;
+constexpr size_t kMaxBatchChunkCount = 512;
+constexpr Duration kMinRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 30s;
+constexpr int kStallToRetryDelayRatio = 16;
+constexpr Duration kMaxStallTime = 24h;
 
 }  // namespace
 
@@ -36,27 +41,35 @@ void ChunkDeleter::queue_delete(DiskId disk, const ChunkId& id) {
 
 Task<> ChunkDeleter::drain_queue(DiskId disk) {
   co_await defer_until_idle();
-  while (!queues_[disk].empty()) {
-    const std::vector<ChunkId> chunks = std::exchange(queues_[disk], {});
-    if (!co_await send_batch(disk, chunks)) count_missed(chunks.size());
+  std::deque<ChunkId>& queue = queues_.at(disk);
+  TimePoint last_progress_time = runtime_.now();
+  while (!queue.empty()) {
+    const wire::DiskInfo* info = view_.find_disk(disk);
+    const Duration stall_time = runtime_.now() - last_progress_time;
+    if (info == nullptr || info->is_removed() || stall_time > kMaxStallTime) {
+      count_missed(queue.size());
+      break;
+    }
+    if (info->state() != wire::DISK_FAILED && co_await send_batch(*info, queue)) {
+      last_progress_time = runtime_.now();
+    } else {
+      runtime_.count_event("chunk.delete_postponed");
+      co_await sleep_for(std::clamp(stall_time / kStallToRetryDelayRatio, kMinRetryDelay, kMaxRetryDelay));
+    }
   }
   queues_.erase(disk);
 }
 
-Task<bool> ChunkDeleter::send_batch(DiskId disk, const std::vector<ChunkId>& chunks) {
+Task<Result<>> ChunkDeleter::send_batch(const wire::DiskInfo& disk, std::deque<ChunkId>& queue) {
   wire::DeleteChunksRequest request;
-  request.set_disk(std::to_underlying(disk));
-  for (const ChunkId& id : chunks) *request.add_chunks() = to_wire(id);
-  for (size_t attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    if (attempt > 0) co_await sleep_for(kRetryDelay);
-    const wire::DiskInfo* info = view_.find_disk(disk);
-    if (info == nullptr || info->state() == wire::DISK_FAILED) break;
-    const auto reply = co_await rpc_.call(kDeleteChunks, info->address(), request, {.channel = Channel::kBulk});
-    if (!reply) continue;
-    monitor_.record_used_bytes(disk, reply->body.used_bytes());
-    co_return true;
-  }
-  co_return false;
+  request.set_disk(disk.id());
+  for (size_t index = 0; index < std::min(queue.size(), kMaxBatchChunkCount); ++index)
+    *request.add_chunks() = to_wire(queue[index]);
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await rpc_.call(kDeleteChunks, disk.address(), request, {.channel = Channel::kBulk}));
+  monitor_.record_used_bytes(DiskId{disk.id()}, reply.body.used_bytes());
+  queue.erase(queue.begin(), queue.begin() + request.chunks_size());
+  co_return {};
 }
 
 void ChunkDeleter::count_missed(size_t count) {

@@ -1,10 +1,12 @@
-// Deletes chunks in the background, with one batch in flight per disk. It is best effort: sweep is the guarantee.
+// Deletes chunks in the background, with one batch in flight per disk. A delete stays in its disk's queue until the
+// disk has made it durable, so a machine that was down catches up without a scan. What a full queue or a crash of this
+// process drops is left to sweep.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 
 #include "chunk/disk_monitor.h"
 #include "runtime/task_scope.h"
@@ -30,7 +32,7 @@ class ChunkDeleter {
   void record_deletion(const ChunkId& id);
   void queue_delete(DiskId disk, const ChunkId& id);
   Task<> drain_queue(DiskId disk);
-  Task<bool> send_batch(DiskId disk, const std::vector<ChunkId>& chunks);
+  Task<Result<>> send_batch(const wire::DiskInfo& disk, std::deque<ChunkId>& queue);
   void count_missed(size_t count);
 
   Runtime& runtime_;
@@ -38,7 +40,7 @@ class ChunkDeleter {
   const ClusterView& view_;
   DiskMonitor& monitor_;
   const ChunkClientSettings& settings_;
-  absl::flat_hash_map<DiskId, std::vector<ChunkId>> queues_;  // A disk has an entry while its drain_queue runs.
+  std::map<DiskId, std::deque<ChunkId>> queues_;  // A disk has an entry while its drain_queue runs.
   absl::flat_hash_set<VolumeSerial> recent_serials_;
   std::deque<VolumeSerial> recent_order_;
   uint64_t missed_count_ = 0;

@@ -5,22 +5,25 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMaxRecordBytes = kGiB;
-constexpr size_t kPageBytes = 256 * kKiB;
+constexpr size_t kMaxRecordBytes = 4 * kGiB;  // A live chunk takes about one byte.
+constexpr size_t kPageBytes = 16 * kKiB;
 constexpr size_t kMaxRecentDeletionCount = 4096;
 
 }  // namespace
 
 void SweepRecordTable::publish_record(const wire::SweepRecord& record) {
+  uint64_t cursor = last_cursor_ + 1;
   if (const auto found = cursors_by_volume_.find(record.volume()); found != cursors_by_volume_.end()) {
     const Record& held = records_by_cursor_.at(found->second);
     if (record.watermark() < held.watermark) return;
     if (record.watermark() == held.watermark && record.live_serial_deltas_size() > held.live_count) return;
+    if (record.is_routine()) cursor = found->second;
     drop_record(record.volume());
   }
-  cursors_by_volume_[record.volume()] = ++last_cursor_;
-  const Record& added = records_by_cursor_[last_cursor_] = {
-      record.volume(), record.watermark(), record.live_serial_deltas_size(), record.SerializeAsString()};
+  last_cursor_ = std::max(last_cursor_, cursor);
+  cursors_by_volume_[record.volume()] = cursor;
+  const Record& added = records_by_cursor_[cursor] = {record.volume(), record.watermark(),
+                                                      record.live_serial_deltas_size(), record.SerializeAsString()};
   record_bytes_ += added.serialized.size();
   while (record_bytes_ > kMaxRecordBytes) drop_record(records_by_cursor_.begin()->second.volume);
 }

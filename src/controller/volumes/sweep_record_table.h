@@ -16,6 +16,7 @@ namespace strew {
 
 class SweepRecordTable {
  public:
+  // A routine record keeps its predecessor's cursor, so a node that has pulled that one does not get it.
   void publish_record(const wire::SweepRecord& record);
   // Adds the inclusive run of IDs, none of which was added before.
   void add_deleted_volumes(uint32_t first, uint32_t last);

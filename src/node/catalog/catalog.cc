@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kMaxLogCommitSectors = 8;
 constexpr uint64_t kMaxCheckpointCommitSectors = 64;
+constexpr uint64_t kCheckpointStepSectors = 16;
 // A log's records are in random order, so each takes about this much longer to load than a checkpoint's.
 constexpr uint64_t kLogToCheckpointCostRatio = 32;
 constexpr size_t kFragmentsPerStep = 65'536;  // Between two yields.
@@ -160,9 +161,13 @@ Task<Result<>> Catalog::write_log() {
     batches_.pop_front();
     CO_RETURN_IF_ERROR(co_await commit_batch(batch));
     if (io_.is_out_of_space()) co_await io_.discard(batch.freed_extents);
-    allocator_.release(batch.freed_extents);
-    for (const DiskExtent& extent : batch.freed_extents) discarder_.record_release(extent);
-    releasing_sector_count_ -= count_sectors(batch.freed_extents);
+    MaintenanceTask task(io_.get_maintenance_lock(), MaintenanceTask::kStepCost / 4);  // Few extents delay no reply.
+    for (const DiskExtent& extent : batch.freed_extents) {
+      co_await task.charge(MaintenanceTask::kUpdateCost);
+      allocator_.release({extent});
+      discarder_.record_release(extent);
+      releasing_sector_count_ -= extent.sector_count;
+    }
     ++durable_batch_count_;
     progress_made_.notify_all();
   }
@@ -210,9 +215,10 @@ Task<Result<>> Catalog::write_checkpoint() {
   const std::vector<CatalogRecord> snapshot = state_.make_snapshot_without_fragments();
   auto next_record = snapshot.begin();
   for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
+    co_await MaintenanceTask(io_.get_maintenance_lock()).charge(MaintenanceTask::kStepCost);
     std::vector<uint8_t> records;
     const auto try_encode = [&](const CatalogRecord& record) {
-      return try_encode_record(record, records, kMaxCheckpointCommitSectors);
+      return try_encode_record(record, records, kCheckpointStepSectors);
     };
     next_record = std::find_if_not(next_record, snapshot.end(), try_encode);
     if (next_record == snapshot.end()) {
@@ -243,14 +249,21 @@ Task<Result<>> Catalog::append_payload(CommitRegion& region, Bytes payload, wire
 }
 
 // Covers what the regions use while the catalog does not grow, so that a sparse device whose storage is full still
-// records fences and deletes.
+// records fences and deletes. A file is locked meanwhile, so no interval is covered twice.
 Task<> Catalog::preallocate_regions() {
   const uint64_t checkpoint_sectors = 2 * (superblock_.get().checkpoint.sector_count + kMaxLogCommitSectors);
   const uint64_t log_sectors = settings_.min_checkpoint_interval_bytes / kSectorBytes + checkpoint_sectors / 2;
-  for (size_t slot = 0; slot < areas_.logs.size(); ++slot) {
-    co_await io_.preallocate(slice_extents({areas_.logs[slot]}, 0, log_sectors).front());
-    co_await io_.preallocate(slice_extents({areas_.checkpoints[slot]}, 0, checkpoint_sectors).front());
-  }
+  const auto extend = [this](const auto& areas, uint64_t& sector_count, uint64_t new_sector_count) -> Task<> {
+    const uint64_t first_sector = sector_count;
+    if (new_sector_count <= first_sector) co_return;
+    for (const DiskExtent& area : areas) {
+      for (const DiskExtent& added : slice_extents({area}, first_sector, new_sector_count - first_sector))
+        co_await io_.preallocate(added);
+    }
+    if (!io_.is_out_of_space()) sector_count = new_sector_count;
+  };
+  co_await extend(areas_.logs, preallocated_log_sectors_, log_sectors);
+  co_await extend(areas_.checkpoints, preallocated_checkpoint_sectors_, checkpoint_sectors);
 }
 
 // A region that is reused during the read looks damaged, which costs only a checkpoint.
@@ -278,10 +291,12 @@ Task<Result<>> Catalog::run_scrub() {
 }
 
 Task<Result<>> Catalog::verify_region(DiskExtent area, Superblock::Region stored, uint64_t max_commit_sectors) {
-  CommitRegion region{.extents = slice_extents({area}, 0, stored.sector_count), .nonce = stored.nonce};
-  const auto ignore_commit = [](const Commit& /*commit*/) { return Result<>(); };
-  co_return co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, ignore_commit,
-                                    wire::TRAFFIC_SCRUB);
+  return io_.get_runtime().choose_bulk_thread().run([=, this]() -> Task<Result<>> {
+    CommitRegion region{.extents = slice_extents({area}, 0, stored.sector_count), .nonce = stored.nonce};
+    const auto ignore_commit = [](const Commit& /*commit*/) { return Result<>(); };
+    co_return co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, ignore_commit,
+                                      wire::TRAFFIC_SCRUB);
+  });
 }
 
 Task<Result<>> Catalog::grow_data_area() {

@@ -89,6 +89,8 @@ class Catalog {
   CommitRegion log_;
   size_t log_slot_ = 0;
   uint64_t log_record_bytes_ = 0;
+  uint64_t preallocated_log_sectors_ = 0;
+  uint64_t preallocated_checkpoint_sectors_ = 0;
   std::deque<Batch> batches_;  // Not yet being written.
   uint64_t releasing_sector_count_ = 0;
   uint64_t batch_count_ = 0;

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "node/disk/extent.h"
+#include "node/disk/maintenance_task.h"
 #include "node/disk/scheduler.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
@@ -26,11 +27,13 @@ class DiskIo {
 
   // on_failure is called once, with the first error.
   DiskIo(Runtime& runtime, std::unique_ptr<Device> device, const DiskSchedulerSettings& settings,
-         std::function<void(const Error&)> on_failure)
+         std::function<void(const Error&)> on_failure,
+         std::shared_ptr<Semaphore> maintenance_lock = std::make_shared<Semaphore>(1))
       : runtime_(runtime),
         device_(std::move(device)),
         scheduler_(runtime, *device_, settings),
-        on_failure_(std::move(on_failure)) {}
+        on_failure_(std::move(on_failure)),
+        maintenance_lock_(std::move(maintenance_lock)) {}
 
   // Returns kCorrupt if a sector is unreadable.
   Task<Result<Buffer>> read(DiskExtents extents, wire::TrafficClass traffic_class);
@@ -65,6 +68,7 @@ class DiskIo {
   uint64_t get_sector_count() const { return sector_count_; }
   TimePoint get_last_success_time() const { return last_success_time_; }
   DiskScheduler& get_scheduler() { return scheduler_; }
+  Semaphore& get_maintenance_lock() { return *maintenance_lock_; }
   Runtime& get_runtime() { return runtime_; }
 
  private:
@@ -85,6 +89,7 @@ class DiskIo {
   std::unique_ptr<Device> device_;
   DiskScheduler scheduler_;
   std::function<void(const Error&)> on_failure_;
+  std::shared_ptr<Semaphore> maintenance_lock_;
   uint64_t sector_count_ = device_->get_size_bytes() / kSectorBytes;
   Result<> status_;
   bool is_out_of_space_ = false;

@@ -11,10 +11,13 @@
 namespace strew {
 namespace {
 
-constexpr size_t kFragmentsPerStep = 8192;  // Between two yields.
+constexpr size_t kSweepLookupCost = 8;
+constexpr int kMaxListedChunkCount = 384;  // What one step of a MaintenanceTask can list.
 // Up to this size, a write takes less time than waking a bulk thread.
 constexpr size_t kMaxInlineWriteBytes = 32 * kKiB;
 constexpr Duration kCollectionPollInterval = 10ms;
+// Deletes need no admission, so this bounds how many wait for a hung disk.
+constexpr Duration kDeleteSyncTimeout = 4s;
 
 bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
   return traffic_class == wire::TRAFFIC_REPAIR_3_LOST || traffic_class == wire::TRAFFIC_REPAIR_2_LOST ||
@@ -78,11 +81,14 @@ BufferChain pad_to_sectors(const Buffer& stored) {
 
 }  // namespace
 
-void FragmentStore::visit_interval(RingPosition first, RingPosition last, auto visit) const {
-  get_index().visit_from({.chunk_id = {.position = first}}, [&](const FragmentEntry& entry) {
-    if (entry.chunk_id.position <= last) visit(entry);
-    return entry.chunk_id.position <= last;
+std::optional<FragmentKey> FragmentStore::visit_step(FragmentKey first, RingPosition last, MaintenanceTask& task,
+                                                     auto visit) const {
+  const std::optional<FragmentKey> next = get_index().visit_from(first, [&](const FragmentEntry& entry) {
+    if (entry.chunk_id.position > last || !task.try_charge(1)) return false;
+    visit(entry);
+    return true;
   });
+  return next && next->chunk_id.position <= last ? next : std::nullopt;
 }
 
 Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::WriteFragmentRequest& request,
@@ -251,6 +257,15 @@ Task<Result<>> FragmentStore::verify_fragment(const wire::ChunkId& chunk, uint32
   co_return verify_stored_fragment(record->chunk, key.fragment_index, stored);
 }
 
+Task<Result<>> FragmentStore::delete_chunks(const wire::DeleteChunksRequest& request) {
+  MaintenanceTask task(io_.get_maintenance_lock());
+  for (const wire::ChunkId& id : request.chunks()) {
+    co_await task.charge(MaintenanceTask::kUpdateCost);
+    delete_chunk(from_wire(id));
+  }
+  co_return co_await await_with_deadline(catalog_.sync(), io_.get_runtime().now() + kDeleteSyncTimeout);
+}
+
 void FragmentStore::delete_chunk(const ChunkId& id) {
   tombstones_.insert(id, io_.get_runtime().now());
   absl::InlinedVector<FragmentKey, 1> keys;
@@ -281,6 +296,7 @@ Result<> FragmentStore::raise_fence(const Range& range) {
 
 Task<Result<wire::FenceRangeResponse>> FragmentStore::fence_range(const wire::FenceRangeRequest& request) {
   CO_ASSIGN_OR_RETURN(const Range range, from_wire(request.range()));
+  co_await MaintenanceTask(io_.get_maintenance_lock()).charge(MaintenanceTask::kStepCost);
   wire::FenceRangeResponse response;
   if (const Range* newer = get_fences().find_newer(range.first, range.last, range.version)) {
     io_.get_runtime().count_event("fragments.fence_superseded");
@@ -300,7 +316,7 @@ void FragmentStore::list_range(const Range& range, std::optional<ChunkId> after,
     if (entry.chunk_id.position > range.last) return false;
     if (entry.chunk_id == after || entry.is_incomplete) return true;
     if (entry.chunk_id != last_id) {
-      response.set_has_more(response.entries_size() == settings_.max_listing_count);
+      response.set_has_more(response.entries_size() == std::min(settings_.max_listing_count, kMaxListedChunkCount));
       if (response.has_more()) return false;
       *response.add_entries()->mutable_chunk() = to_wire(entry.get_chunk());
       last_id = entry.chunk_id;
@@ -320,26 +336,32 @@ void FragmentStore::list_range(const Range& range, std::optional<ChunkId> after,
 
 Task<Result<>> FragmentStore::drop_fragments(const wire::DropFragmentsRequest& request) {
   Result<> result;
+  MaintenanceTask task(io_.get_maintenance_lock());
   for (const wire::Range& message : request.ranges()) {
     CO_ASSIGN_OR_RETURN(const Range range, from_wire(message));
-    if (get_fences().find_newer(range.first, range.last, range.version) != nullptr) {
-      io_.get_runtime().count_event("fragments.drop_superseded");
-      result = make_error(ErrorCode::kConflict, "the disk has seen a range version above {}", range.version);
-      continue;
+    for (std::optional cursor = FragmentKey{{.position = range.first}}; cursor;) {
+      co_await task.charge(MaintenanceTask::kUpdateCost);
+      if (get_fences().find_newer(range.first, range.last, range.version) != nullptr) {
+        io_.get_runtime().count_event("fragments.drop_superseded");
+        result = make_error(ErrorCode::kConflict, "the disk has seen a range version above {}", range.version);
+        break;
+      }
+      std::vector<FragmentKey> keys;
+      cursor = visit_step(*cursor, range.last, task, [&](const FragmentEntry& entry) {
+        if (!may_drop(entry, range, DiskId{request.disk()})) return;
+        keys.push_back(entry.get_key());
+        task.try_charge(MaintenanceTask::kUpdateCost);
+      });
+      if (keys.empty() && cursor) continue;
+      // The catalog's preallocated sectors are kept for the fences of repair and takeover.
+      if (keys.empty() && io_.is_out_of_space() && !get_fences().covers(range)) {
+        result = make_error(ErrorCode::kNoSpace, "the storage under the sparse disk is full");
+        break;
+      }
+      CO_RETURN_IF_ERROR(raise_fence(range));
+      for (const FragmentKey& key : keys) catalog_.append(key);
+      io_.get_runtime().count_event("fragments.dropped", keys.size());
     }
-    std::vector<FragmentKey> keys;
-    visit_interval(range.first, range.last, [&](const FragmentEntry& entry) {
-      if (may_drop(entry, range, DiskId{request.disk()})) keys.push_back(entry.get_key());
-    });
-    // The catalog's preallocated sectors are kept for the fences of repair and takeover.
-    if (keys.empty() && io_.is_out_of_space()) {
-      result = make_error(ErrorCode::kNoSpace, "the storage under the sparse disk is full");
-      continue;
-    }
-    CO_RETURN_IF_ERROR(raise_fence(range));
-    for (const FragmentKey& key : keys) catalog_.append(key);
-    io_.get_runtime().count_event("fragments.dropped", keys.size());
-    if (!keys.empty()) co_await yield_to_io();
   }
   CO_RETURN_IF_ERROR(co_await catalog_.sync());
   co_return result;
@@ -350,7 +372,7 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
     co_return make_error(ErrorCode::kInvalidArgument, "intervals has the odd size {}", request.intervals_size());
   }
   wire::MeasureRangesResponse response;
-  size_t visited_count = 0;
+  MaintenanceTask task(io_.get_maintenance_lock());
   for (int index = 0; index < request.intervals_size() / 2; ++index) {
     const RingPosition first = request.intervals(2 * index);
     const RingPosition last = request.intervals(2 * index + 1);
@@ -358,7 +380,7 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
       vacated_.raise({first, last, {.version = request.vacated_version() + 1}});
     }
     wire::MeasureRangesResponse::Usage usage;
-    visit_interval(first, last, [&](const FragmentEntry& entry) {
+    const auto add_entry = [&](const FragmentEntry& entry) {
       if (entry.is_incomplete) return;
       const Chunk chunk = entry.get_chunk();
       const size_t stored_bytes = get_stored_fragment_bytes(chunk);
@@ -367,32 +389,33 @@ Task<Result<wire::MeasureRangesResponse>> FragmentStore::measure_ranges(const wi
       usage.set_repair_read_bytes(usage.repair_read_bytes() + read_bytes);
       usage.set_stored_bytes(usage.stored_bytes() + stored_bytes);
       usage.set_chunk_digest(usage.chunk_digest() + hash_chunk_id(chunk.id));
-      ++visited_count;
       if (!request.include_chunks()) return;
       usage.add_chunk_positions(entry.chunk_id.position);
       usage.add_chunk_stored_bytes(stored_bytes);
-    });
+    };
+    for (std::optional cursor = FragmentKey{{.position = first}}; cursor;) {
+      co_await task.charge(MaintenanceTask::kUpdateCost);
+      cursor = visit_step(*cursor, last, task, add_entry);
+    }
     usage.set_interval_index(index);
     if (usage.stored_bytes() > 0) *response.add_usages() = std::move(usage);
-    if (visited_count < kFragmentsPerStep) continue;
-    visited_count = 0;
-    co_await yield_to_io();
   }
   co_return response;
 }
 
-Task<> FragmentStore::sweep(std::function<bool(const ChunkId&)> is_garbage) {
-  for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
+Task<> FragmentStore::sweep(const SweepBatch& batch) {
+  MaintenanceTask task(io_.get_maintenance_lock());
+  for (std::optional cursor = FragmentKey{}; cursor;) {
+    co_await task.charge(1);
     std::vector<ChunkId> garbage;
-    size_t visited_count = 0;
-    cursor = get_index().visit_from(*cursor, [&](const FragmentEntry& entry) {
-      if (++visited_count > kFragmentsPerStep) return false;
-      if (is_garbage(entry.chunk_id)) garbage.push_back(entry.chunk_id);
-      return true;
+    cursor = visit_step(*cursor, UINT32_MAX, task, [&](const FragmentEntry& entry) {
+      if (!batch.may_cover(entry.chunk_id.volume)) return;
+      const bool is_garbage = batch.is_garbage(entry.chunk_id);
+      task.try_charge(is_garbage ? MaintenanceTask::kUpdateCost : kSweepLookupCost);
+      if (is_garbage) garbage.push_back(entry.chunk_id);
     });
     for (const ChunkId& id : garbage) delete_chunk(id);
     io_.get_runtime().count_event("fragments.swept", garbage.size());
-    if (cursor) co_await yield_to_io();
   }
 }
 

@@ -8,11 +8,11 @@
 //   the writes in progress: each is either in its listing or refused.
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "node/catalog/catalog.h"
 #include "node/fragments/tombstone_set.h"
+#include "node/sweep_batch.h"
 #include "protocol/methods.h"
 
 namespace strew {
@@ -33,13 +33,12 @@ class FragmentStore {
   Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk);
   // Returns kCorrupt or kNotFound unless the fragment is intact.
   Task<Result<>> verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index);
-  void delete_chunk(const ChunkId& id);
+  Task<Result<>> delete_chunks(const wire::DeleteChunksRequest& request);
   Task<Result<wire::FenceRangeResponse>> fence_range(const wire::FenceRangeRequest& request);
   Task<Result<>> drop_fragments(const wire::DropFragmentsRequest& request);
   Task<Result<wire::MeasureRangesResponse>> measure_ranges(const wire::MeasureRangesRequest& request);
-  // Scans all fragments, yielding between steps, and deletes the chunks that is_garbage selects. It does
-  // not wait for the device.
-  Task<> sweep(std::function<bool(const ChunkId&)> is_garbage);
+  // Scans all fragments and deletes the garbage. It does not wait for the device.
+  Task<> sweep(const SweepBatch& batch);
 
   uint64_t get_used_bytes() const {
     if (io_.is_out_of_space()) return catalog_.get_capacity_bytes();
@@ -56,9 +55,11 @@ class FragmentStore {
                                       wire::TrafficClass traffic_class);
   Task<Result<std::shared_ptr<ExtentReservation>>> write_data(const FragmentRecord& record, Buffer stored,
                                                               wire::TrafficClass traffic_class);
+  void delete_chunk(const ChunkId& id);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
-  void visit_interval(RingPosition first, RingPosition last, auto visit) const;
+  // Returns the key to resume from if the task's step ends before the interval.
+  std::optional<FragmentKey> visit_step(FragmentKey first, RingPosition last, MaintenanceTask& task, auto visit) const;
   const FragmentIndex& get_index() const { return catalog_.get_state().fragments; }
   const FenceMap& get_fences() const { return catalog_.get_state().fences; }
 

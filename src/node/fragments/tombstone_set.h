@@ -18,11 +18,13 @@ class TombstoneSet {
 
   void insert(const ChunkId& id, TimePoint now) {
     if (ids_.insert(id).second) expiries_.emplace_back(now + lifetime_, id);
-    expire(now);
+    expire(now, 2);
   }
 
-  void expire(TimePoint now) {
-    while (!expiries_.empty() && (expiries_.front().first <= now || expiries_.size() > max_count_)) {
+  // Does bounded work, so the tombstones of a burst expire over several calls.
+  void expire(TimePoint now, size_t max_expiry_count = 64) {
+    for (size_t count = 0; count < max_expiry_count && !expiries_.empty(); ++count) {
+      if (expiries_.front().first > now && expiries_.size() <= max_count_) return;
       ids_.erase(expiries_.front().second);
       expiries_.pop_front();
     }

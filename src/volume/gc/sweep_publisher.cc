@@ -57,10 +57,14 @@ Task<> SweepPublisher::run() {
         if (!volume->has_unchecked_chunks()) continue;
       }
       if (!is_due(*volume)) continue;
+      const auto last = publications_.find(volume->get_id());
+      const bool is_routine = last != publications_.end() && last->second.epoch == volume->get_epoch() &&
+                              last->second.missed_delete_count == context_.services.chunks.get_missed_delete_count();
       publications_[volume->get_id()] = {
           volume->get_epoch(), context_.services.runtime.now(), volume->get_chunk_change_count(),
           context_.services.chunks.get_missed_delete_count(), volume->has_uncommitted_chunks()};
       if (Result<wire::SweepRecord> record = co_await make_sweep_record(*volume)) {
+        record->set_is_routine(is_routine);
         chunk_count += 1 + record->live_serial_deltas_size();
         *request.add_records() = std::move(*record);
       } else {

@@ -170,13 +170,27 @@ TEST(ChunkDelete, IsBatchedAndReachesFormerHomes) {
   EXPECT_EQ(cluster.client.get_missed_delete_count(), 0);
 }
 
-TEST(ChunkDelete, DeadNodeCountsAsMissed) {
+TEST(ChunkDelete, NodeThatStaysDeadCountsAsMissed) {
   FakeCluster cluster;
   const Chunk chunk = cluster.write_completely(make_data());
   cluster.nodes[0].process.crash();
   cluster.client.delete_chunk(chunk.id);
-  cluster.simulator.run_for(20s);
+  cluster.simulator.run_for(25h);
   EXPECT_EQ(cluster.client.get_missed_delete_count(), 1);
+}
+
+TEST(ChunkDelete, ReachesANodeThatWasUnreachableForAnHour) {
+  FakeCluster cluster;
+  const Chunk chunk = cluster.write_completely(make_data());
+  cluster.simulator.get_network().partition(cluster.process, cluster.nodes[0].process);
+  for (uint32_t sequence = 0; sequence < 40'000; ++sequence) cluster.client.delete_chunk({.sequence = sequence});
+  cluster.client.delete_chunk(chunk.id);
+  cluster.simulator.run_for(1h);
+  EXPECT_EQ(cluster.count_fragments(), 1);
+  cluster.simulator.get_network().heal();
+  cluster.simulator.run_for(60s);
+  EXPECT_EQ(cluster.count_fragments(), 0);
+  EXPECT_EQ(cluster.client.get_missed_delete_count(), 0);
 }
 
 }  // namespace

@@ -171,7 +171,7 @@ TEST_F(VolumeCatalogTest, NewLeaderLoadsAndListsALargeCatalog) {
 
 TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   SweepRecordTable table;
-  for (uint32_t volume = 1; volume <= 10; ++volume) table.publish_record(make_sweep_record(volume, 5, 100'000));
+  for (uint32_t volume = 1; volume <= 10; ++volume) table.publish_record(make_sweep_record(volume, 5, 6'250));
   table.publish_record(make_sweep_record(1, 6));
   table.publish_record(make_sweep_record(2, 4));
   table.add_deleted_volumes(3, 8);
@@ -186,6 +186,18 @@ TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   using testing::Pair;
   EXPECT_THAT(watermarks, ElementsAre(Pair(2, 5), Pair(9, 5), Pair(10, 5), Pair(1, 6)));
   EXPECT_EQ(page_count, 2);
+}
+
+TEST(SweepRecordTableTest, RoutineRecordReachesOnlyNodesThatLackItsPredecessor) {
+  SweepRecordTable table;
+  const uint64_t earlier_cursor = table.get_page(0).cursor();
+  table.publish_record(make_sweep_record(1, 5));
+  const uint64_t later_cursor = table.get_page(earlier_cursor).cursor();
+  wire::SweepRecord routine = make_sweep_record(1, 6);
+  routine.set_is_routine(true);
+  table.publish_record(routine);
+  EXPECT_EQ(table.get_page(later_cursor).records_size(), 0);
+  EXPECT_EQ(table.get_page(earlier_cursor).records().at(0).watermark(), 6);
 }
 
 TEST(SweepRecordTableTest, CursorOlderThanTheDeletionLogGetsAllRuns) {

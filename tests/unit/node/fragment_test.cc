@@ -1,3 +1,4 @@
+#include "node/fragments/fragment_store.h"
 #include "protocol/space_reserve.h"
 #include "tests/unit/node/node_fixture.h"
 
@@ -71,7 +72,9 @@ TEST_F(FragmentTest, SectorsAreReusedOnlyAfterTheirDeletionIsDurable) {
   };
   const uint64_t first_offset = write_and_locate(make_chunk(1));
   disk.set_faults({.extra_latency = 100ms});
-  ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(1))));
+  client_process.spawn(send(kDeleteChunks, make_delete(make_chunk(1))));
+  simulator.run_for(10ms);
+  ASSERT_EQ(get_error_code(check_fragment(make_chunk(1))), ErrorCode::kNotFound);
   EXPECT_NE(write_and_locate(make_chunk(2)), first_offset);
   EXPECT_EQ(write_and_locate(make_chunk(3)), first_offset);
 }
@@ -234,6 +237,42 @@ TEST_F(FragmentTest, DeleteReportsTheSpaceThatItFrees) {
   const uint64_t used_bytes = write_fragment(make_chunk(1)).value().body.used_bytes();
   ASSERT_TRUE(write_fragment(make_chunk(2)));
   EXPECT_EQ(call(kDeleteChunks, make_delete(make_chunk(2))).value().body.used_bytes(), used_bytes);
+}
+
+TEST_F(FragmentTest, AcknowledgedDeleteSurvivesAPowerLoss) {
+  ASSERT_TRUE(write_fragment(make_chunk(1)));
+  disk.set_faults({.is_hung = true});
+  EXPECT_EQ(get_error_code(call(kDeleteChunks, make_delete(make_chunk(1)))), ErrorCode::kTimeout);
+  disk.set_faults({});
+  ASSERT_TRUE(call(kDeleteChunks, make_delete(make_chunk(1))));
+  restart_node();
+  EXPECT_EQ(get_error_code(check_fragment(make_chunk(1))), ErrorCode::kNotFound);
+}
+
+TEST_F(FragmentTest, DropInSeveralStepsStopsAtANewerFence) {
+  constexpr int kChunkCount = 300;
+  for (int sequence = 1; sequence <= kChunkCount; ++sequence) ASSERT_TRUE(write_fragment(make_chunk(sequence, 1)));
+  node_process.crash();
+  DiskIo io(node_process, disk.open().value(), settings.disk.scheduler, [](const Error&) {});
+  SuperblockStore superblock(io);
+  Catalog catalog(io, superblock, settings.disk);
+  FragmentStore fragments(io, catalog, settings.disk);
+  ASSERT_TRUE(node_process.run(superblock.open(false)) && node_process.run(catalog.open()));
+  const FragmentIndex& index = catalog.get_state().fragments;
+  wire::DropFragmentsRequest request;
+  request.set_disk(1);
+  *request.add_ranges() = make_range(0, UINT32_MAX, 2, 1);
+  TaskScope drop(node_process);
+  node_process.spawn([&]() -> Task<> { co_return drop.spawn(fragments.drop_fragments(request)); });
+  ASSERT_TRUE(simulator.run_until([&] { return index.get_fragment_count() < kChunkCount; }));
+  const auto listing = node_process.run(fragments.fence_range(make_fence(make_range(0, UINT32_MAX, 3)))).value();
+  simulator.run_for(1s);
+  EXPECT_GT(listing.entries_size(), 0);
+  EXPECT_EQ(index.get_fragment_count(), listing.entries_size());
+
+  request.mutable_ranges(0)->set_version(4);
+  EXPECT_TRUE(node_process.run(fragments.drop_fragments(request)));
+  EXPECT_EQ(index.get_fragment_count(), 0);
 }
 
 TEST_F(FragmentTest, FreedSpaceIsDiscardedUnlessItWasReused) {
