@@ -47,7 +47,8 @@ Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index
     const std::optional<Range> range = context_.view.get_map().find_range(chunk.id.position);
     if (!range) co_return make_error(ErrorCode::kUnavailable, "the placement map is not loaded yet");
     FragmentRead read(context_, get_policy(run.block_count, traffic_class), chunk, *range, index, run, traffic_class);
-    Result<Buffer> stored = co_await read.run();
+    co_await read.obtain_targets();
+    Result<Buffer> stored = read.take_result();
     if (stored) {
       // While a move is in progress the range has a reconcile anyway.
       if (read.has_absent_fragment() && range->former_homes.empty()) report_absence(chunk.id);

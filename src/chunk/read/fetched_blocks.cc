@@ -7,6 +7,7 @@ namespace strew {
 
 BlockRuns FetchedBlocks::find_missing(const BlockRuns& runs) const {
   if (replies_.empty()) return runs;
+  if (replies_.front().runs == runs) return {};
   BlockMask missing = to_block_mask(runs);
   for (const Reply& reply : replies_) missing &= ~to_block_mask(reply.runs);
   return to_block_runs(missing);

@@ -1,7 +1,6 @@
 #include "chunk/read/fragment_read.h"
 
 #include "chunk/fragment_requests.h"
-#include "chunk/read/checked_decode.h"
 
 namespace strew {
 namespace {
@@ -17,100 +16,34 @@ constexpr Duration kMaxBusyBackoff = 512ms;
 
 FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const Chunk& chunk, const Range& range,
                            size_t target_index, BlockRun run, wire::TrafficClass traffic_class)
-    : context_(context),
+    : Reconstruction(context.runtime, chunk, FragmentSet().set(target_index), run),
+      context_(context),
       policy_(policy),
       chunk_(chunk),
       range_(range),
       target_index_(target_index),
       run_(run),
       traffic_class_(traffic_class),
-      now_(context.runtime.now()),
-      tasks_(context.runtime) {}
+      now_(context.runtime.now()) {}
 
-Task<Result<Buffer>> FragmentRead::run() {
-  policy_.record_request();
-  if (has_healthy_home(target_index_)) start_fetch(target_index_, {run_});
-  while (true) {
-    const size_t failed_count = std::ranges::count(fetches_, State::kFailed, &Fetch::state);
-    if (std::optional<Result<Buffer>> result = advance()) {
-      record_abandoned_fetches();
-      co_return std::move(*result);
-    }
-    // A fetch can fail without suspending, and then nothing would notify this task.
-    if (std::cmp_greater(std::ranges::count(fetches_, State::kFailed, &Fetch::state), failed_count)) continue;
-    const bool is_notified = co_await changed_.wait(get_next_late_time());
-    // If this thread was busy, the replies may have arrived and only be waiting to be processed.
-    if (!is_notified) co_await defer_until_idle();
-    now_ = context_.runtime.now();
-    if (!is_notified) mark_late_fetches();
+Result<Buffer> FragmentRead::take_result() {
+  record_abandoned_fetches();
+  if (find_decode_plan() != nullptr) {
+    context_.runtime.count_event("chunk.read_reconstructed");
+    if (chunk_.code == Code::kClay) context_.runtime.count_event("chunk.clay_read_reconstructed");
   }
-}
-
-std::optional<Result<Buffer>> FragmentRead::advance() {
-  Fetch& target = fetches_[target_index_];
-  if (target.state == State::kDone) return target.blocks.gather({run_});
+  if (Buffer stored = take_target(target_index_); !stored.empty()) return stored;
   if (absent_.any() && context_.deleter.was_deleted(chunk_.id)) {
     return make_error(ErrorCode::kNotFound, "chunk {} of volume {} was deleted", chunk_.id.get_serial(),
                       chunk_.id.volume);
   }
-  if (target.state == State::kPending) return std::nullopt;
-
-  Result<DecodePlan> plan = plan_reconstruction(false);
-  if (!plan && target.state == State::kIdle) {
-    start_fetch(target_index_, {run_});
-    return std::nullopt;
-  }
-  if (!plan) plan = plan_reconstruction(true);
-  if (plan) return execute_plan(*plan);
-  if (target.state == State::kFailed) return std::unexpected(describe_failure());
-  return std::nullopt;
+  return std::unexpected(describe_failure());
 }
 
-Result<DecodePlan> FragmentRead::plan_reconstruction(bool may_use_unhealthy) {
-  Candidates candidates;
-  // The rotation spreads the reconstruction of one fragment over all 11 others.
-  const size_t rotation = context_.runtime.generate_random() % kFragmentCount;
-  const auto add_candidates = [&](State state, std::optional<bool> is_healthy = std::nullopt) {
-    for (size_t step = 0; step < kFragmentCount; ++step) {
-      const size_t index = (rotation + step) % kFragmentCount;
-      if (index == target_index_ || fetches_[index].state != state) continue;
-      if (!is_healthy || has_healthy_home(index) == *is_healthy) candidates.push_back(static_cast<uint8_t>(index));
-    }
-  };
-  add_candidates(State::kDone);
-  add_candidates(State::kPending);
-  add_candidates(State::kIdle, true);
-  if (may_use_unhealthy) {
-    add_candidates(State::kIdle, false);
-    add_candidates(State::kLate);
-    candidates.resize(std::min(candidates.size(), kDataFragmentCount));
-  }
-  return get_codec(chunk_.code).plan_decode(chunk_, candidates, FragmentSet().set(target_index_), run_);
-}
-
-std::optional<Buffer> FragmentRead::execute_plan(const DecodePlan& plan) {
-  bool is_complete = true;
-  for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (!plan.sources[index]) continue;
-    const Fetch& fetch = fetches_[index];
-    const BlockRuns missing = fetch.blocks.find_missing(plan.source_runs[index]);
-    if (missing.empty()) continue;
-    is_complete = false;
-    if (fetch.state == State::kIdle || fetch.state == State::kDone) start_fetch(index, missing);
-  }
-  if (!is_complete) return std::nullopt;
-
-  StoredFragments inputs;
-  for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (plan.sources[index]) inputs[index] = fetches_[index].blocks.gather(plan.source_runs[index]);
-  }
-  context_.runtime.count_event("chunk.read_reconstructed");
-  if (chunk_.code == Code::kClay) context_.runtime.count_event("chunk.clay_read_reconstructed");
-  Result<StoredFragments> outputs = decode_checked_blocks(context_.runtime, plan, inputs, has_failed_check_);
-  if (outputs) return std::move((*outputs)[target_index_]);
-  last_failure_ = outputs.error().message;
-  fetches_[plan.choose_excluded_source(context_.runtime.generate_random())].state = State::kFailed;
-  return std::nullopt;
+// The rotation spreads the reconstruction of one fragment over all 11 others.
+uint64_t FragmentRead::get_cost(size_t index) {
+  if (!rotation_) rotation_ = context_.runtime.generate_random() % kFragmentCount;
+  return (*rotation_ + index) % kFragmentCount;
 }
 
 Error FragmentRead::describe_failure() const {
@@ -120,9 +53,9 @@ Error FragmentRead::describe_failure() const {
   }
   return {code, fmt::format("chunk {} of volume {} has fewer than {} readable fragments: {} failed, of which {} are "
                             "absent and {} corrupt; {}",
-                            chunk_.id.get_serial(), chunk_.id.volume, kDataFragmentCount,
-                            std::ranges::count(fetches_, State::kFailed, &Fetch::state), absent_.count(),
-                            corrupt_.count(), last_failure_)};
+                            chunk_.id.get_serial(), chunk_.id.volume, kDataFragmentCount, count_sources(State::kFailed),
+                            absent_.count(), corrupt_.count(),
+                            get_check_failure().empty() ? last_failure_ : get_check_failure())};
 }
 
 Duration FragmentRead::get_stall_delay() const {
@@ -136,33 +69,32 @@ TimePoint FragmentRead::get_late_time(const Fetch& fetch) const {
          (may_hedge ? policy_.get_hedge_delay(context_.settings.min_hedge_delay) : get_stall_delay());
 }
 
-TimePoint FragmentRead::get_next_late_time() const {
+TimePoint FragmentRead::get_next_late_time() {
   TimePoint earliest = kNoDeadline;
-  for (const Fetch& fetch : fetches_) {
-    if (fetch.state == State::kPending) earliest = std::min(earliest, get_late_time(fetch));
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (get_state(index) == State::kPending) earliest = std::min(earliest, get_late_time(fetches_[index]));
   }
   return earliest;
 }
 
 // With Clay, each further unreadable fragment multiplies the blocks of a partial read, up to whole fragments.
 bool FragmentRead::is_cheap_to_replace(size_t index) {
-  const State state = std::exchange(fetches_[index].state, State::kLate);
-  const Result<DecodePlan> plan = plan_reconstruction(false);
-  fetches_[index].state = state;
+  const Result<DecodePlan> plan = plan_decode(get_targets(), false, FragmentSet().set(index));
   return !plan || plan->count_source_blocks() <= kMaxHedgeReadAmplification * run_.block_count;
 }
 
 void FragmentRead::mark_late_fetches() {
+  now_ = context_.runtime.now();
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Fetch& fetch = fetches_[index];
-    if (fetch.state != State::kPending || now_ < get_late_time(fetch)) continue;
+    if (get_state(index) != State::kPending || now_ < get_late_time(fetch)) continue;
     if (now_ - fetch.start_time >= get_stall_delay()) {
       context_.runtime.count_event("chunk.read_stalled");
-      fetch.state = State::kLate;
+      mark_late(index);
     } else if (is_cheap_to_replace(index) &&
                policy_.try_spend_budget(index == target_index_ ? kDataFragmentCount : 1)) {
       context_.runtime.count_event("chunk.read_hedged");
-      fetch.state = State::kLate;
+      mark_late(index);
     } else {
       context_.runtime.count_event("chunk.hedge_denied");
       fetch.was_hedge_denied = true;
@@ -172,11 +104,12 @@ void FragmentRead::mark_late_fetches() {
 
 // A disk is avoided only if the others were faster. Under overload the direct read finishes first, and none is.
 void FragmentRead::record_abandoned_fetches() {
-  for (const Fetch& fetch : fetches_) {
-    if (fetch.state != State::kLate) continue;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (get_state(index) != State::kLate) continue;
+    const Fetch& fetch = fetches_[index];
     const Duration age = now_ - fetch.start_time;
     policy_.record_latency(age);
-    if (!is_client() || (fetches_[target_index_].state == State::kDone)) continue;
+    if (!is_client() || get_state(target_index_) == State::kDone) continue;
     if (age >= get_stall_delay()) {
       context_.monitor.record_stall(fetch.disk, Access::kRead);
     } else {
@@ -199,30 +132,21 @@ absl::InlinedVector<DiskId, 2> FragmentRead::list_homes(size_t index) const {
   return homes;
 }
 
-bool FragmentRead::has_healthy_home(size_t index) const {
+bool FragmentRead::is_healthy(size_t index) const {
   return context_.monitor.is_healthy(list_homes(index).front(), Access::kRead, now_);
 }
 
-void FragmentRead::start_fetch(size_t index, const BlockRuns& runs) {
-  Fetch& fetch = fetches_[index];
-  fetch.state = State::kPending;
-  fetch.was_hedge_denied = false;
-  fetch.start_time = now_;
-  tasks_.spawn(fetch_fragment(index, runs));
-}
-
 Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
-  Fetch& fetch = fetches_[index];
+  Fetch& fetch = fetches_[index] = {.start_time = now_};
   const auto homes = list_homes(index);
   size_t absent_count = 0;
   for (const DiskId disk : homes) {
     const wire::DiskInfo* info = context_.view.find_disk(disk);
     if (info == nullptr) continue;
-    if (disk != homes.front() && fetch.state == State::kPending &&
+    if (disk != homes.front() && get_state(index) == State::kPending &&
         !context_.monitor.is_healthy(disk, Access::kRead, context_.runtime.now())) {
       // Typically a failed former home. Reconstruction starts without waiting for it.
-      fetch.state = State::kLate;
-      changed_.notify_all();
+      mark_late(index);
     }
     fetch.disk = disk;
     const bool is_removed = info->is_removed();
@@ -237,25 +161,24 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     }
     Result<Buffer> stored = check_reply(index, runs, disk, std::move(reply));
     if (stored) {
-      fetch.blocks.add(std::move(runs), std::move(*stored));
-      fetch.state = State::kDone;
-      co_return changed_.notify_all();
+      co_return finish_fetch(index, std::move(runs), std::move(*stored));
     }
     if (stored.error().code == ErrorCode::kNotFound || is_removed) ++absent_count;
     last_failure_ = fmt::format("disk {}: {}", disk, stored.error().message);
   }
   absent_[index] = absent_count == homes.size();
-  fetch.state = State::kFailed;
-  changed_.notify_all();
+  if (absent_.any() && context_.deleter.was_deleted(chunk_.id)) stop();
+  fail_source(index);
 }
 
 Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, DiskId disk,
                                          Result<Message<wire::Empty>> reply) {
+  now_ = context_.runtime.now();
   Buffer stored = reply ? flatten(reply->payload) : Buffer();
   const Result<> result =
       reply ? verify_stored_blocks(chunk_, index, runs, stored.span()) : std::unexpected(std::move(reply.error()));
   if (result) {
-    const Duration latency = context_.runtime.now() - fetches_[index].start_time;
+    const Duration latency = now_ - fetches_[index].start_time;
     policy_.record_latency(latency);
     if (is_client() && latency < get_stall_delay()) context_.monitor.record_success(disk, Access::kRead);
     return stored;

@@ -1,12 +1,8 @@
-// Obtains the missing fragments of one chunk: by copying those that a former home holds, and decoding the others.
-//
-// A failed or slow read is followed by a new plan. A read that fails removes its copy from the choices, and one that is
-// slow moves its fragment to the end of them while it keeps running. So a Clay repair from 11 sources becomes a decode
-// from fewer, which keeps the blocks that it has read.
+// Obtains the missing fragments of one chunk: the Reconstruction whose sources are the copies that a task has listed.
+// A fragment that a former home holds is copied, and the others are decoded.
 #pragma once
 
-#include "chunk/codec/chunk_codec.h"
-#include "chunk/read/fetched_blocks.h"
+#include "chunk/read/reconstruction.h"
 #include "node/repair/helper_reads.h"
 #include "node/repair/repair_inventory.h"
 
@@ -31,7 +27,7 @@ struct RebuiltChunk {
   std::set<DiskId> unreachable_disks;
 };
 
-class ChunkRebuilder {
+class ChunkRebuilder final : private Reconstruction {
  public:
   // The references must outlive it. Only the layout members in writable get fragments.
   ChunkRebuilder(RepairContext& context, HelperReads& reads, const RepairScope& scope, const ChunkInventory& inventory,
@@ -44,46 +40,29 @@ class ChunkRebuilder {
   struct Source {
     std::vector<const wire::DiskInfo*> copies;  // Those that have not failed. The first is read next.
     bool has_unreachable_copy = false;
-    bool is_reading = false;
-    bool is_slow = false;
-    bool is_excluded = false;
+    bool is_avoided = false;
     uint64_t load = 0;
-    FetchedBlocks blocks;
-
-    bool is_avoided() const { return is_slow && (is_reading || blocks.empty()); }
   };
 
-  struct Plan {
-    std::array<BlockRuns, kFragmentCount> runs;  // All reads that it needs.
-    std::optional<DecodePlan> decode;
-  };
+  Task<> fetch_fragment(size_t index, BlockRuns runs) override;
+  bool is_healthy(size_t index) const override { return !sources_[index].is_avoided; }
+  uint64_t get_cost(size_t index) override { return get_targets()[index] ? 0 : sources_[index].load; }
+  TimePoint get_next_late_time() override;
+  void mark_late_fetches() override;
 
-  Plan make_plan(bool is_scrub) const;
-  std::vector<uint8_t> rank_candidates(FragmentSet targets) const;
-  bool has_whole_fragment(size_t index) const;
-  // Returns false if the plan's reads are all complete.
-  bool start_reads(const Plan& plan, TaskScope& reads);
-  Task<> read_source(size_t index, BlockRuns runs);
   void record_read_failure(size_t index, ErrorCode code);
-  void hedge_running_reads();
-  // Returns false if the result failed its check.
-  bool decode_fragments(const DecodePlan& plan);
-  void collect_copies();
+  void collect_fragments();
 
   RepairContext& context_;
   HelperReads& reads_;
   const Layout& layout_;
   const std::atomic<wire::TrafficClass>& traffic_class_;
   std::function<void(size_t)> on_read_;
-  Chunk chunk_;
+  const Chunk& chunk_;
   FragmentSet writable_;
-  FragmentSet missing_;
   std::array<Source, kFragmentCount> sources_;
-  bool has_failed_check_ = false;
-  bool needs_plan_ = true;
-  size_t running_read_count_ = 0;
-  size_t completed_read_count_ = 0;
-  Condition read_finished_;
+  TimePoint start_time_;
+  TimePoint hedge_time_ = kNoDeadline;
   RebuiltChunk result_;
 };
 

@@ -49,6 +49,7 @@ class PartitionedSocket final : public Socket {
     return outbound_.may_delay(get_total_size(data)) ? send_with_delay(std::move(data)) : inner_->send(std::move(data));
   }
 
+  Task<> release_thread() override { return inner_->release_thread(); }
   void interrupt_receive() override { inner_->interrupt_receive(); }
   bool is_local() const override { return inner_->is_local(); }
   PeerState get_peer_state() const override { return inner_->get_peer_state(); }
