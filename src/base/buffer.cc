@@ -4,13 +4,15 @@
 #include <cstdlib>
 #include <new>
 
+#include "base/buffer_pool.h"
 #include "base/units.h"
 
 namespace strew {
 
 Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
-  buffer.storage_ = new (::operator new(sizeof(Storage) + size)) Storage{1, size};
+  void* block = allocate_pooled_block(sizeof(Storage) + size);
+  buffer.storage_ = new (block != nullptr ? block : ::operator new(sizeof(Storage) + size)) Storage{1, size};
   buffer.data_ = reinterpret_cast<uint8_t*>(buffer.storage_ + 1);
   buffer.size_ = size;
   return buffer;
@@ -39,7 +41,8 @@ Buffer Buffer::copy_from(Bytes bytes) {
 void Buffer::release_storage() {
   std::atomic<size_t>& count = storage_->reference_count;
   if (count.load(std::memory_order_acquire) != 1 && count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  ::operator delete(storage_, sizeof(Storage) + storage_->capacity_bytes);
+  const size_t size_bytes = sizeof(Storage) + storage_->capacity_bytes;
+  if (!free_pooled_block(storage_, size_bytes)) ::operator delete(storage_, size_bytes);
 }
 
 size_t get_total_size(const BufferChain& chain) {

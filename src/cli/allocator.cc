@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/buffer_pool.h"
 #include "base/units.h"
 #include "runtime/linux/process_setup.h"
 
@@ -92,6 +93,8 @@ void reserve_huge_page_heap(size_t size_bytes) {
 
 void release_free_pages() { is_release_requested = true; }
 
+void reserve_buffer_pool(size_t size_bytes, size_t resident_bytes) { enable_buffer_pool(size_bytes, resident_bytes); }
+
 size_t count_allocated_bytes() {
   size_t size_bytes = 0;
   const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t block_bytes, void* total) {
@@ -107,6 +110,7 @@ size_t count_allocated_bytes() {
 size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}
+void reserve_buffer_pool(size_t /*size_bytes*/, size_t /*resident_bytes*/) {}
 void release_free_pages() {}
 void reserve_huge_page_heap(size_t /*size_bytes*/) {}
 

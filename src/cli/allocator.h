@@ -18,4 +18,7 @@ void release_free_pages();
 // The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.
 size_t count_allocated_bytes();
 
+// Calls enable_buffer_pool, unless a sanitizer must see each allocation.
+void reserve_buffer_pool(size_t size_bytes, size_t resident_bytes);
+
 }  // namespace strew

@@ -27,6 +27,11 @@ constexpr Duration kShutdownTimeout = 5s;
 // Covers the memtables and the buffers of flushes and GC.
 constexpr size_t kGatewayThreadHeapBytes = 768 * kMiB;
 
+// Covers what a rebuild has in flight in both directions.
+constexpr size_t kNodePoolBytes = 256 * kMiB;
+constexpr size_t kResidentPoolBytesPerDisk = 16 * kMiB;
+constexpr size_t kMaxResidentPoolBytesPerHost = 3 * kGiB;
+
 sigset_t block_role_signals() { return block_signals({SIGTERM, SIGINT, SIGUSR1}); }
 
 std::string get_host_name() {
@@ -244,11 +249,11 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(NodeSettings settings, complete_settings(config.node, config, options));
   settings.disk_paths = options.disk_paths;
   settings.rack = options.rack;
-  if (settings.bulk_thread_count == 0) {
-    settings.bulk_thread_count =
-        choose_bulk_thread_count(options.emulation_file.empty() ? 1 : config.local.machine_count);
-  }
   if (!options.emulation_file.empty()) settings.max_standby_connections /= config.local.machine_count;
+  const uint32_t process_count = options.emulation_file.empty() ? 1 : config.local.machine_count;
+  if (settings.bulk_thread_count == 0) settings.bulk_thread_count = choose_bulk_thread_count(process_count);
+  reserve_buffer_pool(kNodePoolBytes, std::min(options.disk_paths.size() * kResidentPoolBytesPerDisk,
+                                               kMaxResidentPoolBytesPerHost / process_count));
   settings.force_format = options.force_format;
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();

@@ -11,6 +11,7 @@ namespace {
 
 class LargeWriteBatcherTest : public testing::Test, public Executor {
  protected:
+  void post(Function function) override { function(); }
   TimePoint now() override { return current_time; }
 
   // Ends the payload of a write of 1 MiB, and then begins a payload of next_bytes.
