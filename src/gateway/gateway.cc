@@ -4,6 +4,7 @@
 #include "gateway/routing/forwarding_service.h"
 #include "gateway/routing/volume_router.h"
 #include "gateway/volume_access.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
@@ -37,6 +38,7 @@ struct Gateway::Components {
   VolumeAccess access{runtime, controller, settings.cluster_key};
   NbdServer nbd{runtime, router, settings.nbd, &access};
   TaskScope tasks{runtime};
+  BulkThreads threads{runtime, 1};
 };
 
 Task<wire::JournalRecord> Gateway::Components::open_journal() {

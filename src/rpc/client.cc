@@ -185,6 +185,30 @@ RpcClient::RpcClient(Runtime& runtime, const ClusterKey& key, RpcSettings settin
 
 RpcClient::~RpcClient() = default;
 
+Task<Result<BufferChain>> RpcClient::route_call(uint16_t method_number, const std::string& address,
+                                                const google::protobuf::MessageLite& request,
+                                                google::protobuf::MessageLite& response, CallOptions options) {
+  const bool is_moved = options.channel == Channel::kBackground && Executor::get_current_thread_index() == 0 &&
+                        state_->runtime.get_bulk_thread_count() > 0;
+  return is_moved ? call_on_bulk_thread(method_number, address, request, response, std::move(options))
+                  : call_untyped(method_number, address, request, response, std::move(options));
+}
+
+Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number, const std::string& address,
+                                                         const google::protobuf::MessageLite& request,
+                                                         google::protobuf::MessageLite& response, CallOptions options) {
+  const std::shared_ptr<google::protobuf::MessageLite> owned_request(request.New());
+  const std::shared_ptr<google::protobuf::MessageLite> owned_response(response.New());
+  owned_request->CheckTypeAndMergeFrom(request);
+  CO_ASSIGN_OR_RETURN(
+      BufferChain payload,
+      co_await state_->runtime.choose_bulk_thread().run([=, this, owned_options = std::move(options)]() mutable {
+        return call_untyped(method_number, address, *owned_request, *owned_response, std::move(owned_options));
+      }));
+  response.CheckTypeAndMergeFrom(*owned_response);
+  co_return payload;
+}
+
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }
 
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,

@@ -33,7 +33,7 @@ class RpcClient {
                                        const Request& request, CallOptions options = {}) {
     Message<Response> response;
     CO_ASSIGN_OR_RETURN(response.payload,
-                        co_await call_untyped(method.number, address, request, response.body, std::move(options)));
+                        co_await route_call(method.number, address, request, response.body, std::move(options)));
     co_return response;
   }
 
@@ -42,6 +42,13 @@ class RpcClient {
  private:
   struct State;
 
+  // Moves a background call of the main thread to a bulk thread.
+  Task<Result<BufferChain>> route_call(uint16_t method_number, const std::string& address,
+                                       const google::protobuf::MessageLite& request,
+                                       google::protobuf::MessageLite& response, CallOptions options);
+  Task<Result<BufferChain>> call_on_bulk_thread(uint16_t method_number, const std::string& address,
+                                                const google::protobuf::MessageLite& request,
+                                                google::protobuf::MessageLite& response, CallOptions options);
   Task<Result<BufferChain>> call_untyped(uint16_t method_number, const std::string& address,
                                          const google::protobuf::MessageLite& request,
                                          google::protobuf::MessageLite& response, CallOptions options);

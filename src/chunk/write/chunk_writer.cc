@@ -3,12 +3,13 @@
 #include <ranges>
 
 #include "base/scope_exit.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
 
-// The 12 requests of a chunk take about as long as encoding this many blocks.
-constexpr size_t kFixedCostBlocks = 64;
+// Encoding this many blocks takes about as long as waking a bulk thread and being woken by it.
+constexpr size_t kMaxInlineEncodedBlocks = 32;
 
 }  // namespace
 
@@ -19,17 +20,19 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
   Chunk chunk{.block_count = static_cast<uint16_t>(block_count)};
   chunk.code = choose_code(context_.settings.code, chunk);
   if (chunk.code == Code::kClay) context_.runtime.count_event("chunk.clay_encoded");
-  if (traffic_class != wire::TRAFFIC_CLIENT) {
-    // Encoding a full chunk blocks the event loop for about 1 ms, so client requests run after each such amount.
-    const Semaphore::Permit permit = co_await background_encoding_blocks_.acquire(block_count + kFixedCostBlocks);
-    co_await yield_to_io();
-  }
   for (size_t attempt_count = 1;; ++attempt_count) {
+    // The next choice of a target must see this chunk's pending bytes.
+    Semaphore::Permit lock = co_await encoding_mutexes_[traffic_class == wire::TRAFFIC_CLIENT].acquire();
     CO_ASSIGN_OR_RETURN(WriteTarget target, chooser_.choose_target(traffic_class, get_stored_fragment_bytes(chunk)));
     chunk.id = allocate_id();
     chunk.id.position = target.position;
-    auto attempt = std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class,
-                                                  get_codec(chunk.code).encode_chunk(chunk, data));
+    Runtime& runtime = context_.runtime;
+    Thread& thread = block_count > kMaxInlineEncodedBlocks ? runtime.choose_bulk_thread() : runtime.get_main_thread();
+    StoredFragments fragments = co_await thread.run(
+        [chunk, data]() -> Task<StoredFragments> { co_return get_codec(chunk.code).encode_chunk(chunk, data); });
+    auto attempt =
+        std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class, std::move(fragments));
+    lock = {};
     const Result<> result = co_await run_attempt(std::move(attempt), traffic_class);
     // GC checks after its write whether that has reached the reserve.
     if (traffic_class == wire::TRAFFIC_GC) chooser_.expire_predictions();

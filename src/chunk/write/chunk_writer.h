@@ -34,8 +34,8 @@ class ChunkWriter {
 
   ChunkContext& context_;
   PositionChooser& chooser_;
-  std::list<WriteAttempt*> finishing_;  // The oldest first.
-  Semaphore background_encoding_blocks_{kMaxChunkBlocks};
+  std::list<WriteAttempt*> finishing_;                                     // The oldest first.
+  std::array<Semaphore, 2> encoding_mutexes_{Semaphore(1), Semaphore(1)};  // For background and for client writes.
   TaskScope tasks_;
 };
 
