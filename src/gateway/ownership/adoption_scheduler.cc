@@ -33,9 +33,13 @@ bool AdoptionScheduler::try_admit(VolumeContext& context, uint64_t size_bytes) {
   if (may_exceed_share_ || (admitted_bytes_ + size_bytes) / kDataFragmentCount <= free_bytes / journal_count) {
     return true;
   }
-  may_exceed_share_ =
-      pending_bytes_ / kDataFragmentCount <= free_bytes &&
-      context.services.runtime.generate_random() % (journal_count * (kMeanAdmissionInterval / kPollInterval)) == 0;
+  if (pending_bytes_ / kDataFragmentCount > free_bytes) return false;
+  // The delay is uniform, because the longest of many memoryless delays has no bound.
+  if (remaining_poll_count_ == 0) {
+    remaining_poll_count_ =
+        1 + context.services.runtime.generate_random() % (2 * journal_count * (kMeanAdmissionInterval / kPollInterval));
+  }
+  may_exceed_share_ = --remaining_poll_count_ == 0;
   return may_exceed_share_;
 }
 

@@ -20,6 +20,7 @@ class AdoptionScheduler {
   Semaphore lock_{1};
   uint64_t pending_bytes_ = 0;   // Waiting or being appended.
   uint64_t admitted_bytes_ = 0;  // Since pending_bytes_ was 0.
+  uint64_t remaining_poll_count_ = 0;
   bool may_exceed_share_ = false;
 };
 
