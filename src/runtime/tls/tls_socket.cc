@@ -14,9 +14,10 @@ namespace {
 constexpr size_t kSendStepBytes = 16 * RecordLayer::kMaxContentBytes;
 // The last step may have one more record, so that the headers and checksums of a payload need no step of their own.
 constexpr size_t kMaxSendStepBytes = kSendStepBytes + RecordLayer::kMaxContentBytes;
-constexpr size_t kMaxInputBytes = kMaxSendStepBytes + kKiB;
-// The input buffer between records while the caller's buffer is smaller. It holds a message of one block.
-constexpr size_t kIdleInputBytes = 8 * kKiB;
+// More than the headers and tags of the records of one step.
+constexpr size_t kInputOverheadBytes = kKiB;
+constexpr size_t kMinInputBytes = kBlockBytes + kInputOverheadBytes;
+constexpr size_t kMaxInputBytes = kMaxSendStepBytes + kInputOverheadBytes;
 // A peer can provoke replies, such as key updates, that wait for the next send.
 constexpr size_t kMaxUnsentRecordCount = 256;
 // OpenSSL treats a pre-shared key as a session. A server that verifies peers needs a context for it, and a client fails
@@ -139,7 +140,7 @@ Task<Result<>> TlsSocket::run_handshake() {
     }
     if (!output_.empty()) CO_RETURN_IF_ERROR(co_await transport_->send(std::exchange(output_, {})));
     if (status == 1) break;
-    CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(kIdleInputBytes));
+    CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(kMinInputBytes));
     input_.append(std::move(received));
   }
   // A client may offer any identity, and then authenticate with a certificate instead.
@@ -176,9 +177,8 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
 
 // A receive that may wait for long holds little more memory than its caller does.
 size_t TlsSocket::choose_input_bytes(size_t destination_bytes) const {
-  if (input_.empty() && destination_bytes < kIdleInputBytes) return kIdleInputBytes;
-  if (!input_.empty() && has_backlog_) return kMaxInputBytes;
-  return std::min(destination_bytes + RecordLayer::kMaxRecordBytes, kMaxInputBytes);
+  if (input_.empty()) return std::clamp(destination_bytes + kInputOverheadBytes, kMinInputBytes, kMaxInputBytes);
+  return has_backlog_ ? kMaxInputBytes : std::min(destination_bytes + RecordLayer::kMaxRecordBytes, kMaxInputBytes);
 }
 
 size_t TlsSocket::decrypt_input(MutableBytes destination) {
