@@ -70,6 +70,13 @@ def write_config(path: Path, settings: JsonObject, overrides: Sequence[str]) -> 
     path.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
 
 
+def read_busy_ms(cores: Collection[int]) -> int:
+    """Returns the time that `cores` have spent in any state but idle, iowait and steal."""
+    rows = {name: values for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    tick_count = sum(int(rows[f"cpu{core}"][column]) for core in cores for column in (0, 1, 2, 5, 6))
+    return 1000 * tick_count // os.sysconf("SC_CLK_TCK")
+
+
 @dataclass(frozen=True)
 class NodeRun:
     node: subprocess.Popen[str]
@@ -90,6 +97,7 @@ class NodeRun:
         cpu_ms = {f"{name}_cpu_ms": round(1000 * sum_cpu_seconds([process.pid]))
                   for name, process in (("node", self.node), ("driver", self.driver))}
         cpu_ms["main_thread_cpu_ms"] = int(Path(f"/proc/{self.node.pid}/schedstat").read_text().split()[0]) // 10**6
+        cpu_ms["node_cores_cpu_ms"] = read_busy_ms(os.sched_getaffinity(self.node.pid))
         line_count = len(self.read_log_fields("iteration_profile"))
         self.node.send_signal(signal.SIGUSR1)
         wait_until(lambda: len(self.read_log_fields("iteration_profile")) > line_count, "the node logs its counters")
@@ -101,7 +109,7 @@ class NodeRun:
         totals = self.read_driver_line()
         counters = self.sample_counters() - start_counters
         cores = {name: counters[f"{name}_cpu_ms"] / 1000 / totals["seconds"]
-                 for name in ("node", "main_thread", "driver")}
+                 for name in ("node", "main_thread", "node_cores", "driver")}
         return totals | self.read_driver_line() | {"counters": counters, "cores": cores,
                                                    "iterations": self.read_log_fields("iteration_profile")[-1]}
 
@@ -161,6 +169,8 @@ def print_report(options: argparse.Namespace, results: JsonObject) -> None:
     summary = results["summary"]
     if summary["is_driver_saturated"]:
         print("The driver's cores were saturated, so the node may be able to do more.")
+    cores = results["repair"]["cores"]
+    print(f"Other processes and interrupts used {max(0, cores['node_cores'] - cores['node']):.2f} of the node's cores.")
     print(f"Peak memory of the node: {summary['peak_memory_bytes'] / MIB:.0f} MiB")
     print("Repair: {inbound_gb_per_second:.2f} GB/s in, {outbound_gb_per_second:.2f} GB/s out, "
           "{cpu_seconds_per_gb:.2f} CPU s/GB".format(**summary))
