@@ -48,7 +48,7 @@ A cluster that ran 0.1.0 on the newer library has wrong parity on its disks, so 
 GC needs the addresses of a chunk's blocks without a scan of the index. There were 8 spare bytes per block within the 129 sectors,
 but a list there can only be read by reading the whole chunk, dead blocks included: 4 times the live bytes of a typical victim. A
 coded tail per fragment needs 8 small reads and breaks Clay's quarter reads. So a list is ordinary payload or index data, and the
-chunk format does not change again for it.
+chunk format does not change again for it. In the end [no lists were built](index-segments.md#address-lists).
 
 ## What the tests found
 

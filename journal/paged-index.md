@@ -34,3 +34,5 @@ leave out the network.
 | 1 TiB, sequential | 6.4 MiB | 0.3 ms | 9.1 MiB | 0.003 |
 | 16 TiB, 10 million extents, the largest overlay | 245 MiB | 37 ms | 353 MiB | 0.10 |
 | The same with a 32 MiB budget | 245 MiB | 30 ms | 31 MiB | 0.93 |
+
+[Segments](index-segments.md) later replaced the single base, the page format and the merge threshold.

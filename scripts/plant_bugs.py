@@ -82,6 +82,8 @@ BUGS = (
         "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
     Bug("sweep-ignores-snapshots", "src/volume/index/index_scan.cc",
         "chunks.push_back(entry.usage.chunk);", "(void)entry;"),
+    Bug("sweep-ignores-segments", "src/volume/index/index_scan.cc",
+        "append_stream_chunks(base->get_segment(index).chunks(), chunks);", "", test_filter="IndexTest*"),
     Bug("listing-hides-capture", "src/controller/volumes/snapshot_catalog.cc",
         "response.set_is_capturing(captures_.contains(id));", ""),
     Bug("attach-forgets-snapshots", "src/gateway/ownership/journal_owner.cc",

@@ -25,8 +25,9 @@ struct VolumeSettings {
   uint64_t merge_bytes_per_second = 16 * kMiB;
   // The memory for the indexes of all volumes of a journal.
   uint64_t index_memory_bytes = kGiB;
-  // The extents in a page of an index, and the fewest changes that are merged into pages.
+  // The extents in a page and in a segment of an index, and the fewest changes that are merged into pages.
   uint32_t index_page_extents = 512;
+  uint32_t index_segment_extents = 768 * 512;
   uint64_t min_merged_extents = 8192;
   // A volume with a larger root is not handed off. Other gateways go on forwarding to its owner.
   size_t max_released_root_bytes = kMaxCatalogRootBytes;

@@ -1,5 +1,5 @@
-// The stored base of a volume's index: pages, directory and chunk table. Every lookup must cover its range exactly, and
-// an overwrite of the whole volume must resolve or give an error.
+// The stored base of a volume's index: pages, directory, chunk table and segment list. Every lookup must cover its
+// range exactly, and an overwrite of the whole volume must resolve or give an error.
 #include "protocol/conversions.h"
 #include "runtime/simulator/simulator.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -8,8 +8,8 @@
 namespace strew {
 namespace {
 
-// A directory without page sizes is given those of the page sections.
-enum SectionKind : uint8_t { kPage, kDirectory, kChunkTable, kKindCount };
+// A directory without page sizes is given those of the page sections. Without a segment list the base is of version 1.
+enum SectionKind : uint8_t { kPage, kDirectory, kChunkTable, kSegmentList, kKindCount };
 
 // Holds one chunk.
 class ReadOnlyChunkStore final : public ChunkStore {
@@ -46,6 +46,11 @@ Buffer build_base(const FuzzInput& input, wire::IndexBase& description) {
   std::string stream = parts[kPage] + parts[kDirectory] + parts[kChunkTable];
   description.set_directory_offset(parts[kPage].size());
   description.set_table_offset(parts[kPage].size() + parts[kDirectory].size());
+  if (!parts[kSegmentList].empty()) {
+    description.set_is_segmented(true);
+    description.set_directory_offset(stream.size());
+    stream += parts[kSegmentList];
+  }
   description.set_end_offset(stream.size());
   stream.resize(round_up(stream.size() + 1, kBlockBytes));
   *description.add_chunks() =
@@ -76,18 +81,32 @@ std::vector<FuzzInput> make_seed_inputs() {
   const auto make_page = [&](uint64_t first) {
     const std::vector<Extent> extents = {{{first, first + 4}, Extent::Kind::kStored, chunk, 2},
                                          {{first + 5, first + 6}, Extent::Kind::kLost}};
-    return InputSection{kPage, copy_to_string(encode_extents(extents).span())};
+    return InputSection{kPage, copy_to_string((first == 0 ? encode_extents(extents) : pack_extents(extents)).span())};
   };
   wire::IndexDirectory directory;
   for (const uint64_t delta : {0, 100, 100}) directory.add_first_block_deltas(delta);
   wire::ChunkTable table;
   *table.add_chunks() = to_wire(chunk);
   table.add_live_blocks(12);
-  return {{make_page(0),
-           make_page(100),
-           make_page(210),
-           {kDirectory, directory.SerializeAsString()},
-           {kChunkTable, table.SerializeAsString()}}};
+  const FuzzInput version_1{make_page(0),
+                            make_page(100),
+                            make_page(210),
+                            {kDirectory, directory.SerializeAsString()},
+                            {kChunkTable, table.SerializeAsString()}};
+  wire::IndexBase base;
+  build_base(version_1, base);
+  wire::SegmentList list;
+  list.add_table_page_sizes(table.ByteSizeLong());
+  for (const uint64_t first_block : {0, 150}) {
+    wire::IndexSegment& segment = *list.add_segments();
+    *segment.mutable_chunks() = base.chunks();
+    segment.set_first_block(first_block);
+    segment.set_directory_offset(base.directory_offset());
+    segment.set_end_offset(base.table_offset());
+  }
+  FuzzInput segmented = version_1;
+  segmented.push_back({kSegmentList, list.SerializeAsString()});
+  return {version_1, segmented};
 }
 
 void run_fuzz_input(const FuzzInput& input) {

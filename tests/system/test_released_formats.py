@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from bench.local_cluster import reserve_ports, wait_until
+from bench.process_metrics import read_event_counts
 from cluster_image import SHAPE, describe_content, restore_image, write_scattered
 from support import assert_fully_redundant
 from volume_content import hash_volume, open_volume
@@ -47,3 +48,14 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
         cluster.kill_processes(f"node{index}" for index in range(1, 5))
         for name, volume in expected_content.items():
             assert hash_volume(cluster, name) == volume["sha256"]
+
+
+def test_chunks_of_format_1_are_rewritten_in_the_background(strew_binary, data_directory):
+    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+        cluster = restore_image(IMAGE_DIRECTORY / "0.1.0.tar.xz", strew_binary, data_directory / "cluster", base_port)
+        stack.callback(cluster.stop)
+        cluster.run_command("local", "up", cluster.directory, "--set=gateway.merge_age=1s")
+        wait_until(lambda: {"gc.chunks_migrated", "gc.blocks_written"}
+                   <= read_event_counts(cluster, cluster.get_pids("gateway")).keys(), "a chunk has been rewritten")
+        assert describe_content(cluster) == json.loads((cluster.directory / "expected.json").read_text())
+        assert_fully_redundant(cluster)

@@ -1,11 +1,8 @@
 #include "volume/gc/collection_pass.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "volume/gc/victim_selection.h"
-#include "volume/index/index_scan.h"
 
 namespace strew {
 namespace {
@@ -27,30 +24,30 @@ Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved, b
     co_return {};
   }
 
-  const BlockSet pending = volume.get_state().get_pending_index_changes();
-  std::vector<Extent> extents;
-  extents.reserve(moved.size());
+  std::vector<Relocation> relocations;
+  relocations.reserve(moved.size());
   uint32_t chunk_offset = 0;
   for (const LiveExtent& live : moved) {
     const Extent target{live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset};
     chunk_offset += live.extent.blocks.get_count();
-    if (volume.is_chunk_shared(live.extent.chunk.id)) continue;
-    if (append_unchanged_parts(volume, live.extent, target, pending, extents)) {
-      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
-    }
+    if (!volume.is_chunk_shared(live.extent.chunk.id)) relocations.push_back({live.extent, target});
   }
-  // A handoff needs an index that no longer changes.
-  if (volume.get_phase() != Volume::Phase::kServing) extents.clear();
-  co_return co_await volume.commit_chunk(RecordType::kRelocation, std::move(written), std::move(extents));
+  CO_ASSIGN_OR_RETURN(const bool is_referenced,
+                      co_await commit_relocations(volume, relocations, std::move(written.pin)));
+  if (!is_referenced) volume.abandon_chunk(written.chunk);
+  co_return {};
 }
 
-// Removes the blocks that have been overwritten since the scan, and sorts the others by descending offset.
-void refresh_extents(Volume& volume, std::vector<Extent>& extents) {
+// Returns the blocks that have not been overwritten since the scan, by descending offset.
+std::vector<Extent> refresh_extents(Volume& volume, const ScannedVictim& victim) {
   std::vector<Extent> unchanged;
-  unchanged.reserve(extents.size());
-  for (const Extent& extent : extents) append_unchanged_parts(volume, extent, extent, {}, unchanged);
+  unchanged.reserve(victim.references.size());
+  for (const ScannedVictim::Reference& reference : victim.references) {
+    const Extent extent = victim.make_extent(reference);
+    append_unchanged_parts(volume, extent, extent, {}, unchanged);
+  }
   std::ranges::sort(unchanged, std::greater(), &Extent::chunk_offset);
-  extents = std::move(unchanged);
+  return unchanged;
 }
 
 }  // namespace
@@ -62,14 +59,9 @@ Task<Result<CollectionPass>> CollectionPass::start(std::shared_ptr<LockedVolume>
   pass.locked_ = locked;
   std::ranges::sort(victims.begin(), victims.end() - (can_leave_remainder ? 1 : 0), {},
                     [](const ChunkUsage& usage) { return usage.chunk.id.get_serial(); });
-  absl::flat_hash_map<uint64_t, Victim*> victims_by_serial;
-  for (const ChunkUsage& usage : victims) {
-    victims_by_serial[usage.chunk.id.get_serial()] = &pass.victims_.emplace_back(usage.chunk);
-  }
-  CO_RETURN_IF_ERROR(co_await scan_index(*locked->volume, [&](const Extent& extent) {
-    const auto victim = victims_by_serial.find(extent.chunk.id.get_serial());
-    if (victim != victims_by_serial.end()) victim->second->extents.push_back(extent);
-  }));
+  CO_ASSIGN_OR_RETURN(std::vector<ScannedVictim> scanned,
+                      co_await scan_victims(locked->volume->get_state().get_index(), victims));
+  for (ScannedVictim& victim : scanned) pass.victims_.emplace_back(std::move(victim));
   co_return pass;
 }
 
@@ -84,7 +76,8 @@ uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
   uint64_t live_blocks = 0;
   for (size_t index = 0; index < victims_.size(); ++index) {
-    if (index == refreshed_count_) refresh_extents(*locked_->volume, victims_[refreshed_count_++].extents);
+    if (index == refreshed_count_)
+      victims_[index].extents = refresh_extents(*locked_->volume, victims_[refreshed_count_++]);
     const uint64_t previous_blocks = live_blocks;
     for (const Extent& extent : victims_[index].extents) live_blocks += extent.blocks.get_count();
     if (can_use_reserve && previous_blocks > 0 && live_blocks > chunk_blocks) return previous_blocks;

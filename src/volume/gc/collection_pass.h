@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "volume/gc/relocation.h"
+#include "volume/gc/victim_scan.h"
 
 namespace strew {
 
@@ -38,9 +39,8 @@ class CollectionPass {
   Step take_step();
 
  private:
-  struct Victim {
-    Chunk chunk;
-    std::vector<Extent> extents;  // The lowest offset last.
+  struct Victim : ScannedVictim {
+    std::vector<Extent> extents;  // Those that are still to be moved, the lowest offset last.
   };
 
   static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live, bool can_use_reserve);

@@ -20,6 +20,7 @@ constexpr double kMinBudgetFreeFraction = 0.01;
 constexpr double kMinBudgetStoredChunks = 320;
 constexpr double kMinBudgetChunks = 4;
 constexpr size_t kMaxConcurrentSteps = 8;
+constexpr size_t kItemsPerYield = 512;
 // These keep the ranking and the index scans to a few percent of a core.
 constexpr Duration kRoundDurationPerItem = 5us;
 constexpr Duration kPassDurationPerExtent = 50us;
@@ -46,44 +47,58 @@ bool GarbageCollector::can_collect(Volume& volume) const {
          context_.services.chunks.check_writable(wire::TRAFFIC_GC);
 }
 
-Selection GarbageCollector::select_chunks(Volume& volume, double min_score) {
+bool GarbageCollector::needs_examination(Volume& volume, double min_score) {
   History& history = histories_[volume.get_id()];
   if (history.epoch != volume.get_epoch()) history = {.epoch = volume.get_epoch()};
   history.timeline.add_sample(volume.get_next_serial(), clock_blocks_);
   VolumeIndex& index = volume.get_state().get_index();
   const std::optional<Examination>& last = history.examination;
-  if (last && last->chunk_change_count == volume.get_chunk_change_count() &&
-      last->live_blocks == index.get_live_blocks() && min_score >= kReexaminationRatio * last->min_score) {
-    return {};
-  }
-  if (volume.get_phase() != Volume::Phase::kServing) return {};
-  if (!index.is_resolved()) index.request_resolution();
+  const bool is_unchanged = last && last->chunk_change_count == volume.get_chunk_change_count() &&
+                            last->live_blocks == index.get_live_blocks() &&
+                            min_score >= kReexaminationRatio * last->min_score;
+  return !is_unchanged && volume.get_phase() == Volume::Phase::kServing;
+}
+
+Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score) {
+  History& history = histories_[volume.get_id()];
+  VolumeIndex& index = volume.get_state().get_index();
+  const Examination examination{volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
+  if (!index.has_chunk_table()) index.request_resolution();
   const TimePoint now = context_.services.runtime.now();
-  absl::erase_if(history.retry_times, [&](const auto& entry) { return entry.second <= now; });
-  std::vector<Candidate> candidates;
-  bool may_change = !index.is_resolved() || !history.retry_times.empty();
-  index.visit_chunks([&](const ChunkUsage& usage) {
+  absl::erase_if(history.deferrals, [&](const auto& entry) {
+    return entry.second.end_time <= now &&
+           (index.get_unresolved_blocks() == 0 || index.get_resolution_count() >= entry.second.resolution_count);
+  });
+  VictimSelector selector(kMinChunksPerPass, context_.settings.chunk_blocks, index.get_extent_count());
+  selector.reserve_candidates(index.get_candidate_count());
+  bool may_change = !history.deferrals.empty();
+  const auto examine_chunk = [&](const ChunkUsage& usage) {
     ++examined_count_;
     const double utilization = get_utilization(usage);
     const bool is_sparse = utilization <= kMinCollectionThreshold;
     if (utilization > kMaxCollectionThreshold || (!is_sparse && get_score(usage, kMaxAgeWeight) <= min_score)) return;
     const uint64_t serial = usage.chunk.id.get_serial();
-    if (volume.is_chunk_shared(usage.chunk.id) || history.retry_times.contains(serial)) return;
+    if (volume.is_chunk_shared(usage.chunk.id) || history.deferrals.contains(serial)) return;
     const double score =
         get_score(usage, get_age_weight(history.timeline.get_age(serial, clock_blocks_), stored_blocks_));
     if (is_sparse || score > min_score) {
-      candidates.push_back({usage, score});
+      selector.add_candidate({usage, score});
     } else {
       may_change = true;
     }
-  });
-  Selection selection = select_victims(std::move(candidates), kMinChunksPerPass, context_.settings.chunk_blocks,
-                                       index.get_extent_count());
-  history.examination.reset();
-  if (selection.victims.empty() && !may_change) {
-    history.examination = {volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
+  };
+  for (uint64_t serial = 0; serial != UINT64_MAX;) {
+    may_change = may_change || !index.has_chunk_table();
+    serial = index.visit_chunks(serial, examine_chunk);
+    if (serial != UINT64_MAX) co_await yield_to_io();
   }
-  return selection;
+  for (size_t count = 1; selector.select_next(); ++count) {
+    if (count % kItemsPerYield == 0) co_await yield_to_io();
+  }
+  Selection selection = selector.take_selection();
+  history.examination.reset();
+  if (selection.victims.empty() && !may_change) history.examination = examination;
+  co_return selection;
 }
 
 Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
@@ -99,11 +114,19 @@ Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
   const bool is_writable = !context_.journal.is_stalled() && context_.services.chunks.check_writable(wire::TRAFFIC_GC);
   std::vector<Proposal> proposals;
   if (!is_writable) co_return proposals;
+  std::vector<std::shared_ptr<Volume>> examined;
   co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
     stored_blocks += volume->get_state().get_index().get_stored_blocks();
-    Selection selection = select_chunks(*volume, min_score);
-    if (!selection.victims.empty()) proposals.push_back({volume, std::move(selection)});
+    if (needs_examination(*volume, min_score)) examined.push_back(volume);
   });
+  size_t last_yield_count = examined_count_;
+  for (const std::shared_ptr<Volume>& volume : examined) {
+    Selection selection = co_await select_chunks(*volume, min_score);
+    if (!selection.victims.empty()) proposals.push_back({volume, std::move(selection)});
+    if (examined_count_ - last_yield_count < kItemsPerYield) continue;
+    last_yield_count = examined_count_;
+    co_await yield_to_io();
+  }
   stored_blocks_ = stored_blocks;
   std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) { return entry.selection.score; });
   co_return proposals;
@@ -139,7 +162,11 @@ Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoin
 }
 
 void GarbageCollector::defer_chunk(const ChunkId& id) {
-  histories_[id.volume].retry_times[id.get_serial()] = context_.services.runtime.now() + kRetryDelay;
+  const auto volume = volumes_.find(id.volume);
+  if (volume == volumes_.end()) return;
+  histories_[id.volume].deferrals[id.get_serial()] = {
+      context_.services.runtime.now() + kRetryDelay,
+      volume->second->get_state().get_index().get_resolution_count() + 2};
 }
 
 Task<> GarbageCollector::run_step(CollectionPass::Step step) {
@@ -174,18 +201,23 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
                         1);
     steps.spawn(run_step(pass->take_step()));
   }
+  volume->get_state().get_index().request_prompt_resolution();
 }
 
 Task<> GarbageCollector::merge_short_chunks() {
   while (true) {
     merger_.remove_detached_volumes(volumes_);
-    std::vector<std::pair<std::shared_ptr<Volume>, std::vector<ChunkUsage>>> merges;
+    const auto can_merge = [this](Volume& volume) {
+      return can_collect(volume) && context_.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
+    };
+    std::vector<std::shared_ptr<Volume>> merges;
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
-      const bool can_merge = can_collect(*volume) && context_.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
-      std::vector<ChunkUsage> victims = can_merge ? merger_.find_victims(*volume) : std::vector<ChunkUsage>();
-      if (!victims.empty()) merges.emplace_back(volume, std::move(victims));
+      if (can_merge(*volume) && merger_.update_round(*volume)) merges.push_back(volume);
     });
-    for (auto& [volume, victims] : merges) {
+    for (const std::shared_ptr<Volume>& volume : merges) {
+      if (!can_merge(*volume)) continue;
+      std::vector<ChunkUsage> victims = co_await merger_.find_victims(*volume);
+      if (victims.empty()) continue;
       Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
       while (pass && !pass->is_finished()) {
         CollectionPass::Step step = pass->take_step();

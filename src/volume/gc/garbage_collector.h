@@ -25,13 +25,17 @@ class GarbageCollector {
     uint64_t live_blocks = 0;
     double min_score = 0;
   };
+  struct Deferral {
+    TimePoint end_time;
+    uint64_t resolution_count = 0;
+  };
   struct History {
     uint32_t epoch = 0;
     ChunkTimeline timeline;
     std::weak_ptr<LockedVolume> lock;  // A pass shares it with the steps of the one before.
     std::optional<Examination> examination;
-    // Chunks of the base are listed until their relocation is resolved. These are not selected before their time.
-    absl::btree_map<uint64_t, TimePoint> retry_times;
+    // Chunks of the base are listed until their relocation is resolved. These are not selected meanwhile.
+    absl::btree_map<uint64_t, Deferral> deferrals;
   };
   struct Proposal {
     std::weak_ptr<Volume> volume;
@@ -39,7 +43,8 @@ class GarbageCollector {
   };
 
   bool can_collect(Volume& volume) const;
-  Selection select_chunks(Volume& volume, double min_score);
+  bool needs_examination(Volume& volume, double min_score);
+  Task<Selection> select_chunks(Volume& volume, double min_score);
   Task<std::vector<Proposal>> rank_volumes();
   double get_space_budget_blocks() const;
   Task<bool> wait_until_due(const Selection& selection, TimePoint deadline, const CollectionPass* pass);

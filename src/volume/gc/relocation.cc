@@ -72,4 +72,21 @@ bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& 
   return has_changed;
 }
 
+Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation> relocations,
+                                      std::shared_ptr<const void> pin) {
+  // A handoff needs an index that no longer changes.
+  if (volume.get_phase() != Volume::Phase::kServing) co_return false;
+  const BlockSet pending = volume.get_state().get_pending_index_changes();
+  std::vector<Extent> extents;
+  extents.reserve(relocations.size());
+  for (const auto& [source, target] : relocations) {
+    if (append_unchanged_parts(volume, source, target, pending, extents)) {
+      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
+    }
+  }
+  if (extents.empty()) co_return false;
+  CO_RETURN_IF_ERROR(co_await volume.commit(make_extent_record(RecordType::kRelocation, extents), std::move(pin)));
+  co_return true;
+}
+
 }  // namespace strew

@@ -23,4 +23,15 @@ std::vector<std::vector<LiveExtent>> split_into_groups(std::vector<LiveExtent> l
 bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& target, const BlockSet& pending,
                             std::vector<Extent>& extents);
 
+struct Relocation {
+  Extent source;
+  Extent target;  // For the same blocks.
+};
+
+// The one way to change where the index maps unchanged content. It commits one record with the parts of the targets
+// that no applied or pending record has replaced, and returns whether there were any. It commits nothing during a
+// handoff. Requires ascending relocations, and the base lock, held since their sources were looked up.
+Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation> relocations,
+                                      std::shared_ptr<const void> pin);
+
 }  // namespace strew

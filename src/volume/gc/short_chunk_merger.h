@@ -1,4 +1,5 @@
 // Chooses short chunks for GC to rewrite as full ones, which a rebuild reads fewer bytes for (journal/codes.md).
+// For the same reason it chooses every chunk of format version 1.
 //
 // This is optional work, so its cost is bounded: it waits until a chunk has outlived the data that is overwritten soon,
 // it stays within a bandwidth, and it skips a volume whose short chunks are a negligible part of it.
@@ -20,8 +21,10 @@ class ShortChunkMerger {
  public:
   explicit ShortChunkMerger(VolumeContext& context) : context_(context) {}
 
+  // Returns whether the volume's round has chunks for find_victims to examine.
+  bool update_round(Volume& volume);
   // Charges the result to the bandwidth limit.
-  std::vector<ChunkUsage> find_victims(Volume& volume);
+  Task<std::vector<ChunkUsage>> find_victims(Volume& volume);
   void remove_detached_volumes(const VolumeMap& volumes);
 
  private:

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "volume/index/index_merge.h"
+
 namespace strew {
 namespace {
 
-constexpr uint64_t kScannedExtentsPerMovedBlock = 16;
+constexpr uint64_t kMinScannedExtentsPerMovedBlock = 16;
 constexpr uint64_t kScannedExtentsPerSavedBlock = 256;
 // A pass takes at least this share of the candidates, which bounds the cost of sorting them.
 constexpr size_t kCandidatesPerVictim = 64;
@@ -21,13 +23,13 @@ double get_balanced_score(double free_fraction) {
   return std::pow(free_fraction / kFreeFractionAtUnitScore, 1 / kFreeFractionExponent);
 }
 
-bool has_sufficient_saving(std::span<const ChunkUsage> victims, uint32_t chunk_blocks, uint64_t extent_count) {
-  uint64_t live_blocks = 0;
-  uint64_t old_footprint = 0;
-  for (const ChunkUsage& usage : victims) {
-    live_blocks += usage.live_blocks;
-    old_footprint += get_footprint(usage.chunk.block_count);
-  }
+// The order of the heap: the best score first, and among equal ones the oldest chunk.
+bool is_worse_candidate(const Candidate& left, const Candidate& right) {
+  return std::pair(left.score, right.usage.chunk.id.get_serial()) <
+         std::pair(right.score, left.usage.chunk.id.get_serial());
+}
+
+bool has_sufficient_saving(uint64_t live_blocks, uint64_t old_footprint, uint32_t chunk_blocks, uint64_t extent_count) {
   const uint64_t remainder = live_blocks % chunk_blocks;
   const uint64_t new_footprint =
       live_blocks / chunk_blocks * get_footprint(chunk_blocks) + (remainder > 0 ? get_footprint(remainder) : 0);
@@ -64,27 +66,45 @@ double get_collection_threshold(double free_fraction) {
 }
 
 uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count) {
-  return std::max(min_chunk_count * chunk_blocks, extent_count / kScannedExtentsPerMovedBlock);
+  return std::max(min_chunk_count * chunk_blocks, get_changes_per_pass(extent_count, kMinScannedExtentsPerMovedBlock));
 }
 
-Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
-                         uint64_t extent_count) {
-  std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
-  const uint64_t min_blocks = get_pass_blocks(min_chunk_count, chunk_blocks, extent_count);
-  Selection selection;
-  uint64_t live_blocks = 0;
-  for (const Candidate& candidate : candidates) {
-    selection.has_more = live_blocks >= min_blocks &&
-                         selection.victims.size() * kCandidatesPerVictim >= candidates.size() &&
-                         has_sufficient_saving(selection.victims, chunk_blocks, extent_count);
-    if (selection.has_more) break;
-    selection.victims.push_back(candidate.usage);
-    selection.score += candidate.score * candidate.usage.live_blocks;
-    live_blocks += candidate.usage.live_blocks;
+void VictimSelector::add_candidate(const Candidate& candidate) {
+  heap_.push_back(candidate);
+  std::ranges::push_heap(heap_, is_worse_candidate);
+}
+
+bool VictimSelector::select_next() {
+  const size_t victim_count = selection_.victims.size();
+  selection_.has_more = !heap_.empty();
+  if (heap_.empty() || (live_blocks_ >= get_pass_blocks(min_chunk_count_, chunk_blocks_, extent_count_) &&
+                        victim_count * kCandidatesPerVictim >= victim_count + heap_.size() &&
+                        has_sufficient_saving(live_blocks_, footprint_, chunk_blocks_, extent_count_))) {
+    return false;
   }
-  if (!has_sufficient_saving(selection.victims, chunk_blocks, extent_count)) return {};
-  selection.score /= static_cast<double>(live_blocks);
-  return selection;
+  std::ranges::pop_heap(heap_, is_worse_candidate);
+  const auto& [usage, score] = heap_.back();
+  selection_.victims.push_back(usage);
+  selection_.score += score * usage.live_blocks;
+  live_blocks_ += usage.live_blocks;
+  footprint_ += get_footprint(usage.chunk.block_count);
+  heap_.pop_back();
+  return true;
+}
+
+Selection VictimSelector::take_selection() {
+  while (select_next()) {
+  }
+  if (!has_sufficient_saving(live_blocks_, footprint_, chunk_blocks_, extent_count_)) return {};
+  selection_.score /= static_cast<double>(live_blocks_);
+  return std::move(selection_);
+}
+
+Selection select_victims(const std::vector<Candidate>& candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+                         uint64_t extent_count) {
+  VictimSelector selector(min_chunk_count, chunk_blocks, extent_count);
+  for (const Candidate& candidate : candidates) selector.add_candidate(candidate);
+  return selector.take_selection();
 }
 
 void ChunkTimeline::add_sample(uint64_t next_serial, uint64_t time) {

@@ -48,8 +48,31 @@ struct Selection {
 
 // Returns the best candidates of a volume, which hold get_pass_blocks live blocks if there are enough. Returns none if
 // rewriting them would save too little for the scan of the index.
-Selection select_victims(std::vector<Candidate> candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+Selection select_victims(const std::vector<Candidate>& candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
                          uint64_t extent_count);
+
+// select_victims in steps of logarithmic time, between which the caller may suspend.
+class VictimSelector {
+ public:
+  VictimSelector(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count)
+      : min_chunk_count_(min_chunk_count), chunk_blocks_(chunk_blocks), extent_count_(extent_count) {}
+
+  void reserve_candidates(size_t count) { heap_.reserve(count); }
+  void add_candidate(const Candidate& candidate);
+  // Makes the best remaining candidate a victim. Returns false if the selection was complete.
+  bool select_next();
+  // Completes the selection.
+  Selection take_selection();
+
+ private:
+  uint64_t min_chunk_count_;
+  uint32_t chunk_blocks_;
+  uint64_t extent_count_;
+  std::vector<Candidate> heap_;
+  Selection selection_;
+  uint64_t live_blocks_ = 0;
+  uint64_t footprint_ = 0;
+};
 
 // Estimates when each chunk of a volume was written, from samples that thin out with their age.
 class ChunkTimeline {

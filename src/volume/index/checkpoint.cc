@@ -5,17 +5,18 @@
 #include "base/scope_exit.h"
 #include "protocol/conversions.h"
 #include "volume/index/index_merge.h"
+#include "volume/index/index_runs.h"
 #include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
 
-// An extent and its chunk encode to under 64 bytes.
-constexpr size_t kExtentsPerBlock = kBlockBytes / 64;
 constexpr size_t kExtentsPerRecord = 1024;
 constexpr size_t kMaxShortRunCount = 16;
-
-size_t get_extents_per_run(Volume& volume) { return volume.get_context().settings.chunk_blocks * kExtentsPerBlock; }
+// A capture copies this many index changes at one instant, and waits for the rewrite of this many runs.
+constexpr uint64_t kMaxCapturedExtents = 1024;
+constexpr uint64_t kMaxCaptureRewriteRuns = 4;
+constexpr size_t kDeletesPerStep = 128;
 
 std::span<const Extent> take_front(std::span<const Extent>& extents, size_t max_count) {
   const std::span<const Extent> front = extents.first(std::min(extents.size(), max_count));
@@ -24,9 +25,9 @@ std::span<const Extent> take_front(std::span<const Extent>& extents, size_t max_
 }
 
 // A checkpoint may use the GC reserve, because the journal cannot be truncated without it.
-Task<Result<Chunk>> write_index_chunk(Volume& volume, Buffer data, ChunkPins& pins) {
-  Result<UncommittedChunk> written = co_await volume.write_chunk({data}, wire::TRAFFIC_FLUSH);
-  if (has_error(written, ErrorCode::kNoSpace)) written = co_await volume.write_chunk({data}, wire::TRAFFIC_GC);
+Task<Result<Chunk>> write_index_chunk(Volume& volume, BufferChain data, ChunkPins& pins) {
+  Result<UncommittedChunk> written = co_await volume.write_chunk(data, wire::TRAFFIC_FLUSH);
+  if (has_error(written, ErrorCode::kNoSpace)) written = co_await volume.write_chunk(data, wire::TRAFFIC_GC);
   CO_RETURN_IF_ERROR(written);
   volume.get_runtime().count_event("checkpoint.blocks_written", written->chunk.block_count);
   pins.push_back(std::move(written->pin));
@@ -46,12 +47,13 @@ bool should_rewrite_runs(Volume& volume) {
   const uint64_t live_count = state.get_index().get_overlay().get_extent_count();
   // The runs that follow a merge's snapshot must hold only later changes.
   return !state.get_index().is_merging() &&
-         (stored_count > 2 * live_count || static_cast<size_t>(state.get_root().runs_size()) >=
-                                               kMaxShortRunCount + 2 * live_count / get_extents_per_run(volume));
+         (stored_count > 2 * live_count ||
+          static_cast<size_t>(state.get_root().runs_size()) >=
+              kMaxShortRunCount + 2 * live_count / get_extents_per_run(volume.get_context().settings.chunk_blocks));
 }
 
 // Requires the checkpoint lock. Takes the changes before its first suspension.
-Task<Result<>> write_runs(Volume& volume, bool is_rewrite) {
+Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
   VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
@@ -61,10 +63,10 @@ Task<Result<>> write_runs(Volume& volume, bool is_rewrite) {
     state.get_index_changes().extent_count += changes.extent_count;
   });
   if (is_rewrite) root.clear_runs();
-  const ExtentMap& overlay = state.get_index().get_overlay();
-  const std::vector<Extent> extents = is_rewrite ? overlay.list_extents() : overlay.list_extents(changes.blocks);
   ChunkPins pins;
-  CO_RETURN_IF_ERROR(co_await append_runs(volume, extents, root, pins));
+  // The runs may show changes from after first_sequence. Those are index changes again, and replay repeats them.
+  CO_RETURN_IF_ERROR(co_await append_runs(volume, state.get_index().get_overlay(),
+                                          is_rewrite ? nullptr : &changes.blocks, root, pins));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, std::move(pins)));
   changes = {};
   state.set_index_sequence(root.first_sequence());
@@ -72,28 +74,63 @@ Task<Result<>> write_runs(Volume& volume, bool is_rewrite) {
   co_return {};
 }
 
+Task<> delete_gradually(Volume& volume, std::span<const ChunkId> ids) {
+  for (; ids.size() > kDeletesPerStep; ids = ids.subspan(kDeletesPerStep)) {
+    volume.delete_chunks(ids.first(kDeletesPerStep));
+    co_await yield_to_io();
+  }
+  volume.delete_chunks(ids);
+}
+
+Result<> check_serving(const Volume& volume) {
+  if (volume.get_phase() == Volume::Phase::kServing) return {};
+  return make_error(ErrorCode::kBusy, "volume {} is being handed off", volume.get_id());
+}
+
+// After a failure it deletes what it has written, because each attempt may write as much as the whole index.
+Task<Result<MergedBase>> write_base(Volume& volume, ChunkPins& pins) {
+  VolumeIndex& index = volume.get_state().get_index();
+  std::vector<ChunkId> written_ids;
+  const auto write_chunk = [&](BufferChain data) -> Task<Result<Chunk>> {
+    CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, std::move(data), pins));
+    written_ids.push_back(chunk.id);
+    co_return chunk;
+  };
+  Result<MergedBase> merged =
+      co_await merge_index(index.get_base().get(), std::bind_front(&VolumeIndex::visit_merged_changes, &index),
+                           volume.get_context().settings, write_chunk, index.is_merge_requested());
+  if (has_error(merged, ErrorCode::kConflict)) index.request_merge();
+  if (!merged) co_await delete_gradually(volume, written_ids);
+  co_return merged;
+}
+
 }  // namespace
 
-Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins) {
-  for (std::span<const Extent> remaining = extents; !remaining.empty();) {
-    const std::span<const Extent> part = take_front(remaining, get_extents_per_run(volume));
-    const Buffer encoded = encode_extents(part);
-    const Buffer padded = Buffer::allocate_zeroed(round_up(encoded.size(), kBlockBytes));
-    std::ranges::copy(encoded, padded.data());
-    CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, padded, pins));
-    wire::VolumeRoot::Run& run = *root.add_runs();
-    *run.mutable_chunk() = to_wire(chunk);
-    run.set_size_bytes(encoded.size());
-    run.set_extent_count(part.size());
-    run.set_first_block(part.front().blocks.first);
-    run.set_end_block(part.back().blocks.end);
+Task<Result<>> append_runs(Volume& volume, const ExtentMap& map, const BlockSet* blocks, wire::VolumeRoot& root,
+                           ChunkPins& pins) {
+  BlockSet all_blocks;
+  all_blocks.add(kAllBlocks);
+  const auto write_chunk = [&](BufferChain data) { return write_index_chunk(volume, std::move(data), pins); };
+  co_return co_await write_runs(map, blocks != nullptr ? *blocks : all_blocks,
+                                volume.get_context().settings.chunk_blocks, write_chunk, root);
+}
+
+Task<> prepare_capture(Volume& volume) {
+  VolumeState& state = volume.get_state();
+  const uint64_t max_rewritten_count =
+      kMaxCaptureRewriteRuns * get_extents_per_run(volume.get_context().settings.chunk_blocks);
+  // Without this, each generation of clones would add to the runs.
+  const bool is_rewrite = should_rewrite_runs(volume) &&
+                          std::cmp_greater_equal(state.get_root().runs_size(), kMaxShortRunCount) &&
+                          state.get_index().get_overlay().get_extent_count() <= max_rewritten_count;
+  if (check_serving(volume) && (is_rewrite || state.get_index_changes().extent_count > kMaxCapturedExtents)) {
+    (void)co_await commit_runs(volume, is_rewrite);
   }
-  co_return {};
 }
 
 Task<Result<>> write_checkpoint(Volume& volume) {
   const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
-  co_return co_await write_runs(volume, should_rewrite_runs(volume));
+  co_return co_await commit_runs(volume, should_rewrite_runs(volume));
 }
 
 Task<Result<>> rewrite_checkpoint(Volume& volume) {
@@ -101,7 +138,7 @@ Task<Result<>> rewrite_checkpoint(Volume& volume) {
   if (volume.get_state().get_index().is_merging() || volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kBusy, "volume {} is being merged or handed off", volume.get_id());
   }
-  co_return co_await write_runs(volume, true);
+  co_return co_await commit_runs(volume, true);
 }
 
 Task<Result<>> carry_index_forward(Volume& volume) {
@@ -130,37 +167,35 @@ Task<Result<>> carry_index_forward(Volume& volume) {
 
 Task<Result<>> merge_overlay(Volume& volume) {
   VolumeState& state = volume.get_state();
-  const VolumeSettings& settings = volume.get_context().settings;
-  const auto check_serving = [&]() -> Result<> {
-    if (volume.get_phase() == Volume::Phase::kServing) return {};
-    return make_error(ErrorCode::kBusy, "volume {} is being handed off", volume.get_id());
-  };
   Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
-  CO_RETURN_IF_ERROR(check_serving());
-  std::vector<Extent> snapshot = state.get_index().begin_merge();
+  CO_RETURN_IF_ERROR(check_serving(volume));
+  state.get_index().begin_merge();
   const ScopeExit end_merge([&] { state.get_index().cancel_merge(); });
   // A checkpoint at the instant of the snapshot separates the runs that the new base replaces from later ones.
-  CO_RETURN_IF_ERROR(co_await write_runs(volume, false));
+  CO_RETURN_IF_ERROR(co_await commit_runs(volume, false));
   const int merged_run_count = state.get_root().runs_size();
   lock = {};
 
   ChunkPins pins;
-  const std::shared_ptr<IndexBase> old_base = state.get_index().get_base();
-  CO_ASSIGN_OR_RETURN(
-      const MergedBase merged,
-      co_await merge_index(old_base.get(), std::move(snapshot), {settings.chunk_blocks, settings.index_page_extents},
-                           [&](Buffer data) { return write_index_chunk(volume, std::move(data), pins); }));
+  CO_ASSIGN_OR_RETURN(const MergedBase merged, co_await write_base(volume, pins));
 
-  const Semaphore::Permit base_lock = co_await volume.get_base_lock().acquire();
+  Semaphore::Permit base_lock = co_await volume.get_base_lock().acquire();
   lock = co_await volume.get_checkpoint_lock().acquire();
-  CO_RETURN_IF_ERROR(check_serving());
+  CO_RETURN_IF_ERROR(check_serving(volume));
   wire::VolumeRoot root = state.get_root();
+  const bool is_migration = !root.base().chunks().empty() && !root.base().is_segmented();
   *root.mutable_base() = merged.description;
   root.mutable_runs()->DeleteSubrange(0, merged_run_count);
   CO_RETURN_IF_ERROR(co_await commit_root(volume, std::move(root), std::move(pins)));
-  state.get_index().replace_base(open_base(volume, merged.description, make_read_error_handler(volume)));
-  volume.delete_chunks(merged.unreferenced);
+  RetiredIndex retired =
+      state.get_index().replace_base(open_base(volume, merged.description, make_read_error_handler(volume)));
+  lock = {};
+  base_lock = {};
+  co_await delete_gradually(volume, merged.unreferenced);
   volume.get_runtime().count_event("checkpoint.merged");
+  volume.get_runtime().count_event("index.segments_kept", merged.kept_segment_count);
+  if (is_migration) volume.get_runtime().count_event("index.migrated");
+  co_await retired.free_memory();
   co_return {};
 }
 

@@ -9,8 +9,12 @@ namespace strew {
 
 using ChunkPins = std::vector<std::shared_ptr<const void>>;
 
-// Writes ascending extents into chunks, and adds those to the root as runs. It commits nothing.
-Task<Result<>> append_runs(Volume& volume, std::span<const Extent> extents, wire::VolumeRoot& root, ChunkPins& pins);
+// As write_runs, into chunks of the volume. Null blocks stand for all addresses.
+Task<Result<>> append_runs(Volume& volume, const ExtentMap& map, const BlockSet* blocks, wire::VolumeRoot& root,
+                           ChunkPins& pins);
+
+// Tries a checkpoint if a snapshot would otherwise copy many index changes or runs. Requires the checkpoint lock.
+Task<> prepare_capture(Volume& volume);
 
 // Writes the index changes as a new run, or the whole overlay if the runs have grown too many, and commits the root.
 Task<Result<>> write_checkpoint(Volume& volume);

@@ -1,12 +1,17 @@
 #include "volume/index/extent_map.h"
 
+#include "volume/index/gradual_clear.h"
+
 namespace strew {
 
 std::vector<ChunkId> ExtentMap::assign(std::span<const Extent> extents,
                                        absl::FunctionRef<void(BlockRange)> on_covered) {
   std::vector<uint32_t> emptied_slots;
   for (const Extent& extent : extents) {
-    const auto position = erase(extent.blocks, emptied_slots, on_covered);
+    const auto position = erase(extent.blocks, emptied_slots, [&](BlockRange covered) {
+      covered_blocks_ += covered.get_count();
+      on_covered(covered);
+    });
     const uint32_t slot = extent.kind == Extent::Kind::kStored ? add_reference(extent) : 0;
     entries_.emplace_hint(position, extent.blocks.first,
                           Entry{extent.blocks.end, slot, static_cast<uint16_t>(extent.chunk_offset), extent.kind});
@@ -25,7 +30,8 @@ std::vector<ChunkId> ExtentMap::assign(std::span<const Extent> extents,
 
 ExtentMap::Entries::iterator ExtentMap::erase(BlockRange range, std::vector<uint32_t>& emptied_slots,
                                               absl::FunctionRef<void(BlockRange)> on_covered) {
-  auto next = entries_.upper_bound(range.first);
+  const bool is_append = entries_.empty() || entries_.rbegin()->first <= range.first;
+  auto next = is_append ? entries_.end() : entries_.upper_bound(range.first);
   if (next != entries_.begin() && std::prev(next)->second.end > range.first) --next;
   uint64_t cursor = range.first;
   while (next != entries_.end() && next->first < range.end) {
@@ -105,8 +111,20 @@ std::vector<Extent> ExtentMap::list_extents() const {
   return extents;
 }
 
-void ExtentMap::visit_chunks(absl::FunctionRef<void(const ChunkUsage&)> visit) const {
-  for (const auto& [serial, slot] : slots_by_serial_) visit(chunks_[slot]);
+uint64_t ExtentMap::visit_chunks(uint64_t first_serial, uint64_t end_serial, size_t max_count,
+                                 ChunkVisitor visit) const {
+  for (auto next = slots_by_serial_.lower_bound(first_serial);
+       next != slots_by_serial_.end() && next->first < end_serial; ++next) {
+    if (max_count-- == 0) return next->first;
+    visit(chunks_[next->second]);
+  }
+  return end_serial;
+}
+
+Task<> ExtentMap::free_memory() {
+  co_await clear_gradually(entries_);
+  co_await clear_gradually(slots_by_serial_);
+  *this = {};
 }
 
 }  // namespace strew

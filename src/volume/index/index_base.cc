@@ -1,138 +1,132 @@
 #include "volume/index/index_base.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "base/scope_exit.h"
 #include "journal/serialization.h"
 #include "protocol/conversions.h"
 
 namespace strew {
+namespace {
 
-IndexBase::IndexBase(ChunkStore& store, IndexCache& cache, wire::IndexBase description, ReadErrorHandler handle_error)
-    : store_(store), cache_(cache), description_(std::move(description)), handle_error_(std::move(handle_error)) {}
+// Pages of format version 1 take 20 times as long to parse.
+constexpr size_t kMaxVersion1PageCount = 8;
 
-size_t IndexBase::find_page(uint64_t block) const {
-  return std::ranges::upper_bound(pages_, block, {}, &PageSlot::first_block) - pages_.begin() - 1;
-}
-
-bool IndexBase::visit_extents(BlockRange range, ExtentVisitor visit) const {
-  if (pages_.empty()) return visit({range, Extent::Kind::kUnknown});
-  for (size_t index = find_page(range.first); range.first < range.end; ++index) {
-    const uint64_t end = index + 1 < pages_.size() ? std::min(range.end, pages_[index + 1].first_block) : range.end;
-    IndexPage* page = pages_[index].page.get();
-    if (page != nullptr ? !page->visit_extents({range.first, end}, visit)
-                        : !visit({{range.first, end}, Extent::Kind::kUnknown})) {
+bool is_valid_list(const wire::SegmentList& list, uint64_t table_bytes) {
+  uint64_t min_first_block = 0;
+  for (const wire::IndexSegment& segment : list.segments()) {
+    if (segment.first_block() < min_first_block || segment.first_block() >= kBlockAddressLimit ||
+        segment.directory_offset() >= segment.end_offset() ||
+        segment.end_offset() > get_stream_capacity(segment.chunks()).value_or(0)) {
       return false;
     }
+    min_first_block = segment.first_block() + 1;
+  }
+  const auto& sizes = list.table_page_sizes();
+  return !list.segments().empty() && std::accumulate(sizes.begin(), sizes.end(), uint64_t{0}) == table_bytes;
+}
+
+}  // namespace
+
+IndexBase::IndexBase(ChunkStore& store, IndexCache& cache, wire::IndexBase description, ReadErrorHandler handle_error)
+    : description_(std::move(description)),
+      reader_{store, cache, std::move(handle_error), cache.can_cache_base(description_.extent_count())} {}
+
+size_t IndexBase::find_segment(uint64_t block) const {
+  return std::ranges::upper_bound(boundaries_, block) - boundaries_.begin() - 1;
+}
+
+bool IndexBase::visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access) const {
+  if (segments_.empty()) return visit({range, Extent::Kind::kUnknown});
+  for (size_t index = find_segment(range.first); range.first < range.end; ++index) {
+    const uint64_t end = std::min(range.end, boundaries_[index + 1]);
+    if (!segments_[index].visit_extents({range.first, end}, visit, access)) return false;
     range.first = end;
   }
   return true;
 }
 
-Task<Result<Buffer>> IndexBase::read_bytes(uint64_t offset, uint64_t end_offset) {
-  if (offset == end_offset) co_return Buffer();
-  const BlockRange blocks{offset / kBlockBytes, divide_rounding_up(end_offset, kBlockBytes)};
-  BufferChain data;
-  uint64_t chunk_first = 0;
-  for (const wire::Chunk& entry : description_.chunks()) {
-    const BlockRange part{std::max(blocks.first, chunk_first), std::min(blocks.end, chunk_first + entry.block_count())};
-    if (part.first < part.end) {
-      const Chunk chunk = from_wire(entry).value();
-      Result<BufferChain> pieces =
-          co_await store_.read_chunk(chunk, part.first - chunk_first, part.get_count(), wire::TRAFFIC_CLIENT);
-      if (!pieces) co_return std::unexpected(handle_error_(chunk.id, std::move(pieces.error())));
-      std::ranges::move(*pieces, std::back_inserter(data));
-    }
-    chunk_first += entry.block_count();
+Task<Result<wire::SegmentList>> IndexBase::read_segment_list(IndexAccess access) {
+  wire::SegmentList list;
+  if (!description_.is_segmented()) {
+    wire::IndexSegment& segment = *list.add_segments();
+    *segment.mutable_chunks() = description_.chunks();
+    segment.set_directory_offset(description_.directory_offset());
+    segment.set_end_offset(description_.table_offset());
+    list.add_table_page_sizes(description_.end_offset() - description_.table_offset());
+    co_return list;
   }
-  co_return flatten(data).slice(offset % kBlockBytes, end_offset - offset);
+  const Result<Buffer> bytes = co_await reader_.read_bytes(description_.chunks(), description_.directory_offset(),
+                                                           description_.end_offset(), access);
+  if (has_error(bytes, ErrorCode::kDataLoss)) {
+    list.add_segments();
+    co_return list;
+  }
+  CO_RETURN_IF_ERROR(bytes);
+  if (!parse_message(bytes->span(), list) ||
+      !is_valid_list(list, description_.directory_offset() - description_.table_offset())) {
+    co_return make_error(ErrorCode::kCorrupt, "a segment list of {} bytes is malformed", bytes->size());
+  }
+  co_return list;
 }
 
-Result<> IndexBase::set_directory(const wire::IndexDirectory& directory) {
-  const int page_count = directory.page_sizes_size();
-  std::vector<PageSlot> pages(page_count);
-  bool is_valid = page_count > 0 && page_count == directory.first_block_deltas_size();
-  uint64_t first_block = 0;
-  uint64_t offset = 0;
-  for (int index = 0; index < page_count && is_valid; ++index) {
-    const uint64_t delta = directory.first_block_deltas(index);
-    is_valid = (delta == 0) == (index == 0) && delta < kBlockAddressLimit - first_block;
-    first_block += delta;
-    pages[index] = {first_block, offset, directory.page_sizes(index)};
-    offset += pages[index].size_bytes;
+Task<Result<>> IndexBase::load_segments(IndexAccess access) {
+  if (!segments_.empty()) co_return {};
+  const Semaphore::Permit lock = co_await list_lock_.acquire(access);
+  if (!segments_.empty()) co_return {};
+  Result<wire::SegmentList> list = co_await read_segment_list(access);
+  if (!segments_.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(list_, std::move(list));
+  for (wire::IndexSegment& segment : std::exchange(*list_.mutable_segments(), {})) {
+    boundaries_.push_back(segments_.empty() ? 0 : segment.first_block());
+    segments_.emplace_back(reader_, std::move(segment));
   }
-  if (!is_valid || offset != description_.directory_offset()) {
-    return make_error(ErrorCode::kCorrupt, "an index directory of {} pages is malformed", page_count);
-  }
-  pages_ = std::move(pages);
-  return {};
-}
-
-Task<Result<>> IndexBase::load_directory() {
-  const Semaphore::Permit lock = co_await directory_lock_.acquire();
-  if (!pages_.empty()) co_return {};
-  const Result<Buffer> bytes = co_await read_bytes(description_.directory_offset(), description_.table_offset());
-  is_directory_lost_ = has_error(bytes, ErrorCode::kDataLoss);
-  if (is_directory_lost_) {
-    pages_ = std::vector<PageSlot>(1);
-    co_return {};
-  }
-  if (!bytes) co_return std::unexpected(bytes.error());
-  wire::IndexDirectory directory;
-  if (!parse_message(bytes->span(), directory))
-    co_return make_error(ErrorCode::kCorrupt, "an index directory is malformed");
-  co_return set_directory(directory);
-}
-
-void IndexBase::set_page_lost(size_t index) {
-  const uint64_t end_block = index + 1 < pages_.size() ? pages_[index + 1].first_block : kBlockAddressLimit;
-  const Extent lost{{pages_[index].first_block, end_block}, Extent::Kind::kLost};
-  if (pages_[index].page == nullptr) IndexPage::create(cache_, pages_[index].page, {&lost, 1});
-}
-
-Task<Result<>> IndexBase::load_pages(uint64_t block, size_t page_count) {
-  ++load_count_;
-  const ScopeExit end_load([this] { --load_count_; });
-  if (pages_.empty()) CO_RETURN_IF_ERROR(co_await load_directory());
-  const size_t first = find_page(block);
-  size_t end = first;
-  while (end < std::min(pages_.size(), first + page_count) && pages_[end].page == nullptr) ++end;
-  if (end == first) co_return {};
-  const Result<Buffer> bytes =
-      co_await read_bytes(pages_[first].offset, pages_[end - 1].offset + pages_[end - 1].size_bytes);
-  // The failure may be in one of the following pages.
-  if (!bytes && end - first > 1) co_return co_await load_pages(block, 1);
-  if (is_directory_lost_ || has_error(bytes, ErrorCode::kDataLoss)) {
-    set_page_lost(first);
-    co_return {};
-  }
-  if (!bytes) co_return std::unexpected(bytes.error());
-  cache_.evict_excess();
-  for (PageSlot& slot : std::span(pages_).subspan(first, end - first)) {
-    if (slot.page != nullptr) continue;
-    CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents,
-                        decode_extents(bytes->span().subspan(slot.offset - pages_[first].offset, slot.size_bytes)));
-    if (extents.size() > kMaxPageExtents)
-      co_return make_error(ErrorCode::kCorrupt, "an index page has {} extents", extents.size());
-    IndexPage::create(cache_, slot.page, extents);
-  }
+  boundaries_.push_back(kBlockAddressLimit);
   co_return {};
 }
 
-Task<Result<ChunkTable>> IndexBase::read_chunk_table() {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_bytes(description_.table_offset(), description_.end_offset()));
-  wire::ChunkTable message;
-  if (!parse_message(bytes.span(), message) || message.chunks_size() != message.live_blocks_size()) {
-    co_return make_error(ErrorCode::kCorrupt, "a chunk table of {} bytes is malformed", bytes.size());
-  }
+Task<Result<>> IndexBase::load_pages(uint64_t block, size_t page_count, IndexAccess access) {
+  ++load_count_;
+  const ScopeExit end_load([this] { --load_count_; });
+  CO_RETURN_IF_ERROR(co_await load_segments(access));
+  if (!description_.is_segmented()) page_count = std::min(page_count, kMaxVersion1PageCount);
+  co_return co_await segments_[find_segment(block)].load_pages(block, page_count, access);
+}
+
+Task<Result<ChunkTable>> IndexBase::read_chunk_table(TableFilter filter) {
+  CO_RETURN_IF_ERROR(co_await load_segments(IndexAccess::kBackground));
+  if (get_segment(0).chunks().empty()) co_return make_error(ErrorCode::kDataLoss, "the segment list is lost");
   ChunkTable table;
-  for (int index = 0; index < message.chunks_size(); ++index) {
-    CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(message.chunks(index)));
-    table.emplace_hint(table.end(), chunk.id.get_serial(), ChunkUsage{chunk, message.live_blocks(index)});
+  uint64_t offset = description_.table_offset();
+  for (const uint32_t size_bytes : list_.table_page_sizes()) {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader_.read_bytes(description_.chunks(), offset,
+                                                                        offset + size_bytes, IndexAccess::kBackground));
+    offset += size_bytes;
+    wire::ChunkTable page;
+    if (!parse_message(bytes.span(), page) || page.chunks_size() != page.live_blocks_size()) {
+      co_return make_error(ErrorCode::kCorrupt, "a chunk table page of {} bytes is malformed", bytes.size());
+    }
+    for (int index = 0; index < page.chunks_size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(page.chunks(index)));
+      if (filter == TableFilter::kAllChunks || page.live_blocks(index) != chunk.block_count ||
+          !description_.is_segmented() || chunk.block_count < list_.full_chunk_blocks() ||
+          chunk.format == ChunkFormat::kVersion1) {
+        table.emplace_hint(table.end(), chunk.id.get_serial(), ChunkUsage{chunk, page.live_blocks(index)});
+      }
+    }
   }
   co_return table;
 }
 
-void IndexBase::unload() {
-  if (load_count_ == 0) pages_ = std::vector<PageSlot>();
+Task<> IndexBase::unload() {
+  for (IndexSegment& segment : segments_) {
+    if (segment.unload()) co_await yield_to_io();
+  }
+  // A client may have loaded a segment again.
+  if (load_count_ > 0 || reader_.directory_bytes > 0) co_return;
+  segments_.clear();
+  boundaries_.clear();
 }
 
 }  // namespace strew

@@ -1,27 +1,21 @@
-// The immutable, merged part of a volume's index. Its directory and pages are read from chunks on demand.
+// The immutable, merged part of a volume's index: a list of segments and a chunk table, read from chunks on demand.
+//
+// A base of format version 1 is read as one segment.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <memory>
+#include <deque>
 
-#include "chunk/chunk_store.h"
-#include "journal/format.pb.h"
-#include "runtime/sync.h"
-#include "volume/index/index_page.h"
+#include "volume/index/index_segment.h"
 
 namespace strew {
 
-inline constexpr uint32_t kMaxPageExtents = 32768;
 // The number of pages that a scan reads with one request.
-inline constexpr size_t kScanPageCount = 32;
+inline constexpr size_t kScanPageCount = 64;
 
 // By serial.
 using ChunkTable = absl::btree_map<uint64_t, ChunkUsage>;
-
-// Gets each failed read of an index chunk, and returns the error for it. With kDataLoss, the addresses that the
-// unreadable part describes are lost, and the operation goes on.
-using ReadErrorHandler = std::function<Error(const ChunkId&, Error)>;
 
 // A caller that awaits one of its methods holds a shared pointer to it.
 class IndexBase {
@@ -32,39 +26,45 @@ class IndexBase {
       ReadErrorHandler handle_error = [](const ChunkId&, Error error) { return error; });
 
   const wire::IndexBase& get_description() const { return description_; }
+  // False if the base is too large for background access to leave its pages in memory.
+  bool is_cacheable() const { return reader_.is_cacheable; }
+  // Whether a part has been read as lost. The chunk table may then count references that no page shows.
+  bool has_lost_part() const { return reader_.has_lost_part; }
 
   // Visits extents that cover the range exactly, with kUnknown where a page is not loaded. Returns false as soon as
   // visit does.
-  bool visit_extents(BlockRange range, ExtentVisitor visit) const;
+  bool visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access) const;
   // Loads the page of the block and up to page_count - 1 following ones. They stay until the caller next suspends.
-  Task<Result<>> load_pages(uint64_t block, size_t page_count);
-  Task<Result<ChunkTable>> read_chunk_table();
+  Task<Result<>> load_pages(uint64_t block, size_t page_count, IndexAccess access);
 
-  // Frees the directory and the pages, unless a load is in progress.
-  void unload();
-  uint64_t get_directory_bytes() const { return pages_.size() * sizeof(PageSlot); }
+  enum class TableFilter : uint8_t {
+    kAllChunks,
+    kCollectableChunks,  // Leaves out those that are full, wholly live and of the current format.
+  };
+  Task<Result<ChunkTable>> read_chunk_table(TableFilter filter);
+
+  // The three functions after it require its success, and no unload since.
+  Task<Result<>> load_segments(IndexAccess access);
+  size_t get_segment_count() const { return segments_.size(); }
+  const wire::IndexSegment& get_segment(size_t index) const { return segments_[index].get_description(); }
+  // The segments cover all addresses.
+  BlockRange get_segment_blocks(size_t index) const { return {boundaries_[index], boundaries_[index + 1]}; }
+
+  // Frees all that it has read, except what a load_pages in progress needs. It must not run concurrently with itself, a
+  // merge or read_chunk_table.
+  Task<> unload();
+  uint64_t get_directory_bytes() const { return reader_.directory_bytes + segments_.size() * sizeof(IndexSegment); }
 
  private:
-  struct PageSlot {
-    uint64_t first_block = 0;  // The page covers all addresses up to the next one's.
-    uint64_t offset = 0;
-    uint32_t size_bytes = 0;
-    std::unique_ptr<IndexPage> page;
-  };
+  size_t find_segment(uint64_t block) const;
+  Task<Result<wire::SegmentList>> read_segment_list(IndexAccess access);
 
-  size_t find_page(uint64_t block) const;
-  Task<Result<Buffer>> read_bytes(uint64_t offset, uint64_t end_offset);
-  Result<> set_directory(const wire::IndexDirectory& directory);
-  Task<Result<>> load_directory();
-  void set_page_lost(size_t index);
-
-  ChunkStore& store_;
-  IndexCache& cache_;
   wire::IndexBase description_;
-  ReadErrorHandler handle_error_;
-  bool is_directory_lost_ = false;  // Then there is one page, which is lost.
-  std::vector<PageSlot> pages_;     // Empty until the directory is loaded. It never grows, because pages refer to it.
-  Semaphore directory_lock_{1};
+  IndexReader reader_;
+  DirectoryLock list_lock_;
+  wire::SegmentList list_;  // Without its segments.
+  std::deque<IndexSegment> segments_;
+  std::vector<uint64_t> boundaries_;
   size_t load_count_ = 0;
 };
 

@@ -1,14 +1,15 @@
 #include "volume/index/index_maintainer.h"
 
 #include "volume/index/checkpoint.h"
+#include "volume/index/index_merge.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentJobs = 32;
 constexpr size_t kMaxConcurrentMerges = 2;
-// Bounds the time to attach a volume, and the pause for a snapshot of the overlay.
-constexpr uint64_t kMaxOverlayExtents = 262144;
+// With less free space, dead chunks are found at once, whatever that reads.
+constexpr double kMinDeferralFreeFraction = 0.02;
 constexpr uint64_t kMaxIdleOverlayBytes = 32 * kKiB;
 // An idle volume does not rewrite a base that is over this many times its overlay.
 constexpr uint64_t kMaxIdleMergeRatio = 64;
@@ -26,7 +27,7 @@ bool IndexMaintainer::should_merge(const VolumeIndex& index, bool is_idle, uint6
   if (merge_count_ >= kMaxConcurrentMerges) return false;
   if (index.is_merge_requested()) return true;
   if (overlay_count == 0) return false;
-  if (overlay_count >= std::max(settings.min_merged_extents, std::min(base_count / 4, kMaxOverlayExtents))) return true;
+  if (overlay_count >= std::max(settings.min_merged_extents, get_merge_threshold(base_count))) return true;
   if (is_idle && overlay.get_memory_bytes() > kMaxIdleOverlayBytes && base_count < kMaxIdleMergeRatio * overlay_count)
     return true;
   // Over budget, the overlays that are at least of average size go first.
@@ -34,21 +35,43 @@ bool IndexMaintainer::should_merge(const VolumeIndex& index, bool is_idle, uint6
          overlay.get_memory_bytes() * volumes_.size() >= overlay_bytes;
 }
 
-Task<> IndexMaintainer::maintain_index(std::shared_ptr<Volume> volume, bool should_merge) {
-  activities_[volume->get_id()].is_busy = true;
-  merge_count_ += should_merge;
+bool IndexMaintainer::should_resolve(Volume& volume) const {
+  const VolumeIndex& index = volume.get_state().get_index();
+  return index.needs_resolution() &&
+         (!index.can_defer_resolution() || volume.is_write_idle(context_.services.runtime.now()) ||
+          context_.services.chunks.get_free_fraction() < kMinDeferralFreeFraction);
+}
+
+Task<> IndexMaintainer::run_job(std::shared_ptr<Volume> volume, Job job) {
+  Activity& activity = activities_[volume->get_id()];
+  activity.is_busy = true;
+  activity.is_unloaded = job == Job::kUnload;
+  VolumeIndex& index = volume->get_state().get_index();
   const auto delete_chunk = [&](const ChunkId& id) { volume->delete_chunks({&id, 1}); };
-  const Result<> result =
-      co_await (should_merge ? merge_overlay(*volume) : volume->get_state().get_index().resolve_changes(delete_chunk));
-  merge_count_ -= should_merge;
+  Result<> result;
+  switch (job) {
+    case Job::kMerge:
+      ++merge_count_;
+      result = co_await merge_overlay(*volume);
+      --merge_count_;
+      break;
+    case Job::kResolve:
+      result = co_await index.resolve_changes(delete_chunk);
+      break;
+    case Job::kLoadTable:
+      result = co_await index.load_chunk_table();
+      break;
+    case Job::kUnload:
+      co_await index.unload();
+      break;
+  }
   if (!result) {
     context_.services.runtime.count_event("index.maintenance_failed");
     co_await sleep_for(kFailureDelay);
     // Without free space for a merge, resolving is what frees space.
-    VolumeIndex& index = volume->get_state().get_index();
-    if (should_merge && index.needs_resolution()) (void)co_await index.resolve_changes(delete_chunk);
+    if (job == Job::kMerge && index.needs_resolution()) (void)co_await index.resolve_changes(delete_chunk);
   }
-  activities_[volume->get_id()].is_busy = false;
+  activity.is_busy = false;
 }
 
 Task<> IndexMaintainer::run() {
@@ -64,21 +87,28 @@ Task<> IndexMaintainer::run() {
       unevictable_bytes += volume->get_state().get_index().get_unevictable_bytes();
     });
     context_.index_cache.set_unevictable_bytes(unevictable_bytes);
+    context_.index_cache.evict_excess(IndexAccess::kClient);
     const TimePoint now = context_.services.runtime.now();
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
       VolumeIndex& index = volume->get_state().get_index();
       Activity& activity = activities_[volume->get_id()];
-      if (index.take_use_flag()) activity.last_use_time = now;
+      if (index.take_use_flag()) {
+        activity.last_use_time = now;
+        activity.is_unloaded = false;
+      }
       if (activity.is_busy || volume->get_phase() != Volume::Phase::kServing ||
           jobs.get_task_count() >= kMaxConcurrentJobs) {
         return;
       }
       const bool is_idle = now - activity.last_use_time > context_.settings.idle_timeout;
-      const bool is_merge_due = should_merge(index, is_idle, overlay_bytes);
-      if (is_merge_due || index.needs_resolution()) {
-        jobs.spawn(maintain_index(volume, is_merge_due));
-      } else if (is_idle) {
-        index.unload();
+      if (should_merge(index, is_idle, overlay_bytes)) {
+        jobs.spawn(run_job(volume, Job::kMerge));
+      } else if (should_resolve(*volume)) {
+        jobs.spawn(run_job(volume, Job::kResolve));
+      } else if (index.needs_resolution() && !index.has_chunk_table()) {
+        jobs.spawn(run_job(volume, Job::kLoadTable));
+      } else if (is_idle && !activity.is_unloaded) {
+        jobs.spawn(run_job(volume, Job::kUnload));
       }
     });
   }

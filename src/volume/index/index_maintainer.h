@@ -17,10 +17,13 @@ class IndexMaintainer {
   struct Activity {
     TimePoint last_use_time;
     bool is_busy = false;
+    bool is_unloaded = false;
   };
+  enum class Job : uint8_t { kMerge, kResolve, kLoadTable, kUnload };
 
   bool should_merge(const VolumeIndex& index, bool is_idle, uint64_t overlay_bytes) const;
-  Task<> maintain_index(std::shared_ptr<Volume> volume, bool should_merge);
+  bool should_resolve(Volume& volume) const;
+  Task<> run_job(std::shared_ptr<Volume> volume, Job job);
 
   VolumeContext& context_;
   const VolumeMap& volumes_;

@@ -1,11 +1,17 @@
 #include "volume/index/index_scan.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "volume/index/gradual_clear.h"
+#include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kExtentsPerYield = 8192;
+constexpr size_t kExtentsPerYield = 4096;
 
 Result<> check_snapshots_known(Volume& volume) {
   if (volume.get_shared_chunks().is_known()) return {};
@@ -18,17 +24,20 @@ Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void
   size_t visited_count = 0;
   for (uint64_t cursor = 0; cursor < kBlockAddressLimit;) {
     bool needs_page = false;
-    const bool is_done = index.visit_extents({cursor, kBlockAddressLimit}, [&](const Extent& extent) {
-      needs_page = extent.kind == Extent::Kind::kUnknown;
-      if (needs_page) return false;
-      visit(extent);
-      cursor = extent.blocks.end;
-      return ++visited_count % kExtentsPerYield != 0;
-    });
+    const bool is_done = index.visit_extents(
+        {cursor, kBlockAddressLimit},
+        [&](const Extent& extent) {
+          needs_page = extent.kind == Extent::Kind::kUnknown;
+          if (needs_page) return false;
+          visit(extent);
+          cursor = extent.blocks.end;
+          return ++visited_count % kExtentsPerYield != 0;
+        },
+        IndexAccess::kBackground);
     if (needs_page) {
       // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): a merge may replace the base during the load.
       const std::shared_ptr<IndexBase> base = index.get_base();
-      const Result<> loaded = co_await index.load_pages(cursor, kScanPageCount);
+      const Result<> loaded = co_await index.load_pages(cursor, kScanPageCount, IndexAccess::kBackground);
       if (!loaded && base == index.get_base()) co_return loaded;
     } else if (!is_done) {
       co_await yield_to_io();
@@ -43,21 +52,68 @@ Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const
   });
 }
 
+Task<Result<ChunkMap>> list_data_chunks(const VolumeIndex& index) {
+  ChunkMap chunks;
+  // A bit per serial stays in the CPU's cache, where a lookup in chunks for each extent would not.
+  absl::flat_hash_map<uint64_t, uint64_t> listed_bits;
+  CO_RETURN_IF_ERROR(co_await scan_index(index, [&](const Extent& extent) {
+    const uint64_t serial = extent.chunk.id.get_serial();
+    const uint64_t bit = uint64_t{1} << (serial % 64);
+    uint64_t& bits = listed_bits[serial / 64];
+    if ((bits & bit) == 0) chunks.emplace(serial, extent.chunk);
+    bits |= bit;
+  }));
+  co_return chunks;
+}
+
+Task<Result<std::vector<Chunk>>> list_index_chunks(wire::VolumeRoot root, std::shared_ptr<IndexBase> base) {
+  std::vector<Chunk> chunks = list_root_chunks(root);
+  if (base == nullptr || !root.base().is_segmented()) co_return chunks;
+  CO_RETURN_IF_ERROR(co_await base->load_segments(IndexAccess::kBackground));
+  for (size_t index = 0; index < base->get_segment_count(); ++index) {
+    append_stream_chunks(base->get_segment(index).chunks(), chunks);
+  }
+  co_return chunks;
+}
+
+Task<Result<std::vector<Chunk>>> list_index_chunks(Volume& volume) {
+  const VolumeState& state = volume.get_state();
+  const auto is_current = [&](const std::shared_ptr<IndexBase>& base) {
+    return base != nullptr &&
+           base->get_description().SerializeAsString() == state.get_root().base().SerializeAsString();
+  };
+  while (true) {
+    std::shared_ptr<IndexBase> base = state.get_index().get_base();
+    // The root of a merge is applied, and its chunks are unpinned, a moment before the index gets the new base.
+    if (!is_current(base)) base = open_base(volume, state.get_root().base(), make_read_error_handler(volume));
+    Result<std::vector<Chunk>> chunks = co_await list_index_chunks(state.get_root(), base);
+    if (chunks || is_current(base)) co_return chunks;
+  }
+}
+
 Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume) {
   CO_RETURN_IF_ERROR(check_snapshots_known(volume));
-  std::vector<Chunk> chunks = list_root_chunks(volume.get_state().get_root());
-  absl::flat_hash_set<uint64_t> serials;
-  CO_RETURN_IF_ERROR(co_await scan_index(volume, [&](const Extent& extent) {
-    if (serials.insert(extent.chunk.id.get_serial()).second) chunks.push_back(extent.chunk);
-  }));
+  CO_ASSIGN_OR_RETURN(ChunkMap referenced, co_await list_data_chunks(volume.get_state().get_index()));
+  CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(volume));
+  for (const Chunk& chunk : index_chunks) referenced.emplace(chunk.id.get_serial(), chunk);
+  std::vector<Chunk> owned;
+  owned.reserve(referenced.size());
+  size_t visited_count = 0;
+  for (const auto& [serial, chunk] : referenced) {
+    if (chunk.id.volume == volume.get_id()) owned.push_back(chunk);
+    if (++visited_count % kExtentsPerYield == 0) co_await yield_to_io();
+  }
+  co_await clear_gradually(referenced);
   // The snapshots come last, because one that is taken during the scan keeps chunks that the scan may miss.
   CO_RETURN_IF_ERROR(check_snapshots_known(volume));
-  for (const auto& [serial, entry] : volume.get_shared_chunks().get_retained().get_entries()) {
-    chunks.push_back(entry.usage.chunk);
-  }
-  std::erase_if(chunks, [&](const Chunk& chunk) { return chunk.id.volume != volume.get_id(); });
-  std::ranges::sort(chunks, {}, [](const Chunk& chunk) { return chunk.id.get_serial(); });
-  chunks.erase(std::ranges::unique(chunks).begin(), chunks.end());
+  const auto& retained = volume.get_shared_chunks().get_retained().get_entries();
+  if (retained.empty()) co_return owned;
+  const auto get_serial = [](const Chunk& chunk) { return chunk.id.get_serial(); };
+  const auto get_chunk = [](const auto& entry) { return entry.second.usage.chunk; };
+  std::vector<Chunk> chunks;
+  chunks.reserve(owned.size() + retained.size());
+  std::ranges::set_union(owned, retained | std::views::transform(get_chunk), std::back_inserter(chunks), {}, get_serial,
+                         get_serial);
   co_return chunks;
 }
 

@@ -1,9 +1,13 @@
-// Passes over a volume's whole index. Each address is seen once, as of some moment during the pass.
+// Passes over a volume's whole index, as background access. Each address is seen once, as of some moment during the
+// pass.
 #pragma once
 
 #include "volume/volume.h"
 
 namespace strew {
+
+// By serial.
+using ChunkMap = absl::btree_map<uint64_t, Chunk>;
 
 // Visits the extents of all kinds in address order.
 Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit);
@@ -12,6 +16,14 @@ Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const
 inline Task<Result<>> scan_index(Volume& volume, absl::FunctionRef<void(const Extent&)> visit) {
   return scan_index(volume.get_state().get_index(), visit);
 }
+
+// Returns every data chunk that the index refers to throughout the call, and perhaps some others.
+Task<Result<ChunkMap>> list_data_chunks(const VolumeIndex& index);
+
+// Returns the chunks that hold a root's index: those that it lists, and those of its segments. base is the root's.
+Task<Result<std::vector<Chunk>>> list_index_chunks(wire::VolumeRoot root, std::shared_ptr<IndexBase> base);
+// The same, for the root that the volume has at some moment during the call.
+Task<Result<std::vector<Chunk>>> list_index_chunks(Volume& volume);
 
 // Returns, in serial order, every chunk of the volume that it or one of its snapshots refers to throughout the call,
 // and perhaps some others. A clone leaves out the chunks of its parent. Returns kBusy while the snapshots are not

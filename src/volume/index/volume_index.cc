@@ -1,55 +1,78 @@
 #include "volume/index/volume_index.h"
 
-#include "base/scope_exit.h"
+#include "volume/index/gradual_clear.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kRangesPerYield = 4096;
+constexpr size_t kResolvedExtentsPerStep = 512;
+constexpr ptrdiff_t kVisitedChunksPerStep = 2048;
 constexpr uint64_t kTableEntryBytes = 48;
+// Below the ratio at which a merge is due, so that small writes alone are resolved by merges.
+constexpr uint64_t kMinExtentsPerDeferredBlock = 64;
 
 }  // namespace
+
+Task<> RetiredIndex::free_memory() {
+  for (ExtentMap& map : maps) co_await map.free_memory();
+  if (table) co_await clear_gradually(*table);
+  if (base != nullptr) co_await base->unload();
+}
 
 std::vector<ChunkId> VolumeIndex::assign(std::span<const Extent> extents) {
   is_used_ = true;
   is_resolution_requested_ = true;
-  for (size_t index = 0; changes_since_snapshot_ && index < extents.size(); ++index) {
-    changes_since_snapshot_->add(extents[index].blocks);
+  if (snapshot_) {
+    snapshot_->later_changes.assign(extents, [this](BlockRange covered) {
+      overlay_.visit_extents(covered, [this](const Extent& extent) {
+        if (extent.kind != Extent::Kind::kUnknown) snapshot_->replaced.assign({&extent, 1});
+        return true;
+      });
+    });
   }
   return overlay_.assign(extents, [this](BlockRange covered) {
-    if (table_) unresolved_.push_back(covered);
+    if (covered.first < listed_end_) unresolved_firsts_by_end_[std::min(covered.end, listed_end_)] = covered.first;
   });
 }
 
-bool VolumeIndex::visit_extents(BlockRange range, ExtentVisitor visit) const {
+bool VolumeIndex::visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access) const {
   is_used_ = true;
   return overlay_.visit_extents(range, [&](const Extent& extent) {
     if (extent.kind != Extent::Kind::kUnknown) return visit(extent);
-    return base_ != nullptr ? base_->visit_extents(extent.blocks, visit) : visit({.blocks = extent.blocks});
+    return base_ != nullptr ? base_->visit_extents(extent.blocks, visit, access) : visit({.blocks = extent.blocks});
   });
 }
 
-Task<Result<>> VolumeIndex::load_pages(uint64_t block, size_t page_count) const {
+Task<Result<>> VolumeIndex::load_pages(uint64_t block, size_t page_count, IndexAccess access) const {
   const std::shared_ptr<IndexBase> base = base_;
   if (base == nullptr) co_return {};
-  co_return co_await base->load_pages(block, page_count);
+  co_return co_await base->load_pages(block, page_count, access);
 }
 
-std::vector<Extent> VolumeIndex::begin_merge() {
-  changes_since_snapshot_.emplace();
-  return overlay_.list_extents();
+bool VolumeIndex::visit_merged_changes(BlockRange range, ExtentVisitor visit) const {
+  return snapshot_->later_changes.visit_extents(range, [&](const Extent& later) {
+    return (later.kind == Extent::Kind::kUnknown ? overlay_ : snapshot_->replaced).visit_extents(later.blocks, visit);
+  });
 }
 
-void VolumeIndex::replace_base(std::shared_ptr<IndexBase> base) {
-  const std::vector<Extent> kept = overlay_.list_extents(changes_since_snapshot_.value_or(BlockSet()));
-  changes_since_snapshot_.reset();
-  overlay_ = {};
-  overlay_.assign(kept, [](BlockRange /*covered*/) {});
+RetiredIndex VolumeIndex::replace_base(std::shared_ptr<IndexBase> base) {
+  RetiredIndex retired = reset_resolution();
+  OverlaySnapshot snapshot = std::exchange(snapshot_, std::nullopt).value_or(OverlaySnapshot());
+  retired.maps.push_back(std::exchange(overlay_, std::move(snapshot.later_changes)));
+  retired.maps.push_back(std::move(snapshot.replaced));
   base_ = std::move(base);
-  is_merge_requested_ = false;
-  table_.reset();
-  unresolved_.clear();
+  // A merge is also what migrates a base of format version 1.
+  is_merge_requested_ = base_ != nullptr && !base_->get_description().is_segmented();
+  ++resolution_count_;
   reset_base_usage();
+  return retired;
+}
+
+RetiredIndex VolumeIndex::reset_resolution() {
+  unresolved_firsts_by_end_.clear();
+  listed_end_ = resolved_blocks_ = 0;
+  is_resolution_urgent_ = false;
+  return {.base = base_, .table = std::exchange(table_, std::nullopt)};
 }
 
 void VolumeIndex::reset_base_usage() {
@@ -68,48 +91,80 @@ void VolumeIndex::release_base_extent(const Extent& extent, absl::FunctionRef<vo
   on_unreferenced(extent.chunk.id);
 }
 
-Task<Result<>> VolumeIndex::resolve_changes(absl::FunctionRef<void(const ChunkId&)> on_unreferenced) {
-  if (!table_) {
-    CO_ASSIGN_OR_RETURN(table_, co_await base_->read_chunk_table());
-    reset_base_usage();
-    for (const Extent& extent : overlay_.list_extents()) unresolved_.push_back(extent.blocks);
-  }
-  std::vector<BlockRange> ranges = std::exchange(unresolved_, {});
-  const ScopeExit keep_remainder([&] { unresolved_.insert(unresolved_.end(), ranges.begin(), ranges.end()); });
-  std::ranges::sort(ranges, std::greater(), &BlockRange::first);
-  // Adjacent pages are read together when most pages will be needed.
-  const size_t page_count =
-      ranges.size() * kMaxChunkBlocks > base_->get_description().extent_count() ? kScanPageCount : 1;
-  for (size_t step = 1; !ranges.empty(); ++step) {
-    BlockRange& range = ranges.back();
-    const bool is_done = base_->visit_extents(range, [&](const Extent& extent) {
-      if (extent.kind == Extent::Kind::kUnknown) return false;
-      if (extent.kind == Extent::Kind::kStored) release_base_extent(extent, on_unreferenced);
-      range.first = extent.blocks.end;
-      return true;
-    });
-    if (is_done) {
-      ranges.pop_back();
-    } else {
-      CO_RETURN_IF_ERROR(co_await base_->load_pages(range.first, page_count));
-    }
-    if (is_done && step % kRangesPerYield == 0) co_await yield_to_io();
-  }
+bool VolumeIndex::can_defer_resolution() const {
+  return base_ != nullptr && !base_->is_cacheable() && !is_resolution_urgent_ &&
+         get_unresolved_blocks() < base_->get_description().extent_count() / kMinExtentsPerDeferredBlock;
+}
+
+Task<Result<>> VolumeIndex::load_chunk_table() {
+  if (has_chunk_table()) co_return {};
+  CO_ASSIGN_OR_RETURN(table_, co_await base_->read_chunk_table(IndexBase::TableFilter::kCollectableChunks));
+  reset_base_usage();
   co_return {};
 }
 
-void VolumeIndex::visit_chunks(absl::FunctionRef<void(const ChunkUsage&)> visit) const {
-  overlay_.visit_chunks(visit);
-  if (!table_) return;
-  for (const auto& [serial, usage] : *table_) visit(usage);
+void VolumeIndex::list_more_unresolved() {
+  size_t count = 0;
+  overlay_.visit_extents({listed_end_, kBlockAddressLimit}, [&](const Extent& extent) {
+    if (extent.kind != Extent::Kind::kUnknown) unresolved_firsts_by_end_[extent.blocks.end] = extent.blocks.first;
+    listed_end_ = extent.blocks.end;
+    return ++count < kResolvedExtentsPerStep;
+  });
 }
 
-void VolumeIndex::unload() {
-  if (base_ == nullptr) return;
-  base_->unload();
-  table_.reset();
-  unresolved_ = std::vector<BlockRange>();
+Task<Result<>> VolumeIndex::resolve_changes(absl::FunctionRef<void(const ChunkId&)> on_unreferenced) {
+  CO_RETURN_IF_ERROR(co_await load_chunk_table());
+  is_resolution_urgent_ = false;
+  // Adjacent pages are read together when most pages will be needed.
+  const uint64_t range_count = std::min<uint64_t>(get_unresolved_blocks(), overlay_.get_extent_count());
+  const size_t page_count =
+      range_count * kMaxChunkBlocks > base_->get_description().extent_count() ? kScanPageCount : 1;
+  size_t extent_count = 0;
+  // Changes behind the cursor are left to the next call, so that this one ends under any load.
+  for (uint64_t cursor = 0;;) {
+    const auto next = unresolved_firsts_by_end_.upper_bound(cursor);
+    if (next == unresolved_firsts_by_end_.end()) {
+      if (listed_end_ == kBlockAddressLimit) break;
+      list_more_unresolved();
+      continue;
+    }
+    cursor = next->second;
+    bool needs_page = false;
+    const auto resolve_extent = [&](const Extent& extent) {
+      needs_page = extent.kind == Extent::Kind::kUnknown;
+      if (needs_page) return false;
+      if (extent.kind == Extent::Kind::kStored) release_base_extent(extent, on_unreferenced);
+      resolved_blocks_ += extent.blocks.get_count();
+      cursor = next->second = extent.blocks.end;
+      return ++extent_count % kResolvedExtentsPerStep != 0;
+    };
+    const bool is_done = base_->visit_extents({cursor, next->first}, resolve_extent, IndexAccess::kBackground);
+    if (cursor == next->first) unresolved_firsts_by_end_.erase(next);
+    if (needs_page) {
+      CO_RETURN_IF_ERROR(co_await base_->load_pages(cursor, page_count, IndexAccess::kBackground));
+    } else if (!is_done) {
+      co_await yield_to_io();
+    }
+  }
+  ++resolution_count_;
+  co_return {};
+}
+
+uint64_t VolumeIndex::visit_chunks(uint64_t first_serial, ChunkVisitor visit) const {
+  if (!table_) return overlay_.visit_chunks(first_serial, UINT64_MAX, kVisitedChunksPerStep, visit);
+  auto next = table_->lower_bound(first_serial);
+  auto end = next;
+  for (ptrdiff_t count = 0; count < kVisitedChunksPerStep && end != table_->end(); ++count) ++end;
+  const uint64_t end_serial =
+      overlay_.visit_chunks(first_serial, end != table_->end() ? end->first : UINT64_MAX, kVisitedChunksPerStep, visit);
+  for (; next != end && next->first < end_serial; ++next) visit(next->second);
+  return end_serial;
+}
+
+Task<> VolumeIndex::unload() {
   is_resolution_requested_ = false;
+  RetiredIndex retired = reset_resolution();
+  co_await retired.free_memory();
 }
 
 uint64_t VolumeIndex::get_extent_count() const {
@@ -118,7 +173,8 @@ uint64_t VolumeIndex::get_extent_count() const {
 
 uint64_t VolumeIndex::get_unevictable_bytes() const {
   return overlay_.get_memory_bytes() + (base_ != nullptr ? base_->get_directory_bytes() : 0) +
-         (table_ ? table_->size() * kTableEntryBytes : 0);
+         (table_ ? table_->size() * kTableEntryBytes : 0) +
+         (snapshot_ ? snapshot_->later_changes.get_memory_bytes() + snapshot_->replaced.get_memory_bytes() : 0);
 }
 
 }  // namespace strew

@@ -4,7 +4,7 @@
 // more live than it is, and never as less.
 //
 // Invariant: all references to one chunk are in the overlay, or all are in the base. A single record commits a chunk,
-// and a merge takes the overlay at one instant.
+// and a merge takes the overlay as of one instant.
 #pragma once
 
 #include <optional>
@@ -14,6 +14,15 @@
 
 namespace strew {
 
+// What an index no longer needs. Its destructor would hold the event loop for as long as the index is large.
+struct RetiredIndex {
+  Task<> free_memory();
+
+  std::shared_ptr<IndexBase> base;
+  std::optional<ChunkTable> table;
+  std::vector<ExtentMap> maps;
+};
+
 class VolumeIndex {
  public:
   // Returns the chunks of the overlay that are no longer referenced.
@@ -21,37 +30,52 @@ class VolumeIndex {
 
   // Visits extents that cover the range exactly, with kUnknown where a page is not loaded. Returns false as soon as
   // visit does.
-  bool visit_extents(BlockRange range, ExtentVisitor visit) const;
+  bool visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access = IndexAccess::kClient) const;
   // As IndexBase::load_pages. It may fail because the base has been replaced; the caller repeats its lookup.
-  Task<Result<>> load_pages(uint64_t block, size_t page_count) const;
+  Task<Result<>> load_pages(uint64_t block, size_t page_count, IndexAccess access = IndexAccess::kClient) const;
 
   const ExtentMap& get_overlay() const { return overlay_; }
   const std::shared_ptr<IndexBase>& get_base() const { return base_; }
 
-  // Returns the overlay's extents, and tracks the changes from now until replace_base or cancel_merge.
-  std::vector<Extent> begin_merge();
-  // Asks for a merge whatever the size of the overlay. The request lasts until replace_base.
+  // Takes a snapshot of the overlay in constant time. It lasts until replace_base or cancel_merge.
+  void begin_merge() { snapshot_.emplace(); }
+  // As ExtentMap::visit_extents, for that snapshot.
+  bool visit_merged_changes(BlockRange range, ExtentVisitor visit) const;
+  // Asks for a merge that rewrites every segment. The request lasts until replace_base.
   void request_merge() { is_merge_requested_ = true; }
   bool is_merge_requested() const { return is_merge_requested_; }
-  bool is_merging() const { return changes_since_snapshot_.has_value(); }
-  void cancel_merge() { changes_since_snapshot_.reset(); }
+  bool is_merging() const { return snapshot_.has_value(); }
+  void cancel_merge() { snapshot_.reset(); }
   // Keeps only the changes since begin_merge in the overlay. Also sets the base of an empty index. Null is empty.
-  void replace_base(std::shared_ptr<IndexBase> base);
+  RetiredIndex replace_base(std::shared_ptr<IndexBase> base);
 
   // Whether resolve_changes has requested work: after a change, or after request_resolution.
   bool needs_resolution() const {
-    return is_resolution_requested_ && base_ != nullptr && (!table_ || !unresolved_.empty());
+    return is_resolution_requested_ && (!has_chunk_table() || get_unresolved_blocks() > 0);
   }
   void request_resolution() { is_resolution_requested_ = is_used_ = true; }
-  // Subtracts what the overlay replaces from the liveness of the base's chunks, and passes on those that died. It must
-  // not run concurrently with itself, replace_base or unload.
+  // Resolving a base that is not cached reads a page per change. So that is left to the next merge, unless the changes
+  // cover many blocks or request_prompt_resolution has been called.
+  bool can_defer_resolution() const;
+  void request_prompt_resolution() { is_resolution_urgent_ = true; }
+  // These two and unload must not run concurrently with each other or with replace_base.
+  Task<Result<>> load_chunk_table();
+  // Subtracts what the overlay replaces from the liveness of the base's chunks, and passes on those that died.
   Task<Result<>> resolve_changes(absl::FunctionRef<void(const ChunkId&)> on_unreferenced);
-  // Visits the chunks that are candidates for GC. Those of the base are known only while it is resolved.
-  void visit_chunks(absl::FunctionRef<void(const ChunkUsage&)> visit) const;
-  bool is_resolved() const { return base_ == nullptr || table_.has_value(); }
+  uint64_t get_unresolved_blocks() const {
+    return base_ != nullptr ? overlay_.get_covered_blocks() - resolved_blocks_ : 0;
+  }
+  // Counts completed resolutions and merges. A change is resolved once this has advanced by 2.
+  uint64_t get_resolution_count() const { return resolution_count_; }
+
+  // Visits a bounded number of the chunks that are candidates for GC: all from first_serial up to the serial that it
+  // returns, which is UINT64_MAX after the last. Those of the base are known only with its chunk table.
+  uint64_t visit_chunks(uint64_t first_serial, ChunkVisitor visit) const;
+  size_t get_candidate_count() const { return overlay_.get_chunk_count() + (table_ ? table_->size() : 0); }
+  bool has_chunk_table() const { return base_ == nullptr || table_.has_value(); }
 
   // Frees all that can be read again.
-  void unload();
+  Task<> unload();
   // Returns whether the index was used since the last call.
   bool take_use_flag() { return std::exchange(is_used_, false); }
 
@@ -61,15 +85,27 @@ class VolumeIndex {
   uint64_t get_unevictable_bytes() const;
 
  private:
+  struct OverlaySnapshot {
+    ExtentMap later_changes;
+    ExtentMap replaced;  // What the overlay had at the addresses of later_changes.
+  };
+
   void release_base_extent(const Extent& extent, absl::FunctionRef<void(const ChunkId&)> on_unreferenced);
   void reset_base_usage();
+  RetiredIndex reset_resolution();
+  void list_more_unresolved();
 
   ExtentMap overlay_;
   std::shared_ptr<IndexBase> base_;
-  std::optional<BlockSet> changes_since_snapshot_;
+  std::optional<OverlaySnapshot> snapshot_;
   std::optional<ChunkTable> table_;
-  std::vector<BlockRange> unresolved_;  // Disjoint. Kept only while the table is loaded.
+  // The unresolved addresses are these disjoint ranges below listed_end_, and all of the overlay's from there on.
+  absl::btree_map<uint64_t, uint64_t> unresolved_firsts_by_end_;
+  uint64_t listed_end_ = 0;
+  uint64_t resolved_blocks_ = 0;
+  uint64_t resolution_count_ = 0;
   bool is_resolution_requested_ = false;
+  bool is_resolution_urgent_ = false;
   bool is_merge_requested_ = false;
   mutable bool is_used_ = true;
   uint64_t base_live_blocks_ = 0;

@@ -1,6 +1,6 @@
 #include "volume/index/volume_loader.h"
 
-#include "protocol/conversions.h"
+#include "volume/index/index_runs.h"
 #include "volume/loss/lost_records.h"
 
 namespace strew {
@@ -47,24 +47,12 @@ std::shared_ptr<IndexBase> open_base(Volume& volume, const wire::IndexBase& base
 }
 
 Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index,
-                          ReadErrorHandler handle_error) {
+                          ReadErrorHandler handle_error, IndexAccess access) {
+  VolumeContext& context = volume.get_context();
+  context.services.runtime.count_event("checkpoint.runs_loaded", root.runs_size());
   index.replace_base(open_base(volume, root.base(), handle_error));
-  Result<> result;
-  for (const wire::VolumeRoot::Run& run : root.runs()) {
-    const Chunk chunk = from_wire(run.chunk()).value();
-    const Result<BufferChain> data =
-        co_await volume.get_context().services.chunks.read_chunk(chunk, 0, chunk.block_count, wire::TRAFFIC_CLIENT);
-    const Result<std::vector<Extent>> extents = data ? decode_extents(flatten(*data).span().first(run.size_bytes()))
-                                                     : std::unexpected(handle_error(chunk.id, data.error()));
-    if (extents) {
-      index.assign(*extents);
-      continue;
-    }
-    const Extent lost{get_run_blocks(run), Extent::Kind::kLost};
-    index.assign({&lost, 1});
-    if (extents.error().code != ErrorCode::kDataLoss) result = std::unexpected(extents.error());
-  }
-  co_return result;
+  co_return co_await load_runs({context.services.chunks, context.index_cache, std::move(handle_error)}, root, index,
+                               access);
 }
 
 Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records) {
@@ -81,7 +69,8 @@ Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record
     Semaphore::Permit permit = co_await volume.get_context().load_slots.acquire();
     VolumeState state;
     state.set_root(root);
-    const Result<> loaded = co_await load_index(volume, root, state.get_index(), make_read_error_handler(volume));
+    const Result<> loaded =
+        co_await load_index(volume, root, state.get_index(), make_read_error_handler(volume), IndexAccess::kClient);
     CO_RETURN_IF_ERROR(co_await replay_records(records, state));
     volume.get_state() = std::move(state);
     if (!loaded && !volume.has_unread_runs()) {

@@ -11,10 +11,9 @@ ReadErrorHandler make_read_error_handler(Volume& volume);
 // Returns null for an empty base.
 std::shared_ptr<IndexBase> open_base(Volume& volume, const wire::IndexBase& base, ReadErrorHandler handle_error);
 
-// Loads a root's base and runs into an empty index. Every address that an unreadable run may change becomes lost.
-// Returns the error of such a run, unless handle_error turns it into kDataLoss.
+// Loads a root's base and runs into an empty index. Unreadable runs are handled as in load_runs.
 Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIndex& index,
-                          ReadErrorHandler handle_error);
+                          ReadErrorHandler handle_error, IndexAccess access = IndexAccess::kBackground);
 
 // Builds the state from the last root among the records, or else from root_bytes, and from the records. It retries
 // until each run is read or accepted as lost, or the volume closes. Meanwhile the other addresses are readable.

@@ -2,16 +2,18 @@
 
 #include "journal/serialization.h"
 #include "protocol/conversions.h"
+#include "volume/index/index_stream.h"
 
 namespace strew {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 }  // namespace
 
 Buffer encode_root(wire::VolumeRoot root) {
-  root.set_format_version(kFormatVersion);
+  // A root without chunks is the same in every version.
+  root.set_format_version(root.runs().empty() && root.base().chunks().empty() ? 1 : kFormatVersion);
   return serialize_message(root);
 }
 
@@ -24,7 +26,7 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
                       "the volume root has format version {}, and this program reads version {}: upgrade it",
                       root.format_version(), kFormatVersion);
   }
-  if (!is_parsed || root.format_version() != kFormatVersion) {
+  if (!is_parsed || root.format_version() == 0) {
     return make_error(ErrorCode::kCorrupt, "a volume root of {} bytes is malformed", bytes.size());
   }
   for (const wire::VolumeRoot::Run& run : root.runs()) {
@@ -38,13 +40,10 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     }
   }
   const wire::IndexBase& base = root.base();
-  uint64_t capacity_bytes = 0;
-  for (const wire::Chunk& entry : base.chunks()) {
-    ASSIGN_OR_RETURN(const Chunk chunk, from_wire(entry));
-    capacity_bytes += chunk.block_count * kBlockBytes;
-  }
-  if (base.directory_offset() > base.table_offset() || base.table_offset() > base.end_offset() ||
-      base.end_offset() > capacity_bytes) {
+  ASSIGN_OR_RETURN(const uint64_t capacity_bytes, get_stream_capacity(base.chunks()));
+  std::array offsets{base.directory_offset(), base.table_offset(), base.end_offset(), capacity_bytes};
+  if (base.is_segmented()) std::swap(offsets[0], offsets[1]);
+  if (!std::ranges::is_sorted(offsets)) {
     return make_error(ErrorCode::kCorrupt, "the offsets of an index base exceed its {} bytes", capacity_bytes);
   }
   return root;
@@ -56,7 +55,7 @@ BlockRange get_run_blocks(const wire::VolumeRoot::Run& run) {
 
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root) {
   std::vector<Chunk> chunks;
-  for (const wire::Chunk& chunk : root.base().chunks()) chunks.push_back(from_wire(chunk).value());
+  append_stream_chunks(root.base().chunks(), chunks);
   for (const wire::VolumeRoot::Run& run : root.runs()) chunks.push_back(from_wire(run.chunk()).value());
   return chunks;
 }

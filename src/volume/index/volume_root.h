@@ -15,7 +15,7 @@ Buffer encode_root(wire::VolumeRoot root);
 Result<wire::VolumeRoot> decode_root(Bytes bytes);
 // The addresses that the run may change.
 BlockRange get_run_blocks(const wire::VolumeRoot::Run& run);
-// The chunks that hold the checkpoint itself. Requires a valid root.
+// The chunks that the root itself lists, which leaves out those of its segments. Requires a valid root.
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root);
 
 }  // namespace strew

@@ -30,8 +30,9 @@ class LossAudit {
  private:
   // The references of one index that cannot be read, or not all.
   struct IndexDamage {
-    BlockSet lost_blocks;         // Those that the index itself gives as lost.
-    std::vector<Extent> extents;  // In lost chunks.
+    BlockSet lost_blocks;             // Those that the index itself gives as lost.
+    std::vector<Extent> extents;      // In lost chunks.
+    std::vector<Chunk> index_chunks;  // All that hold the index, lost or not.
   };
 
   // An index is read as if the loss of its chunks were accepted.
@@ -64,11 +65,12 @@ class LossAudit {
     for (const auto& [first, end] : damage.lost_blocks.get_intervals()) add_lost_blocks({first, end});
     for (const Extent& extent : damage.extents) findings_.visit_unreadable_blocks(extent, add_lost_blocks);
     findings_.data_extents = std::move(damage.extents);
-    for (const wire::Chunk& entry : root.base().chunks()) {
-      if (const Chunk chunk = from_wire(entry).value(); is_lost(chunk)) findings_.base_chunks.push_back(chunk);
-    }
     for (const wire::VolumeRoot::Run& run : root.runs()) {
       if (const Chunk chunk = from_wire(run.chunk()).value(); is_lost(chunk)) findings_.run_chunks.push_back(chunk);
+    }
+    for (const Chunk& chunk : damage.index_chunks) {
+      if (is_lost(chunk) && std::ranges::count(findings_.run_chunks, chunk) == 0)
+        findings_.base_chunks.push_back(chunk);
     }
     co_return {};
   }
@@ -82,7 +84,7 @@ class LossAudit {
       CO_ASSIGN_OR_RETURN(const IndexDamage damage, co_await examine_index(root, index));
       const auto is_unreadable = [this](const Chunk& chunk) { return !findings_.is_readable(chunk.id); };
       if (std::ranges::any_of(damage.extents, is_unreadable, &Extent::chunk) ||
-          std::ranges::any_of(list_root_chunks(root), is_unreadable)) {
+          std::ranges::any_of(damage.index_chunks, is_unreadable)) {
         findings_.snapshot_names.push_back(snapshot.name());
       }
     }
@@ -104,7 +106,8 @@ class LossAudit {
       damage.extents.push_back(extent);
       add_candidate(extent.chunk);
     }));
-    for (const Chunk& chunk : list_root_chunks(root)) {
+    CO_ASSIGN_OR_RETURN(damage.index_chunks, co_await list_index_chunks(root, index.get_base()));
+    for (const Chunk& chunk : damage.index_chunks) {
       if (is_candidate(chunk.id) || failed_index_serials_.contains(chunk.id.get_serial())) add_candidate(chunk);
     }
     CO_RETURN_IF_ERROR(co_await probe_chunks(candidates));

@@ -29,19 +29,17 @@ bool has_replaceable_data(Volume& volume, const LossFindings& findings) {
 
 // Requires the base lock, held since the scan that found the extents.
 Task<Result<>> mark_unreadable_blocks(Volume& volume, const LossFindings& findings, std::span<const Extent> extents) {
-  // A handoff needs an index that no longer changes.
   if (volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kBusy, "volume {} is being handed off", volume.get_id());
   }
-  const BlockSet pending = volume.get_state().get_pending_index_changes();
-  std::vector<Extent> lost;
+  std::vector<Relocation> relocations;
   for (const Extent& extent : extents) {
     findings.visit_unreadable_blocks(extent, [&](BlockRange blocks) {
-      append_unchanged_parts(volume, extent.slice(blocks), {blocks, Extent::Kind::kLost}, pending, lost);
+      relocations.push_back({extent.slice(blocks), {blocks, Extent::Kind::kLost}});
     });
   }
-  if (lost.empty()) co_return {};
-  co_return co_await volume.commit(make_extent_record(RecordType::kRelocation, lost));
+  CO_RETURN_IF_ERROR(co_await commit_relocations(volume, relocations, nullptr));
+  co_return {};
 }
 
 Task<Result<>> replace_data_chunks(std::shared_ptr<Volume> volume, const LossFindings& findings) {

@@ -11,6 +11,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
   // Without a checkpoint in progress, the index is exactly the root plus the index changes.
   Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  co_await prepare_capture(volume);
   if (volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", volume.get_id());
   }
@@ -22,16 +23,14 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   ExtentMap changes;
-  const auto add_changes = [&](std::span<const Extent> extents) {
-    changes.assign(extents, [](BlockRange /*covered*/) {});
-  };
+  const auto add_changes = [&](std::span<const Extent> extents) { changes.assign(extents); };
   add_changes(state.get_index().get_overlay().list_extents(state.get_index_changes().blocks));
   lock = {};
   CO_RETURN_IF_ERROR(co_await copy_memtable(volume, add_changes));
 
   const int old_run_count = root.runs_size();
   ChunkPins pins;
-  const Result<> appended = co_await append_runs(volume, changes.list_extents(), root, pins);
+  const Result<> appended = co_await append_runs(volume, changes, nullptr, root, pins);
   for (int index = old_run_count; index < root.runs_size(); ++index) {
     shared.add_deletion_candidate(from_wire(root.runs(index).chunk().id()));
   }

@@ -57,11 +57,6 @@ class Compaction {
   }
 
  private:
-  struct Move {
-    Extent source;
-    Extent target;
-  };
-
   Task<Result<std::vector<LiveExtent>>> find_live_extents(const std::vector<ChunkUsage>& victims) {
     absl::flat_hash_set<uint64_t> serials;
     for (const ChunkUsage& victim : victims) serials.insert(victim.chunk.id.get_serial());
@@ -117,7 +112,7 @@ class Compaction {
   }
 
   // Visits the parts of a stored extent that have been copied, in ascending order.
-  void visit_moves(const Extent& extent, absl::FunctionRef<void(const Move&)> visit) const {
+  void visit_moves(const Extent& extent, absl::FunctionRef<void(const Relocation&)> visit) const {
     for (auto next = moves_.upper_bound(get_start(extent));
          next != moves_.end() && get_start(next->second.source) < get_end(extent); ++next) {
       const auto& [source, target] = next->second;
@@ -134,21 +129,21 @@ class Compaction {
     std::vector<Extent> targets;
     CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
                         co_await scan_snapshot(volume_, snapshot, index, [&](const Extent& extent) {
-                          visit_moves(extent, [&](const Move& move) { append_extent(targets, move.target); });
+                          visit_moves(extent, [&](const Relocation& move) { append_extent(targets, move.target); });
                         }));
     index.assign(targets);
-    const VolumeSettings& settings = volume_.get_context().settings;
-    CO_ASSIGN_OR_RETURN(MergedBase merged,
-                        co_await merge_index(index.get_base().get(), index.get_overlay().list_extents(),
-                                             {settings.chunk_blocks, settings.index_page_extents},
-                                             [this](Buffer data) { return write_base_chunk(std::move(data)); }));
+    CO_ASSIGN_OR_RETURN(
+        MergedBase merged,
+        co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
+                             volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this)));
     root.clear_runs();
     *root.mutable_base() = std::move(merged.description);
     co_return std::string(to_string_view(encode_root(std::move(root)).span()));
   }
 
-  Task<Result<Chunk>> write_base_chunk(Buffer data) {
-    CO_ASSIGN_OR_RETURN(const UncommittedChunk written, co_await volume_.write_chunk({data}, wire::TRAFFIC_GC));
+  Task<Result<Chunk>> write_base_chunk(BufferChain data) {
+    CO_ASSIGN_OR_RETURN(const UncommittedChunk written,
+                        co_await volume_.write_chunk(std::move(data), wire::TRAFFIC_GC));
     volume_.get_shared_chunks().retain_chunk(written.chunk, true);
     co_return written.chunk;
   }
@@ -175,21 +170,14 @@ class Compaction {
   // If this does not happen, the volume keeps the old chunks, which then hold a second copy of some blocks.
   Task<Result<>> relocate_volume_extents() {
     const Semaphore::Permit lock = co_await volume_.get_base_lock().acquire();
-    std::map<uint64_t, std::vector<Move>> moves_by_target;
+    std::map<uint64_t, std::vector<Relocation>> moves_by_target;
     CO_RETURN_IF_ERROR(co_await scan_index(volume_, [&](const Extent& extent) {
       visit_moves(extent,
-                  [&](const Move& move) { moves_by_target[move.target.chunk.id.get_serial()].push_back(move); });
+                  [&](const Relocation& move) { moves_by_target[move.target.chunk.id.get_serial()].push_back(move); });
     }));
     for (const auto& [serial, moves] : moves_by_target) {
-      // A handoff needs an index that no longer changes.
-      if (volume_.get_phase() != Volume::Phase::kServing) break;
-      const BlockSet pending = volume_.get_state().get_pending_index_changes();
-      std::vector<Extent> extents;
-      for (const Move& move : moves) append_unchanged_parts(volume_, move.source, move.target, pending, extents);
-      if (extents.empty()) continue;
-      volume_.get_runtime().count_event("snapshot.volume_relocated");
-      CO_RETURN_IF_ERROR(
-          co_await volume_.commit(make_extent_record(RecordType::kRelocation, extents), pins_.at(serial)));
+      CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await commit_relocations(volume_, moves, pins_.at(serial)));
+      if (is_referenced) volume_.get_runtime().count_event("snapshot.volume_relocated");
     }
     co_return {};
   }
@@ -197,7 +185,7 @@ class Compaction {
   Volume& volume_;
   const wire::SyncSnapshotsResponse& listing_;
   std::vector<int> affected_indexes_;                     // Of the snapshots that refer to a victim.
-  absl::btree_map<ChunkPosition, Move> moves_;            // By the end of the source.
+  absl::btree_map<ChunkPosition, Relocation> moves_;      // By the end of the source.
   std::map<uint64_t, std::shared_ptr<const void>> pins_;  // By serial.
 };
 

@@ -36,10 +36,13 @@ Task<Result<uint64_t>> add_snapshot_chunks(Volume& volume, const wire::SnapshotR
                         if (extent.chunk.id.volume == volume.get_id())
                           retained.add_extent(extent, snapshot.is_cloned());
                       }));
-  for (const Chunk& chunk : list_root_chunks(root)) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(root, index.get_base()));
+  for (const Chunk& chunk : index_chunks) {
     if (chunk.id.volume == volume.get_id()) retained.add_chunk(chunk, true);
   }
-  co_return index.get_extent_count();
+  const uint64_t extent_count = index.get_extent_count();
+  co_await index.replace_base(nullptr).free_memory();
+  co_return extent_count;
 }
 
 }  // namespace
@@ -122,20 +125,20 @@ Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
   const std::vector<ChunkId> candidates = shared.take_deletion_candidates(volume.get_sweep_watermark());
   if (candidates.empty() && !watch.needs_volume_scan) co_return {};
   const Semaphore::Permit permit = co_await scan_slots_.acquire();
-  const std::vector<Chunk> root_chunks = list_root_chunks(volume.get_state().get_root());
-  absl::btree_map<uint64_t, Chunk> indexed;
-  const Result<> scanned = co_await scan_index(
-      volume, [&](const Extent& extent) { indexed.try_emplace(extent.chunk.id.get_serial(), extent.chunk); });
-  for (const ChunkId& id : candidates) {
-    if (!scanned) {
-      shared.add_deletion_candidate(id);
-    } else if (!indexed.contains(id.get_serial()) && std::ranges::count(root_chunks, id, &Chunk::id) == 0) {
-      if (!volume.is_chunk_shared(id)) volume.get_runtime().count_event("snapshot.chunk_deleted");
-      volume.delete_chunks({&id, 1});
-    }
+  const Result<std::vector<Chunk>> index_chunks = co_await list_index_chunks(volume);
+  Result<ChunkMap> data_chunks = co_await list_data_chunks(volume.get_state().get_index());
+  if (!index_chunks || !data_chunks) {
+    for (const ChunkId& id : candidates) shared.add_deletion_candidate(id);
+    co_return std::unexpected(index_chunks ? data_chunks.error() : index_chunks.error());
   }
-  CO_RETURN_IF_ERROR(scanned);
-  shared.set_indexed_chunks(std::move(indexed));
+  SerialSet index_serials;
+  for (const Chunk& chunk : *index_chunks) index_serials.insert(chunk.id.get_serial());
+  for (const ChunkId& id : candidates) {
+    if (data_chunks->contains(id.get_serial()) || index_serials.contains(id.get_serial())) continue;
+    if (!volume.is_chunk_shared(id)) volume.get_runtime().count_event("snapshot.chunk_deleted");
+    volume.delete_chunks({&id, 1});
+  }
+  shared.set_indexed_chunks(std::move(*data_chunks));
   watch.needs_volume_scan = false;
   co_return {};
 }

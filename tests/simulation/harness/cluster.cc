@@ -41,6 +41,7 @@ GatewaySettings make_small_gateway_settings() {
   settings.volume.max_carried_bytes = 32 * kKiB;
   settings.volume.index_memory_bytes = 16 * kKiB;
   settings.volume.index_page_extents = 16;
+  settings.volume.index_segment_extents = 32;
   settings.volume.min_merged_extents = 48;
   settings.volume.idle_timeout = 5s;
   settings.volume.merge_age = 3s;

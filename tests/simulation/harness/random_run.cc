@@ -39,6 +39,11 @@ ClusterSettings generate_cluster_settings(SeededRandom& random) {
   constexpr std::array<uint32_t, 4> kChunkBlockCounts = {128, 128, 256, 408};
   settings.gateway.volume.chunk_blocks = kChunkBlockCounts[random.generate_below(kChunkBlockCounts.size())];
   settings.gateway.chunk_client.code = random.generate_bool(0.75) ? Code::kClay : Code::kReedSolomon;
+  if (settings.volume_bytes != 3 * kMiB) {
+    // Merges then leave many segments unchanged, which bases and snapshots share.
+    settings.gateway.volume.index_page_extents = 4;
+    settings.gateway.volume.index_segment_extents = 8;
+  }
   if (random.generate_bool(0.25)) lower_limits(settings, random);
   if (settings.disks_per_machine == 1 && random.generate_bool(0.15)) settings.disk_bytes = kSmallDiskBytes;
   return settings;

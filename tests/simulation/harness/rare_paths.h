@@ -34,6 +34,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "fragments.swept",
         "gateway.abandoned_write_dropped",
         "gc.overwritten_extent_skipped",
+        "index.segments_kept",
         "journal.batch_resent",
         "journal.lane_retired",
         "lanes.segment_compacted",

@@ -1,0 +1,45 @@
+// Turns ascending extents and unchanged segments into the chunks of a base.
+#pragma once
+
+#include <deque>
+
+#include "volume/index/index_base.h"
+#include "volume/settings.h"
+
+namespace strew {
+
+class BaseBuilder {
+ public:
+  BaseBuilder(const VolumeSettings& settings, IndexChunkWriter write_chunk)
+      : settings_(settings), write_chunk_(std::move(write_chunk)) {}
+
+  void add_extent(const Extent& extent);
+  // Writes the segments that add_extent has filled.
+  Task<Result<>> write_full_segments();
+  // Whether the segment fits into the open one. Joining them keeps short segments from accumulating.
+  bool can_join_segment(const wire::IndexSegment& segment) const;
+  Task<Result<>> keep_segment(const wire::IndexSegment& segment);
+  // table has the references of all segments. Entries without live blocks are left out.
+  Task<Result<wire::IndexBase>> finish_base(const ChunkTable& table);
+
+ private:
+  struct Segment {
+    wire::IndexSegment description;
+    wire::IndexDirectory directory;
+    uint64_t last_page_block = 0;
+    IndexStreamWriter stream;
+  };
+
+  void end_page();
+  void end_segment();
+  Task<Result<>> write_table(const ChunkTable& table, IndexStreamWriter& stream, wire::IndexBase& base);
+
+  const VolumeSettings& settings_;
+  IndexChunkWriter write_chunk_;
+  std::vector<Extent> page_;
+  Segment open_segment_;
+  std::deque<Segment> full_segments_;
+  wire::SegmentList list_;
+};
+
+}  // namespace strew
