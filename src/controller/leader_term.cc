@@ -373,6 +373,7 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& r
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
   Result<wire::ApiResponse> response = co_await api::handle_request(state_, request);
   if (request.method() == "GET") co_return response;
+  if (request.method() == "DELETE") deletion_replies_.reconcile_reply(request.request_id(), response);
   co_return co_await confirm_response(std::move(response));
 }
 

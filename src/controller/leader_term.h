@@ -12,6 +12,7 @@
 
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
+#include "controller/http/deletion_reply_cache.h"
 #include "protocol/methods.h"
 
 namespace strew {
@@ -107,6 +108,7 @@ class LeaderTerm {
   RpcClient& rpc_;
   const uint64_t initial_control_version_;
   ControlState state_;
+  api::DeletionReplyCache deletion_replies_;
   Duration duration_without_holders_{};
   Event has_enough_machines_;
   Event map_created_;

@@ -129,6 +129,19 @@ TEST_F(VolumeCatalogTest, RepeatedDeletionKeepsASuccessorOfTheSameName) {
   EXPECT_TRUE(call_api("DELETE", "/v1/volumes/a", {}, 4));
 }
 
+TEST_F(VolumeCatalogTest, DeletionThatIsRepeatedBecauseOfSlowHoldersSucceeds) {
+  create_volume("a");
+  ASSERT_TRUE(call_api("POST", "/v1/snapshots/a", {{"name", "first"}}));
+  uint64_t request_id = 0;
+  for (const std::string path : {"/v1/snapshots/a/first", "/v1/volumes/a"}) {
+    for (const ScriptedNode& node : nodes) node.process->pause();
+    EXPECT_THAT(call_api("DELETE", path, {}, ++request_id), has_error_code(ErrorCode::kUnavailable));
+    for (const ScriptedNode& node : nodes) node.process->resume();
+    EXPECT_TRUE(call_api("DELETE", path, {}, request_id)) << path;
+    EXPECT_THAT(call_api("DELETE", path), has_error_code(ErrorCode::kNotFound));
+  }
+}
+
 TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayReportsNoSpace) {
   ScriptedGateway& gateway = start_gateway("g0");
   for (const bool is_full : {true, false}) {
