@@ -44,8 +44,18 @@ The handshake waits up to 1 s for the record, and goes on without a controller, 
 itself refuses a reconnect across a rollback.
 
 A client that dies while it is disconnected stays recorded, so the next rollback needs a fence. The drivers of the acceptance and independent checks
-now fence in that case. Two gaps remain. Another connection from the same IP address to the same gateway passes for the client's reconnect, and so does
-one from another process that the gateway's PID namespace cannot see. And a client that no controller ever heard of is forgotten if its gateway restarts.
+now fence in that case. A client that no controller ever heard of is forgotten if its gateway restarts.
+
+At first any connection from the same IP address passed for the reconnect. So the probe of `strew-resume-guests`, which runs on every hypervisor, cleared a
+waiting guest's record and allowed the rollback (`IsNotForgottenAfterAProbeFromItsHost`). The same held for processes outside the gateway's PID namespace.
+
+| Option | Verdict |
+|---|---|
+| Let the probe identify itself | `nbdinfo` and backups would still clear the record. |
+| Only a fence clears an interrupted TCP client | After one upgrade of the gateways, every rollback would need `--force`, and operators would always pass it. |
+| **Only a connection that writes data replaces an interrupted one** | A guest writes when it unmounts. A client that only reads stays listed, which errs on the safe side. |
+
+Two writers of one volume on one host are still one client over TCP.
 
 ## The fence
 

@@ -152,6 +152,20 @@ class ReconnectingClientTest : public ClientTest {
     connection.client_socket.reset();
     simulator.run_for(10ms);
   }
+  void reconnect_write_and_close() {
+    Connection connection = connect(0).value();
+    ASSERT_TRUE(connection.write_block('c'));
+    connection.client_socket.reset();
+    simulator.run_for(10ms);
+  }
+  // Like nbdinfo and strew-resume-guests on the client's host.
+  void probe_and_close() {
+    Connection connection = connect(0).value();
+    EXPECT_EQ(connection.read_block(), 'b');
+    EXPECT_TRUE(connection.gateway->run(connection.session->write(0, {})));
+    connection.client_socket.reset();
+    simulator.run_for(10ms);
+  }
   void expect_refusals() {
     EXPECT_TRUE(has_error(call_api("POST", kRollbackPath), ErrorCode::kConflict));
     EXPECT_TRUE(has_error(call_api("DELETE", kVolumePath), ErrorCode::kConflict));
@@ -163,7 +177,7 @@ TEST_F(ReconnectingClientTest, BlocksRollbackAndDeletionAcrossRestartsUntilItDis
   restart_members(Role::kGateway);
   restart_members(Role::kController);
   expect_refusals();
-  connect_and_close(0);
+  reconnect_write_and_close();
   ASSERT_TRUE(is_success(call_api("POST", kRollbackPath)));
   EXPECT_EQ(read_block(0, 0), 'a');
 }
@@ -173,6 +187,20 @@ TEST_F(ReconnectingClientTest, IsNotForgottenWhenOtherClientsDisconnect) {
   connect_and_close(1);
   connect_and_close(0, &cluster.get_node(0).process);
   expect_refusals();
+}
+
+TEST_F(ReconnectingClientTest, IsNotForgottenAfterAProbeFromItsHost) {
+  for (const bool restarts_gateway : {false, true}) {
+    write_and_lose_connection();
+    for (int probe_count = 0; probe_count < 2; ++probe_count) {
+      if (restarts_gateway) restart_members(Role::kGateway);
+      probe_and_close();
+      ASSERT_TRUE(has_error(call_api("POST", kRollbackPath), ErrorCode::kConflict));
+    }
+    expect_refusals();
+    reconnect_write_and_close();
+    ASSERT_TRUE(is_success(call_api("POST", kRollbackPath)));
+  }
 }
 
 TEST_F(ReconnectingClientTest, CannotReconnectAfterAForcedRollback) {

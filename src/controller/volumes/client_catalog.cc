@@ -29,23 +29,25 @@ void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
     if (volume == nullptr || volume->get_record().fence_count() != entry.fence_count()) continue;
     client.set_identity(truncate_text(entry.identity(), kMaxNameBytes));
     client.set_uses_volume_name(entry.uses_volume_name());
-    client.set_is_unreachable(entry.is_unreachable());
-    update_client(*volume, client, entry.has_disconnected());
+    update_client(*volume, client, entry);
   }
 }
 
-void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, const stored::VolumeClient& client,
-                                  bool has_disconnected) {
+void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::VolumeClient client,
+                                  const wire::ReportClientsRequest::Client& report) {
   const auto& clients = volume.durable.clients();
   const auto found = std::ranges::find_if(clients, [&](const stored::VolumeClient& other) {
     return other.gateway_name() == client.gateway_name() && other.identity() == client.identity() &&
            other.uses_volume_name() == client.uses_volume_name();
   });
   const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
-  if (is_same_start ? found->sequence() >= client.sequence() : has_disconnected) return;
+  if (is_same_start ? found->sequence() >= client.sequence() : report.has_disconnected()) return;
+  client.set_has_earlier_client(found != clients.end() && (!is_same_start || found->has_earlier_client()) &&
+                                !report.is_identified());
+  client.set_is_unreachable(report.is_unreachable() && !client.has_earlier_client());
   catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
     if (found != clients.end()) durable.mutable_clients()->erase(found);
-    if (has_disconnected) return;
+    if (report.has_disconnected() && !client.has_earlier_client()) return;
     if (durable.clients_size() < kMaxClientCount) {
       *durable.add_clients() = client;
     } else {

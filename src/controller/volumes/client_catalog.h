@@ -1,6 +1,7 @@
 // The durable record of the clients that use each volume. Unlike a count of connections, it outlives their gateway.
 //
-// Invariant: a client leaves the record only by a fence, or by a later report from the gateway process that added it.
+// Invariant: a client leaves the record only by a fence, or by a later report from its gateway that is about the
+// same client, and not only about the same host.
 #pragma once
 
 #include "controller/volumes/volume_catalog.h"
@@ -21,7 +22,8 @@ class ClientCatalog {
     uint64_t sequence = 0;
   };
 
-  void update_client(const VolumeCatalog::Volume& volume, const stored::VolumeClient& client, bool has_disconnected);
+  void update_client(const VolumeCatalog::Volume& volume, stored::VolumeClient client,
+                     const wire::ReportClientsRequest::Client& report);
 
   VolumeCatalog& catalog_;
   std::map<std::string, ReportPosition> last_reports_;  // By gateway name, in this term.

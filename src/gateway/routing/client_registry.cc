@@ -7,6 +7,11 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryDelay = 100ms;
 constexpr size_t kMaxClientsPerReport = 256;
 
+// The kernel reports a peer outside this PID namespace as process 0.
+bool is_single_process(const std::string& identity) {
+  return identity.starts_with("process ") && identity != "process 0";
+}
+
 }  // namespace
 
 ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name)
@@ -18,7 +23,8 @@ ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, s
   tasks_.spawn(send_reports());
 }
 
-Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count) {
+Result<> ClientRegistry::add_connection(Connection& connection, uint32_t rollback_count) {
+  const Key& key = connection.key;
   const auto [entry, is_new] = clients_.try_emplace(key);
   Client& client = entry->second;
   if (client.interrupted_count > 0) {
@@ -29,6 +35,7 @@ Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count)
                         key.volume, key.identity);
     }
     --client.interrupted_count;
+    connection.may_be_reconnect = true;
   }
   ++client.connection_count;
   if (std::exchange(client.is_unreachable, false) || is_new) schedule_report(key);
@@ -42,16 +49,23 @@ Task<> ClientRegistry::wait_until_reported(Key key) {
   }
 }
 
-void ClientRegistry::remove_closed_connection(const Key& key) {
+void ClientRegistry::remove_closed_connection(const Connection& connection) {
+  const Key& key = connection.key;
   Client& client = clients_.at(key);
+  if (connection.has_written) writer_keys_.insert(key);
+  if (connection.may_be_reconnect && !connection.has_written && !is_single_process(key.identity)) {
+    ++client.interrupted_count;
+  }
   if (--client.connection_count > 0 || client.interrupted_count > 0) return;
   clients_.erase(key);
   schedule_report(key);
 }
 
-void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count,
-                                                   bool is_unreachable) {
+void ClientRegistry::remove_interrupted_connection(const Connection& connection,
+                                                   std::optional<uint32_t> used_rollback_count, bool is_unreachable) {
+  const Key& key = connection.key;
   Client& client = clients_.at(key);
+  if (connection.has_written) writer_keys_.insert(key);
   --client.connection_count;
   ++client.interrupted_count;
   if (used_rollback_count) client.used_rollback_count = used_rollback_count;
@@ -80,10 +94,13 @@ Task<> ClientRegistry::send_reports() {
       client.set_uses_volume_name(key.uses_volume_name);
       client.set_has_disconnected(!clients_.contains(key));
       client.set_is_unreachable(clients_.contains(key) && clients_.at(key).is_unreachable);
+      client.set_is_identified(is_single_process(key.identity) || writer_keys_.contains(key));
     }
     has_report_failed_ = !co_await controller_.call(kReportClients, request, kReportTimeout);
     if (has_report_failed_) changed_keys_.merge(keys_in_flight_);
-    keys_in_flight_.clear();
+    for (const Key& key : std::exchange(keys_in_flight_, {})) {
+      if (!clients_.contains(key) && !changed_keys_.contains(key)) writer_keys_.erase(key);
+    }
     report_ended_.notify_all();
     if (has_report_failed_) co_await sleep_for(kReportRetryDelay);
   }

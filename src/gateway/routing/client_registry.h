@@ -2,7 +2,8 @@
 // deletion under a client that is only waiting to reconnect.
 //
 // Invariant: a client is reported as disconnected only when it has itself closed each of its connections, or a later
-// connection that replaced it.
+// connection that replaced it. All processes of a host share one identity over TCP, so there a connection replaces an
+// interrupted one only if it writes data: a probe or a backup does not, and a second writer needs a fence anyway.
 #pragma once
 
 #include <map>
@@ -25,16 +26,23 @@ class ClientRegistry {
     auto operator<=>(const Key&) const = default;
   };
 
+  struct Connection {
+    Key key;
+    bool may_be_reconnect = false;  // Set by add_connection().
+    bool has_written = false;
+  };
+
   ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name);
 
   // Returns kConflict if the client is reconnecting, and has used the volume before a rollback. That happens only if no
   // controller could be told of the client.
-  Result<> add_connection(const Key& key, uint32_t rollback_count);
+  Result<> add_connection(Connection& connection, uint32_t rollback_count);
   // Returns when the client's record is durable, or when no controller answers.
   Task<> wait_until_reported(Key key);
-  void remove_closed_connection(const Key& key);
+  void remove_closed_connection(const Connection& connection);
   // used_rollback_count is the session's, if any of its requests has succeeded.
-  void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
+  void remove_interrupted_connection(const Connection& connection, std::optional<uint32_t> used_rollback_count,
+                                     bool is_unreachable);
   bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
 
  private:
@@ -54,6 +62,7 @@ class ClientRegistry {
   uint64_t start_id_;
   uint64_t sequence_ = 0;
   std::map<Key, Client> clients_;
+  std::set<Key> writer_keys_;  // An ended connection of theirs has written. Kept until the disconnect is reported.
   std::set<Key> changed_keys_;
   std::set<Key> keys_in_flight_;
   bool has_report_failed_ = false;
