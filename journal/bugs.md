@@ -56,3 +56,6 @@
 | A rebuild on a small cluster took the space that client writes need, and blocked them for up to 2.7 s. | `bench.peer_table`, then `SpaceTest` | Repair leaves headroom while GC frees space. |
 | While no controller answered, a forwarding gateway lost its route with the last connection to a volume, so a reconnect hung for the 25 s of the outage. | The repetition of the acceptance check; now `ForwarderWithoutAControllerAcceptsAReconnectAfterItsLastSession` | A route to another gateway is kept for 10 minutes. |
 | In a chroot, the first `make build` killed every etcd of the host after 30 s, through Debian's init script. | Trying the README in a chroot, which ended a soak, an acceptance run, a test and a benchmark at once. Reproduced in a PID namespace. | `invoke-rc.d`, which stops nothing where no init system runs. |
+| `snapshot delete` failed once in 10 runs on disks of 256 KiB/s, although it had deleted the snapshot. The holders of the control state took over 1.5 s, so the HTTP server repeated the request, which then found nothing. | `test_deleting_middle_snapshot_*`; the cause was reproduced in `DeletionThatIsRepeatedBecauseOfSlowHoldersSucceeds` | A leader answers a repeated `DELETE` with its first reply. |
+| Over TCP, any connection from the host of an interrupted client cleared its record, and so allowed a rollback under a mounted file system. | Review; now `IsNotForgottenAfterAProbeFromItsHost` | Only a connection that writes counts as the reconnect ([fencing](fencing.md)). |
+| A journal's last write returned old data when it had 10 slices and 3 were destroyed with its gateway. | Review; now `LastBatchWithSevenSlicesGivesAnErrorAndIsReported` | A last batch that may have been acknowledged is lost, not discarded ([loss containment](loss-containment.md)). |

@@ -76,6 +76,7 @@ reachable at first, which let one batch through on each; it now waits for its fi
 
 `truncation_with_rollbacks` failed once. An acknowledged batch that carried older blocks forward fell below K slices, and the owner truncated the
 batches under it, so a value that had been read disappeared. The exception for such a stripe had covered only one of the two read properties.
+It now covers both, but only for the blocks of the discarded batches.
 
 Four rolled-back disks are within the promises only for stripes with 12 fragments, and under load some have 10 for a moment. So the simulator
 waits until it has seen 12 device writes of every stripe of the phase, and only then restores the copies.

@@ -36,10 +36,17 @@ so no rule about sequences can skip it.
 
 ## The last batch
 
-A batch with 7 slices at the end of a journal was either acknowledged and damaged, or never acknowledged. Keeping it as lost would
-give EIO for acknowledged data after a crash in mid-write and 4 erased machines, which is within the bound. So:
+A batch with 7 slices at the end of a journal was either acknowledged and damaged, or never acknowledged. With 3 or more damaged disks in its lane,
+the disks can look the same in both cases.
 
-- With more than 4 damaged disks in its lane, it is kept as lost. The first random seed found old data without this rule.
+| Option | Verdict |
+|---|---|
+| Discard it, and report a possible loss | Release 0.1.0. The first random seed found old data. |
+| Keep it as lost only with more than 4 damaged disks | Built next. A write with 10 slices, of which 3 were erased, still returned old data with success. |
+| Store the commit watermark before acknowledging a batch with under 12 slices | Not built: exact, but every batch is acknowledged at its tenth slice, so writes would wait for the slowest disk or a second round trip. |
+| **Keep it as lost whenever it may have been acknowledged** | An error is better than a stale value. The cost: if a gateway dies in mid-write while 3 or 4 disks of the lane are destroyed, and 6 or 7 slices remain, the blocks of that write return EIO although it may never have been acknowledged. |
+
+- While silent disks could still show that it was never acknowledged, it is undecided instead.
 - If it has no lost record, as with only a flush or a GC move, it is kept whole.
 - An idle journal appends one empty batch after 0.1 to 0.2 s, whose commit watermark is the proof. Sending the watermark with lease renewals would cost
   no write, but a node's restart would forget it.

@@ -108,7 +108,7 @@ bool has_new_write;
 bool is_loss_reported;
 
 /* Temporaries, which are not part of the state. */
-hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks;
+hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks, checked_blocks;
 hidden byte result, is_decided, has_possible_loss, slice_count, possible_slice_count, is_held, is_possible;
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 /* One for each property, so that a failed assertion names it. */
@@ -143,17 +143,19 @@ inline check_first_discarded_stripe() {
   }
 }
 
+/* Both exceptions cover only the blocks of the discarded batches. */
 inline check_reads() {
   check_first_discarded_stripe();
-  if
-  :: !IS_LOSS_PERMITTED && is_stripe_intact ->
-     is_acknowledged_write_missing = (view.readable & BELOW(first_unacknowledged) & ~view.written) != 0;
-     assert(!is_acknowledged_write_missing);
-     has_read_value_disappeared = (view.readable & observed_blocks & ~view.written) != 0;
-     assert(!has_read_value_disappeared);
-     observed_blocks = observed_blocks | (view.readable & view.written)
-  :: else
-  fi
+  checked_blocks = view.readable;
+  FOR(each_index, BATCH_COUNT) {
+    checked_blocks = checked_blocks &
+        ~(each_index >= recorded_end && (IS_LOSS_PERMITTED || !is_stripe_intact) -> header_blocks[each_index] : 0)
+  }
+  is_acknowledged_write_missing = (checked_blocks & BELOW(first_unacknowledged) & ~view.written) != 0;
+  assert(!is_acknowledged_write_missing);
+  has_read_value_disappeared = (checked_blocks & observed_blocks & ~view.written) != 0;
+  assert(!has_read_value_disappeared);
+  observed_blocks = observed_blocks | (view.readable & view.written)
 }
 
 /* Reads every block at every gateway that would answer. The owner returns exactly the acknowledged writes.
@@ -263,14 +265,12 @@ inline check_discardable() {
   result = result && slice_count < DATA_COUNT
 }
 
-inline check_beyond_fault_bound() {
-  result = false;
+inline check_can_become_discardable() {
+  result = true;
   needs_proof = false;
   FOR(each_lane, LANE_COUNT) {
-    COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
-    is_possible = count < ABSENCE_QUORUM;
-    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final && !MEMBER(each_lane, each_index).is_complete);
-    result = result || (is_possible && count > MEMBER_COUNT - DATA_COUNT)
+    COUNT_MEMBERS((IS_ABSENT(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
+    result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
   }
 }
 
@@ -358,13 +358,15 @@ inline decide_recovery() {
      if
      :: slice_count >= DATA_COUNT -> lost_blocks = lost_blocks & ~header_blocks[sequence]
      :: else ->
+        check_can_become_discardable();
         if
-        :: possible_slice_count >= DATA_COUNT || (sequence < commit && slice_count == 0) -> is_decided = false; break
+        :: possible_slice_count >= DATA_COUNT || (slice_count == 0 -> sequence < commit : sequence >= commit && result) ->
+           is_decided = false;
+           break
         :: else -> check_loss_is_real()
         fi;
-        check_beyond_fault_bound();
         if
-        :: sequence >= commit && (slice_count == 0 || !result) -> has_possible_loss = true; break
+        :: sequence >= commit && slice_count == 0 -> has_possible_loss = true; break
         :: else -> lost_blocks = lost_blocks | header_blocks[sequence]
         fi
      fi;

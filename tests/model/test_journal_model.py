@@ -55,6 +55,7 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
 CONFIGURATIONS = {
     "full_size": make_configuration(FULL, recoverers=2),
     "disk_faults": make_configuration(SCALED, faults=2, recoverers=2),
+    "kept_batches": make_configuration(make_quorums(6, 3, 5), faults=1, recoverers=2),
     "undetected_rollbacks": make_configuration(SCALED, faults=4, recoverers=2, detected=False, undetected=True),
     "power_loss": make_configuration(SCALED, faults=1, undetected=True, power_loss=True),
     "spare_slices": make_configuration(make_quorums(3, 2, 3), faults=1, recoverers=2, spares=True),

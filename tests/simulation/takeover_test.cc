@@ -132,15 +132,15 @@ TEST_F(TakeoverTest, CommittedBatchWithSevenSlicesGivesAnErrorAndIsReported) {
   EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
 }
 
-TEST_F(TakeoverTest, LastBatchWithSevenSlicesIsReportedAsAPossibleLoss) {
+TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorAndIsReported) {
   crash_nodes({0, 1});
   ASSERT_TRUE(write_blocks(0, 0, 'b'));
   crash_gateway(0);
   erase_nodes({2, 3, 4});
   start_nodes({0, 1, 2, 3, 4});
-  ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
-  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
-  EXPECT_THAT(get_problems(), HasSubstr("may have been acknowledged"));
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
+  EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
 }
 
 TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {

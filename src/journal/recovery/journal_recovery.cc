@@ -151,7 +151,7 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
   request.set_undecided_count(decision.get_max_end() - decision.end_sequence);
   if (decision.lost_batch_count > 0) {
     request.set_possible_loss(
-        fmt::format("{} acknowledged batches of journal {} have fewer than 8 slices; their addresses return EIO",
+        fmt::format("{} batches of journal {} have fewer than 8 slices; their addresses return EIO",
                     decision.lost_batch_count, record_.id()));
   } else if (decision.has_possible_loss) {
     request.set_possible_loss(

@@ -40,13 +40,10 @@ bool is_discardable(const JournalEvidence& evidence, uint64_t sequence) {
              });
 }
 
-// True if the batch may have been acknowledged in a lane that has lost more disks than any stripe tolerates. Then the
-// older data under it is not promised either, and an error is better than a value that may be stale.
-bool is_beyond_fault_bound(const JournalEvidence& evidence, uint64_t sequence) {
-  const auto is_damaged = [](const MemberEvidence& member) { return member.is_final && !member.is_complete; };
-  return std::ranges::any_of(evidence.lanes, [&](const LaneEvidence& lane) {
-    return count_absent(lane, sequence, false) < kAbsenceQuorum &&
-           std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
+// True if the unanswered disks may still show that the batch was never acknowledged.
+bool can_become_discardable(const JournalEvidence& evidence, uint64_t sequence) {
+  return std::ranges::all_of(evidence.lanes, [&](const LaneEvidence& lane) {
+    return count_absent(lane, sequence, false) + get_unanswered_indexes(lane).count() >= kAbsenceQuorum;
   });
 }
 
@@ -102,15 +99,17 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
       decision.undecided_end = find_undecided_end(evidence, sequence, commit);
       return decision;
     }
-    // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
-    if (sequence >= commit && indexes.any() &&
-        std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost)) {
-      continue;
+    if (sequence >= commit) {
+      decision.has_possible_loss = indexes.none();
+      if (decision.has_possible_loss) break;
+      // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
+      if (std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost)) continue;
+      if (can_become_discardable(evidence, sequence)) {
+        decision.undecided_end = find_undecided_end(evidence, sequence, commit);
+        return decision;
+      }
     }
-    if (sequence >= commit && (indexes.none() || !is_beyond_fault_bound(evidence, sequence))) {
-      decision.has_possible_loss = true;
-      break;
-    }
+    // It may have been acknowledged, so the earlier content of its addresses may be stale.
     ++decision.lost_batch_count;
   }
   decision.is_decided = true;

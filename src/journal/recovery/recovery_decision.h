@@ -50,7 +50,7 @@ struct RecoveryDecision {
   std::optional<uint64_t> undecided_end;
   uint64_t commit_watermark = 0;  // Every batch below it is kept, also one after end_sequence.
   size_t lost_batch_count = 0;
-  // The batch at end_sequence can never be decoded, and disks that are known to have lost data may have held it.
+  // No slice of a batch at end_sequence is known, but disks that have lost data may have held one.
   bool has_possible_loss = false;
 
   // No batch from this one on is kept.

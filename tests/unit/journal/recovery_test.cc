@@ -218,6 +218,35 @@ TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {
   evidence.lanes[0][7] = {.is_fenced = true, .is_final = true, .is_complete = true};
   const RecoveryDecision decision = decide_recovery(evidence);
   EXPECT_TRUE(decision.is_decided);
+  EXPECT_EQ(decision.lost_batch_count, 1);
+}
+
+// Covers every split of a lane into disks that hold the batch, are damaged, are unanswered, or prove its absence.
+TEST_F(RecoveryDecisionTest, LastBatchIsLostExactlyIfItMayHaveBeenAcknowledged) {
+  const JournalEvidence initial_evidence = evidence;
+  for (size_t present_count = 1; present_count < 8; ++present_count) {
+    for (size_t damaged_count = 0; present_count + damaged_count <= kFragmentCount; ++damaged_count) {
+      const size_t other_count = kFragmentCount - present_count - damaged_count;
+      for (size_t unanswered_count = 0; unanswered_count <= std::min<size_t>(other_count, 7); ++unanswered_count) {
+        SCOPED_TRACE(
+            fmt::format("present={} damaged={} unanswered={}", present_count, damaged_count, unanswered_count));
+        evidence = initial_evidence;
+        store_batch(1, 1, present_count);
+        replace_last_members(0, damaged_count + unanswered_count, {.is_fenced = true, .is_final = true});
+        replace_last_members(0, unanswered_count, {});
+        const RecoveryDecision decision = decide_recovery(evidence);
+        const bool is_lost = present_count + damaged_count >= 10 && present_count + unanswered_count < 8;
+        ASSERT_EQ(decision.lost_batch_count, is_lost ? 1 : 0);
+        ASSERT_EQ(decision.get_max_end() == 1, other_count - unanswered_count >= 3);
+      }
+    }
+  }
+}
+
+TEST_F(RecoveryDecisionTest, LaneWithTenDamagedDisksIsAPossibleLoss) {
+  replace_last_members(0, 10, {.is_fenced = true, .is_final = true});
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_TRUE(decision.is_decided);
   EXPECT_TRUE(decision.has_possible_loss);
 }
 
