@@ -226,12 +226,11 @@ class Model {
         auto settings = make_settings<NodeSettings>(*node);
         settings.disk_paths = list_disk_paths(*node);
         settings.rpc.link =
-            std::make_shared<LinkScheduler>(*node, options_.override_window("in", LinkScheduler::kIngress),
-                                            options_.override_window("out", LinkScheduler::kEgress));
+            std::make_shared<LinkScheduler>(*node, options_.override_window("in", LinkScheduler::kDefaultSettings),
+                                            options_.override_window("out", LinkScheduler::kDefaultSettings));
         settings.disk.scheduler.window = options_.override_window("disk", settings.disk.scheduler.window);
         options_.override<size_t>("idle_piece_kib", settings.disk.scheduler.piece_bytes_without_journal, kKiB);
         options_.override<size_t>("budget_mib", settings.repair.memory_bytes, kMiB);
-        options_.override<uint64_t>("fixed_mb_per_second", settings.repair.max_read_bytes_per_second, 1'000'000);
         (void)co_await Node(*node, settings).run();
       });
     }
