@@ -31,9 +31,6 @@ class CodecTest : public testing::TestWithParam<std::tuple<Code, ChunkFormat>> {
     return run == get_whole_fragment_run(chunk) ? lost : lost & kDataFragments;
   }
 
-  // Each decode of a Clay chunk of format 1 reads whole fragments, so a sample of the losses is enough.
-  unsigned get_loss_step() const { return chunk.format == ChunkFormat::kVersion1 && chunk.code == Code::kClay ? 7 : 1; }
-
   Result<DecodePlan> plan_without(FragmentSet lost, BlockRun run) const {
     std::vector<uint8_t> candidates;
     for (uint8_t index = kFragmentCount; index-- > 0;) {
@@ -63,7 +60,8 @@ class CodecTest : public testing::TestWithParam<std::tuple<Code, ChunkFormat>> {
     ASSERT_TRUE((plan.sources & lost).none());
     const StoredFragments outputs = codec.decode_blocks(plan, read_sources(plan)).value();
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      ASSERT_TRUE(!plan.targets[index] || std::ranges::equal(outputs[index], read_run(index, run)))
+      ASSERT_TRUE(!(plan.targets | get_targets(lost, run))[index] ||
+                  std::ranges::equal(outputs[index], read_run(index, run)))
           << lost << " " << index;
     }
   }
@@ -89,7 +87,7 @@ TEST_P(CodecTest, DataFragmentsHoldTheBlocksAndZeroPadding) {
 
 TEST_P(CodecTest, RebuildsBlocksAfterEveryLossOfUpToFourFragments) {
   encode(kMaxChunkBlocks);
-  for (unsigned lost = 1; lost < 1U << kFragmentCount; lost += get_loss_step()) {
+  for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
     if (std::popcount(lost) <= 4) expect_rebuild(lost, {lost % (kMaxFragmentBlocks - 1), 2});
   }
 }
@@ -102,15 +100,15 @@ TEST_P(CodecTest, RebuildsWholeFragments) {
 // 125 blocks per fragment are Clay sections of 64, 32 and 16 blocks and a remainder.
 TEST_P(CodecTest, RebuildsRunsAcrossSectionsAfterEveryLossOfUpToFourFragments) {
   encode(999);
-  for (unsigned lost = 1; lost < 1U << kFragmentCount; lost += get_loss_step()) {
+  for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
     if (std::popcount(lost) <= 4) expect_rebuild(lost, {lost % 121, 1 + lost % 5});
   }
 }
 
-TEST_P(CodecTest, RebuildsWholeFragmentsAfterEveryLossOfFourFragments) {
+TEST_P(CodecTest, RebuildsWholeFragmentsAfterEveryLossOfUpToFourFragments) {
   encode(150);
   for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
-    if (std::popcount(lost) == 4) expect_rebuild(lost, get_whole_fragment_run(chunk));
+    if (std::popcount(lost) <= 4) expect_rebuild(lost, get_whole_fragment_run(chunk));
   }
 }
 

@@ -127,17 +127,20 @@ TEST_F(RpcTest, UnresponsiveOrForeignPeerIsDisconnectedBeforeAuthentication) {
 }
 
 TEST_F(RpcTest, PeerOfAnotherVersionIsRefusedByBothEnds) {
-  const Buffer greeting = Buffer::allocate_zeroed(32);
-  std::ranges::copy(to_bytes("STREWRPC\x01"), greeting.data());
   const std::unique_ptr<Listener> listener = server_process.listen("server:2").value();
-  std::unique_ptr<Socket> client_socket = client_process.run(client_process.connect("server:2")).value();
-  std::unique_ptr<Socket> server_socket = server_process.run(listener->accept()).value();
-  ASSERT_TRUE(server_process.run(server_socket->send({greeting})));
-  ASSERT_TRUE(client_process.run(client_socket->send({greeting})));
-  for (const Error& error : {client_process.run(authenticate_as_client(client_process, client_socket, kKey)).error(),
-                             server_process.run(authenticate_as_server(server_process, server_socket, kKey)).error()}) {
-    EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
-    EXPECT_THAT(error.message, HasSubstr("RPC version 1"));
+  for (const uint32_t version : {kRpcVersion - 1, kRpcVersion + 1}) {
+    const Buffer greeting = Buffer::allocate_zeroed(32);
+    std::ranges::copy(to_bytes(fmt::format("STREWRPC{:c}", version)), greeting.data());
+    std::unique_ptr<Socket> client_socket = client_process.run(client_process.connect("server:2")).value();
+    std::unique_ptr<Socket> server_socket = server_process.run(listener->accept()).value();
+    ASSERT_TRUE(server_process.run(server_socket->send({greeting})));
+    ASSERT_TRUE(client_process.run(client_socket->send({greeting})));
+    for (const Error& error :
+         {client_process.run(authenticate_as_client(client_process, client_socket, kKey)).error(),
+          server_process.run(authenticate_as_server(server_process, server_socket, kKey)).error()}) {
+      EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
+      EXPECT_THAT(error.message, HasSubstr(fmt::format("RPC version {}", version)));
+    }
   }
 }
 

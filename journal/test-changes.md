@@ -1,0 +1,53 @@
+# Changed tests
+
+A test that is replaced must be as strict as before. A model that wrote none of the changes compared every existing test and protocol model
+with its state at commit de04b3f.
+
+## Weakened, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `CodecTest.Rebuilds*AfterEveryLoss*` | Only every seventh loss pattern was tried for Clay chunks of format 1, the released format. The compared fragments came from the plan, so a plan that omitted a target passed. Parity was no longer rebuilt after 2 or 3 losses. | All 793 patterns, also for whole fragments with parity, against the requested targets |
+| `journal.pml`, the exception that `truncation_with_rollbacks` needed | It is right that a stripe below K slices is outside the promises. But the exception switched off both read properties for **all** blocks, as did the older one for a reported loss. | Both cover only the blocks of the discarded batches. |
+| The model's `kept_batches` configuration | It was deleted with the rule that it checked, but was the only small one in which an acknowledged batch has two surplus slices. | Restored |
+| `RpcTest.PeerOfAnotherVersionIsRefusedByBothEnds` | It tried an older version instead of a newer one. | Both |
+
+## Changed with the intended behavior
+
+| Test | Verdict |
+|---|---|
+| `UnacknowledgedBatchWithoutRedundancyIsDropped`, and the model's `keep_every_decodable_batch` | They asserted the rule by which 4 old disks discarded a write. The replacements cover every split of a lane, and `spare_slices` checks the redundancy of a kept batch. On full disks such a batch gets no spare slices, and nothing promises it more than its 8. |
+| The model's `undecided_replays_decodable` | Replaying is now right once the bounds are recorded. `undecided_bounds_are_not_recorded` has the same counterexample. |
+| `OpenNeedsEightUpMachines` | Its assertions are unchanged, but its new leader now gets 10 of 14 machines instead of 8. See below. |
+| `RolledBackMetadataStoreStopsEveryController`, `test_etcd_restored_from_old_directories_*` | Stricter. Instead of an exit they require refused requests and, in the unit test, that no key is written. The random runs no longer allow a controller to exit. |
+| The acceptance and independent drivers fence before a rollback or a deletion | Needed, and only done when a client is listed. They would not notice a record that stays without a fault, or a late write that only the fence stops. `test_snapshots.py` and the simulator's snapshot workload roll back without a fence, and cover those. |
+| `DeviceTest.IsOpenedForSynchronousWrites` | `DeviceSyncTest` is stricter: it sees each submitted write and sync. |
+| `RepairPacerTest` | Deleted with the pacer. |
+
+## As strict as before
+
+| Test | Change |
+|---|---|
+| `CommittedBatchWithSevenSlices*`, `UnavailableCommittedBatch*` | Two nodes miss the write by a partition instead of a restart, which now makes the gateway rewrite the batch. Both still require the failed read, so they cannot pass without the damage. |
+| `RangesThatLostMoreStartFirst` | The last task may now be any that starts in the last millisecond. The check of every pair, which is the property, is unchanged and already allowed 10 ms. |
+| `NoRebuildReadsMoreThanEightFragments*` | Format 1 may read a ninth, which is its check. Format 2 keeps the bound. |
+| `test_monitoring.py`, `TransientFailureTest`, `RepairCluster`, the P1 monitor, the fault schedule | Other plumbing, and more assertions |
+
+The fault schedule has new kinds of fault, so a seed in `failed_seeds.txt` no longer repeats the run that failed. Only the scripted tests pin those bugs.
+
+## A new leader needs 8 of 12 holders
+
+This breaks no promise. Holders are on 12 machines, spread evenly over racks, and replaced while a leader runs, so a leader is blocked only by 5
+losses that overlap. Five losses can also leave a stripe unreadable. It costs availability only, and P4 states it.
+
+It is still a regression in one case: with 5 holders down and every stripe readable, release 0.1.0 could elect a leader and repair. Now that takes
+a fifth holder's return or `strew recover --force`.
+
+## Changed by the reviewer
+
+These still need a second reader.
+
+| Test | Change |
+|---|---|
+| `LastBatchWithSevenSlices*`, `RolledBackDisksDoNotCountAsAbsent` | They expected old data and a possible loss. They now require EIO and a lost batch. |
+| `BlocksRollbackAndDeletionAcrossRestartsUntilItDisconnects` | Its client now writes after the reconnect. Without a write, the rollback must stay refused. |
