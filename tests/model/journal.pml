@@ -267,7 +267,11 @@ inline check_discardable() {
 
 inline check_can_become_discardable() {
   result = true;
+#if defined(WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF)
+  needs_proof = true;
+#else
   needs_proof = false;
+#endif
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS((IS_ABSENT(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
     result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
@@ -365,6 +369,8 @@ inline decide_recovery() {
            break
         :: else -> check_loss_is_real()
         fi;
+        is_loss_reported_without_damage = sequence >= commit && fault_count == undetected_count;
+        assert(!is_loss_reported_without_damage);
         if
         :: sequence >= commit && slice_count == 0 -> has_possible_loss = true; break
         :: else -> lost_blocks = lost_blocks | header_blocks[sequence]
@@ -384,9 +390,7 @@ inline decide_recovery() {
      :: else -> sequence++
      fi
   od;
-  max_end = sequence;
-  is_loss_reported_without_damage = has_possible_loss && fault_count == undetected_count;
-  assert(!is_loss_reported_without_damage)
+  max_end = sequence
 }
 
 inline replay_batches() {
