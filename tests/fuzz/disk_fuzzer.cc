@@ -75,7 +75,9 @@ Task<> use_fragments(FragmentStore& fragments) {
     read.add_block_runs(0);
     read.add_block_runs(1);
     (void)co_await fragments.read(read, read.chunk());
-    fragments.delete_chunk(from_wire(entry.chunk().id()));
+    wire::DeleteChunksRequest deletion;
+    *deletion.add_chunks() = entry.chunk().id();
+    (void)co_await fragments.delete_chunks(deletion);
   }
 }
 

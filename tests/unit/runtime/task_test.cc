@@ -12,6 +12,7 @@ namespace {
 class ManualExecutor : public Executor {
  public:
   TimePoint now() override { return now_; }
+  void post(Function /*function*/) override { ADD_FAILURE() << "this executor has no other thread"; }
   void advance(Duration duration) {
     now_ += duration;
     run_until_idle();
