@@ -13,7 +13,6 @@ class LargeWriteBatcherTest : public testing::Test, public Executor {
  protected:
   void post(Function function) override { function(); }
   TimePoint now() override { return current_time; }
-  void post(Function /*function*/) override { ADD_FAILURE() << "this executor has no other thread"; }
 
   // Ends the payload of a write of 1 MiB, and then begins a payload of next_bytes.
   void receive_write(uint64_t next_bytes) {
