@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <ctime>
 #include <fstream>
 #include <future>
 
@@ -21,14 +22,16 @@
 namespace strew {
 namespace {
 
-constexpr uint32_t kBulkThreadCount = 4;
+constexpr uint32_t kBulkThreadCount = 8;  // The default from 9 cores on.
 constexpr uint32_t kRangesPerDisk = 4800;
 constexpr uint32_t kSampledRangeCount = 600;
 constexpr uint32_t kMissedDeleteCount = 500 * 3600;  // An hour of a disk that replaces 500 fragments per second.
 constexpr uint32_t kDeletesPerRequest = 512;
 constexpr uint32_t kChunksPerVolume = 16'000;
 constexpr uint32_t kSweptVolumeCount = 240;
-constexpr Duration kIdleTime = 10s;
+constexpr Duration kIdleTime = 25s;
+
+double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 size_t read_resident_bytes() {
   size_t mapped_page_count = 0;
@@ -62,14 +65,13 @@ class CatalogBenchmark {
     CO_RETURN_IF_ERROR(co_await run_phase("sweep", &CatalogBenchmark::wait_for_sweep));
     CO_RETURN_IF_ERROR(co_await run_phase("drop", &CatalogBenchmark::drop_ranges));
     CO_RETURN_IF_ERROR(co_await run_phase("missed_deletes", &CatalogBenchmark::delete_chunks));
-    node_->set_probing(false);
-    co_await sleep_for(kIdleTime);  // The last checkpoints finish.
-    const Duration start_time = read_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+    co_await sleep_for(kIdleTime);  // The last checkpoints finish, and freed memory is returned.
+    const double start_cpu_seconds = read_cpu_seconds();
     co_await sleep_for(kIdleTime);
     fmt::print("{}disks={} resident_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", report_,
                settings_.disk_paths.size(),
                static_cast<double>(read_resident_bytes()) / kFragmentsPerDisk / settings_.disk_paths.size(),
-               100.0 * (read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - start_time) / kIdleTime);
+               100 * (read_cpu_seconds() - start_cpu_seconds) / to_seconds(kIdleTime));
     co_return {};
   }
 
@@ -77,15 +79,14 @@ class CatalogBenchmark {
   // Runs function for all disks at once.
   Task<Result<>> run_phase(std::string_view name, Task<Result<>> (CatalogBenchmark::*function)(uint32_t disk)) {
     const TimePoint start_time = runtime_.now();
+    const double start_cpu_seconds = read_cpu_seconds();
     std::vector<Task<Result<>>> tasks;
     for (uint32_t disk = 1; disk <= settings_.disk_paths.size(); ++disk) tasks.push_back((this->*function)(disk));
     for (const Result<>& result : co_await await_all(std::move(tasks))) CO_RETURN_IF_ERROR(result);
     const double seconds = to_seconds(runtime_.now() - start_time);
-    const std::vector<Duration> times = node_->take_iteration_times();
-    report_ += fmt::format(
-        "{:<14} seconds={:.2f} iterations={} iteration_p99.9_ms={:.2f} iteration_max_ms={:.2f} resident_mib={}\n", name,
-        seconds, times.size(), 1000 * to_seconds(times.at(times.size() * 999 / 1000)), 1000 * to_seconds(times.back()),
-        read_resident_bytes() / kMiB);
+    report_ += fmt::format("{:<14} seconds={:.2f} cpu_seconds={:.2f} resident_mib={} iterations: {}\n", name, seconds,
+                           read_cpu_seconds() - start_cpu_seconds, read_resident_bytes() / kMiB,
+                           node_->take_iteration_summary());
     co_return {};
   }
 

@@ -1,50 +1,35 @@
 #include "bench/catalog/node_thread.h"
 
-#include <algorithm>
-#include <ctime>
-
+#include "cli/allocator.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace strew {
-namespace {
-
-constexpr Duration kMaxEmptyIterationTime = 10us;
-
-}  // namespace
-
-Duration read_cpu_time(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 NodeThread::NodeThread(const NodeSettings& settings)
-    : thread_([this, settings](std::stop_token stop) {
+    : thread_([this, settings] {
         const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create("node").value();
-        runtime->run_until_complete(run_node(*runtime, settings, std::move(stop)));
+        runtime->set_iteration_observer([this] { profile_.record_iteration(); });
+        started_.set_value(runtime.get());
+        runtime->run_until_complete(run_node(*runtime, settings));
       }) {}
 
-Task<> NodeThread::run_node(Runtime& runtime, NodeSettings settings, std::stop_token stop) {
+NodeThread::~NodeThread() {
+  executor_.get()->post([this] { should_stop_.set(); });
+}
+
+Task<> NodeThread::run_node(Runtime& runtime, NodeSettings settings) {
   Node node(runtime, std::move(settings));
   TaskScope scope(runtime);
   scope.spawn([&]() -> Task<> { abort_on_violation((co_await node.run()).error().message); });
-  while (!stop.stop_requested()) {
-    if (!is_probing_) {
-      co_await sleep_for(100ms);
-      continue;
-    }
-    const Duration start_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
-    co_await yield_to_io();
-    const Duration time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_time;
-    const std::scoped_lock lock(mutex_);
-    if (time > kMaxEmptyIterationTime) iteration_times_.push_back(time);
-  }
+  scope.spawn(collect_bulk_heaps(runtime));
+  co_await should_stop_.wait();
 }
 
-std::vector<Duration> NodeThread::take_iteration_times() {
-  const std::scoped_lock lock(mutex_);
-  std::ranges::sort(iteration_times_);
-  return std::exchange(iteration_times_, {});
+std::string NodeThread::take_iteration_summary() {
+  std::packaged_task<std::string()> task([this] { return profile_.take_summary(); });
+  std::future<std::string> summary = task.get_future();
+  executor_.get()->post(std::move(task));
+  return summary.get();
 }
 
 }  // namespace strew

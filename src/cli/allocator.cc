@@ -11,6 +11,7 @@
 #include "base/buffer_pool.h"
 #include "base/units.h"
 #include "runtime/linux/process_setup.h"
+#include "runtime/thread.h"
 
 namespace strew {
 
@@ -95,6 +96,16 @@ void release_free_pages() { is_release_requested = true; }
 
 void reserve_buffer_pool(size_t size_bytes, size_t resident_bytes) { enable_buffer_pool(size_bytes, resident_bytes); }
 
+Task<> collect_bulk_heaps(Runtime& runtime) {
+  constexpr Duration kCollectionInterval = 20s;
+  while (true) {
+    co_await sleep_for(kCollectionInterval);
+    for (size_t index = 1; index <= runtime.get_bulk_thread_count(); ++index) {
+      runtime.get_thread(index).get_executor().post([] { mi_collect(/*force=*/true); });
+    }
+  }
+}
+
 size_t count_allocated_bytes() {
   size_t size_bytes = 0;
   const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t block_bytes, void* total) {
@@ -107,6 +118,7 @@ size_t count_allocated_bytes() {
 
 #else
 
+Task<> collect_bulk_heaps(Runtime& /*runtime*/) { co_return; }
 size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 
+#include "runtime/runtime.h"
+
 namespace strew {
 
 // Keeps freed pages for 2 s, since each page that is returned costs a fault when it is used again.
@@ -14,6 +16,10 @@ void reserve_huge_page_heap(size_t size_bytes);
 
 // Asks the thread of reserve_huge_page_heap to return the free memory of the process to the kernel, except 60 MiB.
 void release_free_pages();
+
+// Memory that one thread frees stays in the heap of the thread that allocated it until that one collects it. This has
+// the bulk threads do so periodically, since they load the catalogs that the main thread then changes.
+Task<> collect_bulk_heaps(Runtime& runtime);
 
 // The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.
 size_t count_allocated_bytes();

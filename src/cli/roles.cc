@@ -259,6 +259,8 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   delay_page_release();
   is_block_cache_enabled = true;
   Node node(*runtime, std::move(settings));
+  TaskScope heap_collection(*runtime);
+  heap_collection.spawn(collect_bulk_heaps(*runtime));
   IterationProfile profile;
   std::function<void()> log_profile;
   if (options.profiles_iterations) {

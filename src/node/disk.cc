@@ -30,10 +30,10 @@ Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, For
       maintenance_lock_(std::move(maintenance_lock)),
       scope_(runtime) {}
 
-Task<> Disk::run() {
+Task<> Disk::run(size_t disk_index) {
   stores_.emplace(*this, co_await open_device());
   failure_.clear();
-  Result<> result = co_await open_stores();
+  Result<> result = co_await open_stores(disk_index);
   if (result) result = co_await monitor_device();
   stores_->io.fail(result.error());
   co_await stores_->io.close();
@@ -49,7 +49,7 @@ Task<std::unique_ptr<Device>> Disk::open_device() {
   }
 }
 
-Task<Result<>> Disk::open_stores() {
+Task<Result<>> Disk::open_stores(size_t disk_index) {
   const TimePoint start_time = runtime_.now();
   Result<> opened = co_await stores_->superblock.open(foreign_data_policy_ == ForeignDataPolicy::kFormat);
   if (has_error(opened, ErrorCode::kConflict) && foreign_data_policy_ == ForeignDataPolicy::kSuggestForce) {
@@ -58,7 +58,7 @@ Task<Result<>> Disk::open_stores() {
   CO_RETURN_IF_ERROR(opened);
   has_identity_ = true;
   start_generation_ = stores_->superblock.get().generation;
-  CO_RETURN_IF_ERROR(co_await stores_->catalog.open());
+  CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
   CO_RETURN_IF_ERROR(co_await stores_->lanes.open());
   is_open_ = true;

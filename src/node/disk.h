@@ -23,7 +23,8 @@ class Disk {
   // Starts to open the device. on_change is called when the disk has opened, registered or failed.
   Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
        std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock);
-  void start() { scope_.spawn(run()); }
+  // disk_index is its position among the disks of the node.
+  void start(size_t disk_index = 0) { scope_.spawn(run(disk_index)); }
 
   // Both return kIo for a failed disk, and kUnavailable for one that is not yet in that state.
   Result<> check_open() const;
@@ -74,9 +75,9 @@ class Disk {
     uint64_t control_version = 0;
   };
 
-  Task<> run();
+  Task<> run(size_t disk_index);
   Task<std::unique_ptr<Device>> open_device();
-  Task<Result<>> open_stores();
+  Task<Result<>> open_stores(size_t disk_index);
   Task<Result<>> monitor_device();
   bool has_unstored_assignment() const;
   Task<Result<>> advance_generation();

@@ -51,7 +51,7 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
 }
 
 void DiskSet::start() {
-  for (const auto& disk : disks_) disk->start();
+  for (size_t index = 0; index < disks_.size(); ++index) disks_[index]->start(index);
 }
 
 void DiskSet::handle_change(Disk& disk) {

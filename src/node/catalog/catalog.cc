@@ -1,6 +1,7 @@
 #include "node/catalog/catalog.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <optional>
 
 #include "node/catalog/incomplete_fragments.h"
@@ -30,27 +31,29 @@ bool try_encode_record(const CatalogRecord& record, std::vector<uint8_t>& payloa
 // Collects used extents by address, so that they can be sorted a bucket at a time.
 class ExtentSorter {
  public:
-  explicit ExtentSorter(uint64_t end_sector) : buckets_(divide_rounding_up(end_sector, uint64_t{1} << kBucketBits)) {}
+  explicit ExtentSorter(uint64_t end_sector) : buckets_(divide_rounding_up(end_sector, kBucketSectors)) {}
 
   void add(const DiskExtents& extents) {
     for (const DiskExtent& extent : extents) {
-      buckets_[extent.first_sector >> kBucketBits].push_back(pack_extent(extent));
+      const uint32_t offset = extent.first_sector % kBucketSectors;
+      buckets_[extent.first_sector / kBucketSectors].push_back(offset * kCountLimit + extent.sector_count);
     }
   }
 
   // Releases the sectors of area that no added extent covers.
   Task<Result<>> release_gaps(DiskExtent area, ExtentAllocator& allocator) {
     uint64_t next_sector = area.first_sector;
-    for (std::vector<uint64_t>& bucket : buckets_) {
+    for (size_t index = 0; index < buckets_.size(); ++index) {
+      std::vector<uint32_t> bucket(buckets_[index].begin(), buckets_[index].end());
       if (bucket.empty()) continue;
-      std::ranges::sort(bucket);
-      for (const uint64_t packed : std::exchange(bucket, {})) {
-        const auto [first_sector, sector_count] = unpack_extent(packed);
+      boost::sort::pdqsort_branchless(bucket.begin(), bucket.end());
+      for (const uint32_t packed : bucket) {
+        const uint64_t first_sector = index * kBucketSectors + packed / kCountLimit;
         if (first_sector < next_sector) {
           co_return make_error(ErrorCode::kCorrupt, "the catalog allocates sector {} twice", first_sector);
         }
         if (first_sector > next_sector) allocator.release({{next_sector, first_sector - next_sector}});
-        next_sector = first_sector + sector_count;
+        next_sector = first_sector + packed % kCountLimit;
       }
       co_await yield_to_io();
     }
@@ -59,17 +62,20 @@ class ExtentSorter {
   }
 
  private:
-  static constexpr unsigned kBucketBits = 20;
+  static constexpr uint64_t kBucketSectors = 1 << 21;
+  static constexpr uint32_t kCountLimit = 1 << 11;
+  static_assert(kMaxSegmentSectors < kCountLimit);  // No extent of a record is larger.
 
-  std::vector<std::vector<uint64_t>> buckets_;
+  std::vector<std::deque<uint32_t>> buckets_;
 };
 
 }  // namespace
 
-Task<Result<>> Catalog::open() {
+Task<Result<>> Catalog::open(size_t disk_index) {
   const Superblock superblock = superblock_.get();
   areas_ = superblock.get_areas();
-  Thread& thread = io_.get_runtime().choose_bulk_thread();
+  const size_t thread_count = io_.get_runtime().get_bulk_thread_count();
+  Thread& thread = io_.get_runtime().get_thread(thread_count == 0 ? 0 : 1 + disk_index % thread_count);
   CO_ASSIGN_OR_RETURN(const auto incomplete, co_await thread.run([=, this] { return load_state(superblock); }));
   // They fit in the next commit. A crash before that leaves the last commit as it is, to be verified again.
   for (const FragmentRecord& record : incomplete) append(record);

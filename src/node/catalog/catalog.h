@@ -30,7 +30,8 @@ class Catalog {
       : io_(io), superblock_(superblock), settings_(settings), scope_(io.get_runtime()) {}
 
   // Precedes every other call. Returns kCorrupt rather than a state that may lack a durable record.
-  Task<Result<>> open();
+  // disk_index spreads the disks of a node evenly over its bulk threads.
+  Task<Result<>> open(size_t disk_index = 0);
 
   // Returns a ticket for sync.
   uint64_t append(const CatalogRecord& record);

@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kMaxPageEntries = 256;
 constexpr size_t kPageGrowthEntries = 8;
+// Leaves space for the log's records. Full pages would all be split at a start, which doubles the memory in use.
+constexpr size_t kLoadedPageEntries = 240;
+constexpr size_t kMaxUnusedEntries = 24;
 
 }  // namespace
 
@@ -33,7 +36,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
   if (last_page.empty() || entry.get_key() <= last_page.back().get_key()) {
     previous = insert_entry(entry);
   } else {  // A checkpoint is in key order, so loading it fills the pages without a search.
-    Page& page = last_page.size() < kMaxPageEntries ? last_page : pages_[entry.get_key()];
+    Page& page = last_page.size() < kLoadedPageEntries ? last_page : pages_[entry.get_key()];
     page.reserve(kMaxPageEntries);
     page.push_back(entry);
   }
@@ -94,7 +97,7 @@ DiskExtents FragmentIndex::insert_entry(const FragmentEntry& entry) {
 
 void FragmentIndex::compact_page(Pages::iterator page) {
   Page& entries = page->second;
-  if (entries.capacity() - entries.size() > kPageGrowthEntries) entries = Page(entries);
+  if (entries.capacity() - entries.size() > kMaxUnusedEntries) entries = Page(entries);
   if (page == pages_.begin()) return;
   Page& previous = std::prev(page)->second;
   if (!entries.empty() && previous.size() + entries.size() > kMaxPageEntries / 2) return;
