@@ -12,7 +12,7 @@ constexpr size_t kWindowsPerSample = 4;
 constexpr double kFastGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
-constexpr int kMaxDelayFactor = 3;
+constexpr int kMaxDelayFactor = 8;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
 constexpr int kMinLatenciesPerProbe = 200;
 // Probes are not repeated from this timeout on, because more urgent pieces wait for them too.

@@ -7,7 +7,7 @@
 // the minimum would include the queue that the window itself keeps, and both would grow without bound.
 //
 // A piece also waits for threads and for its peer's resource. That is no queue here, and shows as latency that varies:
-// while the fastest pieces meet no queue, the window may grow until the mean delay is three times the target.
+// while the fastest pieces meet no queue, the window may grow until the mean delay is 8 times the target.
 #pragma once
 
 #include <algorithm>

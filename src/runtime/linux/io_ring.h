@@ -85,6 +85,9 @@ class IoRing {
   void poll_if_ready();
   uint64_t get_poll_count() const { return poll_count_; }
 
+  // Held by the socket of this thread that is about to receive without the ring.
+  Semaphore& get_receive_mutex() { return receive_mutex_; }
+
   // Raises the limit on kernel worker threads for file I/O.
   void add_worker_capacity(unsigned worker_count);
 
@@ -104,6 +107,7 @@ class IoRing {
   void reap_completions();
 
   io_uring ring_{};
+  Semaphore receive_mutex_{1};
   bool is_open_ = false;
   size_t cancelled_count_ = 0;  // Operations that belong to the ring until they complete.
   uint64_t poll_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -20,6 +21,7 @@ constexpr int kPeerTimeoutMs = 30'000;
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
 
+constexpr uint32_t kMaxReceivesPerPoll = 8;
 constexpr Duration kAcceptRetryDelay = 50ms;
 
 void set_option(const FileDescriptor& socket, int level, int option, int value) {
@@ -60,11 +62,43 @@ void enlarge_unix_send_buffer(const FileDescriptor& socket) {
   if (domain == AF_UNIX) set_option(socket, SOL_SOCKET, SO_SNDBUF, kMiB);
 }
 
+// The ring copies for all sockets together, at the end of a loop iteration. A bulk thread moves megabytes in one, which
+// would leave the processor's cache between the cipher and the kernel, so it makes its own system calls.
+bool is_on_bulk_thread() { return Executor::get_current_thread_index() != 0; }
+
 class LinuxSocket final : public Socket {
  public:
   explicit LinuxSocket(FileDescriptor socket) : socket_(std::make_shared<FileDescriptor>(std::move(socket))) {}
 
   Task<Result<size_t>> receive(Buffer destination) override {
+    return is_on_bulk_thread() ? receive_directly(std::move(destination))
+                               : receive_through_ring(std::move(destination));
+  }
+
+  // One at a time, and only when the thread has consumed the previous one, so that one buffer stays in the cache.
+  Task<Result<size_t>> receive_directly(Buffer destination) {
+    IoRing& ring = get_ring(co_await get_executor());
+    is_interrupted_ = false;
+    while (!is_interrupted_) {
+      if (was_drained_ || ++direct_receive_count_ % kMaxReceivesPerPoll == 0) {
+        IoRing::Request request(ring, socket_);
+        io_uring_prep_poll_add(request.allocate_entry(), socket_->get(), POLLIN);
+        receive_request_ = &request;
+        const ScopeExit end_poll([&] { receive_request_ = nullptr; });
+        if (co_await request == -ECANCELED) break;
+      }
+      const Semaphore::Permit lock = co_await ring.get_receive_mutex().acquire();
+      co_await defer_until_idle();
+      const ssize_t result = ::recv(socket_->get(), destination.data(), destination.size(), MSG_DONTWAIT);
+      was_drained_ = std::cmp_less(result, destination.size());
+      if (result > 0) co_return result;
+      if (result == 0) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
+      if (errno != EAGAIN) co_return record_failure("receive from", errno);
+    }
+    co_return make_error(ErrorCode::kTimeout, "the receive was interrupted");
+  }
+
+  Task<Result<size_t>> receive_through_ring(Buffer destination) {
     IoRing& ring = get_ring(co_await get_executor());
     IoRing::Request request(ring, socket_);
     request->buffers.push_back(destination);
@@ -86,6 +120,7 @@ class LinuxSocket final : public Socket {
   }
 
   void interrupt_receive() override {
+    is_interrupted_ = true;
     if (receive_request_ != nullptr) receive_request_->interrupt();
   }
 
@@ -96,6 +131,12 @@ class LinuxSocket final : public Socket {
     request->buffers = std::move(data);
     for (size_t offset = 0; offset < size;) {
       request->describe_buffers(offset);
+      if (is_on_bulk_thread() && offset == 0) {
+        const ssize_t sent_bytes = ::sendmsg(socket_->get(), &request->message, MSG_NOSIGNAL | MSG_DONTWAIT);
+        if (sent_bytes < 0 && errno != EAGAIN) co_return record_failure("send to", errno);
+        offset = std::max<ssize_t>(sent_bytes, 0);
+        if (offset > 0) continue;
+      }
       io_uring_sqe* entry = request.allocate_entry();
       io_uring_prep_sendmsg(entry, socket_->get(), &request->message, MSG_NOSIGNAL);
       ring.offload_large_copy(*entry, size - offset);
@@ -123,6 +164,8 @@ class LinuxSocket final : public Socket {
   std::shared_ptr<FileDescriptor> socket_;
   IoRing::Request* receive_request_ = nullptr;
   bool is_peer_unreachable_ = false;
+  uint32_t direct_receive_count_ = 0;
+  bool is_interrupted_ = false;
   bool was_drained_ = false;  // The last receive emptied the socket, so an attempt before polling would be wasted.
 };
 
