@@ -32,10 +32,10 @@ Result<> connect_volume(Volume& volume, const std::string& uris, const WorkerSet
   const TimePoint deadline = Clock::now() + timeout;
   std::istringstream stream(uris);
   for (std::string uri; std::getline(stream, uri, ',');) {
-    auto connection = NbdConnection::connect(uri, timeout);
+    auto connection = open_connection(uri, timeout);
     while (!connection && settings.should_reconnect && Clock::now() < deadline) {
       std::this_thread::sleep_for(100ms);
-      connection = NbdConnection::connect(uri, timeout);
+      connection = open_connection(uri, timeout);
     }
     if (!connection) return std::unexpected(connection.error());
     volume.endpoints.push_back({.uri = uri, .connection = std::move(*connection)});

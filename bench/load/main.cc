@@ -52,7 +52,8 @@ void add_workload_options(CLI::App& app, WorkloadSettings& workload) {
 
 void add_run_options(CLI::App& app, RunSettings& settings) {
   WorkerSettings& worker = settings.worker;
-  app.add_option("volumes", settings.volumes, "One NBD URI per volume, or several joined by commas")->required();
+  app.add_option("volumes", settings.volumes, "One NBD URI or vhost:SOCKET per volume, or several joined by commas")
+      ->required();
   app.add_option("--rate", worker.rate, "Open loop: Poisson arrivals per second. 0: closed loop")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--depth", worker.depth, "Requests in flight per volume. 0: 16, or at most 256 with --rate");
@@ -88,7 +89,7 @@ Result<> validate_workload(const WorkloadSettings& workload) {
 
 ExitCode run_main(int argument_count, char** arguments) {
   RunSettings settings{.seed = std::random_device()()};
-  CLI::App app("Generates NBD load and checks every read for linearizability. It overwrites the volumes.");
+  CLI::App app("Generates load and checks every read for linearizability. It overwrites the volumes.");
   app.footer(
       "Exit status: 0 success, 1 wrong data was read, 2 usage or setup error, 3 requests or connections failed.\n"
       "SIGUSR1 starts and SIGUSR2 ends an interval that the report lists as \"marked\".");

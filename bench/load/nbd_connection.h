@@ -3,13 +3,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <span>
 
+#include "load/connection.h"
 #include "load/tls_stream.h"
-#include "load/types.h"
 
 namespace strew::load {
 
@@ -29,35 +28,24 @@ class ByteQueue {
   size_t end_ = 0;
 };
 
-class NbdConnection {
+class NbdConnection final : public Connection {
  public:
-  struct Command {
-    Request request;
-    uint64_t history_token = 0;  // The version of a write, or the logical start time of a read.
-  };
-  // `error` is empty on success. `data` is the payload of a successful read.
-  using CompletionHandler = absl::FunctionRef<void(const Command&, std::string_view error, const std::byte* data)>;
-
   // Blocks for at most `timeout`.
   static Result<std::unique_ptr<NbdConnection>> connect(const std::string& uri, Duration timeout);
 
   NbdConnection(int descriptor, uint64_t size_bytes) : descriptor_(descriptor), size_bytes_(size_bytes) {}
   explicit NbdConnection(std::unique_ptr<TlsStream> tls)
       : descriptor_(tls->get_descriptor()), size_bytes_(tls->get_export_size_bytes()), tls_(std::move(tls)) {}
-  NbdConnection(const NbdConnection&) = delete;
-  NbdConnection& operator=(const NbdConnection&) = delete;
-  ~NbdConnection();
+  ~NbdConnection() override;
 
-  int get_descriptor() const { return descriptor_; }
-  uint64_t get_size_bytes() const { return size_bytes_; }
-  size_t get_unsent_bytes() const { return output_.get_data().size(); }
+  int get_descriptor() const override { return descriptor_; }
+  uint64_t get_size_bytes() const override { return size_bytes_; }
+  size_t get_unsent_bytes() const override { return output_.get_data().size(); }
 
-  // For a write, the caller must fill in the returned payload before any other call.
-  std::byte* enqueue_command(const Command& command);
-  // Both proceed until the socket would block. After an error the connection is unusable.
-  Result<> send_commands();
-  Result<> receive_replies(CompletionHandler handler);
-  void fail_commands(std::string_view error, CompletionHandler handler);
+  std::byte* enqueue_command(const Command& command) override;
+  Result<> send_commands() override;
+  Result<> receive_replies(CompletionHandler handler) override;
+  void fail_commands(std::string_view error, CompletionHandler handler) override;
 
  private:
   ssize_t send_bytes(std::span<const std::byte> data);

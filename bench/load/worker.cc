@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 #include <thread>
 
 #include "load/block_content.h"
@@ -187,7 +188,7 @@ void Worker::poll_connections(TimePoint deadline) {
   }
 }
 
-void Worker::complete_command(Volume& volume, const NbdConnection::Command& command, std::string_view error,
+void Worker::complete_command(Volume& volume, const Connection::Command& command, std::string_view error,
                               const std::byte* data) {
   const Request& request = command.request;
   --volume.in_flight_count;
@@ -264,7 +265,7 @@ void Worker::reconnect_endpoints() {
       if (!endpoint.reconnection.valid()) {
         endpoint.reconnection = std::async(std::launch::async, [&uri = endpoint.uri] {
           std::this_thread::sleep_for(kReconnectDelay);
-          return NbdConnection::connect(uri, kReconnectTimeout);
+          return open_connection(uri, kReconnectTimeout);
         });
       } else if (endpoint.reconnection.wait_for(0s) == std::future_status::ready) {
         auto connection = endpoint.reconnection.get();

@@ -6,7 +6,7 @@
 #include <future>
 #include <optional>
 
-#include "load/nbd_connection.h"
+#include "load/connection.h"
 #include "load/statistics.h"
 #include "load/volume_history.h"
 #include "load/workload.h"
@@ -39,8 +39,8 @@ struct Volume;
 
 struct Endpoint {
   std::string uri;
-  std::unique_ptr<NbdConnection> connection;  // Null while disconnected.
-  std::future<Result<std::unique_ptr<NbdConnection>>> reconnection;
+  std::unique_ptr<Connection> connection;  // Null while disconnected.
+  std::future<Result<std::unique_ptr<Connection>>> reconnection;
   Volume* volume = nullptr;
   bool is_blocked = false;  // By a full send buffer.
 };
@@ -80,7 +80,7 @@ class Worker {
   void send_commands(Endpoint& endpoint);
   void issue_request(Endpoint& endpoint, const Request& request);
   void poll_connections(TimePoint deadline);
-  void complete_command(Volume& volume, const NbdConnection::Command& command, std::string_view error,
+  void complete_command(Volume& volume, const Connection::Command& command, std::string_view error,
                         const std::byte* data);
   void verify_block(Volume& volume, uint64_t block_index, LogicalTime start_time, const std::byte* block);
   void record_request(const Request& request, std::string_view error);
