@@ -1,5 +1,5 @@
 pkg_check_modules(CLI_LIBRARIES REQUIRED IMPORTED_TARGET cpp-httplib libsystemd prometheus-cpp-core tomlplusplus)
-strew_add_library(cli strew_node strew_gateway strew_controller strew_emulation absl::time
+strew_add_library(cli strew_node strew_vhost strew_controller strew_emulation absl::time
                   PkgConfig::CLI_LIBRARIES)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/page.html dashboard/script.js)

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+#include "gateway/vhost/socket_directory.h"
+#include "gateway/vhost/vhost_connection.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
@@ -77,6 +80,30 @@ Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string expo
     target.gateway->resume_connection(target.runtime->adopt_socket(std::move(descriptor)), std::move(negotiation));
   });
   co_return true;
+}
+
+Task<> GatewayThreads::serve_vhost(size_t thread_index, std::string directory) {
+  Member& member = members_[thread_index];
+  TaskScope connections(*member.runtime);
+  member.vhost_connections = &connections;
+  const ScopeExit refuse_connections([&] { member.vhost_connections = nullptr; });
+  std::optional<vhost::SocketDirectory> sockets;
+  if (thread_index == 0) {
+    sockets.emplace(*member.runtime, directory, std::bind_front(&GatewayThreads::assign_vhost_connection, this));
+  }
+  co_await sleep_until(kNoDeadline);
+}
+
+Task<> GatewayThreads::assign_vhost_connection(std::string export_name, std::unique_ptr<Socket> socket) {
+  size_t index = 0;
+  if (settings_.size() > 1) index = co_await choose_thread(0, export_name);
+  post(index, [&target = members_[index], name = std::move(export_name), owned = std::move(socket)]() mutable {
+    if (target.vhost_connections == nullptr) return;
+    vhost::GatewayServices services{*target.runtime, target.gateway->get_session_provider(),
+                                    target.gateway->get_admission(),
+                                    std::bind_front(&Gateway::find_volume_size, target.gateway)};
+    target.vhost_connections->spawn(vhost::serve_connection(std::move(services), std::move(name), std::move(owned)));
+  });
 }
 
 }  // namespace strew

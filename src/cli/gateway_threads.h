@@ -30,16 +30,20 @@ class GatewayThreads {
   void post(size_t thread_index, Mailbox::Function function) {
     members_[thread_index].mailbox->post(std::move(function));
   }
+  // Serves the thread's vhost-user connections until it is cancelled. The first thread accepts them.
+  Task<> serve_vhost(size_t thread_index, std::string directory);
 
  private:
   struct Member {
     std::shared_ptr<Mailbox> mailbox;
-    LinuxRuntime* runtime = nullptr;  // Only its own thread follows these two.
+    LinuxRuntime* runtime = nullptr;  // Only its own thread follows these pointers.
     Gateway* gateway = nullptr;
+    TaskScope* vhost_connections = nullptr;
   };
 
   Task<size_t> choose_thread(size_t thread_index, std::string export_name);
   Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, NbdNegotiation negotiation);
+  Task<> assign_vhost_connection(std::string export_name, std::unique_ptr<Socket> socket);
 
   std::vector<GatewaySettings> settings_;
   std::vector<Member> members_;

@@ -14,6 +14,7 @@
 #include "cli/snapshot_commands.h"
 #include "cli/status_commands.h"
 #include "cli/verify_command.h"
+#include "cli/vhost_command.h"
 #include "cli/volume_commands.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/process_setup.h"
@@ -234,6 +235,7 @@ class CommandLine {
     clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "The name of the snapshot")->required();
     clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone")->required();
     add_access_commands(volume);
+    add_socket_command(volume);
   }
 
   void add_access_commands(CLI::App& volume) {
@@ -255,6 +257,17 @@ class CommandLine {
         ->needs(directory);
     add_named("revoke", "Revoke a volume's TLS credentials, and close their connections", revoke_volume_credentials)
         .add_option("USERNAME", access_.username, "From `strew volume credentials` [default: all of the volume's]");
+  }
+
+  void add_socket_command(CLI::App& volume) {
+    CLI::App& socket = add_command(volume, "socket", "Create a volume's vhost-user socket here, and print its path",
+                                   bind_config(configure_volume_socket, vhost_, format_));
+    socket.add_option("NAME", vhost_.volume_name, "The name of the volume")->required();
+    socket.add_option("--gateway", vhost_.gateway_name, "In a local cluster [default: gateway0]")->type_name("NAME");
+    socket.add_option("--directory", vhost_.directory, "The gateway's --vhost-directory [default: /run/strew/vhost]")
+        ->type_name("DIR")
+        ->excludes("--gateway");
+    socket.add_flag("--remove", vhost_.should_remove, "Remove the socket instead; its connections stay");
   }
 
   void add_snapshot_commands() {
@@ -397,6 +410,8 @@ class CommandLine {
         .add_flag("--nbd-allow-plaintext", role_.allows_nbd_plaintext,
                   "Listen beyond loopback without TLS, which lets every client open every volume")
         ->excludes("--nbd-tls");
+    gateway.add_option("--vhost-directory", role_.vhost_directory, "Also serve vhost-user-blk, on sockets there")
+        ->type_name("DIR");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
     gateway
         .add_option("--benchmark-disks", role_.benchmark_disks,
@@ -437,6 +452,7 @@ class CommandLine {
   SnapshotOptions snapshot_;
   MembershipOptions membership_;
   AccessOptions access_;
+  VhostOptions vhost_;
   InitOptions init_;
   RoleOptions role_;
   std::vector<std::string> completed_words_;

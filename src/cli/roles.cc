@@ -15,6 +15,7 @@
 #include "cli/iteration_profile.h"
 #include "controller/controller.h"
 #include "erasure/self_test.h"
+#include "gateway/vhost/socket_directory.h"
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
@@ -215,11 +216,16 @@ class GatewayProcess {
     if (!threads_.join(index, runtime->get(), &gateway)) return {};
     TaskScope signal_scope(**runtime);
     if (index == 0) signal_scope.spawn(forward_signals(**runtime));
+    TaskScope vhost_scope(**runtime);
+    if (!options_.vhost_directory.empty()) vhost_scope.spawn(threads_.serve_vhost(index, options_.vhost_directory));
+    const auto shut_down = [&] {
+      vhost_scope.cancel_all();
+      return gateway.shut_down();
+    };
     const ScopeExit stop_others([this] { stop_threads(); });
     const auto wait_for_stop = [&]() -> Task<> { co_await states_[index].should_stop.wait(); };
-    return (*runtime)->run_until_complete(supervise_role(
-        **runtime, gateway.run(), wait_for_stop(), [&] { return gateway.shut_down(); },
-        /*notifies_systemd=*/index == 0));
+    return (*runtime)->run_until_complete(supervise_role(**runtime, gateway.run(), wait_for_stop(), shut_down,
+                                                         /*notifies_systemd=*/index == 0));
   }
 
   Task<> forward_signals(LinuxRuntime& runtime) {
@@ -275,6 +281,9 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
   settings.nbd.admission.release_free_pages = release_free_pages;
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
+  if (!options.vhost_directory.empty()) {
+    RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));
+  }
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
   delay_page_release();
   is_block_cache_enabled = true;

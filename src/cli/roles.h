@@ -25,6 +25,7 @@ struct RoleOptions {
   std::string nbd_advertised_address;  // nbd_listen_address if empty.
   bool requires_nbd_tls = false;
   bool allows_nbd_plaintext = false;  // Beyond loopback.
+  std::string vhost_directory;        // Empty for no vhost-user sockets.
   std::vector<uint32_t> benchmark_disks;
 
   // Controller.

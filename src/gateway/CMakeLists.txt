@@ -1,1 +1,2 @@
 strew_add_library(gateway strew_volume)
+add_subdirectory(vhost)

@@ -25,6 +25,10 @@ class Gateway {
 
   // Sessions are destroyed before the gateway.
   SessionProvider& get_session_provider();
+  // The limits that all frontends share.
+  nbd::RequestAdmission& get_admission();
+  // Returns the export's current size, if this gateway owns the volume or may ask a controller.
+  Task<std::optional<uint64_t>> find_volume_size(std::string export_name, bool may_call_controller);
 
  private:
   struct Components;

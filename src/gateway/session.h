@@ -28,6 +28,9 @@ class Session {
   // destroyed, the client is expected to reconnect. After an error the client must be refused.
   virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
   virtual void record_disconnect_request() {}
+  // For a frontend that would repeat a refused write, which could then take effect twice. Forwarded writes keep their
+  // timeout, which also detects a paused owner.
+  virtual void remove_write_timeout() {}
 
   virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) = 0;

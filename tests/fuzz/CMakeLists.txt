@@ -1,7 +1,7 @@
 # Every build compiles the targets, so that they are linted and stay current. Builds with ASan link and test them.
 add_library(fuzz_support OBJECT fuzz_target.cc)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fuzz_support PUBLIC strew_gateway strew_node strew_simulator)
+target_link_libraries(fuzz_support PUBLIC strew_vhost strew_node strew_simulator)
 add_custom_target(fuzzers)
 
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)

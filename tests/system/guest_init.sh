@@ -9,7 +9,7 @@ mount -t sysfs sysfs /sys
 mount -t devtmpfs devtmpfs /dev
 for module in /modules/*; do insmod "$module"; done
 
-FILE_COUNT=96
+FILE_COUNT=${FILE_COUNT:-96}
 
 # Writes every file, then keeps overwriting them until /stop exists. Checksums are taken before the data reaches ext4.
 write_files() {
@@ -34,7 +34,9 @@ fi
 /tools/mke2fs -q -t ext4 -b 4096 /dev/vda
 mount -t ext4 -o discard,errors=panic /dev/vda /mnt
 write_files &
-read -r _
+while read -r command && [ "$command" != stop ]; do
+  echo "GUEST output $(eval "$command")"
+done
 touch /stop
 wait $!
 echo "GUEST wrote $(cat /mnt/*.md5 | md5sum)"

@@ -1,6 +1,7 @@
 """A Linux guest uses a volume as its disk. QEMU emulates the CPU, so the test needs no KVM."""
 
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -19,10 +20,13 @@ import pytest
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, REPOSITORY_ROOT, wait_until
 from bench.rebuild_measurement import time_rebuild
-from support import assert_fully_redundant, connect_nbd, run_in_background, run_tool
+from support import assert_fully_redundant, connect_nbd, get_vhost_uri, run_in_background, run_tool
 from tcp_proxy import TcpProxy
 
 KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
+# Zeroing a new page would mark it dirty for a migration, and hide a device that fails to.
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 no_timer_check init_on_alloc=0"
+FEW_FILES_OPTIONS = ("-append", KERNEL_ARGUMENTS + " FILE_COUNT=24")
 RESUME_PROGRAM = REPOSITORY_ROOT / "packaging/resume_guests.py"
 MODULES_IN_LOAD_ORDER = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
                          "virtio_blk"]
@@ -70,6 +74,9 @@ class Guest:
     def get_run_state(self):
         return self.run_command("query-status")["status"]
 
+    def wait_until_running(self):
+        wait_until(lambda: self.get_run_state() == "running", "the guest runs")
+
     def read_console_until(self, event):
         """Returns the rest of the guest's line for `event`."""
         for line in self.process.stdout:
@@ -78,6 +85,20 @@ class Guest:
             if match := re.search(f"GUEST {event}(.*)", line):
                 return match.group(1).strip()
         pytest.fail(f"QEMU exited before the guest reported {event!r}")
+
+    def run_shell(self, command):
+        print(command, file=self.process.stdin, flush=True)
+        return self.read_console_until("output")
+
+    def wait_for_completed_writes(self, size_bytes=2 * MIB):
+        """As wait_for_writes, by the guest's counters. QEMU has none for a vhost-user disk."""
+        def get_written_bytes():
+            return int(self.run_shell("cat /sys/block/vda/stat").split()[6]) * 512
+        target_bytes = get_written_bytes() + size_bytes
+        wait_until(lambda: get_written_bytes() >= target_bytes, f"the guest writes {size_bytes} bytes")
+
+    def wait_for_blocked_write(self):
+        wait_until(lambda: self.run_shell("cat /sys/block/vda/inflight").split()[1] != "0", "a write is in flight")
 
     def wait_for_writes(self, size_bytes=4 * MIB):
         def get_written_bytes():
@@ -98,23 +119,32 @@ class Guest:
         assert self.process.wait() == 0
 
 
+def make_disk_options(uri, write_error_policy):
+    address = urlsplit(uri)
+    if address.scheme == "vhost":
+        return ["-smp", 2, "-object", "memory-backend-memfd,id=memory,size=256M,share=on", "-machine",
+                "memory-backend=memory", "-chardev", f"socket,id=disk0,path={address.path},reconnect=1",
+                "-device", "vhost-user-blk-pci,chardev=disk0"]
+    drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={address.hostname},"
+             f"file.server.port={address.port},file.export={unquote(address.path[1:])},"
+             f"file.reconnect-delay=120,if=virtio,discard=unmap,werror={write_error_policy}")
+    if address.scheme != "nbds":
+        return ["-drive", drive]
+    directory = Path(parse_qs(address.query)["tls-psk-file"][0]).parent
+    credentials = f"tls-creds-psk,id=tls0,endpoint=client,dir={directory},username={address.username}"
+    return ["-drive", drive + ",file.tls-creds=tls0", "-object", credentials]
+
+
 @pytest.fixture
 def start_guest(kernel_path, initramfs_path, data_directory):
     with contextlib.ExitStack() as stack:
         def start(uri, *options, write_error_policy="report"):
-            address = urlsplit(uri)
-            drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={address.hostname},"
-                     f"file.server.port={address.port},file.export={unquote(address.path[1:])},"
-                     f"file.reconnect-delay=120,if=virtio,discard=unmap,werror={write_error_policy}")
-            if address.scheme == "nbds":
-                directory = Path(parse_qs(address.query)["tls-psk-file"][0]).parent
-                credentials = f"tls-creds-psk,id=tls0,endpoint=client,dir={directory},username={address.username}"
-                drive, options = drive + ",file.tls-creds=tls0", (*options, "-object", credentials)
             monitor_socket, qemu_socket = map(stack.enter_context, socket.socketpair())
             process = stack.enter_context(run_in_background(
                 "qemu-system-x86_64", "-accel", "tcg", "-m", 256, "-nodefaults", "-display", "none", "-serial", "stdio",
-                "-kernel", kernel_path, "-initrd", initramfs_path, "-append", "console=ttyS0 loglevel=5 no_timer_check",
-                "-drive", drive, "-chardev", f"socket,id=qmp,fd={qemu_socket.fileno()}", "-mon", "qmp,mode=control",
+                "-kernel", kernel_path, "-initrd", initramfs_path, "-append", KERNEL_ARGUMENTS,
+                *make_disk_options(uri, write_error_policy),
+                "-chardev", f"socket,id=qmp,fd={qemu_socket.fileno()}", "-mon", "qmp,mode=control",
                 *options, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, errors="replace",
                 pass_fds=[qemu_socket.fileno()]))
             qemu_socket.close()
@@ -222,6 +252,111 @@ def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_
     with kill_and_restart(cluster, ["gateway0"]):
         destination.reboot_and_check_files()
     assert_file_system_is_clean(cluster, uris[0])
+
+
+def start_vhost_guest(cluster, start_guest):
+    cluster.create_volume("guest", 128 * MIB)
+    guest = start_guest(get_vhost_uri(cluster, "guest"), *FEW_FILES_OPTIONS)
+    guest.read_console_until("filling")
+    return guest
+
+
+def append_random_data(cluster, guest, size_bytes):
+    """Grows the volume beyond the guest's file system, and returns the MD5 of the new part."""
+    cluster.run_command("volume", "resize", "guest", "--size", 128 * MIB + size_bytes)
+    data = os.urandom(size_bytes)
+    handle = connect_nbd(cluster.get_uri("guest", "gateway0"))
+    handle.pwrite(data, 128 * MIB)
+    handle.shutdown()
+    wait_until(lambda: int(guest.run_shell("blockdev --getsize64 /dev/vda")) == 128 * MIB + size_bytes,
+               "the guest sees the new size")
+    return hashlib.md5(data).hexdigest()
+
+
+def hash_appended_data(guest, options=""):
+    return guest.run_shell(f"dd if=/dev/vda bs=1M skip=128 {options} 2>/dev/null | md5sum").split()[0]
+
+
+def test_vhost_guest_sees_a_resize_and_no_error_when_its_gateway_restarts(start_cluster, start_guest):
+    cluster = start_cluster()
+    guest = start_vhost_guest(cluster, start_guest)
+    assert guest.run_shell("ls /sys/block/vda/mq | wc -l") == "2"
+    assert get_vhost_uri(cluster, "guest").endswith(f"/{guest.run_shell('cat /sys/block/vda/serial')}.sock")
+    with pause_processes(cluster, list(cluster.get_pids("node"))[:3]):
+        guest.wait_for_blocked_write()
+        cluster.kill_processes(["gateway0"])
+    cluster.start_processes(["gateway0"])
+    guest.wait_for_completed_writes()
+    cluster.restart_processes(["gateway0"], signal.SIGTERM)
+    guest.wait_for_completed_writes()
+
+    assert append_random_data(cluster, guest, 8 * MIB) == hash_appended_data(guest, "iflag=direct")
+    discarded_sector_count = int(guest.run_shell("cat /sys/block/vda/stat").split()[13])
+    assert discarded_sector_count * 512 >= 128 * MIB  # By mke2fs.
+    guest.reboot_and_check_files()
+    assert_file_system_is_clean(cluster, cluster.get_uri("guest"))
+
+
+def start_vhost_migration(cluster, start_guest, source, parameters):
+    channel = f"unix:{cluster.directory.parent / 'migration'}"
+    destination = start_guest(get_vhost_uri(cluster, "guest", "gateway1"), "-incoming", channel, *FEW_FILES_OPTIONS)
+    source.run_command("migrate-set-parameters", parameters)
+    source.run_command("migrate", {"uri": channel})
+    return destination
+
+
+FAST_MIGRATION = {"max-bandwidth": 1024 * MIB, "downtime-limit": 2000}
+
+
+@pytest.mark.slow
+def test_vhost_guest_migrates_with_the_pages_that_it_read_meanwhile(start_cluster, start_guest):
+    cluster = start_cluster(gateway_count=2)
+    source = start_vhost_guest(cluster, start_guest)
+    expected_digest = append_random_data(cluster, source, 16 * MIB)
+    destination = start_vhost_migration(cluster, start_guest, source, {"max-bandwidth": 12 * MIB, "downtime-limit": 0})
+    source.wait_for_migration("active")
+
+    def count_sent_pages():
+        counters = source.run_command("query-migrate")["ram"]
+        return counters["normal"] + counters["duplicate"]
+
+    wait_until(lambda: count_sent_pages() * 4 * KIB >= 224 * MIB, "most pages have been sent")
+    source.run_command("migrate-set-parameters", {"max-bandwidth": 64 * KIB})
+    assert hash_appended_data(source) == expected_digest
+    source.run_command("migrate-set-parameters", FAST_MIGRATION)
+    source.wait_for_migration("completed")
+    destination.wait_until_running()
+    assert hash_appended_data(destination) == expected_digest
+    destination.wait_for_completed_writes()
+    destination.reboot_and_check_files()
+    assert_file_system_is_clean(cluster, cluster.get_uri("guest"))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_gateway_killed", [False, True])
+def test_vhost_guest_migrates_while_its_writes_lack_a_quorum(start_cluster, start_guest, is_gateway_killed):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=1s",))
+    source = start_vhost_guest(cluster, start_guest)
+    expected_digest = append_random_data(cluster, source, 4 * MIB)
+    with kill_and_restart(cluster, list(cluster.get_pids("node"))[:3]):
+        source.wait_for_blocked_write()
+        # On each queue, these reads complete before any earlier write.
+        for core_mask in (1, 2):
+            output = source.run_shell(f"taskset {core_mask} dd if=/dev/vda bs=1M skip=128 iflag=direct | md5sum")
+            assert output.split()[0] == expected_digest
+        destination = start_vhost_migration(cluster, start_guest, source, FAST_MIGRATION)
+        time.sleep(5)
+        assert destination.get_run_state() == "inmigrate"
+        if is_gateway_killed:
+            cluster.kill_processes(["gateway0"])
+            source.wait_for_migration("completed")
+            cluster.start_processes(["gateway0"])
+    source.wait_for_migration("completed")
+    destination.wait_until_running()
+    destination.wait_for_completed_writes()
+    assert ("vhost_requests_recovered" in cluster.get_log_path("gateway1").read_text()) == is_gateway_killed
+    destination.reboot_and_check_files()
+    assert_file_system_is_clean(cluster, cluster.get_uri("guest"))
 
 
 def try_write(handle):

@@ -122,9 +122,14 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
     append_arguments(plan.arguments,
                      {"--nbd-listen", settings_.nbd_transport == "unix" ? get_unix_address(plan.name)
                                                                         : get_address(nbd_offset + index)});
+    append_arguments(plan.arguments, {"--vhost-directory", get_vhost_directory(directory_, plan.name)});
     if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }
   return plans;
+}
+
+Path get_vhost_directory(const Path& cluster_directory, const std::string& gateway_name) {
+  return cluster_directory / "run" / gateway_name;
 }
 
 bool is_port_free(uint32_t port) {

@@ -12,6 +12,7 @@ namespace strew {
 enum class Role : uint8_t { kEtcd, kController, kNode, kGateway };
 
 std::string_view get_role_name(Role role);
+Path get_vhost_directory(const Path& cluster_directory, const std::string& gateway_name);
 
 struct ProcessPlan {
   std::string name;

@@ -58,6 +58,7 @@ class NbdServer {
 
   // The observer is called with the cause whenever a connection cannot be accepted.
   void set_refusal_observer(std::function<void(std::string)> observer) { refusal_observer_ = std::move(observer); }
+  nbd::RequestAdmission& get_admission() { return admission_; }
   size_t get_connection_count() const { return connections_.get_task_count(); }
 
  private:

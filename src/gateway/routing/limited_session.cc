@@ -10,6 +10,7 @@ class LimitedSession final : public Session {
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
   void record_disconnect_request() override { session_->record_disconnect_request(); }
+  void remove_write_timeout() override { session_->remove_write_timeout(); }
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
   bool is_throttled() const override { return routed_.is_throttled(); }

@@ -176,6 +176,7 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
 
 // The caller awaits the task at once, so the write gets its token with no suspension after the check.
 Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline) {
+  if (!has_write_timeout_) deadline = runtime_.now() + kUnlimitedTimeout;
   Result<> checked = check_not_abandoned(owned.get_foreign_token(id_));
   return checked ? owned.write_local(request, id_, client_, deadline) : return_result(std::move(checked));
 }

@@ -26,6 +26,7 @@ class RoutedSession final : public Session {
 
   Task<Result<>> attach_client(const Socket& socket) override;
   void record_disconnect_request() override { has_disconnect_request_ = true; }
+  void remove_write_timeout() override { has_write_timeout_ = false; }
   uint64_t get_size_bytes() const override { return size_bytes_; }
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override;
   Task<Result<>> write(uint64_t offset, Buffer data) override;
@@ -76,6 +77,7 @@ class RoutedSession final : public Session {
   const Socket* client_ = nullptr;
   std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
   bool has_disconnect_request_ = false;
+  bool has_write_timeout_ = true;
   bool has_served_request_ = false;
   TimePoint throttled_until_;
   SessionEnd end_;

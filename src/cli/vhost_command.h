@@ -1,0 +1,20 @@
+// `strew volume socket`, which runs on the gateway's machine.
+#pragma once
+
+#include "cli/config.h"
+#include "cli/output.h"
+
+namespace strew {
+
+struct VhostOptions {
+  std::string volume_name;
+  std::string directory;     // The gateway's --vhost-directory.
+  std::string gateway_name;  // Of a local cluster.
+  bool should_remove = false;
+};
+
+// Registers the volume's export, waits until the gateway listens, and prints the socket's path. It removes the sockets
+// of the volume's earlier exports.
+Result<> configure_volume_socket(const Config& config, const VhostOptions& options, OutputFormat format);
+
+}  // namespace strew

@@ -1,0 +1,1 @@
+strew_add_library(vhost strew_gateway strew_linux)

@@ -1,0 +1,104 @@
+#include "gateway/vhost/socket_directory.h"
+
+#include <sys/stat.h>
+
+#include <set>
+
+#include "protocol/volume_name.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace strew::vhost {
+namespace {
+
+constexpr const char* kRegistrationExtension = ".export";
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRescanInterval = 10s;
+
+std::string get_export_suffix(const std::string& export_name) {
+  return export_name.substr(export_name.find(kExportSeparator) + 1);
+}
+
+}  // namespace
+
+std::filesystem::path get_registration_path(const std::filesystem::path& directory, const std::string& export_name) {
+  return directory / (export_name + kRegistrationExtension);
+}
+
+// With the volume's name, the path could exceed the 107 bytes of a socket address.
+std::filesystem::path get_socket_path(const std::filesystem::path& directory, const std::string& export_name) {
+  return directory / (get_export_suffix(export_name) + ".sock");
+}
+
+std::string get_serial_number(const std::string& export_name) {
+  const std::string suffix = get_export_suffix(export_name);
+  return suffix.substr(0, suffix.find('.'));
+}
+
+Result<> SocketDirectory::create_directory(const std::filesystem::path& path) {
+  if (::mkdir(path.c_str(), 0750) == 0 || (errno == EEXIST && ::access((path / ".").c_str(), W_OK) == 0)) return {};
+  return make_system_error(ErrorCode::kInvalidArgument, "use the vhost directory", path.native());
+}
+
+SocketDirectory::SocketDirectory(Runtime& runtime, std::filesystem::path path, ConnectionHandler handler)
+    : runtime_(runtime), path_(std::move(path)), handler_(std::move(handler)), tasks_(runtime) {
+  tasks_.spawn(watch_registrations());
+}
+
+// It polls, because a user has only 128 inotify instances by default, and a local cluster may have more gateways.
+Task<> SocketDirectory::watch_registrations() {
+  std::filesystem::file_time_type scanned_time;
+  TimePoint rescan_time = TimePoint::min();
+  while (true) {
+    co_await sleep_for(kPollInterval);
+    std::error_code ignored_error;
+    const auto modification_time = std::filesystem::last_write_time(path_, ignored_error);
+    const bool has_changed = std::exchange(scanned_time, modification_time) != modification_time;
+    if (!has_changed && runtime_.now() < rescan_time) continue;
+    // A second change within one tick of the kernel's clock has the same modification time.
+    rescan_time = runtime_.now() + (has_changed ? Duration::zero() : kRescanInterval);
+    if (const Result<> updated = update_listeners(); !updated) {
+      runtime_.get_logger().warn("vhost_socket_not_created cause={:?}", updated.error().message);
+    }
+  }
+}
+
+Result<> SocketDirectory::update_listeners() {
+  std::set<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+    if (entry->path().extension() != kRegistrationExtension) continue;
+    const std::string name = entry->path().stem();
+    if (name.contains(kExportSeparator) && validate_volume_reference(name)) names.insert(name);
+  }
+  if (error) return make_system_error(ErrorCode::kIo, "list", path_.native(), error.value());
+  std::erase_if(listeners_, [&](const auto& entry) {
+    if (names.contains(entry.first)) return false;
+    ::unlink(get_socket_path(path_, entry.first).c_str());
+    return true;
+  });
+  Result<> result;
+  for (const std::string& name : names) {
+    if (listeners_.contains(name)) continue;
+    auto listener = runtime_.listen("unix:" + get_socket_path(path_, name).native());
+    if (listener) {
+      listeners_.try_emplace(name, runtime_).first->second.spawn(accept_connections(name, std::move(*listener)));
+    } else {
+      result = std::unexpected(listener.error());
+    }
+  }
+  return result;
+}
+
+Task<> SocketDirectory::accept_connections(std::string export_name, std::unique_ptr<Listener> listener) {
+  while (true) {
+    Result<std::unique_ptr<Socket>> socket = co_await listener->accept();
+    if (socket) {
+      co_await handler_(export_name, std::move(*socket));
+    } else {
+      runtime_.count_event("vhost.connection_refused");
+      co_await sleep_for(kPollInterval);
+    }
+  }
+}
+
+}  // namespace strew::vhost

@@ -1,0 +1,41 @@
+// The directory of a gateway's vhost-user sockets. The protocol names no export, so each has a socket of its own.
+//
+// The gateway listens on SUFFIX.sock while the file NAME~SUFFIX.export exists. These registration files outlive the
+// gateway's process, so it needs no controller to restore the sockets. A fence changes SUFFIX.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "runtime/runtime.h"
+#include "runtime/task_scope.h"
+
+namespace strew::vhost {
+
+std::filesystem::path get_registration_path(const std::filesystem::path& directory, const std::string& export_name);
+std::filesystem::path get_socket_path(const std::filesystem::path& directory, const std::string& export_name);
+// What the guest sees. Neither a fence nor a rename changes it.
+std::string get_serial_number(const std::string& export_name);
+
+class SocketDirectory {
+ public:
+  using ConnectionHandler = std::function<Task<>(std::string export_name, std::unique_ptr<Socket>)>;
+
+  // Creates the directory if its parent lacks it. Only the owner can then register exports.
+  static Result<> create_directory(const std::filesystem::path& path);
+  SocketDirectory(Runtime& runtime, std::filesystem::path path, ConnectionHandler handler);
+
+ private:
+  Task<> watch_registrations();
+  Result<> update_listeners();
+  Task<> accept_connections(std::string export_name, std::unique_ptr<Listener> listener);
+
+  Runtime& runtime_;
+  std::filesystem::path path_;
+  ConnectionHandler handler_;
+  std::map<std::string, TaskScope> listeners_;  // By export name.
+  TaskScope tasks_;
+};
+
+}  // namespace strew::vhost

@@ -1,0 +1,25 @@
+// One vhost-user connection: a QEMU process that uses one volume as a virtio block device (docs/vhost.md).
+//
+// Invariants:
+// - QEMU blocks while it awaits a reply, so only GET_CONFIG and GET_VRING_BASE wait for the cluster.
+// - A session that ends is replaced within the connection, like an NBD client's reconnect. Only a refusal closes it.
+// - GET_VRING_BASE is answered when the queue has no pending request, so no write follows a guest's migration.
+#pragma once
+
+#include "gateway/nbd/request_admission.h"
+#include "gateway/session.h"
+
+namespace strew::vhost {
+
+struct GatewayServices {
+  Runtime& runtime;  // A LinuxRuntime.
+  SessionProvider& sessions;
+  nbd::RequestAdmission& admission;
+  // As Gateway::find_volume_size.
+  std::function<Task<std::optional<uint64_t>>(std::string export_name, bool may_call_controller)> find_volume_size;
+};
+
+// Its cancellation leaves the pending requests to the next connection.
+Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket);
+
+}  // namespace strew::vhost

@@ -1,0 +1,177 @@
+#include "gateway/vhost/virtqueue.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+
+namespace strew::vhost {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint64_t kMaxChainBytes = INT32_MAX;
+constexpr uint16_t kNoInterruptFlag = 1;
+// VIRTQ_USED_F_NO_NOTIFY. It is set while the entry at the used index gets its length, and so loses its tag.
+constexpr uint32_t kCompletingFlag = 1;
+
+// The length in a pending request's entry. No completed request has it, since it exceeds kMaxChainBytes.
+uint32_t make_pending_tag(uint16_t ring_index) { return 0xd5a7'0000 | ring_index; }
+
+uint32_t join_halves(uint32_t low, uint32_t high) { return low | high << 16; }
+
+}  // namespace
+
+void GuestBuffers::append(uint64_t guest_address, uint32_t size_bytes) {
+  if (size_bytes > 0) pieces_.push_back({guest_address, size_bytes});
+  size_bytes_ += size_bytes;
+}
+
+uint64_t GuestBuffers::remove_last_byte() {
+  --size_bytes_;
+  return pieces_.back().guest_address + --pieces_.back().size_bytes;
+}
+
+bool GuestBuffers::consume_prefix(auto bytes, auto copy) {
+  if (bytes.size() > size_bytes_) return false;
+  while (!bytes.empty()) {
+    Piece& piece = pieces_[first_index_];
+    const size_t copied_bytes = std::min(piece.size_bytes, bytes.size());
+    if (!copy(piece.guest_address, bytes.first(copied_bytes))) return false;
+    bytes = bytes.subspan(copied_bytes);
+    piece.guest_address += copied_bytes;
+    piece.size_bytes -= copied_bytes;
+    size_bytes_ -= copied_bytes;
+    if (piece.size_bytes == 0) ++first_index_;
+  }
+  return true;
+}
+
+bool GuestBuffers::read(const GuestMemory& memory, MutableBytes destination) {
+  return consume_prefix(destination, std::bind_front(&GuestMemory::read, &memory));
+}
+
+bool GuestBuffers::write(const GuestMemory& memory, Bytes source) {
+  return consume_prefix(source, std::bind_front(&GuestMemory::write, &memory));
+}
+
+Result<Virtqueue> Virtqueue::open(const GuestMemory& memory, const RingAddresses& addresses, uint32_t size) {
+  if (!std::has_single_bit(size) || size > kMaxQueueSize) {
+    return make_error(ErrorCode::kInvalidArgument, "queue size {} is not a power of 2 up to {}", size, kMaxQueueSize);
+  }
+  Virtqueue queue(memory, size);
+  ASSIGN_OR_RETURN(queue.descriptors_, memory.find_area(addresses.descriptors, sizeof(RingDescriptor) * size, 16));
+  ASSIGN_OR_RETURN(queue.available_, memory.find_area(addresses.available, sizeof(uint16_t) * (2 + size), 2));
+  ASSIGN_OR_RETURN(queue.used_, memory.find_area(addresses.used, sizeof(uint32_t) * (1 + 2 * size), 4));
+  queue.recover_pending();
+  return queue;
+}
+
+uint16_t Virtqueue::load_available_word(size_t word_index) const {
+  return std::atomic_ref(reinterpret_cast<uint16_t*>(available_.data.get())[word_index]).load();
+}
+
+uint32_t Virtqueue::load_used_word(size_t word_index) const {
+  return std::atomic_ref(reinterpret_cast<uint32_t*>(used_.data.get())[word_index]).load();
+}
+
+void Virtqueue::store_used_word(size_t word_index, uint32_t value) {
+  const uint64_t guest_address = used_.guest_address + word_index * sizeof(value);
+  // The first mark covers a crash before the second.
+  memory_->mark_dirty(guest_address, sizeof(value));
+  std::atomic_ref(reinterpret_cast<uint32_t*>(used_.data.get())[word_index]).store(value, std::memory_order_release);
+  memory_->mark_dirty(guest_address, sizeof(value));
+  if (store_observer_) store_observer_();
+}
+
+void Virtqueue::recover_pending() {
+  const uint32_t header = load_used_word(0);
+  used_index_ = header >> 16;
+  const uint16_t outstanding_count = load_available_word(1) - used_index_;
+  for (uint16_t index = used_index_; pending_.size() < std::min(outstanding_count, size_); ++index) {
+    const bool is_completing = index == used_index_ && (header & kCompletingFlag) != 0;
+    if (!is_completing && load_used_word(get_entry_word(index) + 1) != make_pending_tag(index)) break;
+    pending_.push_back(load_used_word(get_entry_word(index)));
+  }
+  if (!pending_.empty()) {
+    const size_t first_word = get_entry_word(used_index_);
+    // A duplicate shows that a swap was interrupted after its second store.
+    if (std::ranges::count(pending_, pending_.front()) > 1) pending_.front() = load_used_word(first_word) >> 16;
+    store_used_word(first_word, pending_.front());
+    store_used_word(first_word + 1, make_pending_tag(used_index_));
+  }
+  store_used_word(0, join_halves(0, used_index_));
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  interrupt_pending();
+}
+
+std::optional<uint16_t> Virtqueue::take_available() {
+  const uint16_t outstanding_count = load_available_word(1) - used_index_;
+  if (outstanding_count <= pending_.size() || outstanding_count > size_) return std::nullopt;
+  const uint16_t index = used_index_ + pending_.size();
+  const uint16_t head = load_available_word(2 + index % size_);
+  store_used_word(get_entry_word(index), head);
+  store_used_word(get_entry_word(index) + 1, make_pending_tag(index));
+  pending_.push_back(head);
+  return head;
+}
+
+std::optional<uint16_t> Virtqueue::take_interrupted() {
+  if (interrupted_.empty()) return std::nullopt;
+  const uint16_t head = interrupted_.front();
+  interrupted_.pop_front();
+  return head;
+}
+
+Result<DescriptorChain> Virtqueue::read_chain(uint16_t head) const {
+  DescriptorChain chain;
+  RingDescriptor table{descriptors_.guest_address, static_cast<uint32_t>(descriptors_.size_bytes)};
+  uint16_t index = head;
+  // One more than the longest chain, for the descriptor of an indirect table.
+  for (uint32_t count = 0; count <= kMaxQueueSize; ++count) {
+    RingDescriptor descriptor;
+    if (index >= table.size_bytes / sizeof(descriptor) ||
+        !memory_->read(table.guest_address + index * sizeof(descriptor), get_object_bytes(descriptor))) {
+      return make_error(ErrorCode::kInvalidArgument, "descriptor {} is outside its table or the memory", index);
+    }
+    if ((descriptor.flags & RingDescriptor::kIsIndirect) != 0) {
+      if (table.flags != 0) return make_error(ErrorCode::kInvalidArgument, "chain {} nests indirect tables", head);
+      table = descriptor;
+      index = 0;
+      continue;
+    }
+    GuestBuffers& buffers = (descriptor.flags & RingDescriptor::kIsWritable) != 0 ? chain.writable : chain.readable;
+    buffers.append(descriptor.guest_address, descriptor.size_bytes);
+    if (chain.readable.get_size_bytes() + chain.writable.get_size_bytes() > kMaxChainBytes) break;
+    if ((descriptor.flags & RingDescriptor::kHasNext) == 0) return chain;
+    index = descriptor.next_index;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "chain {} exceeds {} descriptors or {} bytes", head, kMaxQueueSize,
+                    kMaxChainBytes);
+}
+
+// The order of the stores is the argument for the invariant.
+void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
+  const auto entry = std::ranges::find(pending_, head);
+  STREW_CHECK(entry != pending_.end());
+  const size_t first_word = get_entry_word(used_index_);
+  if (entry != pending_.begin()) {
+    // Swaps the two entries. The first one holds both heads meanwhile.
+    *entry = pending_.front();
+    store_used_word(first_word, join_halves(*entry, head));
+    store_used_word(get_entry_word(used_index_ + (entry - pending_.begin())), *entry);
+    store_used_word(first_word, head);
+  }
+  pending_.pop_front();
+  store_used_word(0, join_halves(kCompletingFlag, used_index_));
+  store_used_word(first_word + 1, written_bytes);
+  store_used_word(0, join_halves(0, ++used_index_));
+  // The driver stores its index or flags and then loads this word, so each side must order the two.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  has_new_completion_ = true;
+}
+
+bool Virtqueue::take_notification() {
+  return std::exchange(has_new_completion_, false) && (load_available_word(0) & kNoInterruptFlag) == 0;
+}
+
+}  // namespace strew::vhost

@@ -1,0 +1,112 @@
+// The device's side of a split virtqueue, whose content is untrusted.
+//
+// A request is pending from when it is taken until it is completed, in any order. The pending ones are recorded in the
+// entries of the used ring that follow its index, which the driver does not read yet (journal/vhost-user.md).
+//
+// Invariant: after each single store, the used ring alone identifies the pending requests and the next available one.
+// So a successor continues after a crash at any instruction, also if the guest has migrated meanwhile.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "gateway/vhost/guest_memory.h"
+
+namespace strew::vhost {
+
+inline constexpr uint32_t kMaxQueueSize = 1024;
+
+struct RingDescriptor {
+  static constexpr uint16_t kHasNext = 1;
+  static constexpr uint16_t kIsWritable = 2;
+  static constexpr uint16_t kIsIndirect = 4;
+
+  uint64_t guest_address = 0;
+  uint32_t size_bytes = 0;
+  uint16_t flags = 0;
+  uint16_t next_index = 0;
+};
+
+// In QEMU's address space.
+struct RingAddresses {
+  uint64_t descriptors = 0;
+  uint64_t used = 0;
+  uint64_t available = 0;
+};
+
+// The buffers of one direction of a request. Reading and writing consume a prefix.
+class GuestBuffers {
+ public:
+  void append(uint64_t guest_address, uint32_t size_bytes);
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  // Returns its guest address. Requires that a byte remains.
+  uint64_t remove_last_byte();
+
+  // They return false if too few bytes remain, or if one is outside the memory.
+  [[nodiscard]] bool read(const GuestMemory& memory, MutableBytes destination);
+  [[nodiscard]] bool write(const GuestMemory& memory, Bytes source);
+
+ private:
+  struct Piece {
+    uint64_t guest_address;
+    uint64_t size_bytes;
+  };
+
+  bool consume_prefix(auto bytes, auto copy);
+
+  absl::InlinedVector<Piece, 2> pieces_;
+  size_t first_index_ = 0;
+  uint64_t size_bytes_ = 0;
+};
+
+struct DescriptorChain {
+  GuestBuffers readable;
+  GuestBuffers writable;
+};
+
+class Virtqueue {
+ public:
+  // Recovers the pending requests of a predecessor. memory outlives the queue.
+  static Result<Virtqueue> open(const GuestMemory& memory, const RingAddresses& addresses, uint32_t size);
+
+  // Returns the head of the next available request, which becomes pending. An invalid ring yields none.
+  std::optional<uint16_t> take_available();
+  // Returns the head of a pending request that has to be started again.
+  std::optional<uint16_t> take_interrupted();
+  void interrupt_pending() { interrupted_ = pending_; }
+  // The chain has less than 2 GiB.
+  Result<DescriptorChain> read_chain(uint16_t head) const;
+  // The driver may omit a kick during this call, so take_available must be called afterwards.
+  void complete_request(uint16_t head, uint32_t written_bytes);
+  // Returns whether the driver expects an interrupt for the completions since the last call.
+  bool take_notification();
+
+  bool has_pending() const { return !pending_.empty(); }
+  uint16_t get_used_index() const { return used_index_; }
+  // For crash tests. The observer is called after each store to the used ring.
+  void set_store_observer(std::function<void()> observer) { store_observer_ = std::move(observer); }
+
+ private:
+  Virtqueue(const GuestMemory& memory, uint16_t size) : memory_(&memory), size_(size) {}
+
+  void recover_pending();
+  uint16_t load_available_word(size_t word_index) const;
+  uint32_t load_used_word(size_t word_index) const;
+  void store_used_word(size_t word_index, uint32_t value);
+  // An entry of the used ring is this word, with the head, and the next, with the length.
+  size_t get_entry_word(uint16_t ring_index) const { return 1 + size_t{2} * (ring_index % size_); }
+
+  const GuestMemory* memory_;
+  uint16_t size_;
+  MappedArea descriptors_;
+  MappedArea available_;
+  MappedArea used_;
+  uint16_t used_index_ = 0;
+  std::deque<uint16_t> pending_;  // A copy of the entries from used_index_ on.
+  std::deque<uint16_t> interrupted_;
+  bool has_new_completion_ = false;
+  std::function<void()> store_observer_;
+};
+
+}  // namespace strew::vhost

@@ -1,0 +1,1 @@
+strew_add_test(vhost strew_vhost strew_simulator)

@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "runtime/simulator/simulator.h"
+#include "tests/unit/gateway/memory_session.h"
+#include "tests/unit/gateway/vhost/test_driver.h"
+
+namespace strew::vhost {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+TEST(VirtqueueTest, EachRequestCompletesOnceWithCrashesAfterAnyStore) {
+  using UsedRing = std::array<uint32_t, 1 + 2 * TestDriver::kQueueSize>;
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  GuestMemory memory;
+  TestDriver driver(memory, UINT16_MAX - 1000);
+  std::set<uint32_t> outstanding_heads;
+  size_t completed_count = 0;
+  const auto run_driver = [&] {
+    for (const auto [head, length] : driver.take_completions()) {
+      ASSERT_EQ(outstanding_heads.erase(head), 1);
+      ASSERT_EQ(length, head + 100);
+      ++completed_count;
+    }
+    const uint16_t head = random() % TestDriver::kQueueSize;
+    if (random() % 2 == 0 && outstanding_heads.insert(head).second) driver.submit_request(head, VIRTIO_BLK_T_FLUSH);
+  };
+  for (int crash_count = 0; crash_count < 20'000 && !HasFailure(); ++crash_count) {
+    run_driver();
+    Virtqueue queue = driver.open_queue();
+    std::vector<uint16_t> started_heads;
+    while (const auto head = queue.take_interrupted()) started_heads.push_back(*head);
+    if (crash_count % 4 == 0) {
+      while (const auto head = queue.take_available()) started_heads.push_back(*head);
+      ASSERT_THAT(started_heads, testing::UnorderedElementsAreArray(outstanding_heads));
+    }
+    // The stores after the crash are undone, and the driver does not see them.
+    std::optional<UsedRing> ring_at_crash;
+    uint32_t remaining_store_count = 1 + random() % 20;
+    queue.set_store_observer([&] {
+      if (--remaining_store_count == 0) ring_at_crash = driver.load_value<UsedRing>(TestDriver::kAddresses.used);
+      if (!ring_at_crash && crash_count / 100 % 2 == 0) run_driver();
+    });
+    while (!ring_at_crash && !HasFailure()) {
+      run_driver();
+      if (const auto head = queue.take_available()) started_heads.push_back(*head);
+      if (started_heads.empty() || random() % 3 == 0) continue;
+      std::swap(started_heads[random() % started_heads.size()], started_heads.back());
+      queue.complete_request(started_heads.back(), started_heads.back() + 100);
+      started_heads.pop_back();
+    }
+    if (ring_at_crash) driver.store_value(TestDriver::kAddresses.used, *ring_at_crash);
+  }
+  EXPECT_GT(completed_count, 10'000);
+}
+
+TEST(GuestMemoryTest, RefusesMemoryThatCouldFaultAndRingsOutsideIt) {
+  GuestMemory memory;
+  EXPECT_THAT(memory.add_region({0, 4096, 0, 0}, create_memory_file(4096, 0).get()).error().message,
+              HasSubstr("memory-backend-memfd"));
+  EXPECT_FALSE(memory.add_region({0, 4096, 0, 1}, create_memory_file(4096).get()));
+  ASSERT_TRUE(memory.add_region({0, 4096, 0, 0}, create_memory_file(4096).get()));
+  EXPECT_TRUE(Virtqueue::open(memory, {0, 4028, 256}, 8));
+  EXPECT_FALSE(Virtqueue::open(memory, {0, 4032, 256}, 8));
+  EXPECT_FALSE(Virtqueue::open(memory, {0, 1026, 256}, 8));
+  EXPECT_FALSE(Virtqueue::open(memory, {0, 1024, 256}, 0));
+}
+
+class BlockDeviceTest : public testing::Test {
+ protected:
+  BlockDeviceTest() {
+    device.queues[0].ring = driver.open_queue();
+    replace_dispatcher();
+  }
+
+  void replace_dispatcher() { dispatcher.emplace(gateway, device, session, admission); }
+  auto run_requests(Duration duration = 1s) {
+    device.has_work.set();
+    simulator.run_for(duration);
+    return driver.take_completions();
+  }
+
+  Simulator simulator;
+  SimulatedProcess& gateway = simulator.add_process("gateway");
+  MemoryVolume volume{64 * kKiB};
+  MemorySession session{volume};
+  nbd::RequestAdmission admission{gateway, {}};
+  DeviceState device;
+  TestDriver driver{device.memory};
+  std::optional<RequestDispatcher> dispatcher;
+};
+
+TEST_F(BlockDeviceTest, ReadAcrossRegionsMarksExactlyItsPagesDirty) {
+  std::ranges::fill(volume.bytes, 7);
+  driver.submit_request(0, VIRTIO_BLK_T_IN, 3, TestDriver::kRegionBytes - 1000, 1024);
+  device.requires_log = true;
+  EXPECT_THAT(run_requests(), IsEmpty());
+  const FileDescriptor log = create_memory_file(1);
+  ASSERT_TRUE(device.memory.set_log(log.get(), 0, 1));
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1025)));
+  EXPECT_THAT((driver.load_value<std::array<uint8_t, 1024>>(TestDriver::kRegionBytes - 1000)), Each(7));
+  uint8_t dirty_pages = 0;
+  ASSERT_EQ(::pread(log.get(), &dirty_pages, 1, 0), 1);
+  EXPECT_EQ(dirty_pages, 0b11001);
+}
+
+TEST_F(BlockDeviceTest, RefusedWriteIsRetriedWithoutLimitFromItsFirstCopy) {
+  driver.store_value(TestDriver::kDataAddress, uint8_t{1});
+  driver.submit_request(0, VIRTIO_BLK_T_OUT, 1);
+  for (const ErrorCode code : {ErrorCode::kTooFewHomes, ErrorCode::kNoSpace}) {
+    volume.error = Error{code};
+    EXPECT_THAT(run_requests(10min), IsEmpty());
+    driver.store_value(TestDriver::kDataAddress, uint8_t{2});
+  }
+  volume.error.reset();
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1)));
+  EXPECT_EQ(driver.get_status(0), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(volume.bytes[512], 1);
+}
+
+TEST_F(BlockDeviceTest, RequestsOfAnEndedSessionCompleteOnTheNext) {
+  volume.error = Error{ErrorCode::kSessionEnded};
+  driver.submit_request(0, VIRTIO_BLK_T_OUT);
+  driver.submit_request(1, VIRTIO_BLK_T_IN);
+  EXPECT_THAT(run_requests(), IsEmpty());
+  EXPECT_TRUE(volume.end_event.is_set());
+  volume.error.reset();
+  volume.end_event.reset();
+  replace_dispatcher();
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1), ElementsAre(1, 513)));
+}
+
+TEST_F(BlockDeviceTest, DiscardAndWriteZeroesClearExactlyTheirRange) {
+  for (const uint32_t type : {VIRTIO_BLK_T_DISCARD, VIRTIO_BLK_T_WRITE_ZEROES}) {
+    std::ranges::fill(volume.bytes, 7);
+    std::vector<uint8_t> expected = volume.bytes;
+    std::fill_n(expected.begin() + 1536, 1024, 0);
+    driver.store_value(TestDriver::kDataAddress, virtio_blk_discard_write_zeroes{3, 2, 0});
+    driver.submit_request(0, type, 0, TestDriver::kDataAddress, 16);
+    EXPECT_THAT(run_requests(), SizeIs(1));
+    EXPECT_EQ(volume.bytes, expected);
+  }
+}
+
+TEST_F(BlockDeviceTest, InvalidRequestsFailWithoutReachingTheVolume) {
+  driver.submit_request(0, VIRTIO_BLK_T_OUT, 128);
+  driver.submit_request(1, VIRTIO_BLK_T_OUT, uint64_t{1} << 55);
+  driver.submit_request(2, VIRTIO_BLK_T_OUT, 0, 2 * TestDriver::kRegionBytes - 511);
+  driver.submit_request(3, VIRTIO_BLK_T_IN, 0, TestDriver::kDataAddress, 511);
+  driver.submit_request(4, 99);
+  driver.submit_request(5, VIRTIO_BLK_T_OUT);
+  driver.store_value(TestDriver::get_table_address(5) + 32, RingDescriptor{0, 1, RingDescriptor::kHasNext, 0});
+  EXPECT_THAT(run_requests(), SizeIs(6));
+  for (const uint16_t head : {0, 1, 2, 3}) EXPECT_EQ(driver.get_status(head), VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(driver.get_status(4), VIRTIO_BLK_S_UNSUPP);
+  EXPECT_EQ(volume.started_count, 0);
+}
+
+TEST_F(BlockDeviceTest, LostDataIsAnIoError) {
+  volume.error = Error{ErrorCode::kDataLoss};
+  driver.submit_request(0, VIRTIO_BLK_T_IN);
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 0)));
+  EXPECT_EQ(driver.get_status(0), VIRTIO_BLK_S_IOERR);
+}
+
+}  // namespace
+}  // namespace strew::vhost
