@@ -31,6 +31,8 @@ have overtaken a blocked write.
 
 - **A session is reopened inside the connection.** QEMU's main loop blocks on every reply, and a close during the drain would end
   it early. So the handshake needs no cluster, and only a fence, a rollback or a deletion closes the socket.
+  QEMU 7.2 also stops reconnecting after a close in mid-handshake: with a mock that closed after `GET_FEATURES`, the guest completed
+  no write in 15 s on the restarted gateway. A gateway that crashes at that moment has the same effect.
 - **Local writes have no timeout.** The first version repeated a write after each refusal. A refused write may still take effect, so
   a guest could read it, overwrite it, and see it return. No test hit this. Forwarded writes are still repeated.
 - **Registration files name the sockets.** The protocol has no export name. A socket for every volume on every hypervisor does not
