@@ -75,6 +75,11 @@ used to add a run. A snapshot now rewrites the runs once there are 16.
 [The manual](../docs/performance.md) has the table. The cost per write stops growing at 192 GiB, but is not flat below that: 1.5, 4.6 and 10.7 us for
 2 GiB, 32 GiB and 1 TiB.
 
+A few steps per cycle still exceed 2 ms. In a run of 256 GiB, they were the one in which an attach's 32 reads end together, and the ones at the end of a scan
+or a merge, which free memory. The allocator is the suspect for the latter, which was not confirmed.
+
+Sweep records, the retention of a new snapshot and loss audits still scan a whole index, in the background. Their cost was not measured.
+
 ## What the tests found
 
 - With segments of 32 extents, 60 seeds shared only 16 segments between bases. Two thirds of the seeds now use segments of 8, and 150 seeds shared 2,686.
@@ -84,3 +89,4 @@ used to add a run. A snapshot now rewrites the runs once there are 16.
 ## BLOCK_STATUS
 
 QEMU asks for one extent per request, and each request walked up to 16,384 extents. The count that the client needs now reaches the index.
+`qemu-img convert` of 256 MiB with a random half of its blocks written took 7.7 s and 3.7 s of the gateway's CPU, against 29 s and 24 s for 0.1.0 (one run each).

@@ -45,7 +45,10 @@ class IndexBase {
 
   // The three functions after it require its success, and no unload since.
   Task<Result<>> load_segments(IndexAccess access);
-  size_t get_segment_count() const { return segments_.size(); }
+  size_t get_segment_count() const {
+    STREW_CHECK(!segments_.empty());
+    return segments_.size();
+  }
   const wire::IndexSegment& get_segment(size_t index) const { return segments_[index].get_description(); }
   // The segments cover all addresses.
   BlockRange get_segment_blocks(size_t index) const { return {boundaries_[index], boundaries_[index + 1]}; }

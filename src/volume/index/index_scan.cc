@@ -2,16 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
-#include <ranges>
-
 #include "volume/index/gradual_clear.h"
 #include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kExtentsPerYield = 4096;
+constexpr size_t kExtentsPerYield = 2048;
+constexpr size_t kChunksPerYield = 2048;
 
 Result<> check_snapshots_known(Volume& volume) {
   if (volume.get_shared_chunks().is_known()) return {};
@@ -96,25 +94,25 @@ Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume) {
   CO_ASSIGN_OR_RETURN(ChunkMap referenced, co_await list_data_chunks(volume.get_state().get_index()));
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(volume));
   for (const Chunk& chunk : index_chunks) referenced.emplace(chunk.id.get_serial(), chunk);
-  std::vector<Chunk> owned;
-  owned.reserve(referenced.size());
-  size_t visited_count = 0;
-  for (const auto& [serial, chunk] : referenced) {
-    if (chunk.id.volume == volume.get_id()) owned.push_back(chunk);
-    if (++visited_count % kExtentsPerYield == 0) co_await yield_to_io();
-  }
-  co_await clear_gradually(referenced);
   // The snapshots come last, because one that is taken during the scan keeps chunks that the scan may miss.
   CO_RETURN_IF_ERROR(check_snapshots_known(volume));
   const auto& retained = volume.get_shared_chunks().get_retained().get_entries();
-  if (retained.empty()) co_return owned;
-  const auto get_serial = [](const Chunk& chunk) { return chunk.id.get_serial(); };
-  const auto get_chunk = [](const auto& entry) { return entry.second.usage.chunk; };
-  std::vector<Chunk> chunks;
-  chunks.reserve(owned.size() + retained.size());
-  std::ranges::set_union(owned, retained | std::views::transform(get_chunk), std::back_inserter(chunks), {}, get_serial,
-                         get_serial);
-  co_return chunks;
+  size_t visited_count = 0;
+  for (auto next = retained.begin(); next != retained.end();) {
+    const uint64_t serial = next->first;
+    referenced.emplace(serial, (next++)->second.usage.chunk);
+    if (++visited_count % kChunksPerYield != 0) continue;
+    co_await yield_to_io();
+    next = retained.upper_bound(serial);
+  }
+  std::vector<Chunk> owned;
+  owned.reserve(referenced.size());
+  for (const auto& [serial, chunk] : referenced) {
+    if (chunk.id.volume == volume.get_id()) owned.push_back(chunk);
+    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
+  }
+  co_await clear_gradually(referenced);
+  co_return owned;
 }
 
 }  // namespace strew

@@ -1,6 +1,13 @@
 #include "volume/snapshot/shared_chunks.h"
 
+#include "volume/index/gradual_clear.h"
+
 namespace strew {
+namespace {
+
+constexpr size_t kChunksPerYield = 2048;
+
+}  // namespace
 
 void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
   const auto [position, is_new] = entries_.try_emplace(extent.chunk.id.get_serial());
@@ -33,11 +40,16 @@ void SharedChunks::end_capture(uint64_t end_serial) {
   set_unknown(end_serial);
 }
 
-void SharedChunks::set_retained(RetainedChunks retained, uint64_t generation) {
-  for (const auto& [serial, entry] : retained_.get_entries()) {
-    if (!retained.contains(entry.usage.chunk.id)) add_deletion_candidate(entry.usage.chunk.id);
+Task<> SharedChunks::replace_retained(RetainedChunks retained) {
+  auto old_entries = std::exchange(retained_, std::move(retained)).take_entries();
+  size_t visited_count = 0;
+  for (auto next = old_entries.begin(); next != old_entries.end(); next = old_entries.erase(next)) {
+    if (!retained_.contains(next->second.usage.chunk.id)) add_deletion_candidate(next->second.usage.chunk.id);
+    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
   }
-  retained_ = std::move(retained);
+}
+
+void SharedChunks::set_known(uint64_t generation) {
   if (generation == generation_) unknown_end_serial_ = 0;
 }
 
@@ -57,13 +69,24 @@ std::vector<ChunkId> SharedChunks::take_deletion_candidates(uint64_t end_serial)
   return ids;
 }
 
-void SharedChunks::set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks) {
-  absl::erase_if(chunks, [this](const auto& entry) {
-    return entry.second.id.volume == volume_ && !retained_.contains(entry.second.id);
-  });
-  indexed_chunks_ = std::move(chunks);
-  indexed_blocks_ = inherited_blocks_ = 0;
-  for (const auto& [serial, chunk] : indexed_chunks_) get_indexed_blocks(chunk.id) += chunk.block_count;
+Task<> SharedChunks::set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks) {
+  uint64_t indexed_blocks = 0;
+  uint64_t inherited_blocks = 0;
+  size_t visited_count = 0;
+  for (auto next = chunks.begin(); next != chunks.end();) {
+    const Chunk& chunk = next->second;
+    if (chunk.id.volume == volume_ && !retained_.contains(chunk.id)) {
+      next = chunks.erase(next);
+    } else {
+      (chunk.id.volume == volume_ ? indexed_blocks : inherited_blocks) += chunk.block_count;
+      ++next;
+    }
+    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
+  }
+  indexed_chunks_.swap(chunks);
+  indexed_blocks_ = indexed_blocks;
+  inherited_blocks_ = inherited_blocks;
+  co_await clear_gradually(chunks);
 }
 
 uint64_t SharedChunks::get_snapshot_blocks() const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "journal/extent.h"
+#include "runtime/task.h"
 
 namespace strew {
 
@@ -31,6 +32,7 @@ class RetainedChunks {
   bool contains(const ChunkId& id) const { return entries_.contains(id.get_serial()); }
   // By serial.
   const absl::btree_map<uint64_t, Entry>& get_entries() const { return entries_; }
+  absl::btree_map<uint64_t, Entry> take_entries() && { return std::move(entries_); }
   // The blocks of all chunks that hold data.
   uint64_t get_stored_blocks() const { return stored_blocks_; }
 
@@ -50,7 +52,7 @@ class SharedChunks {
   bool is_known() const { return !is_capturing_ && unknown_end_serial_ == 0; }
   const RetainedChunks& get_retained() const { return retained_; }
 
-  // Every chunk below the serial is shared until the next set_retained.
+  // Every chunk below the serial is shared until the next set_known.
   void set_unknown(uint64_t end_serial);
   // Every chunk is shared between these two. Captures do not overlap.
   void begin_capture() { is_capturing_ = true; }
@@ -58,8 +60,13 @@ class SharedChunks {
   bool is_capturing() const { return is_capturing_; }
   // Advances with set_unknown and end_capture.
   uint64_t get_generation() const { return generation_; }
-  // Requires the chunks of a listing that was requested in the generation and showed no capture.
-  void set_retained(RetainedChunks retained, uint64_t generation);
+  // For adding the chunks of further snapshots.
+  RetainedChunks& get_retained() { return retained_; }
+  // Requires the chunks of all listed snapshots. The chunks that this releases become deletion candidates.
+  Task<> replace_retained(RetainedChunks retained);
+  // Requires that the retained chunks are those of a listing that was requested in the generation and showed no
+  // capture.
+  void set_known(uint64_t generation);
   // Called before a snapshot is changed to refer to the chunk.
   void retain_chunk(const Chunk& chunk, bool is_index) { retained_.add_chunk(chunk, is_index); }
 
@@ -70,7 +77,7 @@ class SharedChunks {
   std::vector<ChunkId> take_deletion_candidates(uint64_t end_serial);
 
   // For the usage figures: the data chunks that the volume's index refers to.
-  void set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks);
+  Task<> set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks);
   // The data blocks that only snapshots refer to, and those that belong to the parent.
   uint64_t get_snapshot_blocks() const;
   uint64_t get_inherited_blocks() const { return inherited_blocks_; }

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCaptureDelay = 20ms;
 constexpr Duration kFailureDelay = 500ms;
+constexpr size_t kCandidatesPerYield = 128;
 constexpr double kThresholdStep = 0.02;
 constexpr uint64_t kMinChunksPerCompaction = 4;
 // Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
@@ -100,14 +101,18 @@ Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
         return contains_snapshot(listing, snapshot);
       });
   const Semaphore::Permit permit = co_await scan_slots_.acquire();
-  RetainedChunks retained = is_extension ? shared.get_retained() : RetainedChunks();
+  RetainedChunks rescanned;
+  RetainedChunks& retained = is_extension ? shared.get_retained() : rescanned;
+  // An extension that fails may have retained chunks of a snapshot that no later listing shows.
+  watch.needs_full_scan = true;
   uint64_t max_extent_count = is_extension ? watch.max_extent_count : 0;
   for (const wire::SnapshotRoot& snapshot : listing.snapshots()) {
     if (is_extension && contains_snapshot(watch.listing, snapshot)) continue;
     CO_ASSIGN_OR_RETURN(const uint64_t extent_count, co_await add_snapshot_chunks(volume, snapshot, retained));
     max_extent_count = std::max(max_extent_count, extent_count);
   }
-  shared.set_retained(std::move(retained), generation);
+  if (!is_extension) co_await shared.replace_retained(std::move(rescanned));
+  shared.set_known(generation);
   if (generation != shared.get_generation()) volume.get_runtime().count_event("snapshot.listing_superseded");
   volume.count_chunk_change();
   watch.listing = std::move(listing);
@@ -133,12 +138,14 @@ Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
   }
   SerialSet index_serials;
   for (const Chunk& chunk : *index_chunks) index_serials.insert(chunk.id.get_serial());
+  size_t visited_count = 0;
   for (const ChunkId& id : candidates) {
+    if (++visited_count % kCandidatesPerYield == 0) co_await yield_to_io();
     if (data_chunks->contains(id.get_serial()) || index_serials.contains(id.get_serial())) continue;
     if (!volume.is_chunk_shared(id)) volume.get_runtime().count_event("snapshot.chunk_deleted");
     volume.delete_chunks({&id, 1});
   }
-  shared.set_indexed_chunks(std::move(*data_chunks));
+  co_await shared.set_indexed_chunks(std::move(*data_chunks));
   watch.needs_volume_scan = false;
   co_return {};
 }
@@ -158,9 +165,9 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
       candidates.push_back({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
     }
   }
-  std::vector<ChunkUsage> victims = select_victims(std::move(candidates), kMinChunksPerCompaction,
-                                                   context.settings.chunk_blocks, watch.max_extent_count)
-                                        .victims;
+  std::vector<ChunkUsage> victims =
+      select_victims(candidates, kMinChunksPerCompaction, context.settings.chunk_blocks, watch.max_extent_count)
+          .victims;
   if (victims.empty()) {
     watch.examined_threshold = threshold;
     co_return {};
