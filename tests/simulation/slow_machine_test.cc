@@ -17,7 +17,6 @@ constexpr size_t kFailedNode = 0;
 constexpr size_t kSlowNode = 5;
 constexpr uint64_t kChunkBlocks = 128;  // The smallest with the Clay code.
 constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
-constexpr uint64_t kFragmentBytes = kChunkBlocks / kDataFragmentCount * kStoredBlockBytes;
 constexpr uint64_t kLostFragmentCount = 420;
 // With these, the rebuild lasts about 30 s.
 constexpr uint64_t kRebuildLinkBytesPerSecond = 300'000;
@@ -30,7 +29,7 @@ std::string get_part_name(const testing::TestParamInfo<SlowPart>& info) {
       std::to_underlying(info.param));
 }
 
-ClusterSettings make_settings(bool fills_one_disk) {
+ClusterSettings make_settings() {
   ClusterSettings settings{.machine_count = kMachineCount,
                            .disk_bytes = 256 * kMiB,
                            .gateway_count = 1,
@@ -42,13 +41,12 @@ ClusterSettings make_settings(bool fills_one_disk) {
   settings.controller.placement.repair_window_factor = 1;
   settings.controller.placement.max_tasks_per_node = 4;
   settings.node.repair.memory_bytes = 4 * kChunkBytes;
-  if (fills_one_disk) settings.gateway.chunk_client.benchmark_disks = {1};
   return settings;
 }
 
 class SlowCluster {
  public:
-  explicit SlowCluster(bool fills_one_disk) : cluster(1, make_settings(fills_one_disk)) {
+  explicit SlowCluster(ClusterSettings settings = make_settings()) : cluster(1, std::move(settings)) {
     EXPECT_TRUE(is_success(cluster.bring_up([this](SimulatedProcess& /*process*/, SessionProvider& provider) -> Task<> {
       sessions_ = &provider;
       co_return;
@@ -134,11 +132,17 @@ class SlowCluster {
   uint64_t link_bytes_per_second_ = 0;
 };
 
+struct RebuildResult {
+  double seconds = 0;
+  uint64_t partial_commit_count = 0;
+};
+
 // The fault starts fault_delay after the disk has failed, or before it if that is negative.
-Duration measure_rebuild(SlowPart part, Duration fault_delay) {
-  SlowCluster test(true);
+RebuildResult measure_rebuild(SlowPart part, Duration fault_delay, ClusterSettings settings = make_settings()) {
+  settings.gateway.chunk_client.benchmark_disks = {kFailedNode + 1};
+  SlowCluster test(std::move(settings));
   test.append_chunks(kLostFragmentCount);
-  const uint64_t lost_bytes = test.count_fragments(kFailedNode) * kFragmentBytes;
+  const uint64_t lost_bytes = kLostFragmentCount * kChunkBlocks / kDataFragmentCount * kStoredBlockBytes;
   test.limit_links(kRebuildLinkBytesPerSecond);
   test.simulator.run_for(20s);
   if (fault_delay < 0s) test.start_fault(part);
@@ -170,24 +174,36 @@ Duration measure_rebuild(SlowPart part, Duration fault_delay) {
   }
   EXPECT_TRUE(is_success(wait_for_health(test.cluster, "ok")));
   EXPECT_TRUE(is_success(verify_chunks(test.cluster)));
-  return duration;
+  return {to_seconds(duration), test.simulator.get_event_count("repair.completed_part_committed")};
 }
 
 // Twice the time of the healthy rebuild. One that waits for the slow part takes several minutes.
 constexpr double kMaxRebuildSeconds = 60;
 
 TEST(SaturatedRebuildTest, NoMachineIsSlow) {
-  EXPECT_LE(to_seconds(measure_rebuild(SlowPart::kNone, 0s)), kMaxRebuildSeconds);
+  EXPECT_LE(measure_rebuild(SlowPart::kNone, 0s).seconds, kMaxRebuildSeconds);
 }
 
 TEST(SaturatedRebuildTest, LinkThatWasSlowBeforeDoesNotSetThePace) {
-  EXPECT_LE(to_seconds(measure_rebuild(SlowPart::kLink, -10s)), kMaxRebuildSeconds);
+  EXPECT_LE(measure_rebuild(SlowPart::kLink, -10s).seconds, kMaxRebuildSeconds);
+}
+
+// All of the target's ranges have many chunks and are in progress.
+TEST(SaturatedRebuildTest, ChunksThatAFrozenTargetHasCompletedAreNotRebuiltAgain) {
+  ClusterSettings settings = make_settings();
+  settings.gateway.volume.chunk_blocks = 2 * kDataFragmentCount;
+  settings.node.repair.memory_bytes = kChunkBytes;
+  settings.controller.placement.ranges_per_disk = 48;
+  settings.controller.placement.max_tasks_per_node = 32;
+  const RebuildResult result = measure_rebuild(SlowPart::kFrozen, 25s, settings);
+  EXPECT_LE(result.seconds, kMaxRebuildSeconds);
+  EXPECT_GT(result.partial_commit_count, 0);
 }
 
 class SlowRebuildTest : public testing::TestWithParam<SlowPart> {};
 
 TEST_P(SlowRebuildTest, FaultDuringTheRebuildDoesNotSetItsPace) {
-  EXPECT_LE(to_seconds(measure_rebuild(GetParam(), 8s)), kMaxRebuildSeconds);
+  EXPECT_LE(measure_rebuild(GetParam(), 8s).seconds, kMaxRebuildSeconds);
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SlowRebuildTest,
@@ -207,7 +223,7 @@ class SlowMachineTest : public testing::TestWithParam<SlowPart> {
 };
 
 TEST_P(SlowMachineTest, IsNamedAndAvoidedUntilItRecoversAndFlappingMovesNothing) {
-  SlowCluster test(false);
+  SlowCluster test;
   test.limit_links(kClientLinkBytesPerSecond);
   test.append_chunks(20);
   test.simulator.run_for(10s);
@@ -241,7 +257,7 @@ INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineTest,
                          get_part_name);
 
 TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
-  SlowCluster test(false);
+  SlowCluster test;
   test.append_chunks(50);
   test.simulator.run_for(10s);
   ASSERT_THAT(test.list_disks().at(kSlowNode).at("lane_indexes"), testing::Contains(0));
@@ -257,7 +273,7 @@ TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
 }
 
 TEST(StandbyConnectionTest, RebuildAfterAnIdlePeriodOpensNoConnectionToANode) {
-  SlowCluster test(false);
+  SlowCluster test;
   test.append_chunks(50);
   test.simulator.run_for(90s);
   size_t connection_count = 0;

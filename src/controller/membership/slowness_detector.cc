@@ -285,7 +285,8 @@ std::string SlownessDetector::find_cause(MachineState& machine, const LinkRefere
                              machine.probes.size());
   }
   const double seconds = latencies[latencies.size() / 2];
-  const bool is_starved = 4 * machine.scheduling_delay_seconds > seconds;
+  // A probe waits for the processor at each of several handoffs between threads.
+  const bool is_starved = machine.scheduling_delay_seconds > std::max(kMinProbeExcessSeconds, seconds / 16);
   return fmt::format("a probe takes {:.0f} ms instead of {:.1f}: check its {}", seconds * 1e3,
                      reference.probe_seconds * 1e3,
                      is_starved ? "processor load" : "network link for its speed and for packet loss");
