@@ -13,7 +13,7 @@ or a wrong MTU was never named, and kept receiving chunks.
 | Fixed limits | What we had. At a thousandth of the reference bandwidth they mark healthy disks, and at full speed they miss a tenfold slowdown. |
 | The latency of real transfers alone | Rejected on paper. With a fixed amount of work in flight, the queue gathers at the busiest healthy machine. An avoided machine also gets no transfers that could clear it. |
 | Probes alone | Rejected on paper. A 10 Gbit/s link that runs at 1 Gbit/s adds under a millisecond to a probe, and still makes a rebuild several times longer. |
-| Late repair reads and probes, each only against a machine that moves less than half of what its peers move | Chosen. A long queue with a high rate is a hot spot, and with a low rate a slow part. |
+| Late repair reads and probes, each only against a machine that moves less than a third of what its peers move | Chosen. A long queue with a high rate is a hot spot, and with a low rate a slow part. |
 
 Disks are measured on their own node, by busy time and not by latency, because busy time does not grow with the queue. The leader
 assigns each probe in its heartbeat reply. The first design rotated over all peers, which at 1,000 nodes would open a connection for every
@@ -27,6 +27,7 @@ False alarms that runs found, in order:
 | 6 when all links were throttled at once | Some machines' medians moved a second before the cluster's | Compare each probe with those of the same second |
 | A healthy disk under real client load, which then took no part in a short rebuild and failed `test_rebuild.py` | Probably a few reads between large writes were charged the writes' time | Judge only a kind that has at least a fifth of the bytes, and only after 0.1 s of evidence |
 | 2 at the start of a rebuild | A lost heartbeat took its byte counts along | Late reads count only while heartbeats are regular |
+| In 3 of 12 further seeds, at the start and the end of the rebuild | The suspect's average rate lagged behind a burst, and old probes were compared with the peers' new speed | Use its peak rate, the peers' rate at the time of the probe, and a third instead of a half. The tables below predate this. |
 
 One miss: I first cleared a machine's evidence when it became silent. A link at 23 KB/s is silent half of the time, so it was never marked, and
 became a target again whenever a heartbeat got through.

@@ -139,10 +139,14 @@ struct RebuildResult {
 
 // The fault starts fault_delay after the disk has failed, or before it if that is negative.
 RebuildResult measure_rebuild(SlowPart part, Duration fault_delay, ClusterSettings settings = make_settings()) {
+  constexpr uint64_t kDataBlocks = kLostFragmentCount * kChunkBlocks;
+  const uint64_t data_chunk_count =
+      kDataBlocks / std::min<uint64_t>(kChunkBlocks, settings.gateway.volume.chunk_blocks);
   settings.gateway.chunk_client.benchmark_disks = {kFailedNode + 1};
   SlowCluster test(std::move(settings));
   test.append_chunks(kLostFragmentCount);
-  const uint64_t lost_bytes = kLostFragmentCount * kChunkBlocks / kDataFragmentCount * kStoredBlockBytes;
+  const uint64_t min_index_blocks = test.count_fragments(kFailedNode) - data_chunk_count;
+  const uint64_t lost_bytes = (kDataBlocks / kDataFragmentCount + min_index_blocks) * kStoredBlockBytes;
   test.limit_links(kRebuildLinkBytesPerSecond);
   test.simulator.run_for(20s);
   if (fault_delay < 0s) test.start_fault(part);

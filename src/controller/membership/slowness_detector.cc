@@ -11,8 +11,8 @@ constexpr double kMinProbeExcessSeconds = 0.010;
 constexpr double kMinDeviceExcessSeconds = 0.001;
 // With this excess, kMinReporterCount probes suffice instead of half of them.
 constexpr double kSevereProbeExcessSeconds = 0.1;
-// Its peers also do this many times as much work.
-constexpr double kMinWorkRatio = 2;
+// A machine is fast again when its peers move at most this many times as much.
+constexpr double kRecoveredFactor = 2;
 constexpr size_t kMinReporterCount = 3;
 constexpr double kFailedProbeSeconds = 4;
 constexpr size_t kMinReferenceCount = 7;
@@ -83,10 +83,14 @@ void SlownessDetector::record_heartbeat(MachineId id, const wire::NodeHeartbeatR
   const TimePoint now = runtime_.now();
   // A moving average over about one second.
   const double seconds = to_seconds(now - std::min(now, std::exchange(machine.heartbeat_time, now)));
-  machine.bytes_per_second = (machine.bytes_per_second + moved_bytes) / (1 + seconds);
+  machine.repair_bytes_per_second =
+      (machine.repair_bytes_per_second + static_cast<double>(request.transfers().repair_received_bytes())) /
+      (1 + seconds);
+  machine.peak_bytes_per_second = std::max(machine.peak_bytes_per_second / (1 + seconds / 2),
+                                           moved_bytes / std::max(seconds, to_seconds(kMaxHeartbeatAge) / 2));
   for (auto& [reporter, probe] : machine.probes) {
     if (now - probe.time > kMaxHeartbeatAge) continue;
-    probe.bytes_per_second = std::max(probe.bytes_per_second, machine.bytes_per_second);
+    probe.bytes_per_second = std::max(probe.bytes_per_second, machine.peak_bytes_per_second);
   }
   machine.scheduling_delay_seconds = request.transfers().scheduling_delay_us() * 1e-6;
 }
@@ -102,7 +106,11 @@ void SlownessDetector::record_transfers(MachineId reporter, const wire::Transfer
         sample.outcome == wire::LinkProbeResult::PAYLOAD_LOST && probe.outcome() == wire::LinkProbeResult::UNREACHABLE;
     const double seconds =
         probe.outcome() == wire::LinkProbeResult::ANSWERED ? probe.latency_us() * 1e-6 : kFailedProbeSeconds;
-    sample = {now, is_still_blocked ? sample.outcome : probe.outcome(), seconds, probed->second.bytes_per_second};
+    sample = {.time = now,
+              .outcome = is_still_blocked ? sample.outcome : probe.outcome(),
+              .seconds = seconds,
+              .bytes_per_second = probed->second.peak_bytes_per_second,
+              .peer_capacity = median_capacity_};
   }
   for (const uint32_t id : report.late_disks()) {
     const auto disk = registry_.get_disks().find(DiskId{id});
@@ -212,12 +220,12 @@ void SlownessDetector::evaluate_machines() {
     machine.period.end_if_due(now, false);
     if (machine.period.is_active() && !registry_.get_machines().at(id).record.is_silent()) ++slow_count;
     if (now - machine.heartbeat_time > kMaxHeartbeatAge) {
-      machine.bytes_per_second /= 2;
+      machine.peak_bytes_per_second /= 2;
       machine.report_gap_time = now;
     }
     if (machine.probes.size() < kMinReporterCount) continue;
     probe_seconds[id] = compute_median(machine.probes, [](const auto& probe) { return probe.second.seconds; });
-    rates.push_back(machine.bytes_per_second);
+    rates.push_back(machine.repair_bytes_per_second);
   }
   if (probe_seconds.size() < kMinReferenceCount) return;
   const auto get_capacity = [&](const auto& entry) {
@@ -228,13 +236,14 @@ void SlownessDetector::evaluate_machines() {
       .probe_seconds = compute_median(probe_seconds, [](const auto& entry) { return entry.second; }),
       .capacity = compute_median(probe_seconds, get_capacity),
       .busy_bytes_per_second = compute_quantile(std::move(rates), 0.75)};
+  median_capacity_ = reference.capacity;
   for (const auto& entry : probe_seconds) {
     MachineState& machine = machines_.at(entry.first);
     const stored::Machine& record = registry_.get_machines().at(entry.first).record;
     if (record.is_silent() && !machine.period.is_active()) continue;
     std::string cause = find_cause(machine, reference);
     if (cause.empty()) {
-      machine.period.end_if_due(now, kMinWorkRatio * get_capacity(entry) >= reference.capacity);
+      machine.period.end_if_due(now, kRecoveredFactor * get_capacity(entry) >= reference.capacity);
       continue;
     }
     if (!machine.period.is_active()) {
@@ -259,7 +268,7 @@ std::string SlownessDetector::find_cause(MachineState& machine, const LinkRefere
   for (const auto& [reporter, probe] : machine.probes) {
     if (runtime_.now() - probe.time < kMaxHeartbeatAge / 2 ||
         !is_slower(probe.seconds, std::max(reference.probe_seconds, probe.peer_seconds), kMinProbeExcessSeconds) ||
-        kMinWorkRatio * estimate_capacity(probe) >= reference.capacity) {
+        kSlowFactor * estimate_capacity(probe) >= std::min(reference.capacity, probe.peer_capacity)) {
       continue;
     }
     latencies.push_back(probe.seconds);
@@ -272,11 +281,11 @@ std::string SlownessDetector::find_cause(MachineState& machine, const LinkRefere
       (2 * latencies.size() > machine.probes.size() ||
        is_slower(latencies[kMinReporterCount - 1], reference.probe_seconds, kSevereProbeExcessSeconds));
   if (!has_slow_probes) {
-    const bool is_busy = kMinWorkRatio * machine.bytes_per_second >= reference.busy_bytes_per_second;
+    const bool is_busy = kSlowFactor * machine.peak_bytes_per_second >= reference.busy_bytes_per_second;
     const bool is_rate_known = runtime_.now() - machine.report_gap_time > kLateReportLifetime;
     if (!is_awaited(machine.late_reports) || is_busy || !is_rate_known) return "";
     return fmt::format("repair waits for it, and it moves {:.1f} MB/s where others move {:.1f}: check its network link",
-                       machine.bytes_per_second / 1e6, reference.busy_bytes_per_second / 1e6);
+                       machine.peak_bytes_per_second / 1e6, reference.busy_bytes_per_second / 1e6);
   }
   if (unreachable_count + lost_payload_count >= kMinReporterCount) {
     return lost_payload_count > 0

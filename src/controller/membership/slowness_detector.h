@@ -58,13 +58,16 @@ class SlownessDetector {
     double seconds = 0;
     double bytes_per_second = 0;  // The most that the probed machine has reported around that time.
     double peer_seconds = 0;      // What the probes of other machines took around that time.
+    double peer_capacity = 0;     // The median of estimate_capacity at that time.
   };
   struct MachineState {
     uint64_t start_id = 0;
     uint64_t assignment_count = 0;
     TimePoint heartbeat_time;
-    TimePoint report_gap_time;  // When a heartbeat was last overdue. bytes_per_second lacks the traffic of a lost one.
-    double bytes_per_second = 0;  // In the busier direction of its link, judged by its devices and its repair reads.
+    TimePoint report_gap_time;           // When a heartbeat was last overdue. The rates lack the traffic of a lost one.
+    double repair_bytes_per_second = 0;  // Received. The link moves at least this.
+    // The link moves at most this in either direction. It also counts the devices, which can be ahead of the link.
+    double peak_bytes_per_second = 0;
     double scheduling_delay_seconds = 0;
     absl::btree_map<MachineId, ProbeSample> probes;  // The latest of each machine that probes this one.
     ReportTimes late_reports;
@@ -117,6 +120,7 @@ class SlownessDetector {
   std::map<DiskId, DiskState> disks_;
   std::vector<MachineId> members_;                    // The machines that have a disk, in ascending order.
   std::array<DeviceReference, 2> device_references_;  // Of reads, and of writes.
+  double median_capacity_ = 0;
   uint32_t probe_bytes_ = kMaxProbeBytes;
   TimePoint probe_resize_time_ = TimePoint::min();
 };
