@@ -195,7 +195,7 @@ TEST(SaturatedRebuildTest, LinkThatWasSlowBeforeDoesNotSetThePace) {
 // All of the target's ranges have many chunks and are in progress.
 TEST(SaturatedRebuildTest, ChunksThatAFrozenTargetHasCompletedAreNotRebuiltAgain) {
   ClusterSettings settings = make_settings();
-  settings.gateway.volume.chunk_blocks = 2 * kDataFragmentCount;
+  settings.gateway.volume.chunk_blocks = 4 * kDataFragmentCount;
   settings.node.repair.memory_bytes = kChunkBytes;
   settings.controller.placement.ranges_per_disk = 48;
   settings.controller.placement.max_tasks_per_node = 32;
