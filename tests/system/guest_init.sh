@@ -14,7 +14,7 @@ FILE_COUNT=${FILE_COUNT:-96}
 # Writes every file, then keeps overwriting them until /stop exists. Checksums are taken before the data reaches ext4.
 write_files() {
   index=0
-  while [ $index -lt $FILE_COUNT ] || [ ! -e /stop ]; do
+  while [ $index -lt "$FILE_COUNT" ] || [ ! -e /stop ]; do
     name=file$((index % FILE_COUNT))
     head -c $((900000 + index % FILE_COUNT * 1001)) /dev/urandom >/buffer
     echo "$(md5sum </buffer | cut -c-32)  $name" >"/mnt/$name.md5"
