@@ -77,7 +77,7 @@ size_t TrafficScheduler::get_piece_bytes() const {
 }
 
 void TrafficScheduler::enqueue(Request& request) {
-  if (in_flight_bytes_ == 0 && !was_last_piece_partial_) estimator_.start_sample(executor_.now());
+  if (in_flight_bytes_ == 0 && !was_last_piece_partial_) estimator_.resume_sample(executor_.now());
   IntrusiveList<Request>& queue = queues_[std::to_underlying(request.transfer.priority)];
   auto position = queue.end();
   // A transfer that is in progress is near the front, and a new one belongs at the back.

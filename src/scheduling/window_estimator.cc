@@ -64,6 +64,7 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   if (has_base_latency) history.front() = std::min(history.front(), latency);
   mean_latency_ += (std::min(latency, 2 * get_piece_timeout()) - mean_latency_) / 8;
 
+  sample_.end_time = now;
   sample_.background_bytes += size;
   ++sample_.piece_count;
   sample_.total_latency += latency;

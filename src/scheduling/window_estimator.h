@@ -51,8 +51,9 @@ class WindowEstimator {
   Duration get_piece_timeout() const { return 4 * mean_latency_ + 10 * settings_.target_delay; }
   bool is_probe_due(TimePoint now) const;
 
-  // Called when background work starts on a resource that had none.
-  void start_sample(TimePoint now) { sample_ = {.start_time = now}; }
+  // Called when scheduled work starts on a resource that had none. A sample covers only busy time, so it can span
+  // bursts that are each too short for one.
+  void resume_sample(TimePoint now) { sample_.start_time += now - std::exchange(sample_.end_time, now); }
   void record_full_window() { sample_.was_window_full = true; }
   void record_client_bytes(size_t size) { sample_.client_bytes += size; }
   void start_probe(TimePoint now);
@@ -64,6 +65,7 @@ class WindowEstimator {
  private:
   struct Sample {
     TimePoint start_time;
+    TimePoint end_time;
     size_t client_bytes = 0;
     size_t background_bytes = 0;
     int64_t piece_count = 0;
@@ -79,6 +81,7 @@ class WindowEstimator {
   size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
   double get_min_estimate_bytes() const;
   size_t compute_floor_bytes(double rate) const;
+  void start_sample(TimePoint now) { sample_ = {.start_time = now, .end_time = now}; }
   void finish_sample(TimePoint now);
 
   WindowSettings settings_;
