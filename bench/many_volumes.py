@@ -21,7 +21,7 @@ CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
 IDLE_TIMEOUT_SECONDS = 40
 SPAN_BYTES = 128 * KIB
-OVERLOAD_EVENTS = ("gateway.pause_detected", "journal.lease_awaited", "scheduler.request_refused")
+OVERLOAD_EVENTS = ("gateway.pause_detected", "journal.lease_awaited", "rpc.server_busy")
 
 
 def parse_options() -> argparse.Namespace:

@@ -13,7 +13,7 @@ struct ChunkClientSettings {
   // as much (journal/codes.md).
   Code code = Code::kClay;
 
-  // Timeouts of one fragment request. Background classes may queue for long at a node.
+  // Timeouts of one fragment request. Except for small reads, they restart whenever its queue at the disk advances.
   Duration client_read_timeout = 5s;
   Duration client_write_timeout = 10s;
   Duration background_timeout = 60s;

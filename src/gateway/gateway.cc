@@ -25,7 +25,8 @@ struct Gateway::Components {
 
   Runtime& runtime;
   GatewaySettings settings;
-  RpcSettings rpc_settings{.link = std::make_shared<LinkScheduler>(runtime)};
+  RpcSettings rpc_settings{.link = std::make_shared<LinkScheduler>(runtime),
+                           .request_memory_bytes = settings.nbd.admission.memory_bytes};
   RpcClient rpc{runtime, settings.cluster_key, rpc_settings};
   ControllerClient controller{rpc, settings.controller_addresses};
   ClusterView view{runtime, controller};

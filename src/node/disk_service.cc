@@ -6,41 +6,59 @@
 namespace strew {
 namespace {
 
-Result<DiskScheduler::Admission> admit(Disk& disk, size_t size_bytes, wire::TrafficClass traffic_class) {
-  RETURN_IF_ERROR(check_traffic_class(traffic_class));
-  return disk.get_scheduler().admit(size_bytes, traffic_class);
-}
-
-size_t count_requested_bytes(const wire::ReadFragmentRequest& request) {
+RequestDemand get_read_demand(const wire::ReadFragmentRequest& request) {
   uint64_t block_count = 0;
   for (int index = 1; index < request.block_runs_size(); index += 2) block_count += request.block_runs(index);
-  return std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes * (1 + request.further_chunks_size());
+  const size_t chunk_count = std::min(1 + request.further_chunks_size(), kMaxChunksPerRead);
+  return {.resource = request.disk(),
+          .flow = request.chunk().volume(),
+          .response_bytes = std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes * chunk_count};
+}
+
+RequestDemand get_write_demand(const wire::WriteFragmentRequest& request) {
+  return {.resource = request.disk(), .flow = request.chunk().id().volume()};
+}
+
+// A scrub holds one fragment at a time.
+RequestDemand get_scrub_demand(const wire::ScrubFragmentsRequest& request) {
+  return {.resource = request.disk(), .response_bytes = kMaxFragmentBlocks * kStoredBlockBytes};
+}
+
+RequestDemand get_append_demand(const wire::AppendSliceRequest& request) {
+  return {.resource = request.target().disk()};
+}
+
+RequestDemand get_recovery_demand(const wire::RecoverLaneRequest& request) {
+  return {.resource = request.target().disk(), .response_bytes = kMaxSliceBytes};
+}
+
+template <typename Request>
+RequestDemand get_catalog_demand(const Request& request) {
+  return {.resource = request.disk()};
 }
 
 }  // namespace
 
 void DiskService::add_handlers(RpcServer& server) {
-  server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this));
-  server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this),
+  server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this), get_write_demand);
+  server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this), get_read_demand,
                      RpcServer::Affinity::kConnectionThread);
-  server.add_handler(kScrubFragments, std::bind_front(&DiskService::scrub_fragments, this),
+  server.add_handler(kScrubFragments, std::bind_front(&DiskService::scrub_fragments, this), get_scrub_demand,
                      RpcServer::Affinity::kConnectionThread);
   server.add_handler(kDeleteChunks, std::bind_front(&DiskService::delete_chunks, this));
-  server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this));
-  server.add_handler(kDropFragments, std::bind_front(&DiskService::drop_fragments, this));
+  server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this), get_catalog_demand);
+  server.add_handler(kDropFragments, std::bind_front(&DiskService::drop_fragments, this), get_catalog_demand);
   server.add_handler(kMeasureRanges, std::bind_front(&DiskService::measure_ranges, this));
-  server.add_handler(kAppendSlice, std::bind_front(&DiskService::append_slice, this));
+  server.add_handler(kAppendSlice, std::bind_front(&DiskService::append_slice, this), get_append_demand);
   server.add_handler(kRenewLease, std::bind_front(&DiskService::renew_lease, this));
-  server.add_handler(kRecoverLane, std::bind_front(&DiskService::recover_lane, this));
+  server.add_handler(kRecoverLane, std::bind_front(&DiskService::recover_lane, this), get_recovery_demand);
 }
 
 Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
     Message<wire::WriteFragmentRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
-  // The wait precedes admission, which GC's own requests need. The senders' write budgets bound its memory.
   if (request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) co_await disk->get_fragments().wait_for_collection();
-  CO_ASSIGN_OR_RETURN(const auto admission,
-                      admit(*disk, get_total_size(request.payload), request.body.traffic_class()));
+  CO_RETURN_IF_ERROR(check_traffic_class(request.body.traffic_class()));
   Message<wire::WriteFragmentResponse> response;
   CO_ASSIGN_OR_RETURN(response.body, co_await disk->get_fragments().write(request.body, flatten(request.payload)));
   response.body.set_machine(std::to_underlying(disk->get_machine()));
@@ -61,12 +79,11 @@ Task<Result<Disk*>> DiskService::find_readable_disk(DiskId id) {
 
 Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::ReadFragmentRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
-  CO_ASSIGN_OR_RETURN(const auto admission,
-                      admit(*disk, count_requested_bytes(request.body), request.body.traffic_class()));
+  CO_RETURN_IF_ERROR(check_traffic_class(request.body.traffic_class()));
   Message<wire::Empty> response;
   const int further_count = request.body.further_chunks_size();
   if (further_count == 0) {
-    CO_ASSIGN_OR_RETURN(response.payload, co_await read_runs(*disk, request.body, request.body.chunk()));
+    CO_ASSIGN_OR_RETURN(response.payload, co_await read_runs(*disk, request, request.body.chunk()));
     co_return response;
   }
   if (further_count >= kMaxChunksPerRead) {
@@ -74,9 +91,8 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
                          further_count, kMaxChunksPerRead - 1);
   }
   std::vector<Task<Result<BufferChain>>> reads;
-  reads.push_back(read_runs(*disk, request.body, request.body.chunk()));
-  for (const wire::ChunkId& chunk : request.body.further_chunks())
-    reads.push_back(read_runs(*disk, request.body, chunk));
+  reads.push_back(read_runs(*disk, request, request.body.chunk()));
+  for (const wire::ChunkId& chunk : request.body.further_chunks()) reads.push_back(read_runs(*disk, request, chunk));
   for (Result<BufferChain>& stored : co_await await_all(std::move(reads))) {
     if (!stored) co_return std::unexpected(std::move(stored.error()));
     std::ranges::move(*stored, std::back_inserter(response.payload));
@@ -84,13 +100,13 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
   co_return response;
 }
 
-Task<Result<BufferChain>> DiskService::read_runs(Disk& disk, const wire::ReadFragmentRequest& request,
+Task<Result<BufferChain>> DiskService::read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
                                                  const wire::ChunkId& chunk) {
-  Result<BufferChain> stored = co_await disk.get_fragments().read(request, chunk);
+  Result<BufferChain> stored = co_await disk.get_fragments().read(request.body, chunk, request.is_cancelled);
   // A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
   if (has_error(stored, ErrorCode::kCorrupt)) {
     co_await runtime_.get_main_thread().run(
-        [this, id = from_wire(chunk), index = request.fragment_index()]() -> Task<> {
+        [this, id = from_wire(chunk), index = request.body.fragment_index()]() -> Task<> {
           co_return damage_reporter_.report_corrupt(id, index);
         });
   }
@@ -104,7 +120,6 @@ Task<Result<Message<wire::ScrubFragmentsResponse>>> DiskService::scrub_fragments
                          request.body.chunks_size(), kMaxChunksPerRead);
   }
   CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
-  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, kMaxFragmentBlocks * kStoredBlockBytes, wire::TRAFFIC_SCRUB));
   Message<wire::ScrubFragmentsResponse> response;
   for (const wire::ChunkId& chunk : request.body.chunks()) {
     const Result<> result = co_await disk->get_fragments().verify_fragment(chunk, request.body.fragment_index());
@@ -128,7 +143,6 @@ Task<Result<Message<wire::DeleteChunksResponse>>> DiskService::delete_chunks(
 
 Task<Result<Message<wire::FenceRangeResponse>>> DiskService::fence_range(Message<wire::FenceRangeRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
-  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, kSectorBytes, wire::TRAFFIC_REPAIR_1_LOST));
   Message<wire::FenceRangeResponse> response;
   CO_ASSIGN_OR_RETURN(response.body, co_await disk->get_fragments().fence_range(request.body));
   co_return response;
@@ -136,7 +150,6 @@ Task<Result<Message<wire::FenceRangeResponse>>> DiskService::fence_range(Message
 
 Task<Result<Message<wire::Empty>>> DiskService::drop_fragments(Message<wire::DropFragmentsRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
-  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, request.body.ByteSizeLong(), wire::TRAFFIC_GC));
   CO_RETURN_IF_ERROR(co_await disk->get_fragments().drop_fragments(request.body));
   co_return Message<wire::Empty>{};
 }
@@ -160,7 +173,6 @@ Result<Disk*> DiskService::find_lane_member(const wire::LaneTarget& target) cons
 
 Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Message<wire::AppendSliceRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, find_lane_member(request.body.target()));
-  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, get_total_size(request.payload), wire::TRAFFIC_CLIENT));
   disk->get_scheduler().record_journal_append();
   CO_RETURN_IF_ERROR(co_await disk->get_lanes().append(request.body, flatten(request.payload)));
   Message<wire::AppendSliceResponse> response;
@@ -177,7 +189,6 @@ Task<Result<Message<wire::RenewLeaseResponse>>> DiskService::renew_lease(Message
 
 Task<Result<Message<wire::RecoverLaneResponse>>> DiskService::recover_lane(Message<wire::RecoverLaneRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.target().disk()}));
-  CO_ASSIGN_OR_RETURN(const auto admission, admit(*disk, kMaxSliceBytes, wire::TRAFFIC_CLIENT));
   CO_ASSIGN_OR_RETURN(Message<wire::RecoverLaneResponse> response, co_await disk->get_lanes().recover(request.body));
   if (!find_lane_member(request.body.target())) response.body.set_is_complete(false);
   co_return response;

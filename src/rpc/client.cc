@@ -16,31 +16,27 @@ namespace {
 
 constexpr size_t kChannelCount = std::to_underlying(Channel::kBackground) + 1;
 
-struct PendingCall : ListHook {
-  using Table = absl::flat_hash_map<uint32_t, PendingCall*>;
+// Each idempotent call earns one credit and each resend costs kCreditsPerResend, so resends add at most 10% of load.
+constexpr size_t kCreditsPerResend = 10;
+constexpr size_t kMaxResendDebt = 1024 * kCreditsPerResend;
 
-  PendingCall(Table& calls_by_id, uint32_t call_id, google::protobuf::MessageLite& response_body)
-      : table(calls_by_id), id(call_id), response(response_body) {
-    table.emplace(id, this);
-  }
+struct Connection;
+
+struct PendingCall : ListHook {
+  PendingCall(Connection& owner, const FrameHeader& header, google::protobuf::MessageLite& response_body);
   PendingCall(const PendingCall&) = delete;
   PendingCall& operator=(const PendingCall&) = delete;
-  ~PendingCall() {
-    if (!finished.is_set()) table.erase(id);
-  }
+  ~PendingCall();
 
-  void finish(Result<BufferChain> outcome) {
-    table.erase(id);
-    unlink();
-    result = std::move(outcome);
-    finished.set();
-  }
+  void finish(Result<BufferChain> outcome);
 
-  Table& table;  // Valid until the call has finished.
-  uint32_t id;
+  Connection& connection;  // Valid until the call has finished.
+  FrameHeader request;
   google::protobuf::MessageLite& response;
-  Result<BufferChain> result;
-  Event finished;
+  FlowId flow = 0;
+  bool was_connection_reset = false;
+  std::optional<Result<BufferChain>> result;
+  Condition advanced;
 };
 
 struct Connection {
@@ -50,6 +46,7 @@ struct Connection {
   ~Connection() { fail_calls({ErrorCode::kUnavailable, "the RPC client has stopped"}); }
 
   Result<> handle_frame(Frame& frame);
+  void cancel_call(uint32_t call_id);
   void fail_calls(const Error& error);
 
   FrameStream stream;
@@ -57,26 +54,70 @@ struct Connection {
   uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
   Condition call_started;
-  PendingCall::Table calls_by_id;
+  absl::flat_hash_map<uint32_t, PendingCall*> calls_by_id;
   IntrusiveList<PendingCall> calls_by_age;
 };
 
+PendingCall::PendingCall(Connection& owner, const FrameHeader& header, google::protobuf::MessageLite& response_body)
+    : connection(owner), request(header), response(response_body) {
+  connection.calls_by_id.emplace(request.call_id, this);
+  connection.calls_by_age.push_back(*this);
+  ++connection.call_count;
+  ++connection.unanswered_count;
+  connection.call_started.notify_all();
+}
+
+PendingCall::~PendingCall() {
+  if (result) return;
+  connection.calls_by_id.erase(request.call_id);
+  if (request.may_be_paced()) connection.cancel_call(request.call_id);
+}
+
+void PendingCall::finish(Result<BufferChain> outcome) {
+  connection.calls_by_id.erase(request.call_id);
+  unlink();
+  result = std::move(outcome);
+  advanced.notify_all();
+}
+
 Result<> Connection::handle_frame(Frame& frame) {
-  if (frame.header.type == FrameType::kRequest || unanswered_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "the server sent a frame that answers no request");
-  }
-  --unanswered_count;
-  const auto entry = calls_by_id.find(frame.header.call_id);
-  if (entry == calls_by_id.end()) return {};
-  PendingCall& call = *entry->second;
-  if (frame.header.type == FrameType::kError) {
-    call.finish(
-        std::unexpected(Error{static_cast<ErrorCode>(frame.header.code), std::string(to_string_view(frame.body))}));
+  const FrameHeader& header = frame.header;
+  const auto entry = calls_by_id.find(header.call_id);
+  PendingCall* call = entry == calls_by_id.end() ? nullptr : entry->second;
+  if (header.type == FrameType::kProgress) {
+    if (call != nullptr) call->advanced.notify_all();
     return {};
   }
-  RETURN_IF_ERROR(parse_body(frame.body, call.response));
-  call.finish(std::move(frame.payload));
+  if (header.type == FrameType::kRequest || header.type == FrameType::kCancel || unanswered_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the server sent a frame that answers no request");
+  }
+  stream.get_pacer().drop_offer(header.call_id);
+  if (call != nullptr && frame.is_offer()) {
+    RETURN_IF_ERROR(parse_body(frame.body, call->response));
+    return stream.get_pacer().accept_offer(header, call->flow);
+  }
+  --unanswered_count;
+  if (call == nullptr) {
+    if (frame.is_offer()) stream.append_notice(FrameType::kCancel, header.call_id);
+  } else if (header.type == FrameType::kError) {
+    call->finish(std::unexpected(Error{static_cast<ErrorCode>(header.code), std::string(to_string_view(frame.body))}));
+  } else {
+    if (!header.is_paced()) RETURN_IF_ERROR(parse_body(frame.body, call->response));
+    call->finish(std::move(frame.payload));
+  }
   return {};
+}
+
+// A payload whose transfer has started is completed, because its pieces or grants may be in flight.
+void Connection::cancel_call(uint32_t call_id) {
+  PayloadPacer& pacer = stream.get_pacer();
+  if (pacer.has_offer(call_id) && !pacer.withdraw_offer(call_id)) return;
+  if (const std::optional<size_t> granted_bytes = pacer.find_granted_bytes(call_id)) {
+    if (*granted_bytes > 0) return;
+    pacer.stop_receiving(call_id);
+    --unanswered_count;
+  }
+  stream.append_notice(FrameType::kCancel, call_id);
 }
 
 void Connection::fail_calls(const Error& error) {
@@ -125,6 +166,9 @@ struct RpcClient::State {
       }
       const uint64_t received_bytes = connection.stream.get_received_bytes();
       co_await sleep_for(settings.keepalive_interval);
+      if (connection.stream.get_pacer().has_transfers() && !connection.stream.is_sending()) {
+        connection.stream.append_notice(FrameType::kKeepalive);
+      }
       time_without_bytes = connection.stream.get_received_bytes() == received_bytes
                                ? time_without_bytes + settings.keepalive_interval
                                : 0s;
@@ -164,8 +208,21 @@ struct RpcClient::State {
     if (cause.code == ErrorCode::kInvalidArgument) {
       runtime.get_logger().warn("rpc_response_malformed address={:?} error={:?}", address, cause.message);
     }
+    for (PendingCall& call : connection.calls_by_age) call.was_connection_reset = cause.code != ErrorCode::kTimeout;
     connection.fail_calls(
         {ErrorCode::kUnavailable, fmt::format("the connection to {} failed: {}", address, cause.message)});
+  }
+
+  Result<Connection*> open_connection(const std::string& address, Channel channel) {
+    Connection* connection = find_connection(address, channel);
+    if (connection == nullptr || connection->stream.is_closed()) {
+      get_scope().spawn(run_connection(address, channel));
+      connection = find_connection(address, channel);
+    }
+    if (connection->failure) return std::unexpected(*connection->failure);
+    if (connection->stream.get_unsent_bytes() <= settings.max_unsent_bytes) return connection;
+    runtime.count_event("rpc.client_busy");
+    return make_error(ErrorCode::kBusy, "{} bytes are unsent to {}", connection->stream.get_unsent_bytes(), address);
   }
 
   Runtime& runtime;
@@ -174,6 +231,7 @@ struct RpcClient::State {
   std::array<std::array<Pool, kChannelCount>, kMaxThreadCount> pools;
   // Shared by all connections, because the payload pacer orders responses by it.
   std::atomic<uint32_t> next_call_id = 0;
+  std::array<size_t, kMaxThreadCount> resend_debts{};
   TaskScope scope;
 };
 
@@ -214,32 +272,35 @@ const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,
                                                   const google::protobuf::MessageLite& request,
                                                   google::protobuf::MessageLite& response, CallOptions options) {
-  Connection* connection = state_->find_connection(address, options.channel);
-  if (connection == nullptr || connection->stream.is_closed()) {
-    state_->get_scope().spawn(state_->run_connection(address, options.channel));
-    connection = state_->find_connection(address, options.channel);
+  size_t& resend_debt = state_->resend_debts[Executor::get_current_thread_index()];
+  if (options.is_idempotent && resend_debt > 0) --resend_debt;
+  const std::string resend_address = options.is_idempotent ? address : "";
+  for (bool is_resend = false;; is_resend = true) {
+    CO_ASSIGN_OR_RETURN(Connection * connection,
+                        state_->open_connection(is_resend ? resend_address : address, options.channel));
+    const FrameHeader header{.type = FrameType::kRequest,
+                             .priority = options.priority,
+                             .is_bulk = options.channel == Channel::kBulk,
+                             .code = method_number,
+                             .call_id = state_->next_call_id++};
+    BufferChain payload = options.is_idempotent ? options.payload : std::exchange(options.payload, {});
+    CO_RETURN_IF_ERROR(connection->stream.append_message(header, request, std::move(payload), {options.flow}));
+    PendingCall call(*connection, header, response);
+    call.flow = options.flow;
+    for (bool has_advanced = true; has_advanced && !call.result;) {
+      const TimePoint now = state_->runtime.now();
+      has_advanced = co_await call.advanced.wait(now + std::min(options.timeout, kNoDeadline - now));
+    }
+    if (!call.result) {
+      co_return make_error(ErrorCode::kTimeout, "RPC method {} got no answer within {} s", method_number,
+                           to_seconds(options.timeout));
+    }
+    if (!options.is_idempotent || !call.was_connection_reset || is_resend || resend_debt >= kMaxResendDebt) {
+      co_return std::move(*call.result);
+    }
+    resend_debt += kCreditsPerResend;
+    state_->runtime.count_event("rpc.call_resent");
   }
-  if (connection->failure) co_return std::unexpected(*connection->failure);
-  if (connection->stream.get_unsent_bytes() > state_->settings.max_unsent_bytes) {
-    state_->runtime.count_event("rpc.client_busy");
-    co_return make_error(ErrorCode::kBusy, "{} bytes are unsent to {}", connection->stream.get_unsent_bytes(), address);
-  }
-
-  const FrameHeader header{.type = FrameType::kRequest,
-                           .priority = options.priority,
-                           .code = method_number,
-                           .call_id = state_->next_call_id++};
-  CO_RETURN_IF_ERROR(connection->stream.append_message(header, request, std::move(options.payload)));
-  ++connection->call_count;
-  ++connection->unanswered_count;
-  connection->call_started.notify_all();
-  PendingCall call(connection->calls_by_id, header.call_id, response);
-  connection->calls_by_age.push_back(call);
-  const TimePoint now = state_->runtime.now();
-  co_await call.finished.wait(now + std::min(options.timeout, kNoDeadline - now));
-  if (call.finished.is_set()) co_return std::move(call.result);
-  co_return make_error(ErrorCode::kTimeout, "RPC method {} got no answer within {} s", method_number,
-                       to_seconds(options.timeout));
 }
 
 }  // namespace strew

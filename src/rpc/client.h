@@ -13,11 +13,16 @@
 namespace strew {
 
 struct CallOptions {
+  // Off the foreground channel, it restarts whenever the server reports that the call's queue has advanced.
   Duration timeout = 5s;
   Channel channel = Channel::kForeground;
   BufferChain payload;
-  // Below kClient, a large payload of the request or the response is paced, and later calls may overtake it.
+  // Below kClient and on Channel::kBulk, a large payload of the request or the response is paced, and later calls may
+  // overtake it. If the caller stops waiting before its first grant, the payload is not sent.
   Priority priority = Priority::kClient;
+  FlowId flow = 0;
+  // Allows one more attempt if the connection is reset.
+  bool is_idempotent = false;
 };
 
 // Any thread of the runtime may call, and each has its own connections.
@@ -26,8 +31,9 @@ class RpcClient {
   RpcClient(Runtime& runtime, const ClusterKey& key, RpcSettings settings = {});
   ~RpcClient();
 
-  // Sends the request at most once. Returns the handler's error, kTimeout, kUnavailable if the connection failed, or
-  // kBusy if too many bytes are unsent to this peer. address and request are not used after the first suspension.
+  // Sends the request at most once, unless it is idempotent. Returns the handler's error, kTimeout, kUnavailable if the
+  // connection failed, or kBusy if this end or the peer has no memory for it. address and request are not used after
+  // the first suspension, except that an idempotent request must outlive the call.
   template <typename Request, typename Response>
   Task<Result<Message<Response>>> call(Method<Request, Response> method, const std::string& address,
                                        const Request& request, CallOptions options = {}) {

@@ -5,9 +5,11 @@
 namespace strew {
 namespace {
 
+constexpr uint8_t kBulkFlag = 0x80;  // In the priority byte.
+
 bool has_valid_fields(const FrameHeader& header) {
   if (header.type == FrameType::kRequest || header.type == FrameType::kResponse) return true;
-  if (header.priority != Priority::kClient) return false;
+  if (header.may_be_paced()) return false;
   if (header.type == FrameType::kError) return header.code > 0 && header.code <= UINT8_MAX && header.payload_bytes == 0;
   const bool has_size = header.type == FrameType::kGrant || header.type == FrameType::kPiece;
   return header.body_bytes == 0 && (header.payload_bytes > 0) == has_size;
@@ -24,7 +26,7 @@ Result<> check_frame_sizes(size_t body_bytes, size_t payload_bytes) {
 
 void encode_frame_header(const FrameHeader& header, MutableBytes destination) {
   destination[0] = std::to_underlying(header.type);
-  destination[1] = std::to_underlying(header.priority);
+  destination[1] = std::to_underlying(header.priority) | (header.is_bulk ? kBulkFlag : 0);
   boost::endian::store_little_u16(&destination[2], header.code);
   boost::endian::store_little_u32(&destination[4], header.call_id);
   boost::endian::store_little_u32(&destination[8], header.body_bytes);
@@ -35,12 +37,14 @@ Result<FrameHeader> decode_frame_header(Bytes input) {
   if (input.size() < kFrameHeaderBytes) {
     return make_error(ErrorCode::kInvalidArgument, "a frame header of {} bytes is truncated", input.size());
   }
-  if (input[0] < std::to_underlying(FrameType::kRequest) ||
-      input[0] > std::to_underlying(FrameType::kAcknowledgement) || input[1] >= kPriorityCount) {
+  const uint8_t priority = input[1] & ~kBulkFlag;
+  if (input[0] < std::to_underlying(FrameType::kRequest) || input[0] > std::to_underlying(FrameType::kProgress) ||
+      priority >= kPriorityCount) {
     return make_error(ErrorCode::kInvalidArgument, "a frame has unknown type {} or priority {}", input[0], input[1]);
   }
   const FrameHeader header{.type = static_cast<FrameType>(input[0]),
-                           .priority = static_cast<Priority>(input[1]),
+                           .priority = static_cast<Priority>(priority),
+                           .is_bulk = (input[1] & kBulkFlag) != 0,
                            .code = boost::endian::load_little_u16(&input[2]),
                            .call_id = boost::endian::load_little_u32(&input[4]),
                            .body_bytes = boost::endian::load_little_u32(&input[8]),

@@ -25,17 +25,22 @@ enum class FrameType : uint8_t {
   kGrant = 5,
   kPiece = 6,
   kAcknowledgement = 7,
+  kCancel = 8,
+  kProgress = 9,
 };
 
 struct FrameHeader {
+  // Such a call can also be cancelled, and gets progress frames.
+  bool may_be_paced() const { return is_bulk || priority != Priority::kClient; }
   // True if the payload does not follow the body, but travels in piece frames.
   bool is_paced() const {
-    return priority != Priority::kClient && payload_bytes > kMaxUnpacedPayloadBytes && body_bytes <= kMaxPacedBodyBytes;
+    return may_be_paced() && payload_bytes > kMaxUnpacedPayloadBytes && body_bytes <= kMaxPacedBodyBytes;
   }
 
   FrameType type = FrameType::kKeepalive;
   Priority priority = Priority::kClient;
-  uint16_t code = 0;  // The method number of a request, or the ErrorCode of an error.
+  bool is_bulk = false;  // The call uses Channel::kBulk.
+  uint16_t code = 0;     // The method number of a request, or the ErrorCode of an error.
   uint32_t call_id = 0;
   uint32_t body_bytes = 0;
   uint32_t payload_bytes = 0;  // In a grant, the number of bytes granted.

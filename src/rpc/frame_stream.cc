@@ -82,7 +82,7 @@ Result<> FrameStream::route_frame(Frame& frame, const FrameHandler& handle_frame
     case FrameType::kAcknowledgement:
       return pacer_.handle_acknowledgement();
     default:
-      return frame.header.is_paced() ? pacer_.handle_offer(frame.header, frame.body) : handle_frame(frame);
+      return handle_frame(frame);
   }
 }
 
@@ -100,7 +100,7 @@ Task<Result<>> FrameStream::read_piece(StreamReader& reader, FrameHeader header,
   CO_RETURN_IF_ERROR(co_await reader.read_into(destination));
   std::optional<PayloadPacer::ReceivedMessage> message = pacer_.finish_piece(header);
   if (!message) co_return {};
-  Frame frame{.header = message->header, .body = message->body.span(), .payload = {std::move(message->payload)}};
+  Frame frame{.header = message->header, .payload = {std::move(message->payload)}};
   co_return handle_frame(frame);
 }
 
@@ -111,31 +111,22 @@ MutableBytes FrameStream::append_header(const FrameHeader& header) {
   return space.subspan(kFrameHeaderBytes);
 }
 
-Result<> FrameStream::append_frame(FrameHeader header, size_t body_bytes, auto write_body, BufferChain payload) {
+Result<> FrameStream::append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload,
+                                     OfferOptions options) {
+  const size_t body_bytes = body.ByteSizeLong();
   const size_t payload_bytes = get_total_size(payload);
   RETURN_IF_ERROR(check_frame_sizes(body_bytes, payload_bytes));
   if (is_closed()) return {};
   header.body_bytes = body_bytes;
   header.payload_bytes = payload_bytes;
   if (header.is_paced()) {
-    RETURN_IF_ERROR(pacer_.offer_payload(header, std::exchange(payload, {})));
+    RETURN_IF_ERROR(pacer_.offer_payload(header, std::exchange(payload, {}), std::move(options)));
   } else {
     link_.egress.record_client_bytes(body_bytes + payload_bytes);
   }
-  write_body(append_header(header).data());
+  body.SerializeWithCachedSizesToArray(append_header(header).data());
   for (Buffer& piece : payload) writer_.append(std::move(piece));
   return {};
-}
-
-Result<> FrameStream::append_message(FrameHeader header, const google::protobuf::MessageLite& body,
-                                     BufferChain payload) {
-  const auto write_body = [&](uint8_t* destination) { body.SerializeWithCachedSizesToArray(destination); };
-  return append_frame(header, body.ByteSizeLong(), write_body, std::move(payload));
-}
-
-Result<> FrameStream::append_message(FrameHeader header, Bytes encoded_body, BufferChain payload) {
-  const auto write_body = [&](uint8_t* destination) { std::ranges::copy(encoded_body, destination); };
-  return append_frame(header, encoded_body.size(), write_body, std::move(payload));
 }
 
 void FrameStream::append_error(uint32_t call_id, const Error& error) {
@@ -148,7 +139,9 @@ void FrameStream::append_error(uint32_t call_id, const Error& error) {
   std::ranges::copy(text, append_header(header).begin());
 }
 
-void FrameStream::append_keepalive() { append_header({.type = FrameType::kKeepalive}); }
+void FrameStream::append_notice(FrameType type, uint32_t call_id) {
+  if (!is_closed()) append_header({.type = type, .call_id = call_id});
+}
 
 Result<> parse_body(Bytes bytes, google::protobuf::MessageLite& message) {
   if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};

@@ -12,7 +12,10 @@
 
 namespace strew {
 
+// A paced message is delivered twice: as an offer with its body, and after accept_offer with only its payload.
 struct Frame {
+  bool is_offer() const { return header.is_paced() && payload.empty(); }
+
   FrameHeader header;
   Bytes body;  // Valid only during the call that delivers the frame.
   BufferChain payload;
@@ -21,7 +24,7 @@ struct Frame {
 // Frames may be appended before run() starts. Those appended after close() are dropped.
 class FrameStream : private Socket {
  public:
-  // Gets each request, response and error. An error that it returns closes the stream.
+  // Gets each frame but keepalives and those of the pacer. An error that it returns closes the stream.
   using FrameHandler = std::function<Result<>(Frame&)>;
 
   FrameStream(Executor& executor, LinkScheduler& link) : link_(link), pacer_(executor, link, writer_) {}
@@ -32,19 +35,22 @@ class FrameStream : private Socket {
   void close(Error cause);
 
   // Sets the sizes in header. Returns kInvalidArgument if they exceed the limits.
-  Result<> append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload);
-  Result<> append_message(FrameHeader header, Bytes encoded_body, BufferChain payload);
+  Result<> append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload,
+                          OfferOptions options = {});
   void append_error(uint32_t call_id, const Error& error);
-  void append_keepalive();
+  // For the types without content.
+  void append_notice(FrameType type, uint32_t call_id = 0);
+  Task<> drain(size_t max_bytes) { return writer_.drain(max_bytes); }
+  PayloadPacer& get_pacer() { return pacer_; }
 
   // Awaiting it returns false if no byte arrived before the deadline.
   Condition::Awaiter wait_for_bytes(TimePoint deadline) { return bytes_received_.wait(deadline); }
   bool is_closed() const { return closed_.is_set(); }
   uint64_t get_received_bytes() const { return received_bytes_; }
   uint64_t get_appended_frame_count() const { return appended_frame_count_; }
-  size_t get_unsent_bytes() const { return writer_.get_unsent_bytes() + pacer_.get_offered_bytes(); }
+  // Without the bytes that wait for a grant or for the link.
+  size_t get_unsent_bytes() const { return writer_.get_unsent_bytes(); }
   bool is_sending() const { return writer_.get_unsent_bytes() > 0; }
-  bool has_paced_transfers() const { return pacer_.has_transfers(); }
 
  private:
   Task<Result<size_t>> receive(Buffer destination) override;
@@ -56,7 +62,6 @@ class FrameStream : private Socket {
   Task<Result<>> read_large_frame(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame);
   Task<Result<>> read_piece(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame);
   Task<> close_on_failure(Task<Result<>> task);
-  Result<> append_frame(FrameHeader header, size_t body_bytes, auto write_body, BufferChain payload);
   // Returns the space for the body.
   MutableBytes append_header(const FrameHeader& header);
 

@@ -36,6 +36,8 @@ template <typename Body>
 struct Message {
   Body body;
   BufferChain payload;
+  // In a request, for a handler on the connection's thread: becomes true when the caller stops waiting.
+  const bool* is_cancelled = nullptr;
 };
 
 }  // namespace strew

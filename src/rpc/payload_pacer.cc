@@ -29,19 +29,38 @@ void PayloadPacer::append_header(FrameType type, uint32_t call_id, size_t size) 
                       writer_.append_uninitialized(kFrameHeaderBytes));
 }
 
-Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payload) {
-  TrafficScheduler::Transfer scheduled =
-      link_.egress.start_transfer(header.priority, egress_flows_[std::to_underlying(header.priority)]);
-  if (header.type == FrameType::kResponse) scheduled.sequence += kFirstResponseSequence;
-  if (!outgoing_.try_emplace(header.call_id, scheduled, std::move(payload), header.payload_bytes).second) {
+Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payload, OfferOptions options) {
+  if (has_offer(header.call_id)) {
     return make_error(ErrorCode::kInvalidArgument, "call ID {} is already in use", header.call_id);
   }
-  offered_bytes_ += header.payload_bytes;
+  OutgoingTransfer& transfer = outgoing_[header.call_id];
+  transfer.payload = std::move(payload);
+  transfer.on_sent = std::move(options.on_sent);
+  transfer.size = header.payload_bytes;
+  auto& [scheduled, ticket] = transfer.schedule;
+  scheduled = link_.egress.start_transfer(header.priority, get_flow(egress_flows_, header.priority, options.flow));
+  if (header.priority == Priority::kClient) {
+    scheduled.sequence = ticket.emplace(link_.egress_order, options.flow, header.payload_bytes).get_tag();
+  } else if (header.type == FrameType::kResponse) {
+    scheduled.sequence += kFirstResponseSequence;
+  }
   return {};
+}
+
+bool PayloadPacer::withdraw_offer(uint32_t call_id) {
+  OutgoingTransfer& transfer = outgoing_.at(call_id);
+  if (transfer.granted_bytes == 0) transfer.payload.clear();
+  return transfer.granted_bytes == 0;
+}
+
+void PayloadPacer::drop_offer(uint32_t call_id) {
+  const auto entry = outgoing_.find(call_id);
+  if (entry != outgoing_.end() && entry->second.granted_bytes == 0) outgoing_.erase(entry);
 }
 
 Result<> PayloadPacer::handle_grant(const FrameHeader& grant) {
   const auto entry = outgoing_.find(grant.call_id);
+  if (entry != outgoing_.end() && entry->second.payload.empty()) return {};
   const size_t remaining_bytes = entry == outgoing_.end() ? 0 : entry->second.size - entry->second.granted_bytes;
   if (remaining_bytes == 0 || grant.payload_bytes > remaining_bytes ||
       grant.payload_bytes < std::min(remaining_bytes, kBlockBytes)) {
@@ -49,7 +68,7 @@ Result<> PayloadPacer::handle_grant(const FrameHeader& grant) {
                       grant.payload_bytes, grant.call_id, remaining_bytes);
   }
   entry->second.granted_bytes += grant.payload_bytes;
-  scope_.spawn(send_granted_bytes(grant.call_id, entry->second.scheduled, grant.payload_bytes));
+  scope_.spawn(send_granted_bytes(grant.call_id, entry->second.schedule.transfer, grant.payload_bytes));
   return {};
 }
 
@@ -61,9 +80,12 @@ Task<> PayloadPacer::send_granted_bytes(uint32_t call_id, TrafficScheduler::Tran
     append_header(FrameType::kPiece, call_id, piece_size);
     for (Buffer& part : slice_chain(transfer.payload, transfer.sent_bytes, piece_size)) writer_.append(std::move(part));
     transfer.sent_bytes += piece_size;
-    offered_bytes_ -= piece_size;
     size -= piece_size;
-    if (transfer.sent_bytes == transfer.size) outgoing_.erase(call_id);
+    if (transfer.schedule.ticket) transfer.schedule.ticket->record_service(transfer.size - transfer.sent_bytes);
+    if (transfer.sent_bytes == transfer.size) {
+      if (transfer.on_sent) transfer.on_sent();
+      outgoing_.erase(call_id);
+    }
     scope_.spawn(hold_permit(std::move(permit), acknowledged_piece_count_, ++sent_piece_count_, acknowledged_));
   }
 }
@@ -77,36 +99,55 @@ Result<> PayloadPacer::handle_acknowledgement() {
   return {};
 }
 
-Result<> PayloadPacer::handle_offer(const FrameHeader& header, Bytes body) {
+Result<> PayloadPacer::accept_offer(const FrameHeader& header, FlowId flow) {
   if (incoming_.contains(header.call_id) || expected_bytes_ + header.payload_bytes > kMaxExpectedBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the offer for call {} is a repeat or exceeds {} bytes in total",
                       header.call_id, kMaxExpectedBytes);
   }
-  IncomingTransfer& transfer = incoming_[header.call_id];
-  transfer.message = {.header = header, .body = Buffer::copy_from(body)};
+  IncomingTransfer& transfer = incoming_.try_emplace(header.call_id, executor_).first->second;
+  transfer.message.header = header;
   expected_bytes_ += header.payload_bytes;
-  scope_.spawn(grant_payload(transfer));
+  auto& [scheduled, ticket] = transfer.schedule;
+  scheduled = link_.ingress.start_transfer(header.priority, get_flow(ingress_flows_, header.priority, flow));
+  if (header.priority == Priority::kClient) {
+    scheduled.sequence = ticket.emplace(link_.ingress_order, flow, header.payload_bytes).get_tag();
+  } else if (header.type == FrameType::kResponse) {
+    // Responses are served in the order of their calls, so that the reads of one chunk finish together.
+    scheduled.sequence = kFirstResponseSequence + header.call_id;
+  }
+  transfer.tasks.spawn(grant_payload(transfer));
   return {};
+}
+
+std::optional<size_t> PayloadPacer::find_granted_bytes(uint32_t call_id) const {
+  const auto entry = incoming_.find(call_id);
+  return entry == incoming_.end() ? std::nullopt : std::optional(entry->second.granted_bytes);
+}
+
+void PayloadPacer::stop_receiving(uint32_t call_id) {
+  if (const auto node = incoming_.extract(call_id)) expected_bytes_ -= node.mapped().message.header.payload_bytes;
 }
 
 Task<> PayloadPacer::grant_payload(IncomingTransfer& transfer) {
   const FrameHeader header = transfer.message.header;
-  TrafficScheduler::Transfer scheduled =
-      link_.ingress.start_transfer(header.priority, ingress_flows_[std::to_underlying(header.priority)]);
-  // Responses are served in the order of their calls, so that the reads of one chunk finish together.
-  if (header.type == FrameType::kResponse) scheduled.sequence = kFirstResponseSequence + header.call_id;
-  TaskScope pieces(co_await get_executor());
+  Schedule& schedule = transfer.schedule;
   while (transfer.granted_bytes < header.payload_bytes) {
     TrafficScheduler::Permit permit =
-        co_await link_.ingress.acquire(scheduled, header.payload_bytes - transfer.granted_bytes);
+        co_await link_.ingress.acquire(schedule.transfer, header.payload_bytes - transfer.granted_bytes);
     if (transfer.granted_bytes == 0) transfer.message.payload = Buffer::allocate_aligned(header.payload_bytes);
     append_header(FrameType::kGrant, header.call_id, permit.get_size());
     transfer.granted_bytes += permit.get_size();
-    pieces.spawn(hold_permit(std::move(permit), transfer.received_bytes, transfer.granted_bytes, transfer.progressed));
+    if (schedule.ticket) schedule.ticket->record_service(header.payload_bytes - transfer.granted_bytes);
+    transfer.grants.emplace_back(transfer.granted_bytes, std::move(permit));
+    transfer.tasks.spawn(mark_overdue_grant(transfer, transfer.granted_bytes, transfer.grants.back().second));
   }
-  co_await pieces.join();
-  expected_bytes_ -= header.payload_bytes;
-  incoming_.erase(header.call_id);
+}
+
+// permit is valid until end_offset has been received.
+Task<> PayloadPacer::mark_overdue_grant(const IncomingTransfer& transfer, size_t end_offset,
+                                        TrafficScheduler::Permit& permit) {
+  co_await sleep_until(permit.get_deadline());
+  if (transfer.received_bytes < end_offset) permit.mark_overdue();
 }
 
 Result<Buffer> PayloadPacer::start_piece(const FrameHeader& piece) {
@@ -122,16 +163,20 @@ std::optional<PayloadPacer::ReceivedMessage> PayloadPacer::finish_piece(const Fr
   append_header(FrameType::kAcknowledgement, piece.call_id, 0);
   IncomingTransfer& transfer = incoming_.at(piece.call_id);
   transfer.received_bytes += piece.payload_bytes;
-  transfer.progressed.notify_all();
+  for (; !transfer.grants.empty() && transfer.grants.front().first <= transfer.received_bytes;
+       transfer.grants.pop_front()) {
+    transfer.grants.front().second.complete();
+  }
   if (transfer.received_bytes < transfer.message.header.payload_bytes) return std::nullopt;
-  return std::move(transfer.message);
+  ReceivedMessage message{transfer.message.header, std::move(transfer.message.payload)};
+  stop_receiving(piece.call_id);
+  return message;
 }
 
 void PayloadPacer::stop() {
   scope_.cancel_all();
   outgoing_.clear();
   incoming_.clear();
-  offered_bytes_ = 0;
 }
 
 }  // namespace strew

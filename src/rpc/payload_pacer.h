@@ -1,8 +1,8 @@
-// Moves the large background payloads of one connection in pieces, at the pace that both ends' links allow.
+// Moves the large payloads of one connection in pieces, at the pace that both ends' links allow.
 //
 //   sender                          receiver
 //   request or response     ->      (the frame without its payload)
-//                           <-      grant, once the ingress scheduler admits it
+//                           <-      grant, once the offer is accepted and the ingress scheduler admits it
 //   piece, once the egress  ->
 //   scheduler admits it     <-      acknowledgement
 //
@@ -11,6 +11,8 @@
 #pragma once
 
 #include <array>
+#include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -21,24 +23,38 @@
 
 namespace strew {
 
+struct OfferOptions {
+  FlowId flow = 0;
+  std::function<void()> on_sent;  // Called after the last piece.
+};
+
 class PayloadPacer {
  public:
   struct ReceivedMessage {
     FrameHeader header;
-    Buffer body;
     Buffer payload;
   };
 
   PayloadPacer(Executor& executor, LinkScheduler& link, StreamWriter& writer)
-      : link_(link), writer_(writer), scope_(executor) {}
+      : executor_(executor), link_(link), writer_(writer), scope_(executor) {}
 
   // Sending. The caller has appended the header and the body.
-  Result<> offer_payload(const FrameHeader& header, BufferChain payload);
+  Result<> offer_payload(const FrameHeader& header, BufferChain payload, OfferOptions options);
+  // Frees the payload of an offer, and ignores its later grants. Returns false, and does nothing, after its first
+  // grant.
+  bool withdraw_offer(uint32_t call_id);
+  // Forgets an offer that has had no grant and will get none.
+  void drop_offer(uint32_t call_id);
+  bool has_offer(uint32_t call_id) const { return outgoing_.contains(call_id); }
   Result<> handle_grant(const FrameHeader& grant);
   Result<> handle_acknowledgement();
 
   // Receiving.
-  Result<> handle_offer(const FrameHeader& header, Bytes body);
+  Result<> accept_offer(const FrameHeader& header, FlowId flow);
+  // Returns the bytes granted so far, if the offer was accepted and is incomplete.
+  std::optional<size_t> find_granted_bytes(uint32_t call_id) const;
+  // Requires that the peer sends no further piece of the payload.
+  void stop_receiving(uint32_t call_id);
   // Returns where the piece's bytes belong. After filling it, call finish_piece.
   Result<Buffer> start_piece(const FrameHeader& piece);
   // Returns the message if this was its last piece.
@@ -47,34 +63,50 @@ class PayloadPacer {
   // Abandons all transfers and returns their share of the link.
   void stop();
 
-  size_t get_offered_bytes() const { return offered_bytes_; }
   bool has_transfers() const { return !outgoing_.empty() || !incoming_.empty(); }
 
  private:
+  struct Schedule {
+    TrafficScheduler::Transfer transfer{};
+    std::optional<FairOrder::Ticket> ticket;  // Only for Priority::kClient.
+  };
   struct OutgoingTransfer {
-    TrafficScheduler::Transfer scheduled;
-    BufferChain payload;
+    Schedule schedule;
+    BufferChain payload;  // Empty once withdrawn.
+    std::function<void()> on_sent;
     size_t size = 0;
     size_t granted_bytes = 0;
     size_t sent_bytes = 0;
   };
   struct IncomingTransfer {
+    explicit IncomingTransfer(Executor& executor) : tasks(executor) {}
+
+    Schedule schedule;
     ReceivedMessage message;
     size_t granted_bytes = 0;
-    uint64_t received_bytes = 0;
-    Condition progressed;
+    size_t received_bytes = 0;
+    std::deque<std::pair<size_t, TrafficScheduler::Permit>> grants;  // Those not received yet, by their end offsets.
+    TaskScope tasks;
   };
-  using Flows = std::array<TrafficScheduler::Flow, kPriorityCount>;
+  // Each background priority has one flow. The volumes are hashed to the others.
+  static constexpr size_t kClientFlowCount = 31;
+  using Flows = std::array<TrafficScheduler::Flow, kPriorityCount + kClientFlowCount>;
 
+  static TrafficScheduler::Flow& get_flow(Flows& flows, Priority priority, FlowId flow) {
+    return flows[priority == Priority::kClient ? kPriorityCount + flow % kClientFlowCount
+                                               : std::to_underlying(priority)];
+  }
   Task<> send_granted_bytes(uint32_t call_id, TrafficScheduler::Transfer scheduled, size_t size);
   Task<> grant_payload(IncomingTransfer& transfer);
+  static Task<> mark_overdue_grant(const IncomingTransfer& transfer, size_t end_offset,
+                                   TrafficScheduler::Permit& permit);
   void append_header(FrameType type, uint32_t call_id, size_t size);
 
+  Executor& executor_;
   LinkScheduler& link_;
   StreamWriter& writer_;
   std::map<uint32_t, OutgoingTransfer> outgoing_;
-  std::map<uint32_t, IncomingTransfer> incoming_;  // An entry is erased only by its grant_payload task.
-  size_t offered_bytes_ = 0;
+  std::map<uint32_t, IncomingTransfer> incoming_;
   size_t expected_bytes_ = 0;
   uint64_t sent_piece_count_ = 0;
   uint64_t acknowledged_piece_count_ = 0;

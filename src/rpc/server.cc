@@ -11,59 +11,6 @@ constexpr Duration kMinLogInterval = 100ms;
 
 }  // namespace
 
-struct RpcServer::Connection {
-  Connection(Executor& loop, LinkScheduler& link) : executor(loop), stream(loop, link) {}
-
-  Executor& executor;
-  size_t thread_index = Executor::get_current_thread_index();
-  FrameStream stream;
-  std::atomic<size_t> running_handlers = 0;
-  std::atomic<size_t> running_bytes = 0;
-};
-
-RpcServer::Responder::Responder(std::shared_ptr<Connection> connection, const FrameHeader& request)
-    : connection_(std::move(connection)),
-      call_id_(request.call_id),
-      priority_(request.priority),
-      request_bytes_(size_t{request.body_bytes} + request.payload_bytes) {
-  ++connection_->running_handlers;
-  connection_->running_bytes += request_bytes_;
-}
-
-RpcServer::Responder::~Responder() {
-  if (connection_ == nullptr) return;
-  --connection_->running_handlers;
-  connection_->running_bytes -= request_bytes_;
-}
-
-bool RpcServer::Responder::is_on_connection_thread() const {
-  return connection_->thread_index == Executor::get_current_thread_index();
-}
-
-void RpcServer::Responder::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
-  const FrameHeader header{.type = FrameType::kResponse, .priority = priority_, .call_id = call_id_};
-  const auto append = [header](FrameStream& stream, const auto& content, BufferChain data) {
-    const Result<> appended = stream.append_message(header, content, std::move(data));
-    if (!appended) stream.append_error(header.call_id, appended.error());
-  };
-  if (is_on_connection_thread()) return append(connection_->stream, body, std::move(payload));
-  connection_->executor.post(
-      [append, connection = connection_, encoded = body.SerializeAsString(), data = std::move(payload)]() mutable {
-        append(connection->stream, to_bytes(encoded), std::move(data));
-      });
-}
-
-void RpcServer::Responder::send_error(const Error& error) {
-  if (is_on_connection_thread()) return connection_->stream.append_error(call_id_, error);
-  connection_->executor.post(
-      [connection = connection_, call_id = call_id_, error] { connection->stream.append_error(call_id, error); });
-}
-
-void RpcServer::Responder::close_connection(Error cause) {
-  if (is_on_connection_thread()) return connection_->stream.close(std::move(cause));
-  connection_->executor.post([connection = connection_, cause] { connection->stream.close(cause); });
-}
-
 RpcServer::RpcServer(Runtime& runtime, const ClusterKey& key, RpcSettings settings)
     : runtime_(runtime), key_(key), settings_(add_missing_link(runtime, std::move(settings))), scope_(runtime) {}
 
@@ -96,11 +43,13 @@ Task<> RpcServer::start_connection(std::unique_ptr<Socket> socket) {
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
-  const auto connection = std::make_shared<Connection>(co_await get_executor(), *settings_.link);
-  TaskScope keepalive_scope(connection->executor);
-  keepalive_scope.spawn(send_keepalives(*connection));
+  Executor& executor = co_await get_executor();
+  const auto connection = std::make_shared<ServerConnection>(runtime_, executor, *settings_.link, budget_);
+  TaskScope monitor(executor);
+  monitor.spawn(monitor_connection(*connection));
   log_protocol_error(co_await connection->stream.run(
       std::move(socket), [&](Frame& frame) { return dispatch_frame(connection, frame); }, settings_.max_unsent_bytes));
+  for (ServerCall& call : connection->calls) call.cancel();
 }
 
 Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std::unique_ptr<Socket> socket) {
@@ -128,64 +77,77 @@ Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std:
   co_return result;
 }
 
-// Lets the client tell a slow handler or a slow link from a dead server. Also closes the connection when it is idle.
-Task<> RpcServer::send_keepalives(Connection& connection) {
+// Lets the client tell a slow handler or a slow link from a dead server, and a long queue from a hung one. Closes the
+// connection when it is idle, or when an unresponsive client holds credit.
+Task<> RpcServer::monitor_connection(ServerConnection& connection) {
   FrameStream& stream = connection.stream;
-  while (true) {
+  for (Duration time_without_bytes{}; time_without_bytes < 2 * settings_.receive_timeout;) {
     const uint64_t frame_count = stream.get_appended_frame_count();
-    if (connection.running_handlers == 0 && !stream.has_paced_transfers() &&
+    const uint64_t received_bytes = stream.get_received_bytes();
+    if (connection.calls.empty() && !stream.get_pacer().has_transfers() &&
         !co_await stream.wait_for_bytes(runtime_.now() + 4 * settings_.idle_timeout)) {
       stream.close({ErrorCode::kClosed, "the connection is idle"});
       co_return;
     }
     co_await sleep_for(settings_.keepalive_interval);
-    if (stream.get_appended_frame_count() == frame_count && !stream.is_sending()) stream.append_keepalive();
+    const bool has_new_bytes = stream.get_received_bytes() != received_bytes;
+    time_without_bytes =
+        has_new_bytes || !stream.get_pacer().has_transfers() ? 0s : time_without_bytes + settings_.keepalive_interval;
+    if (!connection.bulk_calls.empty() && (has_new_bytes || !stream.is_sending())) {
+      for (ServerCall& call : connection.calls) call.report_progress();
+    }
+    if (stream.get_appended_frame_count() == frame_count && !stream.is_sending()) {
+      stream.append_notice(FrameType::kKeepalive);
+    }
   }
+  runtime_.count_event("rpc.unresponsive_client_closed");
+  stream.close({ErrorCode::kTimeout, "the client does not continue its transfers"});
 }
 
-Result<> RpcServer::dispatch_frame(const std::shared_ptr<Connection>& connection, Frame& frame) {
+Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& connection, Frame& frame) {
   const FrameHeader& header = frame.header;
-  if (connection->stream.is_closed()) return make_error(ErrorCode::kClosed, "the connection is closed");
-  if (header.type != FrameType::kRequest) {
+  FrameStream& stream = connection->stream;
+  if (stream.is_closed()) return make_error(ErrorCode::kClosed, "the connection is closed");
+  ServerCall* call = connection->find_bulk_call(header.call_id);
+  if (header.type == FrameType::kCancel) {
+    stream.get_pacer().stop_receiving(header.call_id);
+    stream.get_pacer().drop_offer(header.call_id);
+    if (call != nullptr) call->cancel();
+  } else if (header.type != FrameType::kRequest) {
     return make_error(ErrorCode::kInvalidArgument, "a client sent a frame of type {}", std::to_underlying(header.type));
-  }
-  const auto dispatcher = dispatchers_.find(header.code);
-  if (dispatcher == dispatchers_.end()) {
-    connection->stream.append_error(
-        header.call_id, {ErrorCode::kInvalidArgument, fmt::format("the peer has no RPC method {}", header.code)});
-  } else if (connection->running_handlers >= settings_.max_running_handlers ||
-             connection->running_bytes >= settings_.max_running_bytes ||
-             (header.priority != Priority::kClient &&
-              connection->stream.get_unsent_bytes() > settings_.max_unsent_bytes)) {
-    runtime_.count_event("rpc.server_busy");
-    connection->stream.append_error(header.call_id, {ErrorCode::kBusy, "the peer has too many requests in progress"});
+  } else if (call != nullptr) {
+    if (!header.is_paced() || frame.is_offer()) {
+      return make_error(ErrorCode::kInvalidArgument, "call ID {} is already in use", header.call_id);
+    }
+    call->deliver_payload(std::move(frame.payload));
+  } else if (const auto dispatcher = dispatchers_.find(header.code); dispatcher != dispatchers_.end()) {
+    TaskScope& scope = Executor::get_current_thread_index() == 0 ? scope_ : runtime_.get_current_thread().get_scope();
+    scope.spawn(dispatcher->second(connection, frame));
   } else {
-    start_handler(dispatcher->second, Responder(connection, header), frame);
+    stream.append_error(header.call_id,
+                        {ErrorCode::kInvalidArgument, fmt::format("the peer has no RPC method {}", header.code)});
   }
   return {};
 }
 
-void RpcServer::start_handler(const Dispatcher& dispatcher, Responder responder, Frame& frame) {
-  if (Executor::get_current_thread_index() == 0)
-    return scope_.spawn(dispatcher.start_handler(std::move(responder), frame));
-  if (dispatcher.affinity == Affinity::kConnectionThread) {
-    return runtime_.get_current_thread().get_scope().spawn(dispatcher.start_handler(std::move(responder), frame));
-  }
-  const Buffer body = Buffer::copy_from(frame.body);
-  frame.body = body.span();
-  runtime_.get_main_thread().spawn(
-      [&dispatcher, owned = std::move(responder), body, request = std::move(frame)]() mutable {
-        return dispatcher.start_handler(std::move(owned), request);
-      });
+bool RpcServer::is_log_allowed() {
+  if (runtime_.now() < next_log_time_.load()) return false;
+  next_log_time_ = runtime_.now() + kMinLogInterval;
+  return true;
+}
+
+void RpcServer::log_refusal(const FrameHeader& request, const RequestDemand& demand, const Error& error) {
+  runtime_.count_event("rpc.server_busy");
+  if (!is_log_allowed()) return;
+  runtime_.get_logger().warn("rpc_request_refused method={} resource={} error={:?}", request.code, demand.resource,
+                             error.message);
 }
 
 // Ignores ordinary disconnects.
 void RpcServer::log_protocol_error(const Error& error) {
   if (error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kUnauthenticated) return;
   runtime_.count_event("rpc.connection_rejected");
-  if (runtime_.now() < next_log_time_.load()) return;
-  next_log_time_ = runtime_.now() + kMinLogInterval;
-  runtime_.get_logger().warn("rpc_connection_rejected error={:?}", error.message);
+  if (is_log_allowed()) runtime_.get_logger().warn("rpc_connection_rejected error={:?}", error.message);
 }
 
 }  // namespace strew

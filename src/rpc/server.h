@@ -1,8 +1,8 @@
 // Serves calls from authenticated peers.
 //
-// Handlers start in the order in which requests finish arriving, run concurrently, and run to completion even if the
-// caller has gone. Destroying the server cancels them, so it is declared after everything that they use, and
-// before the BulkThreads.
+// Handlers start in the order in which requests have credit and finish arriving, run concurrently, and run to
+// completion even if the caller has gone. Destroying the server cancels them, so it is declared after everything that
+// they use, and before the BulkThreads.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -13,8 +13,8 @@
 #include <string>
 #include <type_traits>
 
-#include "rpc/frame_stream.h"
 #include "rpc/message.h"
+#include "rpc/server_call.h"
 #include "rpc/settings.h"
 #include "runtime/runtime.h"
 #include "runtime/thread.h"
@@ -33,77 +33,78 @@ class RpcServer {
 
   enum class Affinity : uint8_t { kMainThread, kConnectionThread };
 
+  template <typename Request>
+  using DemandFunction = RequestDemand (*)(const Request&);
+
   // The server keeps handler alive, so it may be a coroutine lambda with captures.
   template <typename Request, typename Response>
   void add_handler(Method<Request, Response> method, std::type_identity_t<Handler<Request, Response>> handler,
+                   std::type_identity_t<DemandFunction<Request>> get_demand = nullptr,
                    Affinity affinity = Affinity::kMainThread) {
-    auto dispatcher = [handler = std::move(handler)](Responder responder, Frame& frame) {
-      return run_handler<Request, Response>(handler, std::move(responder), frame);
+    if (affinity == Affinity::kMainThread) handler = bind_to_main_thread<Request, Response>(std::move(handler));
+    auto dispatcher = [this, handler = std::move(handler), get_demand](std::shared_ptr<ServerConnection> connection,
+                                                                       Frame& frame) {
+      return serve_call<Request, Response>(handler, get_demand, std::move(connection), frame);
     };
-    STREW_CHECK(dispatchers_.emplace(method.number, Dispatcher{std::move(dispatcher), affinity}).second);
+    STREW_CHECK(dispatchers_.emplace(method.number, std::move(dispatcher)).second);
   }
 
  private:
-  struct Connection;
-
-  // Answers one request, and counts it against its connection's limits while it exists. Any thread may use it.
-  class Responder {
-   public:
-    Responder(std::shared_ptr<Connection> connection, const FrameHeader& request);
-    Responder(Responder&&) = default;
-    ~Responder();
-
-    void send_response(const google::protobuf::MessageLite& body, BufferChain payload);
-    void send_error(const Error& error);
-    void close_connection(Error cause);
-
-   private:
-    bool is_on_connection_thread() const;
-
-    std::shared_ptr<Connection> connection_;
-    uint32_t call_id_;
-    Priority priority_;
-    size_t request_bytes_;
-  };
-
-  struct Dispatcher {
-    std::function<Task<>(Responder, Frame&)> start_handler;
-    Affinity affinity;
-  };
+  using Dispatcher = std::function<Task<>(std::shared_ptr<ServerConnection>, Frame&)>;
 
   struct AuthenticatedSocket {
     std::unique_ptr<Socket> socket;
     Channel channel;
   };
 
+  template <typename Request, typename Response>
+  Handler<Request, Response> bind_to_main_thread(Handler<Request, Response> unbound) {
+    return [this, handler = std::move(unbound)](Message<Request> request) {
+      if (Executor::get_current_thread_index() == 0) return handler(std::move(request));
+      return runtime_.get_main_thread().run(
+          [&handler, owned = std::move(request)]() mutable { return handler(std::move(owned)); });
+    };
+  }
+
   // frame is not used after the first suspension.
   template <typename Request, typename Response>
-  static Task<> run_handler(const Handler<Request, Response>& handler, Responder responder, Frame& frame) {
+  Task<> serve_call(const Handler<Request, Response>& handler, DemandFunction<Request> get_demand,
+                    std::shared_ptr<ServerConnection> connection, Frame& frame) {
     Message<Request> request{.payload = std::move(frame.payload)};
     if (Result<> parsed = parse_body(frame.body, request.body); !parsed) {
-      responder.close_connection(std::move(parsed.error()));
-      co_return;
+      co_return connection->stream.close(std::move(parsed.error()));
     }
+    const RequestDemand demand = get_demand == nullptr ? RequestDemand() : get_demand(request.body);
+    ServerCall call(std::move(connection), frame.header, demand);
+    const Result<bool> is_ready = call.admit_request();
+    if (!is_ready) {
+      log_refusal(frame.header, demand, is_ready.error());
+      co_return call.send_error(is_ready.error());
+    }
+    if (!*is_ready) {
+      const bool may_start = co_await call.wait_until_ready(request.payload);
+      if (!may_start) co_return;
+    }
+    request.is_cancelled = call.get_cancellation_flag();
     Result<Message<Response>> response = co_await handler(std::move(request));
-    if (response) {
-      responder.send_response(response->body, std::move(response->payload));
-    } else {
-      responder.send_error(response.error());
-    }
+    if (!response) co_return call.send_error(response.error());
+    if (!call.send_response(response->body, std::move(response->payload))) co_await call.wait_until_sent();
   }
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);
   Task<> serve_connection(std::unique_ptr<Socket> socket);
   Task<> start_connection(std::unique_ptr<Socket> socket);
   Task<Result<AuthenticatedSocket>> authenticate_client(std::unique_ptr<Socket> socket);
-  void start_handler(const Dispatcher& dispatcher, Responder responder, Frame& frame);
-  Task<> send_keepalives(Connection& connection);
-  Result<> dispatch_frame(const std::shared_ptr<Connection>& connection, Frame& frame);
+  Task<> monitor_connection(ServerConnection& connection);
+  Result<> dispatch_frame(const std::shared_ptr<ServerConnection>& connection, Frame& frame);
+  bool is_log_allowed();
+  void log_refusal(const FrameHeader& request, const RequestDemand& demand, const Error& error);
   void log_protocol_error(const Error& error);
 
   Runtime& runtime_;
   ClusterKey key_;
   RpcSettings settings_;
+  RequestBudget budget_{settings_.request_memory_bytes};
   std::map<uint16_t, Dispatcher> dispatchers_;
   std::map<uint64_t, Event*> handshakes_;  // By age. Setting the event ends the handshake.
   uint64_t next_handshake_id_ = 0;

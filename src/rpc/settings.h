@@ -1,4 +1,4 @@
-// The timeouts and per-connection limits of RPC clients and servers.
+// The timeouts and limits of RPC clients and servers.
 #pragma once
 
 #include <cstddef>
@@ -17,18 +17,19 @@ struct RpcSettings {
   Duration handshake_timeout = 3s;
   // After a failed attempt to connect, calls to that peer fail at once for this long.
   Duration reconnect_backoff = 50ms;
-  // A server that is working on a request sends at least one frame in every two such intervals.
+  // A server that is working on a request, and a client that has paced transfers, send at least one
+  // frame in every two such intervals.
   Duration keepalive_interval = 500ms;
-  // A client closes a connection that has unanswered requests and delivers no byte for this long.
+  // A client closes a connection that has unanswered requests and delivers no byte for this long. A server closes
+  // one that has paced transfers after twice as long.
   Duration receive_timeout = 4s;
   // A client closes an unused connection after this long, and a server after four times as long.
   Duration idle_timeout = 30s;
 
-  // Per connection. Above it a client refuses calls with kBusy, and a server stops reading requests.
+  // Per connection, without paced payloads. Above it a client refuses calls with kBusy, and a server stops reading.
   size_t max_unsent_bytes = 64 * kMiB;
-  // Per connection. Above them a server answers kBusy, so that running handlers never block later requests.
-  size_t max_running_handlers = 32768;
-  size_t max_running_bytes = 512 * kMiB;
+  // For all requests of a server. See rpc/request_budget.h.
+  size_t request_memory_bytes = kGiB;
   // Above it a server closes the oldest connection that has not authenticated.
   size_t max_handshakes = 2048;
 };

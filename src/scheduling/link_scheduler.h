@@ -1,11 +1,12 @@
 // The traffic schedulers of the two directions of a network link.
 #pragma once
 
+#include "scheduling/fair_order.h"
 #include "scheduling/traffic_scheduler.h"
 
 namespace strew {
 
-// Paces the background payloads of all connections that share one network link.
+// Paces the large payloads of all connections that share one network link.
 struct LinkScheduler {
   // A piece is in flight for a round trip: from its grant to its arrival, or from its sending to its acknowledgement.
   // The delay is therefore shared by the queues of both links in both directions.
@@ -18,6 +19,9 @@ struct LinkScheduler {
 
   TrafficScheduler ingress;
   TrafficScheduler egress;
+  // Among the transfers of Priority::kClient.
+  FairOrder ingress_order;
+  FairOrder egress_order;
 };
 
 }  // namespace strew

@@ -66,10 +66,15 @@ Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadlin
   co_return co_await volume.get_context().journal.wait_until_acknowledged(sequence, deadline);
 }
 
-Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, Buffer data, TimePoint deadline) {
+Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, false, deadline));
-    const Result<uint64_t> sequence = co_await write_in_chunk_group(volume, blocks, data, deadline);
+    const TimePoint start_time = volume.get_runtime().now();
+    const Result<uint64_t> sequence = co_await write_in_chunk_group(
+        volume, blocks, request.data, request.may_extend_deadline ? kNoDeadline : deadline);
+    if (sequence && request.may_extend_deadline) {
+      deadline += std::min(volume.get_runtime().now() - start_time, kNoDeadline - deadline);
+    }
     if (sequence) co_return co_await volume.get_context().journal.wait_until_acknowledged(*sequence, deadline);
     if (volume.get_runtime().now() + kRetryDelay >= deadline || has_error(sequence, ErrorCode::kSessionEnded)) {
       co_return std::unexpected(sequence.error());
@@ -130,7 +135,7 @@ Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadli
     return write_to_journal(volume, make_extent_record(RecordType::kMapping, {&zeros, 1}), deadline);
   }
   if (request.size_bytes >= volume.get_context().settings.direct_write_bytes) {
-    return write_to_chunk(volume, blocks, std::move(request.data), deadline);
+    return write_to_chunk(volume, blocks, std::move(request), deadline);
   }
   return write_to_journal(volume, {.blocks = blocks, .payload = std::move(request.data)}, deadline);
 }

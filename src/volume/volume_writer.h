@@ -9,6 +9,8 @@ struct WriteRequest {
   uint64_t offset = 0;
   uint64_t size_bytes = 0;
   Buffer data;  // Empty to write zeros.
+  // Postpones the deadline by the duration of a chunk write that succeeds, so that long queues fail no write.
+  bool may_extend_deadline = false;
 };
 
 // Nothing of the write is submitted after the deadline. kNotOwner means that nothing was submitted, so the request may

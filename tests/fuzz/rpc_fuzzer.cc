@@ -33,6 +33,8 @@ FuzzInput make_frame_input(uint8_t mode, FrameType type, uint16_t code) {
   input.push_back(make_frame({.type = FrameType::kPiece, .call_id = 2, .payload_bytes = kPacedBytes}, "", kPacedBytes));
   input.push_back(make_frame({.type = FrameType::kGrant, .call_id = 2, .payload_bytes = kPacedBytes}));
   input.push_back(make_frame({.type = FrameType::kAcknowledgement}));
+  input.push_back(
+      make_frame({.type = type == FrameType::kRequest ? FrameType::kCancel : FrameType::kProgress, .call_id = 2}));
   input.push_back(make_frame({.type = FrameType::kError, .code = 1, .call_id = 3}, "cause"));
   return input;
 }
@@ -41,7 +43,7 @@ void fuzz_server(bool is_authenticated, std::span<const InputSection> sections) 
   Simulator simulator;
   SimulatedProcess& server_process = simulator.add_process("server");
   SimulatedProcess& peer = simulator.add_process("peer");
-  RpcServer server(server_process, kKey, {.max_running_handlers = 4});
+  RpcServer server(server_process, kKey, {.request_memory_bytes = 32 * kKiB});
   size_t handled_count = 0;
   server.add_handler(kAppendSlice, [&](auto request) -> Task<Result<Message<wire::AppendSliceResponse>>> {
     ++handled_count;

@@ -9,8 +9,6 @@ namespace {
 constexpr uint32_t kMaxForegroundBlocks = 16;
 // A reconstruction that reads more blocks per target block starts only after the stall delay.
 constexpr size_t kMaxHedgeReadAmplification = 32;
-constexpr Duration kMinBusyBackoff = 8ms;
-constexpr Duration kMaxBusyBackoff = 512ms;
 
 }  // namespace
 
@@ -152,13 +150,6 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     const bool is_removed = info->is_removed();
     const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
     auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
-    // A full queue is treated as a slow disk. Failing at once would repeat whole reads, and so prolong the overload.
-    for (Duration backoff = kMinBusyBackoff; has_error(reply, ErrorCode::kBusy) && backoff <= kMaxBusyBackoff;
-         backoff *= 2) {
-      context_.runtime.count_event("chunk.busy_read_retried");
-      co_await sleep_for(backoff + Duration(context_.runtime.generate_random() % backoff.count()));
-      reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
-    }
     Result<Buffer> stored = check_reply(index, runs, disk, std::move(reply));
     if (stored) {
       co_return finish_fetch(index, std::move(runs), std::move(*stored));
@@ -201,7 +192,8 @@ CallOptions FragmentRead::get_call_options() const {
             .priority = to_priority(traffic_class_)};
   }
   return {.timeout = std::max(context_.settings.client_read_timeout, 2 * get_stall_delay()),
-          .channel = run_.block_count <= kMaxForegroundBlocks ? Channel::kForeground : Channel::kBulk};
+          .channel = run_.block_count <= kMaxForegroundBlocks ? Channel::kForeground : Channel::kBulk,
+          .flow = std::to_underlying(chunk_.id.volume)};
 }
 
 }  // namespace strew

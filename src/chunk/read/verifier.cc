@@ -16,7 +16,6 @@ namespace strew {
 namespace {
 
 constexpr Duration kRetryDelay = 250ms;
-constexpr Duration kFirstBusyBackoff = 10ms;
 constexpr int kMaxReportsPerRequest = 256;
 
 // Re-encodes the data fragments, which also checks that the padding is zero.
@@ -216,10 +215,7 @@ class Verifier {
     const CallOptions options{.timeout = settings_.read_timeout,
                               .channel = Channel::kBackground,
                               .priority = to_priority(wire::TRAFFIC_SCRUB)};
-    // A full queue says nothing about the fragment.
-    const auto reply = co_await retry_while_busy(kFirstBusyBackoff, settings_.read_timeout / 2, [&] {
-      return rpc_.call(kReadFragment, info->address(), request, options);
-    });
+    const auto reply = co_await rpc_.call(kReadFragment, info->address(), request, options);
     if (has_error(reply, ErrorCode::kTimeout)) unresponsive_until_[disk] = runtime_.now() + settings_.read_timeout;
     if (!reply) co_return std::unexpected(reply.error());
     Buffer stored = flatten(reply->payload);

@@ -9,7 +9,6 @@ namespace strew {
 namespace {
 
 constexpr Duration kViewCheckInterval = 100ms;
-constexpr Duration kMinBusyBackoff = 50ms;
 constexpr Duration kMinStragglerWait = 10ms;
 constexpr Duration kMaxStragglerWait = 2s;
 // A fragment is stalled when it has taken this many times as long as the quorum, plus kMinStallDelay.
@@ -110,16 +109,15 @@ Task<Result<wire::WriteFragmentResponse>> WriteAttempt::send_fragment(size_t ind
 
   const wire::WriteFragmentRequest request = make_write_request(range_, chunk_, index, traffic_class_);
   const bool is_client = traffic_class_ == wire::TRAFFIC_CLIENT;
-  const CallOptions options{
+  CallOptions options{
       .timeout = is_client ? context_.settings.client_write_timeout : context_.settings.background_timeout,
       .channel = is_client ? Channel::kBulk : Channel::kBackground,
       .payload = {std::move(fragment)},
-      .priority = to_priority(traffic_class_)};
-  const auto send_request = [&] {
-    return context_.rpc.call(kWriteFragment, context_.view.find_disk(disk)->address(), request, options);
-  };
-  // If a full queue failed the attempt, overloaded disks would write only fragments of abandoned chunks.
-  CO_ASSIGN_OR_RETURN(auto reply, co_await retry_while_busy(kMinBusyBackoff, options.timeout / 4, send_request));
+      .priority = to_priority(traffic_class_),
+      .flow = std::to_underlying(chunk_.id.volume),
+      .is_idempotent = true};
+  const std::string& address = context_.view.find_disk(disk)->address();
+  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.rpc.call(kWriteFragment, address, request, std::move(options)));
   co_return std::move(reply.body);
 }
 

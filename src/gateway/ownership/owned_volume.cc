@@ -123,6 +123,7 @@ Task<Result<>> OwnedVolume::write_local(WriteRequest request, uint64_t session, 
   if (check_older_writes(write.blocks, end_token)) {
     CO_RETURN_IF_ERROR(co_await wait_for_older_writes(write.blocks, end_token, deadline));
   }
+  request.may_extend_deadline = true;  // Only a forwarder relies on the deadline.
   co_return co_await write_volume(*volume_, std::move(request), deadline);
 }
 

@@ -44,6 +44,14 @@ Result<> validate_request(const Message<wire::ForwardRequest>& request) {
   return {};
 }
 
+RequestDemand get_forward_demand(const wire::ForwardRequest& request) {
+  const bool is_read = request.operation() == wire::ForwardRequest::READ;
+  if (!is_read && request.operation() != wire::ForwardRequest::WRITE) return {};
+  return {.resource = request.volume(),
+          .flow = request.volume(),
+          .response_bytes = is_read ? std::min(request.size_bytes(), kMaxReadBytes) : 0};
+}
+
 Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
   const Result<> written = co_await owned.write_forwarded({body.offset(), body.size_bytes(), flatten(request.payload)},
@@ -154,12 +162,15 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
 }  // namespace
 
 void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner, VolumeRouter& router) {
-  server.add_handler(kForward, [&](Message<wire::ForwardRequest> request) {
-    if (request.body.operation() == wire::ForwardRequest::FENCE) {
-      return serve_fence(owner.get(), router, std::move(request.body));
-    }
-    return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
-  });
+  server.add_handler(
+      kForward,
+      [&](Message<wire::ForwardRequest> request) {
+        if (request.body.operation() == wire::ForwardRequest::FENCE) {
+          return serve_fence(owner.get(), router, std::move(request.body));
+        }
+        return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
+      },
+      get_forward_demand);
   server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
     return serve_capture(owner.get(), std::move(request.body));
   });

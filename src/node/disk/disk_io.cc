@@ -21,13 +21,13 @@ auto DiskIo::track_operation() {
   return ScopeExit([this] { --operation_count_; });
 }
 
-Task<Result<Buffer>> DiskIo::read(DiskExtents extents, wire::TrafficClass traffic_class) {
+Task<Result<Buffer>> DiskIo::read(DiskExtents extents, IoOwner owner) {
   Buffer sectors = Buffer::allocate_aligned(count_sectors(extents) * kSectorBytes);
-  CO_RETURN_IF_ERROR(co_await transfer(false, extents, {sectors}, traffic_class));
+  CO_RETURN_IF_ERROR(co_await transfer(false, extents, {sectors}, owner));
   co_return sectors;
 }
 
-Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::TrafficClass traffic_class) {
+Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, IoOwner owner) {
   const Buffer sectors = Buffer::allocate_aligned(count_sectors(extents) * kSectorBytes);
   // Parts of the buffer. A part that fails is bisected.
   for (std::vector<DiskExtent> parts = {{0, count_sectors(extents)}}; !parts.empty();) {
@@ -37,7 +37,7 @@ Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::Traf
     const Buffer destination = sectors.slice(part.first_sector * kSectorBytes, part.sector_count * kSectorBytes);
     Result<> result;
     for (int attempt = 0; attempt < (part.sector_count == 1 ? kSectorReadAttemptCount : 1); ++attempt) {
-      result = co_await transfer(false, source, {destination}, traffic_class);
+      result = co_await transfer(false, source, {destination}, owner);
       if (result) break;
     }
     if (has_failed_) co_return std::unexpected(status_.error());
@@ -52,10 +52,9 @@ Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, wire::Traf
   co_return sectors;
 }
 
-Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class,
-                             WriteMode mode) {
+Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, IoOwner owner, WriteMode mode) {
   STREW_CHECK(get_total_size(sectors) == count_sectors(extents) * kSectorBytes);
-  co_return co_await transfer(true, extents, std::move(sectors), traffic_class, mode);
+  co_return co_await transfer(true, extents, std::move(sectors), owner, mode);
 }
 
 Task<Result<>> DiskIo::sync() {
@@ -65,8 +64,8 @@ Task<Result<>> DiskIo::sync() {
   co_return status_;
 }
 
-Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
-                                wire::TrafficClass traffic_class, WriteMode mode) {
+Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, BufferChain sectors, IoOwner owner,
+                                WriteMode mode) {
   const auto operation = track_operation();  // First, so that close() cannot miss the operation.
   if (has_failed_) co_return status_;
   const auto report_error = [&](DiskExtent extent, const Error& error) {
@@ -76,15 +75,17 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
   const auto start_write = [&](const DiskExtent& extent) {
     BufferChain part = slice_chain(sectors, offset, extent.sector_count * kSectorBytes);
     offset += extent.sector_count * kSectorBytes;
-    return scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), traffic_class, mode);
+    return scheduler_.write(extent.first_sector * kSectorBytes, std::move(part), owner, mode);
   };
   Result<> outcome;
   if (!is_write) {
     DeviceSpans spans;
     for (const DiskExtent& extent : extents)
       spans.push_back({extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes});
-    outcome = co_await scheduler_.read(std::move(spans), std::move(sectors.front()), traffic_class);
-    if (!outcome) outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));
+    outcome = co_await scheduler_.read(std::move(spans), std::move(sectors.front()), owner);
+    if (!outcome && outcome.error().code != ErrorCode::kClosed) {
+      outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));
+    }
   } else if (extents.size() == 1) {
     outcome = co_await start_write(extents.front());
     if (!outcome) outcome = std::unexpected(co_await report_error(extents.front(), outcome.error()));

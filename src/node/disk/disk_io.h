@@ -36,14 +36,13 @@ class DiskIo {
         maintenance_lock_(std::move(maintenance_lock)) {}
 
   // Returns kCorrupt if a sector is unreadable.
-  Task<Result<Buffer>> read(DiskExtents extents, wire::TrafficClass traffic_class);
+  Task<Result<Buffer>> read(DiskExtents extents, IoOwner owner);
   // Returns zeros for each sector that stays unreadable, for data whose sectors are validated separately.
-  Task<Result<Buffer>> read_with_zero_fill(DiskExtents extents, wire::TrafficClass traffic_class);
+  Task<Result<Buffer>> read_with_zero_fill(DiskExtents extents, IoOwner owner);
   // The pieces of sectors are aligned, and together as large as the extents. Returns kNoSpace as Device::write does.
-  Task<Result<>> write(DiskExtents extents, BufferChain sectors, wire::TrafficClass traffic_class,
-                       WriteMode mode = WriteMode::kDurable);
-  Task<Result<>> write(DiskExtents extents, Buffer sectors, wire::TrafficClass traffic_class) {
-    return write(std::move(extents), BufferChain{std::move(sectors)}, traffic_class);
+  Task<Result<>> write(DiskExtents extents, BufferChain sectors, IoOwner owner, WriteMode mode = WriteMode::kDurable);
+  Task<Result<>> write(DiskExtents extents, Buffer sectors, IoOwner owner) {
+    return write(std::move(extents), BufferChain{std::move(sectors)}, owner);
   }
   Task<Result<>> sync();
   // Repeats start_write, which returns Task<Result<>>, while it gives kNoSpace. Metadata writes cannot be refused.
@@ -72,8 +71,8 @@ class DiskIo {
   Runtime& get_runtime() { return runtime_; }
 
  private:
-  Task<Result<>> transfer(bool is_write, const DiskExtents& extents, BufferChain sectors,
-                          wire::TrafficClass traffic_class, WriteMode mode = {});
+  Task<Result<>> transfer(bool is_write, const DiskExtents& extents, BufferChain sectors, IoOwner owner,
+                          WriteMode mode = {});
   Task<Error> handle_error(bool is_write, DiskExtent extent, Error error);
   Task<bool> is_superblock_readable();
   size_t record_read_error(DiskExtent extent);

@@ -32,65 +32,61 @@ Task<Result<>> start_operation(Device& device, Operation operation, DeviceSpans 
 
 }  // namespace
 
-DiskScheduler::Admission::Admission(DiskScheduler& scheduler, size_t size_bytes)
-    : scheduler_(&scheduler), size_bytes_(size_bytes) {
-  ++scheduler_->admitted_requests_;
-  scheduler_->admitted_bytes_ += size_bytes_;
-}
-
-DiskScheduler::Admission::~Admission() {
-  if (scheduler_ == nullptr) return;
-  --scheduler_->admitted_requests_;
-  scheduler_->admitted_bytes_ -= size_bytes_;
-}
-
 DiskScheduler::DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings)
     : runtime_(runtime), device_(device), settings_(settings), scheduler_(runtime, settings.window) {}
 
-Result<DiskScheduler::Admission> DiskScheduler::admit(size_t size_bytes, wire::TrafficClass traffic_class) {
-  const size_t divisor = traffic_class == wire::TRAFFIC_CLIENT ? 1 : 2;
-  if (admitted_requests_ >= settings_.max_admitted_requests / divisor ||
-      admitted_bytes_ >= settings_.max_admitted_bytes / divisor) {
-    runtime_.count_event("scheduler.request_refused");
-    return make_error(ErrorCode::kBusy, "the disk has {} requests with {} bytes in progress", admitted_requests_.load(),
-                      admitted_bytes_.load());
-  }
-  return Admission(*this, size_bytes);
-}
-
-Task<Result<>> DiskScheduler::read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class) {
+Task<Result<>> DiskScheduler::read(uint64_t offset, Buffer destination, IoOwner owner) {
   const DeviceSpan span{offset, destination.size()};
-  return read(DeviceSpans{span}, std::move(destination), traffic_class);
+  return read(DeviceSpans{span}, std::move(destination), owner);
 }
 
-Task<Result<>> DiskScheduler::read(DeviceSpans spans, Buffer destination, wire::TrafficClass traffic_class) {
-  return transfer(Operation::kRead, std::move(spans), {std::move(destination)}, to_priority(traffic_class));
+Task<Result<>> DiskScheduler::read(DeviceSpans spans, Buffer destination, IoOwner owner) {
+  return transfer(Operation::kRead, std::move(spans), {std::move(destination)}, owner);
 }
 
-Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class,
-                                    WriteMode mode) {
+Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, IoOwner owner, WriteMode mode) {
   const DeviceSpan span{offset, get_total_size(data)};
-  return transfer(Operation::kWrite, {span}, std::move(data), to_priority(traffic_class), mode);
+  return transfer(Operation::kWrite, {span}, std::move(data), owner, mode);
 }
 
 Task<Result<>> DiskScheduler::sync() { return submit(Operation::kWrite, {}, {}, {}, WriteMode::kDurable); }
 
-Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
+Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
                                        WriteMode mode) {
-  if (priority == Priority::kClient) return submit(operation, std::move(spans), std::move(data), {}, mode);
-  return transfer_in_pieces(operation, std::move(spans), std::move(data), priority, mode);
+  if (owner.priority == Priority::kClient) {
+    if (owner.flow == 0) return submit(operation, std::move(spans), std::move(data), {}, mode);
+    if (get_total_size(data) <= settings_.max_bypass_bytes) {
+      return transfer_small_request(operation, std::move(spans), std::move(data), owner, mode);
+    }
+  }
+  return transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);
+}
+
+Task<Result<>> DiskScheduler::transfer_small_request(Operation operation, DeviceSpans spans, BufferChain data,
+                                                     IoOwner owner, WriteMode mode) {
+  const size_t size = get_total_size(data);
+  const bool may_bypass = (small_request_bytes_ += size) <= settings_.max_bypass_backlog_bytes;
+  const ScopeExit end_request([&] { small_request_bytes_ -= size; });
+  if (may_bypass) co_return co_await submit(operation, std::move(spans), std::move(data), {}, mode);
+  co_return co_await transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);
 }
 
 Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data,
-                                                 Priority priority, WriteMode mode) {
+                                                 IoOwner owner, WriteMode mode) {
   const size_t size = get_total_size(data);
   scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_.load() ? 0
                                                                               : settings_.piece_bytes_without_journal);
-  const TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(priority, flow_, operation);
+  TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(owner.priority, flow_, operation);
+  std::optional<FairOrder::Ticket> ticket;
+  if (owner.priority == Priority::kClient)
+    scheduled.sequence = ticket.emplace(client_order_, owner.flow, size).get_tag();
   Result<> result;
   TaskScope pieces(co_await get_executor());
   for (size_t begin = 0; begin < size;) {
     TrafficScheduler::Permit permit = co_await scheduler_.acquire(scheduled, size - begin);
+    if (result && owner.is_cancelled != nullptr && *owner.is_cancelled) {
+      result = make_error(ErrorCode::kClosed, "the request was cancelled");
+    }
     if (!result) break;
     const size_t piece_size = permit.get_size();
     pieces.spawn(
@@ -99,12 +95,13 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
           if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
         });
     begin += piece_size;
+    if (ticket) ticket->record_service(size - begin);
   }
   co_await pieces.join();
   co_return result;
 }
 
-// The permit of client I/O is empty.
+// The permit of I/O that bypasses the queue is empty.
 Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, BufferChain data,
                                      TrafficScheduler::Permit permit, WriteMode mode) {
   const TimePoint start_time = runtime_.now();

@@ -1,12 +1,14 @@
 // The I/O scheduler of one disk. scheduling/traffic_scheduler.h has the policy, which links share.
 //
-// Client I/O goes straight to the device. Other I/O is cut into pieces, which may complete in any order. Offsets, sizes
-// and durability are as for Device.
+// The client I/O of the journal and of metadata goes straight to the device, and so does a short queue of volumes'
+// small requests. Other I/O is cut into pieces, which may complete in any order, and volumes get equal shares of the
+// client class. Offsets, sizes and durability are as for Device.
 #pragma once
 
 #include "node/disk/device_timer.h"
 #include "protocol/common.pb.h"
 #include "runtime/runtime.h"
+#include "scheduling/fair_order.h"
 #include "scheduling/traffic_scheduler.h"
 
 namespace strew {
@@ -26,42 +28,36 @@ struct DiskSchedulerSettings {
   // The disk is slow after this many consecutive slow operations, until a fast one or until slow_expiry has passed.
   uint32_t slow_operation_count = 3;
   Duration slow_expiry = 30s;
-  // The limits of admit().
-  size_t max_admitted_requests = 2048;
-  size_t max_admitted_bytes = 64 * kMiB;
+  // A volume's I/O of up to this size, which covers 32 KiB of data, bypasses the queue while all such I/O in progress
+  // is within max_bypass_backlog_bytes.
+  size_t max_bypass_bytes = 40 * kKiB;
+  size_t max_bypass_backlog_bytes = 256 * kKiB;
 };
 
 // Selects Device::write or Device::write_unsynced.
 enum class WriteMode : uint8_t { kDurable, kUnsynced };
 
-// Thread-safe. It must outlive its operations and admissions, and the device must outlive it.
+// On whose behalf an operation runs.
+struct IoOwner {
+  // NOLINTNEXTLINE(google-explicit-constructor): most I/O has only a class.
+  IoOwner(wire::TrafficClass traffic_class, FlowId volume = 0) : priority(to_priority(traffic_class)), flow(volume) {}
+
+  Priority priority;
+  FlowId flow;
+  // If it becomes true, the pieces that are still queued are dropped, and the operation returns kClosed.
+  const bool* is_cancelled = nullptr;
+};
+
+// Thread-safe. It must outlive its operations, and the device must outlive it.
 class DiskScheduler {
  public:
-  // Counts a request against the disk's limits while it exists.
-  class [[nodiscard]] Admission {
-   public:
-    Admission(DiskScheduler& scheduler, size_t size_bytes);
-    Admission(Admission&& other) noexcept
-        : scheduler_(std::exchange(other.scheduler_, nullptr)), size_bytes_(other.size_bytes_) {}
-    ~Admission();
-
-   private:
-    DiskScheduler* scheduler_;
-    size_t size_bytes_;
-  };
-
   DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings = {});
 
-  Task<Result<>> read(uint64_t offset, Buffer destination, wire::TrafficClass traffic_class);
+  Task<Result<>> read(uint64_t offset, Buffer destination, IoOwner owner);
   // The spans share pieces, so that each small one does not cost a turn of the scheduler.
-  Task<Result<>> read(DeviceSpans spans, Buffer destination, wire::TrafficClass traffic_class);
-  Task<Result<>> write(uint64_t offset, BufferChain data, wire::TrafficClass traffic_class,
-                       WriteMode mode = WriteMode::kDurable);
+  Task<Result<>> read(DeviceSpans spans, Buffer destination, IoOwner owner);
+  Task<Result<>> write(uint64_t offset, BufferChain data, IoOwner owner, WriteMode mode = WriteMode::kDurable);
   Task<Result<>> sync();
-
-  // Bounds the memory that requests for a slow or hung disk can hold. A request handler calls it first and keeps the
-  // result until it ends. Returns kBusy at the limits, and at half of them for classes other than TRAFFIC_CLIENT.
-  Result<Admission> admit(size_t size_bytes, wire::TrafficClass traffic_class);
 
   void record_journal_append() { journal_idle_start_time_ = runtime_.now() + settings_.journal_idle_time; }
 
@@ -72,10 +68,11 @@ class DiskScheduler {
   DeviceTimer& get_timer(Operation operation) { return timers_[std::to_underlying(operation)]; }
 
  private:
-  Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
-                          WriteMode mode = {});
-  Task<Result<>> transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data, Priority priority,
+  Task<Result<>> transfer(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner, WriteMode mode = {});
+  Task<Result<>> transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
                                     WriteMode mode);
+  Task<Result<>> transfer_small_request(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
+                                        WriteMode mode);
   Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit,
                         WriteMode mode);
   Duration get_transfer_allowance(size_t size_bytes) const;
@@ -84,6 +81,7 @@ class DiskScheduler {
   Device& device_;
   DiskSchedulerSettings settings_;
   TrafficScheduler::Flow flow_;
+  FairOrder client_order_;
   TrafficScheduler scheduler_;
   std::array<DeviceTimer, 2> timers_;
   std::atomic<size_t> operation_count_ = 0;
@@ -92,8 +90,7 @@ class DiskScheduler {
   std::atomic<TimePoint> last_progress_time_{};
   std::atomic<TimePoint> journal_idle_start_time_ = TimePoint::min();
   std::atomic<uint32_t> consecutive_slow_count_ = 0;
-  std::atomic<size_t> admitted_requests_ = 0;
-  std::atomic<size_t> admitted_bytes_ = 0;
+  std::atomic<size_t> small_request_bytes_ = 0;
 };
 
 }  // namespace strew

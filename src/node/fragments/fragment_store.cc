@@ -24,6 +24,10 @@ bool is_repair_or_rebalance(wire::TrafficClass traffic_class) {
          traffic_class == wire::TRAFFIC_REPAIR_1_LOST || traffic_class == wire::TRAFFIC_REBALANCE;
 }
 
+IoOwner get_owner(const FragmentRecord& record, wire::TrafficClass traffic_class) {
+  return {traffic_class, std::to_underlying(record.chunk.id.volume)};
+}
+
 uint64_t hash_chunk_id(const ChunkId& id) { return hash_pair(id.get_serial(), std::to_underlying(id.volume)); }
 
 uint32_t saturate_version(uint64_t version) { return std::min<uint64_t>(version, UINT32_MAX); }
@@ -133,7 +137,8 @@ Task<Result<std::shared_ptr<ExtentReservation>>> FragmentStore::write_data(const
   CO_ASSIGN_OR_RETURN(const DiskExtents extents, allocate_fragment(record.chunk, traffic_class));
   const auto verify_and_write = [=, this]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
-    co_return co_await io_.write(extents, pad_to_sectors(stored), traffic_class, WriteMode::kUnsynced);
+    co_return co_await io_.write(extents, pad_to_sectors(stored), get_owner(record, traffic_class),
+                                 WriteMode::kUnsynced);
   };
   Runtime& runtime = io_.get_runtime();
   Thread& thread = stored.size() > kMaxInlineWriteBytes ? runtime.choose_bulk_thread() : runtime.get_main_thread();
@@ -208,12 +213,13 @@ Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::T
   return extents;
 }
 
-Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk) {
+Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
+                                              const bool* is_cancelled) {
   CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, request.fragment_index()));
   std::optional<FragmentRecord> record = get_index().find(key);
   while (record) {
     CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
-    CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, request.traffic_class()));
+    CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, request.traffic_class(), is_cancelled));
     // The sectors may have been reused if the fragment was deleted or replaced meanwhile.
     const DiskExtents read_extents = std::move(record->extents);
     record = get_index().find(key);
@@ -224,7 +230,7 @@ Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& r
 }
 
 Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record, const BlockRuns& runs,
-                                                   wire::TrafficClass traffic_class) {
+                                                   wire::TrafficClass traffic_class, const bool* is_cancelled) {
   const size_t stride = get_stored_block_bytes(record.chunk);
   const auto get_sectors = [&](const BlockRun& run) {
     const uint64_t offset = run.first_block * stride;
@@ -236,7 +242,9 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
     const DiskExtent part = get_sectors(run);
     std::ranges::copy(slice_extents(record.extents, part.first_sector, part.sector_count), std::back_inserter(extents));
   }
-  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(std::move(extents), traffic_class));
+  IoOwner owner = get_owner(record, traffic_class);
+  owner.is_cancelled = is_cancelled;
+  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(std::move(extents), owner));
   BufferChain stored;
   for (size_t offset = 0; const BlockRun& run : runs) {
     stored.push_back(sectors.slice(offset + run.first_block * stride % kSectorBytes, run.block_count * stride));

@@ -30,7 +30,8 @@ class FragmentStore {
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
   // Bulk threads may call only read and verify_fragment.
-  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk);
+  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
+                                 const bool* is_cancelled = nullptr);
   // Returns kCorrupt or kNotFound unless the fragment is intact.
   Task<Result<>> verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index);
   Task<Result<>> delete_chunks(const wire::DeleteChunksRequest& request);
@@ -52,7 +53,7 @@ class FragmentStore {
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
   Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<BufferChain>> read_runs(const FragmentRecord& record, const BlockRuns& runs,
-                                      wire::TrafficClass traffic_class);
+                                      wire::TrafficClass traffic_class, const bool* is_cancelled);
   Task<Result<std::shared_ptr<ExtentReservation>>> write_data(const FragmentRecord& record, Buffer stored,
                                                               wire::TrafficClass traffic_class);
   void delete_chunk(const ChunkId& id);

@@ -6,8 +6,6 @@
 namespace strew {
 namespace {
 
-constexpr Duration kFirstBusyBackoff = 20ms;
-constexpr Duration kMaxBusyBackoff = 2s;
 constexpr Duration kIdlePeriod = 10s;
 
 }  // namespace
@@ -53,11 +51,8 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
   }
   count_reads(disk.machine(), disk.id(), 1);
   const ScopeExit end_read([this, machine = disk.machine(), id = disk.id()] { count_reads(machine, id, -1); });
-  const auto send_request = [&] {
-    return rpc_.call(kReadFragment, disk.address(), request, make_options(request.traffic_class(), {}));
-  };
-  CO_ASSIGN_OR_RETURN(const Message<wire::Empty> reply,
-                      co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, send_request));
+  CO_ASSIGN_OR_RETURN(const Message<wire::Empty> reply, co_await rpc_.call(kReadFragment, disk.address(), request,
+                                                                           make_options(request.traffic_class(), {})));
   unreported_received_bytes_ += get_total_size(reply.payload);
   runtime_.count_event("repair.read_bytes", get_total_size(reply.payload));
   co_return flatten(reply.payload);
@@ -65,11 +60,9 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
 
 Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment(
     const wire::DiskInfo& disk, Message<wire::WriteFragmentRequest> request) {
-  co_return co_await retry_while_busy(kFirstBusyBackoff, kMaxBusyBackoff, [&] {
-    return local_disks_.has_disk(disk.id()) ? call_local(local_disks_.write_fragment(request))
-                                            : rpc_.call(kWriteFragment, disk.address(), request.body,
-                                                        make_options(request.body.traffic_class(), request.payload));
-  });
+  if (local_disks_.has_disk(disk.id())) co_return co_await call_local(local_disks_.write_fragment(request));
+  co_return co_await rpc_.call(kWriteFragment, disk.address(), request.body,
+                               make_options(request.body.traffic_class(), request.payload));
 }
 
 size_t RepairContext::get_load(const wire::DiskInfo& disk) {

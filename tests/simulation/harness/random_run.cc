@@ -15,8 +15,8 @@ constexpr uint64_t kSmallDiskBytes = 12 * kMiB;
 
 // Makes queues overflow and listings span pages, which the default limits do only under far more load.
 void lower_limits(ClusterSettings& settings, SeededRandom& random) {
-  if (random.generate_bool(0.5)) settings.node.disk.scheduler.max_admitted_requests = 8;
-  if (random.generate_bool(0.5)) settings.node.rpc.max_running_handlers = 6;
+  if (random.generate_bool(0.5)) settings.node.disk.scheduler.max_bypass_backlog_bytes = 16 * kKiB;
+  if (random.generate_bool(0.5)) settings.node.rpc.request_memory_bytes = 512 * kKiB;
   if (random.generate_bool(0.5)) settings.node.rpc.max_unsent_bytes = 64 * kKiB;
   if (random.generate_bool(0.5)) settings.node.rpc.max_handshakes = 2;
   if (random.generate_bool(0.5)) settings.node.disk.max_listing_count = 3;

@@ -79,7 +79,7 @@ TEST_F(DiskTest, AfterFailedWriteAllLaterOnesFail) {
 }
 
 TEST_F(DiskTest, HungDiskRefusesRenewalsAndBoundsItsQueue) {
-  settings.disk.scheduler.max_admitted_requests = 4;
+  settings.rpc.request_memory_bytes = 112 * kKiB;  // The share of one disk is 4 of the appends below.
   restart_node();
   disk.set_faults({.is_hung = true});
   for (uint64_t sequence = 0; sequence < 4; ++sequence) client_process.spawn(send_append(1, sequence, 600, 0));

@@ -216,7 +216,7 @@ TEST_F(FragmentTest, RepairWaitsForGcOnlyWhileTheFullDiskSeesDeletes) {
 
 TEST_F(FragmentTest, RepairWritesThatWaitForGcDoNotBlockGcReads) {
   constexpr size_t kBackgroundRequestLimit = 2;
-  settings.disk.scheduler.max_admitted_requests = 2 * kBackgroundRequestLimit;
+  settings.rpc.request_memory_bytes = 4 * kMiB;
   restart_node();
   uint32_t sequence = 0;
   while (write_fragment(make_chunk(++sequence, 7))) continue;

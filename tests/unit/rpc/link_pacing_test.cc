@@ -134,7 +134,10 @@ class ThrottledCluster {
                            FrameStream::FrameHandler handler) {
     auto throttled = std::make_unique<EmulatedSocket>(machine.link, std::move(socket));
     FrameStream& stream = streams.emplace_back(machine.process, machine.scheduler);
-    machine.scope.spawn(stream.run(std::move(throttled), std::move(handler), SIZE_MAX));
+    const auto handle_frame = [&stream, handle_message = std::move(handler)](Frame& frame) {
+      return frame.is_offer() ? stream.get_pacer().accept_offer(frame.header, 0) : handle_message(frame);
+    };
+    machine.scope.spawn(stream.run(std::move(throttled), handle_frame, SIZE_MAX));
   }
 
   static Task<> call(Machine& client, size_t server, Priority priority, bool is_fragment, BufferChain payload = {}) {

@@ -18,6 +18,8 @@ using Text = Message<wire::ProbeNodeRequest>;
 constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeRequest> kEcho{1};
 constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeRequest> kBlock{2};
 constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeRequest> kFail{3};
+// Occupies disk `disk` for `fragment_index` ms, and returns 1 MiB.
+constexpr Method<wire::ReadFragmentRequest, wire::Empty> kUseDisk{4};
 constexpr ClusterKey kKey{{1, 2, 3}};
 constexpr auto kAddress = "server:1";
 
@@ -46,6 +48,16 @@ class RpcTest : public ::testing::Test {
         co_return request;
       });
       server.add_handler(kFail, [](Text) -> Task<Result<Text>> { co_return make_error(ErrorCode::kNoSpace, "full"); });
+      server.add_handler(
+          kUseDisk,
+          [this](Message<wire::ReadFragmentRequest> request) -> Task<Result<Message<wire::Empty>>> {
+            ++started_handler_count;
+            const Semaphore::Permit permit =
+                co_await disk_locks.try_emplace(request.body.disk(), 1).first->second.acquire();
+            co_await sleep_for(std::chrono::milliseconds(request.body.fragment_index()));
+            co_return Message<wire::Empty>{.payload = {Buffer::allocate_zeroed(kMiB)}};
+          },
+          [](const auto& request) { return RequestDemand{.resource = request.disk(), .response_bytes = kMiB}; });
       EXPECT_TRUE(server.listen(kAddress));
       co_await sleep_until(kNoDeadline);
     });
@@ -53,6 +65,17 @@ class RpcTest : public ::testing::Test {
 
   Result<Text> call(decltype(kEcho) method, CallOptions options = {}) {
     return client_process.run(rpc_client.call(method, server_address, text_request, std::move(options)));
+  }
+
+  Task<Result<>> use_disk(RpcClient& client, uint32_t disk, Duration duration, Duration timeout = 3s) {
+    wire::ReadFragmentRequest request;
+    request.set_disk(disk);
+    request.set_fragment_index(duration / 1ms);
+    const CallOptions options{
+        .timeout = timeout, .channel = Channel::kBulk, .payload = {Buffer::allocate_zeroed(64 * kKiB)}};
+    CO_RETURN_IF_ERROR(co_await client.call(kUseDisk, server_address, request, options));
+    ++successful_call_count;
+    co_return {};
   }
 
   // Returns true if the server closes a connection that sends these bytes.
@@ -69,6 +92,7 @@ class RpcTest : public ::testing::Test {
     });
   }
 
+  std::map<uint32_t, Semaphore> disk_locks;
   Simulator simulator;
   SimulatedProcess& server_process = simulator.add_process("server");
   SimulatedProcess& client_process = simulator.add_process("client");
@@ -76,17 +100,23 @@ class RpcTest : public ::testing::Test {
   std::string server_address = kAddress;
   wire::ProbeNodeRequest text_request;
   Event unblocked;
+  int started_handler_count = 0;
   int finished_handler_count = 0;
+  int successful_call_count = 0;
 };
 
 TEST_F(RpcTest, PayloadsOfEverySizeAndPriorityArriveUnchanged) {
   start_server();
   text_request.set_address("body");
-  for (const Priority priority : {Priority::kClient, Priority::kGc}) {
+  for (const auto& [priority, channel] :
+       {std::pair(Priority::kClient, Channel::kForeground), std::pair(Priority::kClient, Channel::kBulk),
+        std::pair(Priority::kGc, Channel::kForeground)}) {
     for (const size_t size : {0UL, 1UL, 32 * kKiB, 32 * kKiB + 1, 64 * kKiB, 524800UL, 5 * kMiB}) {
       const Buffer data = make_random_bytes(size);
-      const Result<Text> reply = call(
-          kEcho, {.payload = {data.slice(0, size / 3), data.slice(size / 3, size - size / 3)}, .priority = priority});
+      const Result<Text> reply =
+          call(kEcho, {.channel = channel,
+                       .payload = {data.slice(0, size / 3), data.slice(size / 3, size - size / 3)},
+                       .priority = priority});
       ASSERT_TRUE(reply) << reply.error().message;
       EXPECT_EQ(reply->body.address(), "body");
       EXPECT_EQ(reply->payload.size(), size == 0 ? 0 : 1);
@@ -213,8 +243,8 @@ TEST_F(RpcTest, HandlerFinishesAfterItsCallerHasGone) {
   EXPECT_EQ(finished_handler_count, 1);
 }
 
-TEST_F(RpcTest, TooManyRunningHandlersGiveBusy) {
-  start_server({.max_running_handlers = 1});
+TEST_F(RpcTest, RequestsWithoutCreditBeyondTheMemoryLimitGiveBusy) {
+  start_server({.request_memory_bytes = 8 * kKiB});
   EXPECT_TRUE(has_error(call(kBlock, {.timeout = 10ms}), ErrorCode::kTimeout));
   EXPECT_TRUE(has_error(call(kEcho), ErrorCode::kBusy));
   unblocked.set();
@@ -226,11 +256,79 @@ TEST_F(RpcTest, PausedPeerBoundsTheUnsentBytes) {
   start_server();
   ASSERT_TRUE(call(kEcho));
   server_process.pause();
-  const CallOptions options{
-      .timeout = 1ms, .payload = {Buffer::allocate_zeroed(33 * kMiB)}, .priority = Priority::kFlush};
+  const CallOptions options{.timeout = 1ms, .payload = {Buffer::allocate_zeroed(33 * kMiB)}};
   EXPECT_TRUE(has_error(call(kEcho, options), ErrorCode::kTimeout));
   EXPECT_TRUE(has_error(call(kEcho, options), ErrorCode::kTimeout));
   EXPECT_TRUE(has_error(call(kEcho, options), ErrorCode::kBusy));
+}
+
+TEST_F(RpcTest, CallThatEndsBeforeItsFirstGrantSendsNoPayload) {
+  start_server();
+  unblocked.set();
+  ASSERT_TRUE(call(kEcho, {.channel = Channel::kBulk}));
+  server_process.pause();
+  const CallOptions options{.timeout = 1ms, .channel = Channel::kBulk, .payload = {Buffer::allocate_zeroed(33 * kMiB)}};
+  for (int count = 0; count < 3; ++count) EXPECT_TRUE(has_error(call(kBlock, options), ErrorCode::kTimeout));
+  server_process.resume();
+  simulator.run_for(10s);
+  EXPECT_EQ(finished_handler_count, 0);
+  EXPECT_EQ(simulator.get_event_count("rpc.call_cancelled"), 3);
+  EXPECT_EQ(simulator.get_event_count("rpc.unresponsive_connection_closed"), 0);
+  EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), 0);
+}
+
+TEST_F(RpcTest, CallsWaitForCreditFarBeyondTheirTimeoutWhileTheQueueAdvances) {
+  start_server({.request_memory_bytes = 128 * kMiB});
+  TaskScope calls(client_process);
+  for (int count = 0; count < 60; ++count) calls.spawn(use_disk(rpc_client, 1, 1s));
+  simulator.run_for(500ms);
+  EXPECT_EQ(started_handler_count, 3);
+  client_process.run(calls.join());
+  EXPECT_EQ(successful_call_count, 60);
+}
+
+TEST_F(RpcTest, HungQueueTimesOutAndDelaysNoOtherQueue) {
+  start_server({.request_memory_bytes = 16 * kMiB});
+  TaskScope calls(client_process);
+  for (int count = 0; count < 60; ++count) calls.spawn(use_disk(rpc_client, 1, 1h));
+  for (int count = 0; count < 31; ++count) EXPECT_TRUE(client_process.run(use_disk(rpc_client, 2, 100ms, 150ms)));
+  EXPECT_EQ(calls.get_task_count(), 0);
+  EXPECT_EQ(started_handler_count, 32);
+}
+
+TEST_F(RpcTest, PausedClientLeavesCreditForOthersAndThenLosesItsOwn) {
+  start_server({.request_memory_bytes = 128 * kMiB});
+  SimulatedProcess& paused = simulator.add_process("paused");
+  paused.spawn([&]() -> Task<> {
+    RpcClient client(paused, kKey);
+    TaskScope calls(paused);
+    for (int count = 0; count < 200; ++count) calls.spawn(use_disk(client, 1, 10ms));
+    co_await calls.join();
+  });
+  simulator.run_for(100ms);
+  paused.pause();
+  EXPECT_TRUE(client_process.run(use_disk(rpc_client, 1, 10ms, 500ms)));
+  simulator.run_for(3s);
+  EXPECT_TRUE(client_process.run(use_disk(rpc_client, 1, 10ms, 50ms)));
+  simulator.run_for(7s);
+  EXPECT_EQ(simulator.get_event_count("rpc.unresponsive_client_closed"), 1);
+  paused.crash();
+}
+
+TEST_F(RpcTest, OnlyAnIdempotentCallIsResentAndOnlyOnce) {
+  start_server();
+  for (const auto& [is_idempotent, reset_count] : {std::pair(false, 1), std::pair(true, 1), std::pair(true, 2)}) {
+    unblocked.reset();
+    TaskScope faults(client_process);
+    faults.spawn([&]() -> Task<> {
+      for (int count = 0; count < reset_count; ++count) {
+        co_await sleep_for(100ms);
+        simulator.get_network().reset_connections(client_process);
+      }
+      unblocked.set();
+    });
+    EXPECT_EQ(call(kBlock, {.is_idempotent = is_idempotent}).has_value(), is_idempotent && reset_count == 1);
+  }
 }
 
 TEST_F(RpcTest, PausedSenderDoesNotStallOtherPacedTransfers) {

@@ -29,7 +29,6 @@ struct FakeDisk {
   Duration read_latency = 1ms;
   Duration collection_wait{};  // Delays a write of TRAFFIC_REPAIR_1_LOST.
   int read_count = 0;
-  int busy_reply_count = 0;
 };
 
 // Disks 1 to 16. All but kLocalDisk are reached by RPC.
@@ -48,7 +47,6 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
 
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) {
     FakeDisk& disk = disks[request.body.disk()];
-    if (disk.busy_reply_count-- > 0) co_return make_error(ErrorCode::kBusy, "busy");
     ++disk.read_count;
     co_await sleep_for(disk.read_latency);
     const Buffer stored = disk.fragments[from_wire(request.body.chunk())][request.body.fragment_index()];
@@ -237,14 +235,6 @@ TEST_F(RepairWorkerTest, ClayRepairWithAHungSurvivorDecodesFromTheOthers) {
   EXPECT_LT(process.now() - start_time, 1s);
   EXPECT_TRUE(is_fully_stored());
   EXPECT_LE(read_block_count, 8 * kMaxFragmentBlocks + 2 * kMaxFragmentBlocks / 4);
-}
-
-TEST_F(RepairWorkerTest, BusySurvivorIsAskedAgainInsteadOfDecodingFromEight) {
-  add_clay_chunk();
-  replace_failed_member(0, 13);
-  get_member(6).busy_reply_count = 2;
-  EXPECT_THAT(reconcile().unreachable_disks(), ElementsAre(1));
-  EXPECT_EQ(read_block_count, 11 * kMaxFragmentBlocks / 4);
 }
 
 TEST_F(RepairWorkerTest, OneStallOfASurvivorDoesNotEndClayRepairs) {

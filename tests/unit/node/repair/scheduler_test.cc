@@ -164,15 +164,6 @@ TEST_F(SchedulerTest, ReportsASlowDiskAndItsRecovery) {
   EXPECT_TRUE(disk_scheduler.is_hung());
 }
 
-TEST_F(SchedulerTest, BackgroundRequestsLeaveHalfOfTheAdmissionsToClients) {
-  {
-    const auto held = disk_scheduler.admit(32 * kMiB, wire::TRAFFIC_GC);
-    EXPECT_TRUE(has_error(disk_scheduler.admit(1, wire::TRAFFIC_GC), ErrorCode::kBusy));
-    EXPECT_TRUE(disk_scheduler.admit(1, wire::TRAFFIC_CLIENT));
-  }
-  EXPECT_TRUE(disk_scheduler.admit(1, wire::TRAFFIC_GC));
-}
-
 TEST_F(SchedulerTest, PiecesKeepTheirOffsetsAndReportErrors) {
   SimulatedDisk& disk = process.add_disk("/disk", 4 * kMiB);
   const std::unique_ptr<Device> device = process.run(process.open_device("/disk")).value();
