@@ -83,7 +83,11 @@ void Volume::abandon_chunk(const Chunk& chunk) {
   get_runtime().count_event("volume.chunk_abandoned");
 }
 
-void Volume::apply_acknowledged(uint64_t sequence) { delete_chunks(state_.apply_pending(sequence)); }
+void Volume::apply_acknowledged(uint64_t sequence) {
+  const uint64_t stored_blocks = state_.get_index().get_stored_blocks();
+  delete_chunks(state_.apply_pending(sequence));
+  if (state_.get_index().get_stored_blocks() != stored_blocks) count_chunk_change();
+}
 
 void Volume::delete_chunks(std::span<const ChunkId> ids) {
   for (const ChunkId& id : ids) {
