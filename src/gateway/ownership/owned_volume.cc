@@ -105,8 +105,11 @@ std::optional<TimePoint> OwnedVolume::check_older_writes(BlockRange blocks, uint
 Task<Result<>> OwnedVolume::wait_for_older_writes(BlockRange blocks, uint64_t end_token, TimePoint deadline) {
   Runtime& runtime = volume_->get_runtime();
   while (const std::optional<TimePoint> check_time = check_older_writes(blocks, end_token)) {
-    if (runtime.now() >= deadline)
+    if (runtime.now() >= deadline) {
+      Result<> writable = volume_->get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT);
+      if (has_error(writable, ErrorCode::kNoSpace)) co_return writable;
       co_return make_error(ErrorCode::kTooFewHomes, "an earlier write of another connection has not ended");
+    }
     runtime.count_event("forward.older_write_awaited");
     co_await older_write_ended_.wait(std::min(deadline, *check_time));
   }
