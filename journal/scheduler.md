@@ -106,4 +106,3 @@ One RPC connection on loopback, one core at each end, three runs of 1 s:
 - With 64 machines on 2.5 MB/s links, most tasks of a rebuild, those of empty ranges too, were still running after 5 s.
   Fences and handshakes wait in the link queues, but the cause has not been established.
 - A link has one base latency for all peers, which assumes one data center.
-- Client payloads are not paced, so a large client write can queue ahead of a journal append.

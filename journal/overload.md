@@ -1,0 +1,73 @@
+# Overload, and volumes that share disks and links
+
+## Problem
+
+Client payloads were sent at once and went straight to the device. A disk refused requests beyond 64 MiB, after their bytes had crossed
+the network, and every fragment request had a fixed timeout. In 0.1.0, 16 gateways with deep queues therefore wrote almost only
+fragments of abandoned chunks. Resending a refused fragment with backoff hid that collapse, but the device's own queue still made healthy disks
+suspect and delayed other volumes' small writes. "Before" below is the code with that backoff.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does work wait? | At its sender. The server parses the body of an offer, and reserves memory before the first grant. | Backoff: it resends bytes, and its limit becomes a failure. A window per gateway: its sum grows with the gateways. |
+| How is memory divided? | One bound. A peer or a disk's class gets a fraction of what is *free*. | Fixed limits per disk and connection: their sum had no bound. |
+| A long queue or a hung disk? | Progress frames restart a call's timeout while its queue completes other calls. | Longer timeouts: they delay detection by as much. |
+| Fair shares | Self-clocked fair queueing tags, as the order in the existing schedulers. | One scheduler flow per volume alone: with two pieces in flight nearly every flow has none, so the order is FIFO. |
+| Abandoned reads | A cancel frame drops them from the credit queue, the disk queue and the link. | Destroying the handler: a hung read would no longer count, and an unreadable sector would not be reported. |
+| A reset connection | The fragment is resent once, within 10% of the calls. | Failing the chunk, which resends 12 fragments. |
+| The write timeout | A local write's deadline excludes a chunk write that succeeds. | Dropping a chunk that is already stored. |
+
+## Results
+
+`OverloadTest`, in simulated time, one seed: 13 machines and 8 gateways. The first three rows have 1 MiB/s disks or links. The "before" column is from an
+earlier form of the test, with 400 requests in every row, 8 large requests beside the small writes, and volumes filled before throttling.
+
+| | Before | After |
+|---|---|---|
+| 400 requests of 1 MiB, 90% writes, links | 0.35 MiB/s, 393 failures, 13 suspect disks | 8.3 MiB/s, against 7.7 with 8 requests |
+| The same, disks | 412 failed attempts, 13 suspect disks, and the API stopped answering | 6.9 MiB/s, against 5.8 |
+| 800 reads of 1 MiB, links | 0.45 MiB/s, 317 failures | 7.7 MiB/s, against 7.5 with 64 |
+| p99 of 2,300-byte writes beside large writes and reads, 25 MiB/s disks | 82 and 311 ms | 7.3 and 4.2 ms |
+| Share of a volume at depth 2 beside one at depth 16, disks | 0.125 | 1.1 |
+
+`bench.overload` with 16 gateways and 25 MiB/s disks, one run each, on a 32-core VM at a load average of 30 to 50:
+
+| | Depth 1 | Depth 100 | Suspect disks | Node memory | p99 of small writes beside writes and reads |
+|---|---|---|---|---|---|
+| Before, 25 s | 177 MiB/s, p99 139 ms | 144 MiB/s | 11 | 196 MiB | 65 and 74 ms |
+| After, 12 s | 174 MiB/s, p99 270 ms | 161 MiB/s | 0 | 119 MiB | 6.5 and 3.2 ms |
+
+## Cost
+
+A grant adds a round trip and two wake-ups to each fragment. Sequential 1 MiB requests on one unthrottled volume, on that VM at a load average of 55,
+two alternating runs, in CPU ms per request:
+
+| | Gateway before | After | Nodes before | After |
+|---|---|---|---|---|
+| Writes, depth 16 | 1.78, 1.80 | 1.95, 2.33 | 2.30, 2.47 | 3.17, 3.76 |
+| Writes, depth 1 | 2.58, 2.55 | 3.02, 3.17 | 6.46, 6.34 | 9.02, 8.21 |
+| Reads, depth 16 | 0.85, 0.71 | 1.18, 1.02 | 1.18, 1.13 | 1.70, 1.51 |
+
+Writes at depth 16 ran at 573 and 477 MB/s before, and 462 and 251 after; reads at 661 and 855, and 945 and 863. That is mostly noise, and needs a quiet host.
+Unlimited windows and whole-fragment pieces removed about half of the added CPU time, so the rest is the extra messages.
+
+## Wrong guesses
+
+- **A share per peer is enough.** A gateway spent its share on the busiest disks, its requests for the others waited beside idle devices, and 60 reads
+  failed. The share no longer applies in an empty queue. Conversely, one paused peer could fill a disk's share, so credit that waits for a peer stops counting there after 50 ms.
+- **Tags alone are fair on links.** The scheduler prefers the connection with the fewest bytes in flight, so a volume got 0.33 of its deep neighbor's rate on
+  the same gateway. With a flow per volume it gets 1.0. A volume that is alone on its gateway still gets 2.4.
+- **The window grows on a fast resource.** Its samples restarted at each idle moment, so bursts under four windows never completed one. They now span the gaps. The gain was below the noise.
+- Fair queueing completes many chunks at once, which exposed a defect of GC: it noticed the start of a chunk write but not its commit, and a cluster that
+  writes in flight had filled stayed full.
+
+## Open
+
+- **Journal slices and responses of up to 32 KiB have no credit.** On 1 MiB/s disks, 400 writes of 64 KiB get 2.2 MiB/s against 7.4, because late batches are resent on other lanes,
+  and disks turn suspect. On 1 MiB/s links, 1,600 reads of 16 KiB delay lease renewals until reads fail. Both need seconds of backlog: with 25 MiB/s disks, 8 gateways and 3,200 writes of 64 KiB,
+  throughput stayed at its peak of 185 MiB/s. A delay-based window in each gateway should close both.
+- A journal is FIFO, so small writes wait behind another volume's writes of under 512 KiB on the same gateway.
+- The fence of a repair fails the chunk writes that are queued for its range, and they are resent whole.
+- Standing credit for an idle connection would save the extra round trip.
