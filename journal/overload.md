@@ -22,7 +22,8 @@ suspect and delayed other volumes' small writes. "Before" below is the code with
 ## Results
 
 `OverloadTest`, in simulated time, one seed: 13 machines and 8 gateways. The first three rows have 1 MiB/s disks or links. The "before" column is from an
-earlier form of the test, with 400 requests in every row, 8 large requests beside the small writes, and volumes filled before throttling.
+earlier form of the test, with 400 requests in every row, 8 large requests beside the small writes, and volumes filled before throttling. Both had only 16 chunks, so the fullest disk set
+the rate of reads: another placement gave 87% of the peak on disks. The test now has 64.
 
 | | Before | After |
 |---|---|---|
@@ -58,8 +59,9 @@ Unlimited windows and whole-fragment pieces removed about half of the added CPU 
 - **A share per peer is enough.** A gateway spent its share on the busiest disks, its requests for the others waited beside idle devices, and 60 reads
   failed. The share no longer applies in an empty queue. Conversely, one paused peer could fill a disk's share, so credit that waits for a peer stops counting there after 50 ms.
 - **Tags alone are fair on links.** The scheduler prefers the connection with the fewest bytes in flight, so a volume got 0.33 of its deep neighbor's rate on
-  the same gateway. With a flow per volume it gets 1.0. A volume that is alone on its gateway still gets 2.4.
+  the same gateway. With a flow per volume it got 0.67 to 1.4 in three runs, and a volume alone on its gateway up to 2.9.
 - **The window grows on a fast resource.** Its samples restarted at each idle moment, so bursts under four windows never completed one. They now span the gaps. The gain was below the noise.
+- **Credit replaces every backoff.** With a bound of 512 KiB, refused small reads became 8 reads each, and one seed never recovered. Client reads keep their backoff.
 - Fair queueing completes many chunks at once, which exposed a defect of GC: it noticed the start of a chunk write but not its commit, and a cluster that
   writes in flight had filled stayed full.
 

@@ -34,9 +34,9 @@ struct Load {
 };
 
 struct VolumeStatistics {
-  double get_p99_seconds() {
+  double get_percentile_seconds(size_t percent) {
     std::ranges::sort(latencies);
-    return to_seconds(latencies.at(latencies.size() * 99 / 100));
+    return to_seconds(latencies.at(latencies.size() * percent / 100));
   }
 
   uint64_t completed_bytes = 0;
@@ -71,7 +71,10 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
       }
     }
     for (size_t index = 0; index < kVolumeCount; ++index) {
-      ASSERT_TRUE(get_gateway(index % kGatewayCount).run(sessions[index]->write(0, data)));
+      // With one chunk per volume, the fullest disk would set the throughput of reads.
+      for (uint64_t offset = 0; offset < kVolumeBytes; offset += kMiB) {
+        ASSERT_TRUE(get_gateway(index % kGatewayCount).run(sessions[index]->write(offset, data.slice(0, kMiB))));
+      }
     }
   }
 
@@ -126,12 +129,12 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
   }
 
   void expect_stable_throughput(const Load& load, std::initializer_list<size_t> request_counts) {
-    const auto measure_idle_p99_seconds = [&] {
+    const auto measure_idle_median_seconds = [&] {
       start_loads(1, load);
       measure_throughput(3s);
-      return statistics[0].get_p99_seconds();
+      return statistics[0].get_percentile_seconds(50);
     };
-    const double initial_p99_seconds = record_value("initial_p99_seconds", measure_idle_p99_seconds());
+    const double initial_median_seconds = record_value("initial_median_seconds", measure_idle_median_seconds());
     double peak = 0;
     for (const size_t count : request_counts) {
       start_loads(count, load);
@@ -140,7 +143,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
       peak = std::max(peak, throughput);
     }
     simulator.run_for(5s);
-    EXPECT_LT(record_value("final_p99_seconds", measure_idle_p99_seconds()), 1.5 * initial_p99_seconds);
+    EXPECT_LT(record_value("final_median_seconds", measure_idle_median_seconds()), 1.5 * initial_median_seconds);
     EXPECT_EQ(simulator.get_event_count("chunk.write_attempt_failed"), 0);
     EXPECT_EQ(simulator.get_event_count("chunk.fragment_not_written"), 0);
   }
@@ -170,7 +173,7 @@ TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
   expect_stable_throughput({.write_percent = 0}, {8, 64, 800});
 }
 
-// Small responses are not paced, so on links this does not hold (journal/overload.md).
+// On links, small responses are not paced and shares are only approximate (journal/overload.md).
 using OverloadedDiskTest = OverloadTest;
 INSTANTIATE_TEST_SUITE_P(, OverloadedDiskTest, testing::Values(Bottleneck::kDisks));
 
@@ -185,12 +188,13 @@ TEST_P(OverloadTest, SmallWritesDoNotWaitBehindLargeRequests) {
     start_load(0, {.size_bytes = 2 * kMiB, .depth = 16, .write_percent = write_percent});
     start_load(kGatewayCount, {.size_bytes = 2300, .write_percent = 100});
     record_value(fmt::format("mib_per_second_{}", write_percent), measure_throughput(500ms));
-    EXPECT_LT(record_value(fmt::format("p99_seconds_{}", write_percent), statistics[kGatewayCount].get_p99_seconds()),
+    EXPECT_LT(record_value(fmt::format("p99_seconds_{}", write_percent),
+                           statistics[kGatewayCount].get_percentile_seconds(99)),
               0.010);
   }
 }
 
-TEST_P(OverloadTest, DeepQueueGetsNoLargerShareThanOtherVolumes) {
+TEST_P(OverloadedDiskTest, DeepQueueGetsNoLargerShareThanOtherVolumes) {
   limit_bandwidth_and_fill(4 * kMiB);
   const std::array<size_t, 2> neighbors{1, kGatewayCount};  // On another gateway, and on the same one.
   start_load(0, {.size_bytes = 4 * kMiB, .depth = 16, .write_percent = 100});

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kMaxForegroundBlocks = 16;
 // A reconstruction that reads more blocks per target block starts only after the stall delay.
 constexpr size_t kMaxHedgeReadAmplification = 32;
+constexpr Duration kMinBusyBackoff = 8ms;
+constexpr Duration kMaxBusyBackoff = 512ms;
 
 }  // namespace
 
@@ -150,6 +152,13 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     const bool is_removed = info->is_removed();
     const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
     auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
+    // The node has no memory even to queue the request. Reconstruction would send 8 more, and prolong the overload.
+    for (Duration backoff = kMinBusyBackoff; has_error(reply, ErrorCode::kBusy) && backoff <= kMaxBusyBackoff;
+         backoff *= 2) {
+      context_.runtime.count_event("chunk.busy_read_retried");
+      co_await sleep_for(backoff + Duration(context_.runtime.generate_random() % backoff.count()));
+      reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
+    }
     Result<Buffer> stored = check_reply(index, runs, disk, std::move(reply));
     if (stored) {
       co_return finish_fetch(index, std::move(runs), std::move(*stored));
