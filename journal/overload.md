@@ -72,4 +72,5 @@ Unlimited windows and whole-fragment pieces removed about half of the added CPU 
   throughput stayed at its peak of 185 MiB/s. A delay-based window in each gateway should close both.
 - A journal is FIFO, so small writes wait behind another volume's writes of under 512 KiB on the same gateway.
 - The fence of a repair fails the chunk writes that are queued for its range, and they are resent whole.
+- On 1 MiB/s links, merges of short chunks that resumed after an overload raised a 1 MiB read from 0.25 to 2.1 s. The test disables them.
 - Standing credit for an idle connection would save the extra round trip.

@@ -22,6 +22,8 @@ ClusterSettings make_cluster_settings() {
                            .volume_bytes = kVolumeBytes};
   settings.node = {};
   settings.gateway = {};
+  // Merging the short chunks of the fill would load the cluster while its idle latency is measured.
+  settings.gateway.volume.merge_bytes_per_second = 0;
   return settings;
 }
 
