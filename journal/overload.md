@@ -40,6 +40,8 @@ the rate of reads: another placement gave 87% of the peak on disks. The test now
 | Before, 25 s | 177 MiB/s, p99 139 ms | 144 MiB/s | 11 | 196 MiB | 65 and 74 ms |
 | After, 12 s | 174 MiB/s, p99 270 ms | 161 MiB/s | 0 | 119 MiB | 6.5 and 3.2 ms |
 
+With 25 MiB/s links and 8 gateways, depth 100 gave 194 MiB/s against 198. Small writes had a p99 of 18 ms beside large writes, about the minimum window of so slow a link.
+
 ## Cost
 
 A grant adds a round trip and two wake-ups to each fragment. Sequential 1 MiB requests on one unthrottled volume, on that VM at a load average of 55,

@@ -24,8 +24,8 @@ Buffer slice_run(const Buffer& fragment, BlockRun run) {
 TargetLoad::TargetLoad(DriverContext& context, uint32_t chunks_per_range, uint16_t first_port)
     : context_(context), chunks_per_range_(chunks_per_range), first_port_(first_port) {
   constexpr auto kAffinity = RpcServer::Affinity::kConnectionThread;
-  server_.add_handler(kFenceRange, std::bind_front(&TargetLoad::list_range, this), kAffinity);
-  server_.add_handler(kReadFragment, std::bind_front(&TargetLoad::read_fragments, this), kAffinity);
+  server_.add_handler(kFenceRange, std::bind_front(&TargetLoad::list_range, this), nullptr, kAffinity);
+  server_.add_handler(kReadFragment, std::bind_front(&TargetLoad::read_fragments, this), nullptr, kAffinity);
   for (size_t index = 0; index < kDiskCount * kFragmentCount; ++index) {
     get_value_or_abort(server_.listen(get_loopback_address(first_port + index)));
   }
