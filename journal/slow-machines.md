@@ -28,6 +28,7 @@ False alarms that runs found, in order:
 | A healthy disk under real client load, which then took no part in a short rebuild and failed `test_rebuild.py` | Probably a few reads between large writes were charged the writes' time | Judge only a kind that has at least a fifth of the bytes, and only after 0.1 s of evidence |
 | 2 at the start of a rebuild | A lost heartbeat took its byte counts along | Late reads count only while heartbeats are regular |
 | In 3 of 12 further seeds, at the start and the end of the rebuild | The suspect's average rate lagged behind a burst, and old probes were compared with the peers' new speed | Use its peak rate, the peers' rate at the time of the probe, only received repair bytes as their rate, and a third instead of a half: 0 of 24 seeds. The tables below predate this. |
+| 2 of 200 machines in the `spread` profile, before the previous fix | Probably one saturated disk, on a machine whose link had little to do | A late read from a busy device does not count against the machine. `spread` was not run again. |
 
 One miss: I first cleared a machine's evidence when it became silent. A link at 23 KB/s is silent half of the time, so it was never marked, and
 became a target again whenever a heartbeat got through.

@@ -26,6 +26,8 @@ constexpr uint32_t kMinProbeBytes = 4 * kKiB;
 constexpr Duration kProbeLifetime = 5s;
 constexpr Duration kLateReportLifetime = 2s;
 constexpr Duration kMaxHeartbeatAge = 1s;
+// Per heartbeat. The queue of such a device explains a late read, even if its machine's link is idle.
+constexpr Duration kMinBusyDeviceTime = 250ms;
 constexpr Duration kMinHoldTime = 2s;
 constexpr Duration kMaxHoldTime = 64s;
 constexpr Duration kUnprovenHoldTime = 60s;
@@ -75,6 +77,8 @@ void SlownessDetector::record_heartbeat(MachineId id, const wire::NodeHeartbeatR
     // A few operations among many of the other kind are charged some of the time of those.
     if (kMaxKindRatio * reads.size_bytes() >= writes.size_bytes()) record_timing(disks_[disk->get_id()], false, reads);
     if (kMaxKindRatio * writes.size_bytes() >= reads.size_bytes()) record_timing(disks_[disk->get_id()], true, writes);
+    if (Duration(reads.busy_ns() + writes.busy_ns()) > kMinBusyDeviceTime)
+      disks_[disk->get_id()].busy_time = runtime_.now();
     read_bytes += reads.size_bytes();
     written_bytes += writes.size_bytes();
   }
@@ -117,8 +121,8 @@ void SlownessDetector::record_transfers(MachineId reporter, const wire::Transfer
     if (disk == registry_.get_disks().end()) continue;
     DiskState& state = disks_[disk->first];
     state.late_reports[reporter] = now;
-    const bool is_explained_by_disk =
-        state.period.is_active() || disk->second.is_failed() || disk->second.suspicion != Suspicion::kNone;
+    const bool is_explained_by_disk = now < state.busy_time + kLateReportLifetime || state.period.is_active() ||
+                                      disk->second.is_failed() || disk->second.suspicion != Suspicion::kNone;
     if (!is_explained_by_disk) machines_[disk->second.get_machine()].late_reports[reporter] = now;
   }
 }

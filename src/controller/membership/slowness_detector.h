@@ -96,6 +96,7 @@ class SlownessDetector {
   struct DiskState {
     std::array<SlowTimings, 2> slow_timings;  // Of reads, and of writes.
     uint32_t fast_count = 0;                  // Timings of either kind since the last slow one.
+    TimePoint busy_time = TimePoint::min();   // Of the last heartbeat in which its device was busy.
     ReportTimes late_reports;
     SlowPeriod period;
   };
