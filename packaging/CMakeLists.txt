@@ -1,6 +1,10 @@
 # The Debian package. Paths are relative to the root directory.
 install(TARGETS strew DESTINATION usr/bin)
 install(PROGRAMS resume_guests.py DESTINATION usr/libexec/strew RENAME resume-guests)
+install(PROGRAMS strew-benchmark DESTINATION usr/bin)
+install(TARGETS strew_load DESTINATION usr/libexec/strew)
+file(GLOB benchmark_modules CONFIGURE_DEPENDS ../bench/*.py)
+install(FILES ${benchmark_modules} DESTINATION usr/share/strew/bench)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY default DESTINATION etc)
 install(FILES strew.bash DESTINATION usr/share/bash-completion/completions RENAME strew)

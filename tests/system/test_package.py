@@ -1,5 +1,6 @@
 """The Debian package works when it is unpacked outside the checkout."""
 
+import json
 import os
 import re
 import shutil
@@ -42,6 +43,11 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
 
     assert complete_words("disk", "re").split() == ["remove", "reweight", "rebalance"]
     assert complete_words("--json", "disk", "drain", "7", "--w").split() == ["--wait"]
+
+    options = "--profile small --machines 14 --disks-per-machine 1 --iops 100 --failures 1 --fill-mib-per-disk 16"
+    run_tool(root / "usr/bin/strew-benchmark", *options.split(), "--warmup-seconds", 1, "--data-directory",
+             data_directory, "--output", "results.json", cwd=data_directory)
+    assert json.loads((data_directory / "results.json").read_text())["summary"]["total_lost_bytes"] > MIB
 
     with run_local_cluster(binary, data_directory / "cluster", ClusterShape()) as cluster:
         assert {os.readlink(f"/proc/{pid}/exe") for pid in cluster.get_pids("node").values()} == {str(binary)}
