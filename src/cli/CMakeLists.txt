@@ -8,7 +8,6 @@ file(READ dashboard/script.js DASHBOARD_SCRIPT)
 configure_file(dashboard/files.h.in ${PROJECT_BINARY_DIR}/generated/cli/dashboard/files.h @ONLY)
 
 add_executable(strew main.cc)
-target_compile_definitions(strew PRIVATE STREW_VERSION="${PROJECT_VERSION}")
 if(NOT STREW_SANITIZERS)
   # First in the link order, so that its malloc replaces that of libc.
   target_link_libraries(strew PRIVATE mimalloc)

@@ -4,6 +4,7 @@
 #include "cli/certificates.h"
 #include "cli/key_file.h"
 #include "protocol/volume_credential.h"
+#include "protocol/volume_name.h"
 #include "runtime/linux/address.h"
 
 namespace strew {
@@ -66,6 +67,12 @@ Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_vie
 Result<> print_volume_uri(const Config& config, const AccessOptions& options, OutputFormat format) {
   ApiClient api(config);
   ASSIGN_OR_RETURN(const Json volume, api.call_for_volume("GET", "volumes", options.volume_name));
+  Json exported = volume;
+  if (options.snapshot_name) {
+    RETURN_IF_ERROR(validate_name("snapshot", *options.snapshot_name));
+    ASSIGN_OR_RETURN(exported,
+                     api.get(fmt::format("/v1/snapshots/{}/{}", options.volume_name, *options.snapshot_name)));
+  }
   ASSIGN_OR_RETURN(const Json gateways, api.get("/v1/gateways"));
   ASSIGN_OR_RETURN(const Json gateway, choose_gateway(gateways, volume, options.gateway_name));
   std::string username;
@@ -76,7 +83,7 @@ Result<> print_volume_uri(const Config& config, const AccessOptions& options, Ou
     ASSIGN_OR_RETURN(username, read_username(key_path, volume));
   }
   ASSIGN_OR_RETURN(const std::string uri, format_nbd_uri(get_text(gateway, "nbd_address"),
-                                                         get_text(volume, "export_name"), username, key_path));
+                                                         get_text(exported, "export_name"), username, key_path));
   if (format == OutputFormat::kJson) {
     print_object(format, {{"uri", uri}, {"gateway", get_text(gateway, "name")}});
   } else {

@@ -10,12 +10,14 @@ namespace strew {
 
 struct AccessOptions {
   std::string volume_name;
+  std::optional<std::string> snapshot_name;
   std::string gateway_name;
   std::string directory;  // Of the credentials.
   bool should_issue = false;
   std::optional<std::string> username;
 };
 
+// With a snapshot_name, prints the URI of that snapshot.
 Result<> print_volume_uri(const Config& config, const AccessOptions& options, OutputFormat format);
 // Writes the volume's newest credentials, and issues them if it has none. Without a directory, it lists the usernames.
 Result<> write_volume_credentials(const Config& config, const AccessOptions& options, OutputFormat format);

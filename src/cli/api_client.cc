@@ -1,5 +1,8 @@
 #include "cli/api_client.h"
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include "cli/api_server.h"
 #include "cli/certificates.h"
 #include "cli/key_file.h"
@@ -10,6 +13,15 @@ namespace {
 
 constexpr Duration kPingTimeout = 2s;
 constexpr long kHttpOk = 200;
+constexpr long kHttpServiceUnavailable = 503;
+
+const std::string& get_user_name() {
+  static const std::string name = [] {
+    const passwd* user = ::getpwuid(::getuid());
+    return user != nullptr ? user->pw_name : std::to_string(::getuid());
+  }();
+  return name;
+}
 
 }  // namespace
 
@@ -52,12 +64,14 @@ Result<std::string> ApiClient::find_address() {
 
 Result<Json> ApiClient::send(const std::string& address, HttpRequest request) {
   request.url = fmt::format("{}://{}{}", is_encrypted_ ? "https" : "http", address, request.url);
-  request.headers = {"Authorization: Bearer " + token_, "Content-Type: application/json"};
+  request.headers = {"Authorization: Bearer " + token_, "Content-Type: application/json", "From: " + get_user_name()};
   ASSIGN_OR_RETURN(const HttpResponse response, http_.send(request));
   Json body = Json::parse(response.body, nullptr, false);
   if (response.status == kHttpOk && !body.is_discarded()) return body;
   const std::string message = get_text(body, "error");
-  if (!message.empty()) return make_error(ErrorCode::kUnavailable, "{}", message);
+  if (!message.empty())
+    return make_error(response.status == kHttpServiceUnavailable ? ErrorCode::kUnavailable : ErrorCode::kConflict, "{}",
+                      message);
   return make_error(ErrorCode::kUnavailable, "{}: unexpected response with HTTP status {}", request.url,
                     response.status);
 }

@@ -10,10 +10,13 @@ namespace strew {
 class ApiClient {
  public:
   static constexpr Duration kDefaultTimeout = 30s;
+  // A command that waits survives an election, or a restart of the controllers, of this duration.
+  static constexpr Duration kOutageTimeout = 60s;
 
   explicit ApiClient(const Config& config, Duration timeout = kDefaultTimeout);
 
   // Sends the request once, to the first controller that answers a ping. path is already percent-encoded.
+  // Returns kUnavailable if a repetition may succeed.
   Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr);
   Result<Json> get(const std::string& path) { return call("GET", path); }
   // Calls /v1/COLLECTION/NAME. An invalid name is refused here, because it could select another route.

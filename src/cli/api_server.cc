@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "base/version.h"
 #include "cli/dashboard/files.h"
 #include "cli/http_listener.h"
 #include "cli/key_file.h"
@@ -17,6 +18,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxBodyBytes = HttpListener::kMaxBodyBytes;
+constexpr size_t kMaxLoggedBytes = 256;
 constexpr Duration kControllerTimeout = 3s;
 // Longer than an election, so that a change of leader is only a delay.
 constexpr Duration kLeaderSearchTimeout = 8s;
@@ -31,6 +33,7 @@ constexpr const char* kContentSecurityPolicy =
 enum HttpStatus : int {
   kBadRequest = 400,
   kUnauthorized = 401,
+  kForbidden = 403,
   kNotFound = 404,
   kConflict = 409,
   kLengthRequired = 411,
@@ -90,6 +93,16 @@ bool serve_dashboard(const httplib::Request& request, httplib::Response& respons
 // Protobuf string fields must be valid UTF-8.
 bool is_utf8(const std::string& text) { return Json::parse(serialize_json(text), nullptr, false) == text; }
 
+bool has_authorization(const httplib::Request& request, const std::string& expected) {
+  const std::string actual = request.get_header_value("Authorization");
+  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
+// The leader gets its query parameters as a JSON object of strings, and validates them.
+bool is_volume_list_request(const httplib::Request& request) {
+  return request.method == "GET" && request.path == "/v1/volumes";
+}
+
 }  // namespace
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
@@ -97,6 +110,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   State(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses)
       : runtime_(runtime),
         authorization_("Bearer " + derive_api_token(key)),
+        read_only_authorization_("Bearer " + derive_read_only_api_token(key)),
         rpc_(runtime, key),
         controller_(rpc_, std::move(controller_addresses)),
         scope_(runtime) {}
@@ -127,8 +141,9 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
                  ? httplib::Server::HandlerResponse::Unhandled
                  : httplib::Server::HandlerResponse::Handled;
     });
-    server_->Get(std::string(kPingPath),
-                 [](const httplib::Request&, httplib::Response& response) { response.set_content("{}", kJsonType); });
+    server_->Get(std::string(kPingPath), [](const httplib::Request&, httplib::Response& response) {
+      response.set_content(serialize_json({{"version", get_version()}}), kJsonType);
+    });
     server_->Get("/metrics(/volumes)?", [this](const httplib::Request& request, httplib::Response& response) {
       const Result<std::string> text = request.path == "/metrics" ? fetch_cluster_metrics() : fetch_volume_metrics();
       if (!text) return set_error(response, get_http_status(text.error().code), text.error().message);
@@ -142,16 +157,17 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   // The library applies its size limit neither to chunked nor to decompressed bodies, so both are refused.
   bool admit_request(const httplib::Request& request, httplib::Response& response) const {
-    const std::string authorization = request.get_header_value("Authorization");
-    if (authorization.size() != authorization_.size() ||
-        CRYPTO_memcmp(authorization.data(), authorization_.data(), authorization_.size()) != 0) {
+    const bool is_read_only = has_authorization(request, read_only_authorization_);
+    if (!is_read_only && !has_authorization(request, authorization_)) {
       response.set_header("WWW-Authenticate", "Bearer");
       set_error(response, kUnauthorized, "the bearer token is missing or does not match this cluster's key");
+    } else if (is_read_only && request.method != "GET") {
+      set_error(response, kForbidden, "the bearer token is read-only, and allows only GET requests");
     } else if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
       set_error(response, kLengthRequired, "a request body needs a Content-Length and no encoding");
     } else if (request.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) {
       set_error(response, kContentTooLarge, fmt::format("a request body has at most {} bytes", kMaxBodyBytes));
-    } else if (!request.params.empty()) {
+    } else if (!request.params.empty() && !is_volume_list_request(request)) {
       set_error(response, kBadRequest,
                 fmt::format("unknown query parameter '{}'; arguments are fields of the JSON body",
                             request.params.begin()->first));
@@ -166,7 +182,16 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     if (!is_utf8(request.path) || !is_utf8(request.body)) {
       return set_error(response, kBadRequest, "the path and the body must be UTF-8");
     }
-    const Reply reply = wait_for_leader(request.method, request.path, request.body);
+    Json query = Json::object();
+    for (const auto& [name, value] : request.params) query[name] = value;
+    if (is_volume_list_request(request) && query.size() != request.params.size()) {
+      return set_error(response, kBadRequest, "a query parameter is repeated");
+    }
+    const Reply reply = wait_for_leader(
+        request.method, request.path, is_volume_list_request(request) ? serialize_json(query) : request.body,
+        request.method == "GET" ? ""
+                                : fmt::format("caller={:?} user={:?}", request.remote_addr,
+                                              request.get_header_value("From").substr(0, kMaxLoggedBytes)));
     if (!reply) return set_error(response, get_http_status(reply.error().code), reply.error().message);
     response.set_content(reply->json(), kJsonType);
   }
@@ -191,8 +216,10 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   }
 
   // Runs on an HTTP thread.
-  Reply wait_for_leader(const std::string& method, const std::string& path, const std::string& body) {
+  Reply wait_for_leader(const std::string& method, const std::string& path, const std::string& body,
+                        const std::string& caller = "") {
     wire::ApiRequest call;
+    call.set_caller(caller);
     call.set_method(method);
     call.set_path(path);
     call.set_json(body);
@@ -218,11 +245,17 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
       co_await sleep_for(kLeaderSearchInterval);
       reply = co_await controller_.call(kApi, call, kControllerTimeout);
     }
+    if (!call.caller().empty()) {
+      runtime_.get_logger().info("api_change method={} path={:?} body={:?} {} result={:?}", call.method(),
+                                 call.path().substr(0, kMaxLoggedBytes), call.json().substr(0, kMaxLoggedBytes),
+                                 call.caller(), reply ? "ok" : reply.error().message);
+    }
     promise->set_value(std::move(reply));
   }
 
   LinuxRuntime& runtime_;
   const std::string authorization_;
+  const std::string read_only_authorization_;
   RpcClient rpc_;
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;

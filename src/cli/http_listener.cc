@@ -25,7 +25,8 @@ constexpr std::string_view kHeaderEnd = "\r\n\r\n";
 
 class MemoryStream final : public httplib::Stream {
  public:
-  MemoryStream(std::string_view input, std::string& output) : input_(input), output_(output) {}
+  MemoryStream(std::string_view input, std::string& output, std::string_view peer_host)
+      : input_(input), output_(output), peer_host_(peer_host) {}
 
   bool is_readable() const override { return true; }
   bool is_writable() const override { return true; }
@@ -38,13 +39,14 @@ class MemoryStream final : public httplib::Stream {
     output_.append(source, size);
     return static_cast<ssize_t>(size);
   }
-  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_remote_ip_and_port(std::string& ip, int& /*port*/) const override { ip = peer_host_; }
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
   socket_t socket() const override { return INVALID_SOCKET; }
 
  private:
   std::string_view input_;
   std::string& output_;
+  std::string_view peer_host_;
 };
 
 // header is in lower case and ends with kHeaderEnd. Returns an empty string for an absent field.
@@ -154,21 +156,21 @@ class HttpConnectionSet {
     Socket& socket = tls_socket ? *tls_socket : transport;
     CO_ASSIGN_OR_RETURN(std::string request, co_await apply_timeout(receive_request(socket)));
     client.unlink();
-    std::string response = co_await route_on_worker(std::move(request));
+    std::string response = co_await route_on_worker(std::move(request), transport.get_peer_identity());
     CO_RETURN_IF_ERROR(co_await send_response(client, socket, std::move(response)));
     if (tls_socket) CO_RETURN_IF_ERROR(co_await apply_timeout(tls_socket->shut_down()));
     co_return co_await apply_timeout(wait_for_peer_close(transport));
   }
 
-  Task<std::string> route_on_worker(std::string request) {
+  Task<std::string> route_on_worker(std::string request, std::string peer_host) {
     struct RoutedResponse {
       std::string bytes;
       Event finished;
     };
     const Semaphore::Permit worker = co_await idle_workers_.acquire();
     auto response = std::make_shared<RoutedResponse>();
-    workers_.enqueue([this, response, request = std::move(request)]() mutable {
-      response->bytes = router_.route_request(request);
+    workers_.enqueue([this, response, request = std::move(request), peer_host = std::move(peer_host)]() mutable {
+      response->bytes = router_.route_request(request, peer_host);
       runtime_.get_mailbox()->post([response = std::move(response)] { response->finished.set(); });
     });
     co_await response->finished.wait();
@@ -211,9 +213,9 @@ class HttpConnectionSet {
 
 }  // namespace
 
-std::string HttpRouter::route_request(std::string_view request) {
+std::string HttpRouter::route_request(std::string_view request, std::string_view peer_host) {
   std::string response;
-  MemoryStream stream(request, response);
+  MemoryStream stream(request, response, peer_host);
   bool is_closed = false;
   process_request(stream, /*close_connection=*/true, is_closed, nullptr);
   return response;

@@ -23,7 +23,7 @@ namespace strew {
 class HttpRouter : public httplib::Server {
  public:
   // Returns the bytes of the response, or none if request is empty.
-  std::string route_request(std::string_view request);
+  std::string route_request(std::string_view request, std::string_view peer_host);
 };
 
 class HttpListener {

@@ -11,6 +11,7 @@ namespace strew {
 namespace {
 
 constexpr std::string_view kTokenContext = "strew http api token v1";
+constexpr std::string_view kReadOnlyTokenContext = "strew http api read-only token v1";
 
 }  // namespace
 
@@ -46,5 +47,9 @@ Result<Secret> read_key_file(const Path& path) {
 }
 
 std::string derive_api_token(const ClusterKey& key) { return encode_secret(derive_secret(key.bytes, kTokenContext)); }
+
+std::string derive_read_only_api_token(const ClusterKey& key) {
+  return encode_secret(derive_secret(key.bytes, kReadOnlyTokenContext));
+}
 
 }  // namespace strew

@@ -16,5 +16,7 @@ std::string encode_secret(const Secret& secret);
 
 // The token does not reveal the key.
 std::string derive_api_token(const ClusterKey& key);
+// It allows only GET requests, and does not reveal the other token.
+std::string derive_read_only_api_token(const ClusterKey& key);
 
 }  // namespace strew

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
+#include "base/version.h"
 #include "cli/access_commands.h"
 #include "cli/gateway_commands.h"
 #include "cli/init_command.h"
@@ -27,7 +28,7 @@ constexpr int kUsageExitCode = 2;
 class CommandLine {
  public:
   CommandLine() {
-    app_.set_version_flag("--version", "strew " STREW_VERSION);
+    app_.set_version_flag("--version", fmt::format("strew {}", get_version()));
     app_.require_subcommand(0, 1);
     add_common_options(app_);
     add_local_commands();
@@ -222,11 +223,16 @@ class CommandLine {
       return command;
     };
     add_size(add_limits(add_named("create", "Create a thin volume", create_volume)));
-    add_command(volume, "list", "List the volumes", bind_config(list_volumes, format_));
+    add_volume_list_options(
+        add_command(volume, "list", "List the volumes", bind_config(list_volumes, volume_, format_)));
     add_named("show", "Show one volume", show_volume);
     add_size(add_named("resize", "Grow a volume", resize_volume));
     add_limits(add_named("limit", "Limit a volume's requests and bandwidth, for all its connections", limit_volume));
     add_named("fence", "End a volume's connections, and change its URI so that they cannot reconnect", fence_volume);
+    add_named("rename", "Change a volume's name; its URI and its connections stay", rename_volume)
+        .add_option("NEW_NAME", volume_.new_name, "An unused name")
+        ->required();
+    add_named("flatten", "Make a clone independent of its snapshot, also while it is in use", flatten_volume);
     add_named("delete", "Delete a volume, its snapshots and its data", delete_volume)
         .add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
     CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot",
@@ -238,17 +244,33 @@ class CommandLine {
     add_socket_command(volume);
   }
 
+  void add_uri_options(CLI::App& uri) {
+    uri.add_option("--gateway", access_.gateway_name, "[default: the gateway that serves the volume, or any]")
+        ->type_name("NAME");
+    uri.add_option("--credentials", access_.directory, "For TLS: a directory from `strew volume credentials`")
+        ->type_name("DIR");
+  }
+
+  void add_volume_list_options(CLI::App& list) {
+    const auto add_parameter = [&](const std::string& name, const char* type, const char* description) {
+      const auto store = [this, name](const std::string& text) { volume_.list_parameters[name] = text; };
+      list.add_option_function<std::string>("--" + name, store, description)->type_name(type);
+    };
+    add_parameter("prefix", "TEXT", "Only the names that start with this");
+    add_parameter("after", "NAME", "Only the names that sort after this");
+    add_parameter("gateway", "NAME", "Only the volumes that this gateway serves");
+    add_parameter("sort", "KEY", "name, or the highest iops, bandwidth, latency or stored first [default: name]");
+    add_parameter("offset", "N", "Skip this many volumes");
+    add_parameter("limit", "N", "List at most this many volumes");
+  }
+
   void add_access_commands(CLI::App& volume) {
     const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
       CLI::App& command = add_command(volume, name, description, bind_config(function, access_, format_));
       command.add_option("NAME", access_.volume_name, "The name of the volume")->required();
       return command;
     };
-    CLI::App& uri = add_named("uri", "Print the NBD URI of a volume", print_volume_uri);
-    uri.add_option("--gateway", access_.gateway_name, "[default: the gateway that serves the volume, or any]")
-        ->type_name("NAME");
-    uri.add_option("--credentials", access_.directory, "For TLS: a directory from `strew volume credentials`")
-        ->type_name("DIR");
+    add_uri_options(add_named("uri", "Print the NBD URI of a volume", print_volume_uri));
     CLI::App& credentials =
         add_named("credentials", "Write a volume's TLS credentials for QEMU and libnbd", write_volume_credentials);
     CLI::Option* directory =
@@ -284,6 +306,13 @@ class CommandLine {
     };
     add_named("create", "Take a crash-consistent snapshot, also of a volume in use", create_snapshot);
     add_for_volume("list", "List a volume's snapshots, oldest first", list_snapshots);
+    CLI::App& uri = add_command(snapshot, "uri", "Print the read-only NBD URI of a snapshot",
+                                bind_config(print_volume_uri, access_, format_));
+    uri.add_option("VOLUME", access_.volume_name, "The name of the volume")->required();
+    uri.add_option_function<std::string>(
+           "NAME", [this](const std::string& name) { access_.snapshot_name = name; }, "The name of the snapshot")
+        ->required();
+    add_uri_options(uri);
     add_named("delete", "Delete a snapshot that has no clones", delete_snapshot);
     add_named("rollback", "Replace the content of a volume without clients by a snapshot", roll_back_volume)
         .add_flag("--force", snapshot_.force, "Fence the volume first, which excludes its clients and changes its URI");
@@ -304,7 +333,7 @@ class CommandLine {
     CLI::App& drain = add_by_id("drain", "Copy a disk's data to other disks", drain_disk);
     drain.add_flag("--cancel", membership_.cancel, "Use the disk again, and refill it");
     drain.add_flag("--wait", membership_.wait, "Return when the disk can be removed")->excludes("--cancel");
-    add_by_id("remove", "Remove a drained or dead disk; this is final", remove_disk)
+    add_by_id("remove", "Remove a drained or dead disk, and erase it; this is final", remove_disk)
         .add_flag("--force", membership_.force, "Discard the data of a failed or silent disk that is still needed");
     add_by_id("reweight", "Change a disk's share of the data", reweight_disk)
         .add_option("--weight", membership_.weight, "As a size, at most the capacity; `capacity` is the default")
@@ -327,6 +356,9 @@ class CommandLine {
         .add_flag("--wait", membership_.wait, "Wait until it can");
     add_named("maintain", "Begin maintenance: the machine's silence no longer fails its disks", begin_maintenance)
         .add_flag("--force", membership_.force, "Also if the machine cannot be stopped safely");
+    CLI::App& drain = add_named("drain", "Copy the data of all its disks to other machines", drain_machine);
+    drain.add_flag("--cancel", membership_.cancel, "Use its disks again, and refill them");
+    drain.add_flag("--wait", membership_.wait, "Return when its disks can be removed")->excludes("--cancel");
     add_named("resume", "End maintenance", end_maintenance);
     add_named("fail", "Rebuild a silent machine's data now, also during a mass silence", fail_machine);
   }
@@ -366,10 +398,12 @@ class CommandLine {
         .add_option("DIR", access_.directory, "Where to write ca-cert.pem, server-cert.pem and server-key.pem")
         ->required();
     add_command(app_, "api-token", "Print the bearer token of the HTTP API", bind_config([this](const Config& config) {
-                  const std::string token = derive_api_token(config.cluster_key);
+                  const std::string token = is_token_read_only_ ? derive_read_only_api_token(config.cluster_key)
+                                                                : derive_api_token(config.cluster_key);
                   fmt::print("{}\n", format_ == OutputFormat::kJson ? serialize_json({{"token", token}}) : token);
                   return Result<>();
-                }));
+                }))
+        .add_flag("--read-only", is_token_read_only_, "The token for monitoring, which can change nothing");
   }
 
   // Without one of these, `strew gateway` runs the role.
@@ -458,6 +492,7 @@ class CommandLine {
   std::vector<std::string> completed_words_;
   std::string gateway_name_;
   bool watch_ = false;
+  bool is_token_read_only_ = false;
   uint32_t thread_count_ = 4;
 };
 

@@ -17,8 +17,7 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRegistrationTimeout = 60s;
 // An error that the node reported before it received the request is outdated after this long.
 constexpr Duration kDeviceReportDelay = 4s;
-// A wait survives an election, or a restart of the controllers.
-constexpr Duration kApiOutageTimeout = 60s;
+constexpr Duration kErasureProgressTimeout = 8s;
 
 std::string make_disk_path(const MembershipOptions& options) { return fmt::format("/v1/disks/{}", options.disk_id); }
 std::string make_machine_path(const std::string& name) { return "/v1/machines/" + escape_url_component(name); }
@@ -29,18 +28,13 @@ Result<Json> poll_resource(ApiClient& api, const std::string& path,
   ProgressPrinter progress;
   for (auto answered_at = Clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     Result<Json> reply = api.get(path);
-    if (!reply && Clock::now() > answered_at + kApiOutageTimeout) return reply;
+    if (!reply && Clock::now() > answered_at + ApiClient::kOutageTimeout) return reply;
     if (!reply) continue;
     answered_at = Clock::now();
     ASSIGN_OR_RETURN(const std::string text, describe_wait(*reply));
     if (text.empty()) return reply;
     progress.report(text);
   }
-}
-
-uint64_t get_count(const Json& object, std::string_view name) {
-  const Json& field = get_field(object, name);
-  return field.is_number_unsigned() ? field.get<uint64_t>() : 0;
 }
 
 const Json* find_working_disk(const Json& disks, const MembershipOptions& options) {
@@ -111,7 +105,24 @@ Result<> drain_disk(const Config& config, const MembershipOptions& options, Outp
 }
 
 Result<> remove_disk(const Config& config, const MembershipOptions& options, OutputFormat format) {
-  return print_reply(ApiClient(config).call("DELETE", make_disk_path(options), {{"force", options.force}}), format);
+  ApiClient api(config);
+  RETURN_IF_ERROR(api.call("DELETE", make_disk_path(options), {{"force", options.force}}));
+  Json erasure;
+  auto progress_time = Clock::now();
+  const auto describe_wait = [&](const Json& disk) -> Result<std::string> {
+    if (erasure != get_field(disk, "erasure")) progress_time = Clock::now();
+    erasure = get_field(disk, "erasure");
+    const std::string state = get_text(erasure, "state");
+    if (state == "erased" || state == "failed" || Clock::now() > progress_time + kErasureProgressTimeout) return "";
+    return fmt::format("Disk {} is removed: {} erased", options.disk_id,
+                       format_size(get_count(erasure, "erased_bytes")));
+  };
+  RETURN_IF_ERROR(print_reply(poll_resource(api, make_disk_path(options), describe_wait), format));
+  if (get_text(erasure, "state") == "erased") return {};
+  const std::string failure = get_text(erasure, "failure");
+  fmt::print(stderr, "strew: disk {} was removed but not erased, and may still hold client data: {}\n", options.disk_id,
+             failure.empty() ? "its node or its device does not respond" : failure);
+  return {};
 }
 
 Result<> reweight_disk(const Config& config, const MembershipOptions& options, OutputFormat format) {
@@ -138,7 +149,7 @@ Result<> rebalance_disks(const Config& config, const MembershipOptions& options,
 
 Result<> list_machines(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json machines, ApiClient(config).get("/v1/machines"));
-  print_rows(format, machines, {"name", "rack", "address", "state", "is_in_maintenance", "disk_ids"});
+  print_rows(format, machines, {"name", "rack", "address", "state", "is_in_maintenance", "disk_ids", "version"});
   return {};
 }
 
@@ -165,6 +176,25 @@ Result<> begin_maintenance(const Config& config, const MembershipOptions& option
 
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {
   return change_machine(config, options, {{"is_in_maintenance", false}}, format);
+}
+
+Result<> drain_machine(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  ApiClient api(config);
+  const Result<Json> reply =
+      api.call("PATCH", make_machine_path(options.machine_name), {{"is_draining", !options.cancel}});
+  if (!reply || !options.wait) return print_reply(reply, format);
+  RETURN_IF_ERROR(poll_resource(api, "/v1/disks", [&](const Json& disks) -> Result<std::string> {
+    size_t needed_count = 0;
+    for (const Json& disk : disks) {
+      if (get_text(disk, "machine") != options.machine_name) continue;
+      if (get_field(disk, "is_draining") != true) {
+        return make_error(ErrorCode::kConflict, "disk {} is not being drained", get_text(disk, "id"));
+      }
+      if (get_field(disk, "is_needed") == true) ++needed_count;
+    }
+    return needed_count == 0 ? "" : fmt::format("{} disks of {} are still needed", needed_count, options.machine_name);
+  }));
+  return print_reply(reply, format);
 }
 
 Result<> fail_machine(const Config& config, const MembershipOptions& options, OutputFormat format) {

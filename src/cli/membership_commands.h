@@ -22,6 +22,7 @@ Result<> list_disks(const Config& config, OutputFormat format);
 // Returns when the disk has registered. A device that the node cannot use is withdrawn again.
 Result<> add_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> drain_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
+// Waits for the erasure of the disk. If that is not possible, it says so on standard error and still succeeds.
 Result<> remove_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> reweight_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> rebalance_disks(const Config& config, const MembershipOptions& options, OutputFormat format);
@@ -30,6 +31,7 @@ Result<> list_machines(const Config& config, OutputFormat format);
 Result<> check_machine_stop(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> begin_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> drain_machine(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> fail_machine(const Config& config, const MembershipOptions& options, OutputFormat format);
 
 // Returns when a new machine has registered disk_count disks.

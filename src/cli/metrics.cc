@@ -48,6 +48,12 @@ constexpr auto kDiskMetrics = std::to_array<FieldMetric>({
     {"used_bytes", "strew_disk_used_bytes", "Fragments and journal segments."},
     {"repair_read_bytes", "strew_disk_repair_read_bytes_total", "Read for moved fragments."},
     {"repair_written_bytes", "strew_disk_repair_written_bytes_total", "Written for moved fragments."},
+    {"checksum_error_count", "strew_disk_checksum_errors_total", "Corrupt or unreadable fragments that were replaced."},
+});
+constexpr auto kDiskIoMetrics = std::to_array<FieldMetric>({
+    {"request_count", "strew_disk_requests_total", "Requests that the device has completed."},
+    {"total_bytes", "strew_disk_bytes_total", "Bytes of those requests."},
+    {"total_latency_seconds", "strew_disk_latency_seconds_total", "Sum of the latencies of those requests."},
 });
 constexpr auto kGatewayMetrics = std::to_array<FieldMetric>({
     {"is_up", "strew_gateway_up", "1 if the gateway sends heartbeats."},
@@ -69,6 +75,8 @@ constexpr auto kVolumeUsageMetrics = std::to_array<FieldMetric>({
     {"snapshot_bytes", "strew_volume_snapshot_bytes", "Stored bytes that only snapshots refer to."},
 });
 constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({
+    {"request_count", "strew_volume_requests_total", "Successful client requests."},
+    {"total_bytes", "strew_volume_bytes_total", "Bytes of successful client requests."},
     {"requests_per_second", "strew_volume_requests_per_second", "Client requests, over the last second."},
     {"bytes_per_second", "strew_volume_bytes_per_second", "Client bytes, over the last second."},
     {"mean_latency_seconds", "strew_volume_mean_latency_seconds", "Mean client latency, over the last second."},
@@ -99,6 +107,13 @@ class MetricSet {
       const Json& value = get_field(object, metric.field);
       if (!value.is_null()) add_value(metric.name, metric.help, labels, to_number(value));
     }
+  }
+
+  void add_version(const Json& process, const char* role, const std::string& name) {
+    const std::string version = get_text(process, "version");
+    if (version.empty()) return;
+    add_value("strew_version_info", "1, with the version of a process as a label.",
+              {{"role", role}, {"name", name}, {"version", version}}, 1);
   }
 
   void add_client_totals(const Json& totals, const Labels& labels) {
@@ -145,6 +160,7 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
                                    const Json& gateways) {
   MetricSet metrics;
   metrics.add_fields(status, kStatusMetrics);
+  metrics.add_version(status, "controller", get_text(status, "leader"));
   for (const char* health : {"ok", "degraded", "read_only", "unavailable"}) {
     metrics.add_value("strew_health", "1 for the current health.", {{"health", health}},
                       get_field(status, "health") == health ? 1 : 0);
@@ -157,12 +173,16 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
   for (const Json& machine : machines) {
     const Labels labels = {{"machine", get_text(machine, "name")}, {"rack", get_text(machine, "rack")}};
     metrics.add_fields(machine, kMachineMetrics, labels);
+    metrics.add_version(machine, "node", get_text(machine, "name"));
     metrics.add_value("strew_machine_up", "1 unless the machine is silent.", labels,
                       get_field(machine, "state") == "up" ? 1 : 0);
   }
   for (const Json& disk : disks) {
     const Labels labels = {{"disk", get_text(disk, "id")}, {"machine", get_text(disk, "machine")}};
     metrics.add_fields(disk, kDiskMetrics, labels);
+    for (const auto& [operation, field] : kOperations) {
+      metrics.add_fields(get_field(disk, field), kDiskIoMetrics, add_label(labels, "operation", operation));
+    }
     metrics.add_value("strew_disk_state", "1, with the current state as a label.",
                       add_label(add_label(labels, "path", get_text(disk, "path")), "state", get_text(disk, "state")),
                       1);
@@ -170,6 +190,7 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
   for (const Json& gateway : gateways) {
     const Labels labels = {{"gateway", get_text(gateway, "name")}};
     metrics.add_fields(gateway, kGatewayMetrics, labels);
+    metrics.add_version(gateway, "gateway", get_text(gateway, "name"));
     for (const auto& [operation, field] : kOperations) {
       const Json& totals = get_field(gateway, field);
       if (totals.is_object()) metrics.add_client_totals(totals, add_label(labels, "operation", operation));

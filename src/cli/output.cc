@@ -65,6 +65,11 @@ std::string get_text(const Json& object, std::string_view name) {
   return field.is_string() ? field.get<std::string>() : serialize_json(field);
 }
 
+uint64_t get_count(const Json& object, std::string_view name) {
+  const Json& field = get_field(object, name);
+  return field.is_number_unsigned() ? field.get<uint64_t>() : 0;
+}
+
 std::string serialize_json(const Json& value, int indent) {
   return value.dump(indent, ' ', false, Json::error_handler_t::replace);
 }

@@ -18,6 +18,8 @@ enum class OutputFormat : uint8_t { kTable, kJson };
 const Json& get_field(const Json& object, std::string_view name);
 // Returns a string field as it is, and any other as JSON text. A missing field is empty.
 std::string get_text(const Json& object, std::string_view name);
+// Returns 0 unless the field is a non-negative integer.
+uint64_t get_count(const Json& object, std::string_view name);
 // Replaces invalid UTF-8.
 std::string serialize_json(const Json& value, int indent = -1);
 

@@ -1,11 +1,15 @@
 #include "cli/volume_commands.h"
 
+#include <thread>
+
 #include "cli/api_client.h"
 #include "cli/quantities.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
+
+constexpr Duration kRetryDelay = 200ms;
 
 Result<Json> make_limit_fields(const VolumeOptions& options) {
   Json fields = Json::object();
@@ -28,11 +32,22 @@ Result<> create_volume(const Config& config, const VolumeOptions& options, Outpu
   return print_reply(ApiClient(config).call("POST", "/v1/volumes", body), format);
 }
 
-Result<> list_volumes(const Config& config, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json volumes, ApiClient(config).get("/v1/volumes"));
+Result<> list_volumes(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  std::string query;
+  for (const auto& [name, value] : options.list_parameters) {
+    query += fmt::format("{}{}={}", query.empty() ? '?' : '&', name, escape_url_component(value));
+  }
+  ASSIGN_OR_RETURN(Json volumes, ApiClient(config).get("/v1/volumes" + query));
+  for (Json& volume : volumes) {
+    if (format != OutputFormat::kTable) break;
+    const auto sum_rates = [&](const char* name) {
+      return static_cast<uint64_t>(volume["reads"].value(name, 0.0) + volume["writes"].value(name, 0.0));
+    };
+    volume.update({{"iops", sum_rates("requests_per_second")}, {"bandwidth_bytes", sum_rates("bytes_per_second")}});
+  }
   print_rows(format, volumes,
              {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "snapshot_count", "gateway", "connection_count",
-              "is_usage_current"});
+              "is_usage_current", "iops", "bandwidth_bytes"});
   return {};
 }
 
@@ -58,6 +73,31 @@ Result<> fence_volume(const Config& config, const VolumeOptions& options, Output
   RETURN_IF_ERROR(validate_volume_reference(options.name));
   return print_reply(ApiClient(config).call("POST", fmt::format("/v1/volumes/{}/fence", options.name), Json::object()),
                      format);
+}
+
+Result<> rename_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(validate_volume_reference(options.name));
+  const std::string path = fmt::format("/v1/volumes/{}/rename", options.name);
+  return print_reply(ApiClient(config).call("POST", path, {{"name", options.new_name}}), format);
+}
+
+Result<> flatten_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  ApiClient api(config);
+  ASSIGN_OR_RETURN(const Json volume, api.call_for_volume("GET", "volumes", options.name));
+  const std::string path = "/v1/volumes/" + get_text(volume, "export_name");
+  ProgressPrinter progress;
+  for (auto reply_time = std::chrono::steady_clock::now();;) {
+    const Result<Json> reply = api.call("POST", path + "/flatten", Json::object());
+    if (has_error(reply, ErrorCode::kUnavailable) &&
+        std::chrono::steady_clock::now() < reply_time + ApiClient::kOutageTimeout) {
+      std::this_thread::sleep_for(kRetryDelay);
+      continue;
+    }
+    RETURN_IF_ERROR(reply);
+    if (get_field(*reply, "is_complete") == true) return print_reply(api.get(path), format);
+    reply_time = std::chrono::steady_clock::now();
+    progress.report(fmt::format("Copied {}", format_size(get_count(*reply, "copied_bytes"))));
+  }
 }
 
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {

@@ -28,7 +28,7 @@ class Controller::State {
                         [](Message<wire::Empty>) -> Task<Result<Message<wire::Empty>>> { co_return {}; });
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
-                 kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss);
+                 kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss, kLocateSnapshots);
   }
 
   Task<Result<>> run() {

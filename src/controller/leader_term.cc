@@ -342,6 +342,10 @@ Task<Result<wire::LocateVolumeResponse>> LeaderTerm::handle(const wire::LocateVo
   return confirm_response(state_.journals.locate_volume(request));
 }
 
+Task<Result<wire::LocateSnapshotsResponse>> LeaderTerm::handle(const wire::LocateSnapshotsRequest& request) {
+  return confirm_response(state_.snapshots.locate_snapshots(request));
+}
+
 Task<Result<wire::MoveVolumesResponse>> LeaderTerm::handle(const wire::MoveVolumesRequest& request) {
   return confirm_response(state_.journals.move_volumes(request));
 }

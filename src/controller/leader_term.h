@@ -96,6 +96,7 @@ class LeaderTerm {
   Task<Result<wire::GatewayHeartbeatResponse>> handle(const wire::GatewayHeartbeatRequest& request);
   Task<Result<wire::ListJournalVolumesResponse>> handle(const wire::ListJournalVolumesRequest& request);
   Task<Result<wire::LocateVolumeResponse>> handle(const wire::LocateVolumeRequest& request);
+  Task<Result<wire::LocateSnapshotsResponse>> handle(const wire::LocateSnapshotsRequest& request);
   Task<Result<wire::MoveVolumesResponse>> handle(const wire::MoveVolumesRequest& request);
   Task<Result<wire::JournalRecord>> handle(const wire::DecideJournalRequest& request);
   Task<Result<wire::SyncSnapshotsResponse>> handle(const wire::SyncSnapshotsRequest& request);

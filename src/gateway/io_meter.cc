@@ -29,6 +29,7 @@ class IoMeter::MeteredSession final : public Session {
     clients_.report.set_connection_count(clients_.report.connection_count() - 1);
     meter_.unreported_volumes_.insert(volume_);
     if (clients_.report.connection_count() != 0) return;
+    meter_.add_traffic(volume_, clients_);
     meter_.active_volumes_.erase(volume_);
     meter_.volumes_.erase(volume_);
     meter_.changed_.set();
@@ -131,6 +132,7 @@ void IoMeter::close_window() {
   };
   for (const VolumeId id : std::exchange(active_volumes_, {})) {
     VolumeClients& clients = volumes_.at(id);
+    add_traffic(id, clients);
     clients.is_active = take_rates(clients.reads, *clients.report.mutable_reads());
     clients.is_active |= take_rates(clients.writes, *clients.report.mutable_writes());
     if (clients.is_active) active_volumes_.insert(id);
@@ -155,6 +157,22 @@ void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request) {
     report.set_volume(std::to_underlying(id));
     if (const auto connected = volumes_.find(id); connected != volumes_.end()) report = connected->second.report;
   }
+}
+
+void IoMeter::add_traffic(VolumeId volume, const VolumeClients& clients) {
+  const Counts& reads = clients.reads.counts;
+  const Counts& writes = clients.writes.counts;
+  if (reads.request_count + writes.request_count == 0) return;
+  wire::VolumeTraffic& traffic = unreported_traffic_[volume];
+  traffic.set_volume(std::to_underlying(volume));
+  traffic.set_read_count(traffic.read_count() + reads.request_count);
+  traffic.set_read_bytes(traffic.read_bytes() + reads.size_bytes);
+  traffic.set_write_count(traffic.write_count() + writes.request_count);
+  traffic.set_written_bytes(traffic.written_bytes() + writes.size_bytes);
+}
+
+void IoMeter::take_traffic(wire::GatewayHeartbeatRequest& request) {
+  for (auto& [id, traffic] : std::exchange(unreported_traffic_, {})) *request.add_traffic() = std::move(traffic);
 }
 
 }  // namespace strew

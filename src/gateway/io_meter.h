@@ -22,6 +22,8 @@ class IoMeter {
   void record_refusal(std::string cause);
   // Adds the volumes whose figures have changed, so that an idle one causes no traffic.
   void fill_heartbeat(wire::GatewayHeartbeatRequest& request);
+  // Adds the traffic of each volume that no earlier call has added.
+  void take_traffic(wire::GatewayHeartbeatRequest& request);
   // The next heartbeat lists every volume.
   void request_all_clients() { needs_all_clients_ = true; }
   // Is set when a volume gets its first connection or loses its last. fill_heartbeat resets it.
@@ -51,12 +53,15 @@ class IoMeter {
   };
 
   void close_window();
+  // Called once for each window of a volume, at its end.
+  void add_traffic(VolumeId volume, const VolumeClients& clients);
 
   Runtime& runtime_;
   wire::GatewayIoTotals totals_;
   std::map<VolumeId, VolumeClients> volumes_;  // Those with a connection.
   std::set<VolumeId> active_volumes_;          // Those whose figures the next window may change.
   std::set<VolumeId> unreported_volumes_;
+  std::map<VolumeId, wire::VolumeTraffic> unreported_traffic_;
   uint64_t report_number_ = 0;
   bool needs_all_clients_ = true;
   TimePoint window_start_;

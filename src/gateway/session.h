@@ -44,6 +44,16 @@ class Session {
   virtual Event& get_end_event() = 0;
   // True while the volume's rate limits are delaying requests.
   virtual bool is_throttled() const { return false; }
+
+  virtual bool is_read_only() const { return false; }
+  // The names of the snapshots that get_dirty_extents can compare with.
+  virtual std::vector<std::string> list_dirty_bitmaps() const { return {}; }
+  // As get_allocation. An extent without is_allocated has the same content in the snapshot bitmap_name.
+  virtual Task<Result<std::vector<AllocationExtent>>> get_dirty_extents(std::string bitmap_name, uint64_t /*offset*/,
+                                                                        uint64_t /*size_bytes*/,
+                                                                        uint32_t /*max_extent_count*/) {
+    co_return make_error(ErrorCode::kNotFound, "the export has no dirty bitmap {}", bitmap_name);
+  }
 };
 
 class SessionProvider {

@@ -15,19 +15,20 @@ constexpr Duration kUnusedGrantTimeout = std::chrono::hours(24);
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::string export_name) {
+  const std::string volume_name = strip_snapshot_name(export_name);
   Grant* grant = nullptr;
   if (const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username_)) {
     CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential));
   }
-  if (grant == nullptr || !has_name(grant->volume, export_name)) {
+  if (grant == nullptr || !has_name(grant->volume, volume_name)) {
     access_.runtime_.count_event("nbd.access_refused");
     co_return make_error(ErrorCode::kUnauthenticated, "the credentials of {:?} {}", username_,
                          grant == nullptr ? "have been revoked" : "are for another volume");
   }
   if (!is_linked()) grant->clients.push_back(*this);
-  CO_RETURN_IF_ERROR(check_export_name(grant->volume, export_name));
+  CO_RETURN_IF_ERROR(check_export_name(grant->volume, volume_name));
   // The volume's name could resolve to a successor by now.
-  co_return co_await sessions_.open_session(grant->volume.export_name());
+  co_return co_await sessions_.open_session(grant->volume.export_name() + export_name.substr(volume_name.size()));
 }
 
 std::optional<Secret> VolumeAccess::find_key(std::string_view username) const {

@@ -25,7 +25,7 @@ class VolumeAccess {
     Client(VolumeAccess& access, SessionProvider& sessions, std::string username, Event& revoked)
         : access_(access), sessions_(sessions), username_(std::move(username)), revoked_(revoked) {}
 
-    // Returns kUnauthenticated unless export_name names the volume of the username.
+    // Returns kUnauthenticated unless export_name names the volume of the username, or one of its snapshots.
     Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
 
    private:

@@ -170,6 +170,7 @@ void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   *report.mutable_read_timing() = get_scheduler().get_timer(Operation::kRead).take_timing();
   *report.mutable_write_timing() = get_scheduler().get_timer(Operation::kWrite).take_timing();
   report.set_is_out_of_space(stores_->io.is_out_of_space());
+  report.set_checksum_error_count(stores_->fragments.get_checksum_error_count());
   report.set_repair_read_bytes(stores_->fragments.get_repair_read_bytes());
   report.set_repair_written_bytes(stores_->fragments.get_repair_written_bytes());
 }

@@ -28,7 +28,10 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
     const auto removed = std::ranges::find_if(disks_, [&](const auto& disk) {
       return disk->find_superblock() != nullptr && to_string_view(disk->find_superblock()->uuid) == uuid;
     });
-    if (removed != disks_.end()) retire_disk((*removed)->get_path());
+    if (removed == disks_.end()) continue;
+    const std::string path = (*removed)->get_path();
+    retire_disk(path);
+    if (std::ranges::count(reply.unerased_uuids(), uuid) != 0) eraser_.start_erasure(path, uuid);
   }
   std::map<std::string, uint64_t> devices;
   for (const wire::AddedDevice& device : reply.added_devices()) devices[device.path()] = device.request_id();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/disk.h"
+#include "node/disk_eraser.h"
 #include "node/node_settings.h"
 
 namespace strew {
@@ -25,6 +26,7 @@ class DiskSet {
   void apply_membership(const wire::NodeHeartbeatResponse& reply);
 
   const std::vector<std::unique_ptr<Disk>>& get_disks() const { return disks_; }
+  const DiskEraser& get_eraser() const { return eraser_; }
   // Is set when a disk has opened, registered or failed.
   Event& get_change_event() { return changed_; }
 
@@ -43,6 +45,7 @@ class DiskSet {
   std::vector<std::unique_ptr<Disk>> retired_disks_;  // Requests in progress may still refer to them.
   // The controller checks a disk for a rollback once per start of its node, so these must not open again.
   std::set<decltype(Superblock::uuid)> retired_uuids_;
+  DiskEraser eraser_{runtime_};
 };
 
 }  // namespace strew

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/version.h"
+
 namespace strew {
 namespace {
 
@@ -89,6 +91,8 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   request.set_address(settings_.advertised_address.empty() ? settings_.listen_address : settings_.advertised_address);
   request.set_start_id(start_id_);
   request.set_rack(settings_.rack);
+  request.set_version(get_version());
+  disks_.get_eraser().fill_heartbeat(request);
   request.set_cluster_id(cluster_id);
   *request.mutable_transfers() = peers_.take_report();
   absl::btree_set<JournalId> renewed_journals;

@@ -49,10 +49,12 @@ inline constexpr Method<wire::SyncSnapshotsRequest, wire::SyncSnapshotsResponse>
 inline constexpr Method<wire::ReportLossRequest, wire::VolumeRecord> kReportLoss{225};
 inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
 inline constexpr Method<wire::ReportClientsRequest, wire::Empty> kReportClients{260};
+inline constexpr Method<wire::LocateSnapshotsRequest, wire::LocateSnapshotsResponse> kLocateSnapshots{350};
 
 // Gateway.
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};
 inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{301};
 inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};
+inline constexpr Method<wire::FlattenVolumeRequest, wire::FlattenVolumeResponse> kFlattenVolume{351};
 
 }  // namespace strew

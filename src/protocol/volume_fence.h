@@ -23,7 +23,9 @@ inline void set_fence_count(wire::VolumeRecord& record, uint32_t fence_count) {
 
 // Returns kNotFound unless a client may open the volume as name. A fenced client may have used the volume's own name.
 inline Result<> check_export_name(const wire::VolumeRecord& record, const std::string& name) {
-  if (name == record.export_name() || (name == record.name() && record.fence_count() == 0)) return {};
+  if (name == record.export_name() ||
+      (name == record.name() && record.fence_count() == 0 && !record.requires_export_name()))
+    return {};
   return make_error(ErrorCode::kNotFound, "export {} was fenced: use the one from `strew volume uri {}`",
                     quote_name(name), record.name());
 }

@@ -21,4 +21,13 @@ Result<> validate_volume_reference(const std::string& name);
 // Returns the volume name in an export name, and a volume name as it is.
 inline std::string strip_export_suffix(const std::string& name) { return name.substr(0, name.find(kExportSeparator)); }
 
+// A snapshot's export name is a name of its volume, this separator, and its own name with an optional suffix.
+inline constexpr char kSnapshotSeparator = '@';
+inline std::string strip_snapshot_name(const std::string& name) {
+  return name.substr(0, name.find(kSnapshotSeparator));
+}
+inline std::string add_snapshot_suffix(const std::string& name, uint64_t snapshot_id) {
+  return fmt::format("{}{}{:x}", name, kExportSeparator, snapshot_id);
+}
+
 }  // namespace strew

@@ -29,6 +29,8 @@ class VolumeEngine {
   // Adds a volume in the loading phase, and closes the one that it replaces. An epoch may be used again only if the
   // replaced volume submitted nothing.
   std::shared_ptr<Volume> add_volume(VolumeId id, uint32_t epoch);
+  // Returns a volume in the loading phase that shares the caches, and that no background work sees.
+  std::shared_ptr<Volume> make_unattached_volume(VolumeId id) { return std::make_shared<Volume>(context_, id, 0); }
   // Closes the volume, and removes it unless it has been replaced.
   void remove_volume(Volume& volume);
 

@@ -30,7 +30,10 @@ class SnapshotTest : public SessionFixture {
   Result<std::string> read_volume(const std::string& name) {
     SimulatedProcess& gateway = get_gateway(1);
     ASSIGN_OR_RETURN(const auto session, gateway.run(providers.at(gateway.name)->open_session(name)));
-    ASSIGN_OR_RETURN(const BufferChain pieces, gateway.run(session->read(0, kBlockCount * kBlockBytes)));
+    return read_session(*session);
+  }
+  Result<std::string> read_session(Session& session) {
+    ASSIGN_OR_RETURN(const BufferChain pieces, get_gateway(1).run(session.read(0, kBlockCount * kBlockBytes)));
     const Buffer data = flatten(pieces);
     std::string values;
     for (size_t offset = 0; offset < data.size(); offset += kBlockBytes)
@@ -40,6 +43,11 @@ class SnapshotTest : public SessionFixture {
   Result<std::string> read_snapshot(const std::string& name) {
     RETURN_IF_ERROR(call_until_success("POST", "/v1/snapshots/volume0/" + name + "/clones", {{"name", name}}));
     return read_volume(name);
+  }
+  void restart_second_gateway() {
+    crash_gateway(1);
+    cluster.start(cluster.get_member(Role::kGateway, 1));
+    simulator.run_for(1s);
   }
   // Leaves the snapshot "old" as the only user of most blocks in its chunks, and returns the content of "new".
   std::string write_two_snapshots() {
@@ -73,6 +81,72 @@ TEST_F(SnapshotTest, CompactionKeepsOneCopyForTheVolumeAndItsSnapshot) {
   ASSERT_TRUE(wait_for_stored_blocks(kBlockCount));
   EXPECT_EQ(read_volume("volume0"), expected);
   EXPECT_EQ(read_snapshot("new"), expected);
+}
+
+TEST_F(SnapshotTest, OpenExportAndItsBitmapSurviveCompaction) {
+  std::string expected = write_two_snapshots();
+  ASSERT_TRUE(write_blocks(0, kStride, 'c', 2));
+  expected.replace(kStride, 2, "cc");
+  ASSERT_TRUE(create_snapshot("newest"));
+  SimulatedProcess& gateway = get_gateway(1);
+  const auto session = gateway.run(providers.at(gateway.name)->open_session("volume0@newest")).value();
+  const auto check_export = [&] {
+    EXPECT_EQ(read_session(*session), expected);
+    std::string states;
+    const auto extents = gateway.run(session->get_dirty_extents("new", 0, kBlockCount * kBlockBytes, 100)).value();
+    for (const auto& extent : extents) states.append(extent.size_bytes / kBlockBytes, extent.is_allocated ? '1' : '0');
+    EXPECT_EQ(states, std::string(kBlockCount, '0').replace(kStride, 2, "11"));
+  };
+  check_export();
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
+  ASSERT_TRUE(wait_for_event("snapshot.compacted"));
+  simulator.run_for(30s);
+  check_export();
+  EXPECT_GT(simulator.get_event_count("snapshot.export_root_changed"), 0);
+  EXPECT_FALSE(gateway.run(session->get_dirty_extents("old", 0, kBlockBytes, 1)));
+}
+
+TEST_F(SnapshotTest, FlattenedClonesOutliveTheirParentDespiteWritesAndCrashes) {
+  const std::string inherited = write_two_snapshots();
+  std::map<std::string, std::string> contents;
+  // Each clone's owner crashes at another time after the flattening has started, and again after its end.
+  for (size_t write_count = 0; write_count < 256; write_count = 2 * write_count + 1) {
+    const std::string name = fmt::format("clone{}", write_count);
+    std::string& expected = contents[name] = inherited;
+    ASSERT_TRUE(call_until_success("POST", "/v1/snapshots/volume0/new/clones", {{"name", name}}));
+    if (contents.size() % 3 != 0) {
+      ASSERT_TRUE(call_until_success("POST", "/v1/snapshots/" + name, {{"name", "own"}}));
+      contents[name + "@own"] = inherited;
+    }
+    SimulatedProcess& gateway = get_gateway(1);
+    auto session = gateway.run(providers.at(gateway.name)->open_session(name)).value();
+    wire::ApiRequest request;
+    request.set_method("POST");
+    request.set_path("/v1/volumes/" + name + "/flatten");
+    (void)cluster.get_admin().run(cluster.get_admin_controller().call(kApi, request, 2ms));
+    for (size_t index = 0; index < write_count; ++index) {
+      const size_t block = index * 37 % kBlockCount;
+      const bool is_trim = index % 2 == 0;
+      ASSERT_TRUE(gateway.run(is_trim ? session->write_zeros(block * kBlockBytes, kBlockBytes)
+                                      : session->write(block * kBlockBytes, make_block('c'))));
+      expected[block] = is_trim ? '\0' : 'c';
+    }
+    session.reset();
+    restart_second_gateway();
+    const auto continue_flattening = [&]() -> Result<> {
+      ASSIGN_OR_RETURN(const nlohmann::json reply, cluster.call_api("POST", request.path(), nlohmann::json::object()));
+      if (reply.at("is_complete") == true) return {};
+      return make_error(ErrorCode::kTimeout, "{} is not flattened", name);
+    };
+    ASSERT_TRUE(is_success(cluster.wait_until(continue_flattening, 60s)));
+    restart_second_gateway();
+  }
+  const auto parent = get_gateway(0).run(providers.at(get_gateway(0).name)->open_session("volume0@new")).value();
+  ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/volume0", {{"force", true}}));
+  simulator.run_for(120s);
+  EXPECT_FALSE(get_gateway(0).run(parent->read(0, kBlockBytes))) << "the parent's chunks are gone";
+  restart_second_gateway();
+  for (const auto& [name, expected] : contents) EXPECT_EQ(read_volume(name), expected) << name;
 }
 
 TEST_F(SnapshotTest, ChunksOfAClonedSnapshotStayUntilTheCloneIsDeleted) {

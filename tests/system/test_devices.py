@@ -44,6 +44,7 @@ def test_unreadable_sectors_on_five_disks_are_repaired_and_fail_no_disk(cluster)
     assert handle.pread(len(data), 0) == data
     wait_until(lambda: sum(disk["repair_written_bytes"] > 0 for disk in cluster.get_disks().values()) == 5,
                "five fragments are rebuilt", 30)
+    assert sum(disk["checksum_error_count"] > 0 for disk in cluster.get_disks().values()) == 5
     assert_fully_redundant(cluster)
     assert_no_disk_has_failed(cluster)
 

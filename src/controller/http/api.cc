@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "base/version.h"
 #include "controller/http/client_reports.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/health.h"
@@ -38,6 +39,7 @@ Json describe_status(const ControlState& state) {
           {"is_full", report.is_full},
           {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
           {"leader", state.settings.name},
+          {"version", get_version()},
           {"term", state.store.get_term()},
           {"control_copy_count", state.holders.count_copies()},
           {"machine_count", std::ranges::count_if(state.registry.get_machines(),
@@ -96,7 +98,7 @@ Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::
   wire::ApiResponse response;
   if (request.method() == "GET" && request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);
   if (request.method() == "GET" && request.path() == "/v1/volumes") {
-    response.set_json(co_await serialize_volumes(state));
+    CO_ASSIGN_OR_RETURN(*response.mutable_json(), co_await serialize_volumes(state, request.json()));
   } else if (request.method() == "GET" && request.path() == "/v1/disks") {
     response.set_json(co_await serialize_disks(state));
   } else {

@@ -30,6 +30,12 @@ Result<std::optional<bool>> get_boolean_field(const Json& body, const std::strin
   return body.at(name).get<bool>();
 }
 
+Result<std::string> get_name_field(const wire::ApiRequest& request) {
+  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"name"}));
+  if (body["name"].is_string()) return body["name"].get<std::string>();
+  return make_error(ErrorCode::kInvalidArgument, "name must be a string");
+}
+
 std::unexpected<Error> make_route_error(const wire::ApiRequest& request) {
   return make_error(ErrorCode::kNotFound, "the API has no route {}",
                     serialize((request.method() + ' ' + request.path()).substr(0, kMaxQuotedRouteBytes)));

@@ -19,6 +19,8 @@ std::string serialize(const Json& value);
 Result<Json> parse_body(const std::string& text, const std::set<std::string>& field_names);
 // Returns nothing if the field is absent.
 Result<std::optional<bool>> get_boolean_field(const Json& body, const std::string& name);
+// For a body whose only field is `name`.
+Result<std::string> get_name_field(const wire::ApiRequest& request);
 
 std::unexpected<Error> make_route_error(const wire::ApiRequest& request);
 

@@ -37,6 +37,15 @@ struct RateSum {
   uint64_t recent_failure_count = 0;
 };
 
+RateSum sum_gateway_rates(const std::map<std::string, wire::VolumeClients>& gateways) {
+  RateSum sum;
+  for (const auto& [name, clients] : gateways) {
+    sum.add(clients.reads());
+    sum.add(clients.writes());
+  }
+  return sum;
+}
+
 Json describe_totals(const wire::IoTotals& totals, const RateSum& rates) {
   uint64_t request_count = 0;
   Json buckets = Json::array();
@@ -94,15 +103,21 @@ Json ClientReports::describe_clients(VolumeId volume) const {
           {"writes", writes.describe()}};
 }
 
+wire::IoRates ClientReports::sum_rates(VolumeId volume) const {
+  wire::IoRates rates;
+  if (!clients_.contains(volume)) return rates;
+  const RateSum sum = sum_gateway_rates(clients_.at(volume));
+  rates.set_requests_per_second(sum.requests_per_second);
+  rates.set_bytes_per_second(sum.bytes_per_second);
+  rates.set_mean_latency_seconds(sum.get_mean_latency_seconds());
+  return rates;
+}
+
 Json ClientReports::describe_top_volumes(const VolumeCatalog& catalog) const {
   using Entry = std::pair<const VolumeCatalog::Volume*, RateSum>;
   std::vector<Entry> entries;
   for (const auto& [id, gateways] : clients_) {
-    RateSum sum;
-    for (const auto& [name, clients] : gateways) {
-      sum.add(clients.reads());
-      sum.add(clients.writes());
-    }
+    const RateSum sum = sum_gateway_rates(gateways);
     if (sum.requests_per_second == 0 && sum.longest_wait_seconds == 0 && sum.recent_failure_count == 0) continue;
     if (const VolumeCatalog::Volume* volume = catalog.find_volume(id)) entries.emplace_back(volume, sum);
   }
@@ -162,6 +177,7 @@ Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const Clie
     writes.add(clients.writes());
   }
   return {{"connection_count", connection_count},
+          {"version", report.version()},
           {"is_refusing_connections", !report.connection_refusal().empty()},
           {"reads", describe_totals(report.io_totals().reads(), reads)},
           {"writes", describe_totals(report.io_totals().writes(), writes)}};

@@ -19,6 +19,8 @@ class ClientReports {
   std::vector<std::string> list_gateways(VolumeId volume) const;
   // Returns the fields of a volume that describe its connections and their I/O.
   Json describe_clients(VolumeId volume) const;
+  // Of reads and writes together.
+  wire::IoRates sum_rates(VolumeId volume) const;
   // Returns the `busiest` volumes by requests and the `slowest` by latency. Failures rank above any latency.
   Json describe_top_volumes(const VolumeCatalog& catalog) const;
 

@@ -35,6 +35,12 @@ LaneIndexes list_lane_indexes(const ControlState& state) {
   return lane_indexes;
 }
 
+Json describe_timing(const wire::DeviceTiming& timing) {
+  return {{"request_count", timing.operation_count()},
+          {"total_bytes", timing.size_bytes()},
+          {"total_latency_seconds", to_seconds(Duration(timing.latency_ns()))}};
+}
+
 Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>& lane_indexes) {
   const DiskRegistry::Disk& disk = state.registry.get_disks().at(id);
   const stored::Machine& machine = state.registry.get_machines().at(disk.get_machine()).record;
@@ -48,6 +54,7 @@ Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>&
           {"state", get_disk_state_name(state, entry)},
           {"is_draining", entry.is_draining},
           {"is_slow", entry.is_slow},
+          {"is_needed", (!entry.is_draining && !disk.is_failed()) || state.is_disk_needed(id)},
           {"failure", disk.record.failure()},
           {"incarnation", disk.record.incarnation()},
           {"weight", static_cast<double>(entry.get_weight_bytes()) / kGiB},
@@ -56,31 +63,42 @@ Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>&
           {"control_log_bytes", disk.progress.control_log_bytes()},
           {"repair_read_bytes", disk.progress.repair_read_bytes()},
           {"repair_written_bytes", disk.progress.repair_written_bytes()},
+          {"checksum_error_count", disk.checksum_error_count},
+          {"reads", describe_timing(disk.read_timing)},
+          {"writes", describe_timing(disk.write_timing)},
           {"lane_indexes", lane_indexes}};
 }
 
-Result<> check_drain_is_possible(const ControlState& state, const DiskEntry& drained) {
-  if (drained.state == wire::DISK_FAILED) {
-    return make_error(ErrorCode::kConflict, "disk {} has failed, so its data is rebuilt and not drained", drained.id);
-  }
+Json describe_erasure(const ControlState& state, const DiskRegistry::Disk& disk) {
+  if (disk.record.is_erased()) return {{"state", "erased"}};
+  const Machine& machine = state.registry.get_machines().at(disk.get_machine());
+  const auto erasure = std::ranges::find(machine.erasures, disk.record.uuid(), &wire::DiskErasure::uuid);
+  if (erasure == machine.erasures.end() || machine.record.is_silent()) return {{"state", "pending"}};
+  if (!erasure->failure().empty()) return {{"state", "failed"}, {"failure", erasure->failure()}};
+  return {{"state", "running"}, {"erased_bytes", erasure->erased_bytes()}};
+}
+
+// description names the drained disks in an error.
+Result<> check_drain_is_possible(const ControlState& state, const std::set<DiskId>& drained,
+                                 const std::string& description) {
   std::set<MachineId> machines;
   uint64_t used_bytes = 0;
   uint64_t usable_bytes = 0;
   for (const auto& [id, disk] : state.disks.get_disks()) {
     if (disk.state == wire::DISK_FAILED) continue;
     used_bytes += disk.used_bytes;
-    if (disk.is_draining || id == drained.id) continue;
+    if (disk.is_draining || drained.contains(id)) continue;
     machines.insert(disk.machine);
     usable_bytes += disk.capacity_bytes -
                     std::min(disk.capacity_bytes, get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REBALANCE));
   }
   if (machines.size() < kFragmentCount) {
-    return make_error(ErrorCode::kConflict, "without disk {}, {} machines would hold data, and {} are needed: add one",
-                      drained.id, machines.size(), kFragmentCount);
+    return make_error(ErrorCode::kConflict, "without {}, {} machines would hold data, and {} are needed: add one",
+                      description, machines.size(), kFragmentCount);
   }
   if (used_bytes > usable_bytes) {
-    return make_error(ErrorCode::kConflict, "without disk {}, {} bytes are usable, and {} are used: add a disk",
-                      drained.id, usable_bytes, used_bytes);
+    return make_error(ErrorCode::kConflict, "without {}, {} bytes are usable, and {} are used: add a disk", description,
+                      usable_bytes, used_bytes);
   }
   return {};
 }
@@ -95,7 +113,12 @@ Result<> change_disk(ControlState& state, const DiskEntry& disk, const std::stri
     return make_error(ErrorCode::kInvalidArgument, "weight_bytes must be null, or from {} to the capacity of {}", kMiB,
                       disk.capacity_bytes);
   }
-  if (is_draining == true && !disk.is_draining) RETURN_IF_ERROR(check_drain_is_possible(state, disk));
+  if (is_draining == true && !disk.is_draining) {
+    if (disk.state == wire::DISK_FAILED) {
+      return make_error(ErrorCode::kConflict, "disk {} has failed, so its data is rebuilt and not drained", disk.id);
+    }
+    RETURN_IF_ERROR(check_drain_is_possible(state, {disk.id}, fmt::format("disk {}", disk.id)));
+  }
   if (is_draining) state.registry.set_draining(disk.id, *is_draining);
   if (body.contains("weight_bytes")) state.registry.set_weight(disk.id, weight.is_null() ? 0 : weight.get<uint64_t>());
   return {};
@@ -128,7 +151,9 @@ Result<Json> handle_disk_request(ControlState& state, const wire::ApiRequest& re
   if (request.method() == "PATCH") RETURN_IF_ERROR(change_disk(state, *disk, request.json()));
   if (request.method() == "DELETE") RETURN_IF_ERROR(remove_disk(state, *disk, request.json()));
   state.registry.record_progress();
-  return describe_disk(state, disk->id, list_lane_indexes(state)[disk->id]);
+  Json description = describe_disk(state, disk->id, list_lane_indexes(state)[disk->id]);
+  if (disk->is_removed) description["erasure"] = describe_erasure(state, state.registry.get_disks().at(disk->id));
+  return description;
 }
 
 Result<const Machine*> get_machine(const ControlState& state, const std::string& name) {
@@ -144,6 +169,7 @@ Json describe_machine(const Machine& machine) {
           {"address", machine.record.address()},
           {"state", machine.record.is_silent() ? "silent" : "up"},
           {"is_in_maintenance", machine.record.is_in_maintenance()},
+          {"version", machine.version},
           {"disk_ids", disk_ids},
           {"unusable_devices", machine.unusable_devices}};
 }
@@ -204,7 +230,8 @@ Task<std::vector<std::string>> list_stop_objections(const ControlState& state, c
 
 Task<Result<>> change_machine(ControlState& state, const Machine& machine, const std::string& text) {
   const std::string name = machine.record.name();
-  CO_ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_in_maintenance", "is_failed", "force"}));
+  CO_ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_in_maintenance", "is_failed", "is_draining", "force"}));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_draining, get_boolean_field(body, "is_draining"));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> is_in_maintenance, get_boolean_field(body, "is_in_maintenance"));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> is_failed, get_boolean_field(body, "is_failed"));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
@@ -217,6 +244,10 @@ Task<Result<>> change_machine(ControlState& state, const Machine& machine, const
   }
   if (is_failed && !machine.record.is_silent()) {
     co_return make_error(ErrorCode::kConflict, "machine {} answers: drain its disks, or stop its node first", name);
+  }
+  if (is_draining == true) CO_RETURN_IF_ERROR(check_drain_is_possible(state, machine.disks, "machine " + name));
+  if (is_draining) {
+    for (const DiskId disk : machine.disks) state.registry.set_draining(disk, *is_draining);
   }
   if (is_in_maintenance) state.registry.set_maintenance(MachineId{machine.record.id()}, *is_in_maintenance);
   if (!is_failed) co_return {};

@@ -7,6 +7,7 @@
 #include "controller/http/volume_api.h"
 #include "controller/store/request_history.h"
 #include "protocol/methods.h"
+#include "protocol/volume_name.h"
 
 namespace strew::api {
 namespace {
@@ -21,6 +22,8 @@ Json describe_snapshot(const ControlState& state, const Volume& volume, const st
   const std::set<std::string>& clones = state.catalog.get_clones(volume.get_id(), snapshot.name());
   return {{"volume", volume.get_record().name()},
           {"name", snapshot.name()},
+          {"export_name", volume.get_record().export_name() + kSnapshotSeparator +
+                              add_snapshot_suffix(snapshot.name(), snapshot.request_id())},
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
@@ -33,12 +36,6 @@ Json list_snapshots(const ControlState& state, const Volume& volume) {
     snapshots.push_back(describe_snapshot(state, volume, snapshot));
   }
   return snapshots;
-}
-
-Result<std::string> get_name_field(const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"name"}));
-  if (body["name"].is_string()) return body["name"].get<std::string>();
-  return make_error(ErrorCode::kInvalidArgument, "name must be a string");
 }
 
 // Sets the snapshot's root. The caller stores it without suspending.

@@ -2,13 +2,15 @@
 
 #include "controller/http/client_reports.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/flatten_api.h"
 #include "controller/http/limits_api.h"
+#include "controller/http/volume_query.h"
+#include "controller/store/request_history.h"
 
 namespace strew::api {
 namespace {
 
 constexpr size_t kVolumesPerYield = 1000;
-constexpr std::string_view kFencePathSuffix = "/fence";
 
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
@@ -21,12 +23,11 @@ Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& vo
 Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volume& volume,
                            const ClientReports& clients) {
   const wire::VolumeRecord& record = volume.get_record();
-  const JournalTable::Journal* serving = state.journals.find_serving_journal(JournalId{record.journal()});
   Json description = {{"id", record.id()},
                       {"name", record.name()},
                       {"export_name", record.export_name()},
                       {"size_bytes", record.size_bytes()},
-                      {"gateway", serving != nullptr ? serving->record.gateway_name() : ""},
+                      {"gateway", get_gateway_name(state, volume)},
                       {"live_bytes", volume.durable.usage().live_bytes()},
                       {"stored_bytes", volume.durable.usage().stored_bytes()},
                       {"is_usage_current", is_usage_current(state, volume)}};
@@ -34,6 +35,10 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   description["clients"] = ClientCatalog::list_clients(volume);
   description.update(describe_lineage(state, volume));
   description.update(clients.describe_clients(VolumeId{record.id()}));
+  description["reads"].update(
+      {{"request_count", volume.traffic.read_count()}, {"total_bytes", volume.traffic.read_bytes()}});
+  description["writes"].update(
+      {{"request_count", volume.traffic.write_count()}, {"total_bytes", volume.traffic.written_bytes()}});
   return description;
 }
 
@@ -75,23 +80,41 @@ Task<Result<Json>> handle_fence_request(ControlState& state, const wire::ApiRequ
   co_return describe_volume(state, *volume);
 }
 
+Task<Result<Json>> handle_flatten_request(ControlState& state, const wire::ApiRequest& request, std::string name) {
+  CO_RETURN_IF_ERROR(parse_body(request.json(), {}));
+  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
+  CO_ASSIGN_OR_RETURN(const auto progress, co_await flatten_volume(state, volume->get_id()));
+  co_return Json{{"is_complete", progress.is_complete()}, {"copied_bytes", progress.copied_bytes()}};
+}
+
+Result<Json> handle_rename_request(ControlState& state, const wire::ApiRequest& request, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string new_name, get_name_field(request));
+  if (const auto renamed = state.catalog.find_volume(new_name);
+      renamed && is_repeated_request((*renamed)->durable.rename_request_ids(), request.request_id())) {
+    return describe_volume(state, **renamed);
+  }
+  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
+  RETURN_IF_ERROR(state.catalog.rename_volume(*volume, new_name, request.request_id()));
+  return describe_volume(state, *volume);
+}
+
 }  // namespace
 
 Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
   return describe_with_clients(state, volume, ClientReports(state, volume.get_id()));
 }
 
-Task<std::string> serialize_volumes(const ControlState& state) {
-  const std::map<std::string, VolumeId>& ids = state.catalog.get_ids_by_name();
+Task<Result<std::string>> serialize_volumes(const ControlState& state, std::string query_json) {
   const ClientReports clients(state);
+  CO_ASSIGN_OR_RETURN(const auto ids, co_await select_volumes(state, clients, std::move(query_json)));
   std::string text = "[";
   size_t volume_count = 0;
-  for (auto entry = ids.begin(); entry != ids.end();) {
+  for (const VolumeId id : ids) {
+    const VolumeCatalog::Volume* volume = state.catalog.find_volume(id);
+    if (volume == nullptr) continue;
     if (volume_count++ > 0) text += ',';
-    text += serialize(describe_with_clients(state, *state.catalog.find_volume(entry->second), clients));
-    const std::string name = entry->first;
+    text += serialize(describe_with_clients(state, *volume, clients));
     if (volume_count % kVolumesPerYield == 0) co_await yield_to_io();
-    entry = ids.upper_bound(name);
   }
   co_return text + ']';
 }
@@ -108,9 +131,12 @@ Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request)
 }
 
 Task<Result<Json>> handle_volume_request(ControlState& state, const wire::ApiRequest& request) {
-  if (const std::string path = request.path().substr(kVolumePathPrefix.size());
-      request.method() == "POST" && path.ends_with(kFencePathSuffix)) {
-    co_return co_await handle_fence_request(state, request, path.substr(0, path.size() - kFencePathSuffix.size()));
+  if (request.method() == "POST") {
+    const std::string path = request.path().substr(kVolumePathPrefix.size());
+    const std::string name = path.substr(0, path.find('/'));
+    if (path == name + "/fence") co_return co_await handle_fence_request(state, request, name);
+    if (path == name + "/flatten") co_return co_await handle_flatten_request(state, request, name);
+    if (path == name + "/rename") co_return handle_rename_request(state, request, name);
   }
   if (request.method() == "DELETE") co_return co_await delete_volume(state, request);
   if (request.method() != "GET" && request.method() != "PATCH") co_return make_route_error(request);

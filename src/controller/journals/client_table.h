@@ -10,9 +10,13 @@ namespace strew {
 
 class ClientTable {
  public:
+  // A heartbeat that timed out can arrive after its successor.
+  bool is_new_report(const wire::GatewayHeartbeatRequest& request) const {
+    return request.client_report_number() > report_number_;
+  }
+
   void apply_heartbeat(const wire::GatewayHeartbeatRequest& request) {
-    // A heartbeat that timed out can arrive after its successor.
-    if (request.client_report_number() <= report_number_) return;
+    if (!is_new_report(request)) return;
     is_complete_ = request.has_all_clients() || (is_complete_ && request.client_report_number() == report_number_ + 1);
     report_number_ = request.client_report_number();
     if (request.has_all_clients()) clients_.clear();

@@ -234,6 +234,10 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   if (request.is_writable() || has_written) journal->writable_at = journal->heartbeat_at;
   journal->report.emplace(request).clear_usages();
   journal->report->clear_clients();
+  journal->report->clear_traffic();
+  if (journal->clients.is_new_report(request)) {
+    for (const wire::VolumeTraffic& traffic : request.traffic()) catalog_.add_traffic(traffic);
+  }
   journal->clients.apply_heartbeat(request);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
   if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
@@ -243,6 +247,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   wire::GatewayHeartbeatResponse response;
   response.set_term(store_.get_term());
   response.set_catalog_cursor(catalog_.get_cursor());
+  response.set_rename_count(catalog_.get_rename_count());
   bool has_changes =
       request.term() != store_.get_term() || catalog_.has_changes(journal->get_id(), request.catalog_cursor());
   for (const JournalId id : closed_journals_) {

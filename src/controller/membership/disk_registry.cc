@@ -17,6 +17,12 @@ bool is_added_device(const stored::Machine& machine, const std::string& path) {
   return std::ranges::count(machine.added_devices(), path, &wire::AddedDevice::path) != 0;
 }
 
+void add_timing(wire::DeviceTiming& total, const wire::DeviceTiming& timing) {
+  total.set_operation_count(total.operation_count() + timing.operation_count());
+  total.set_size_bytes(total.size_bytes() + timing.size_bytes());
+  total.set_latency_ns(total.latency_ns() + timing.latency_ns());
+}
+
 // Entries are never removed, so the highest ID in use is the highest ever used.
 template <typename Id, typename Value>
 Id get_next_id(const std::map<Id, Value>& entries) {
@@ -114,9 +120,18 @@ bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) co
 void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response) {
   Machine& machine = register_machine(request);
   machine.unusable_devices.clear();
+  machine.version = request.version();
+  machine.erasures.assign(request.erasures().begin(), request.erasures().end());
+  for (const wire::DiskErasure& erasure : request.erasures()) {
+    const Disk* disk = find_disk(erasure.uuid());
+    if (disk == nullptr || !erasure.is_complete() || disk->record.is_erased()) continue;
+    disks_.at(disk->get_id()).record.set_is_erased(true);
+    save_disk(*disk);
+  }
   for (const DiskReport& report : request.disks()) {
     if (const Disk* known = find_disk(report.uuid()); known != nullptr && known->record.is_removed()) {
       response.add_removed_uuids(report.uuid());
+      if (!known->record.is_erased()) response.add_unerased_uuids(report.uuid());
       continue;
     }
     const Disk* disk = apply_disk_report(machine, report);
@@ -192,6 +207,9 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
   if (!is_registered()) return nullptr;
 
   disk.is_out_of_space = report.is_out_of_space();
+  disk.checksum_error_count = report.checksum_error_count();
+  add_timing(disk.read_timing, report.read_timing());
+  add_timing(disk.write_timing, report.write_timing());
   if (report.capacity_bytes() > disk.record.capacity_bytes()) {
     disk.record.set_capacity_bytes(report.capacity_bytes());
     save_disk(disk);

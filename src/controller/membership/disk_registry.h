@@ -31,6 +31,9 @@ class DiskRegistry {
     bool is_silence_long = false;
     bool is_slow = false;
     bool is_out_of_space = false;
+    uint64_t checksum_error_count = 0;
+    wire::DeviceTiming read_timing;  // Both are sums over this term.
+    wire::DeviceTiming write_timing;
 
     DiskId get_id() const { return DiskId{record.id()}; }
     MachineId get_machine() const { return MachineId{record.machine()}; }
@@ -40,6 +43,8 @@ class DiskRegistry {
     stored::Machine record;
     std::set<DiskId> disks;                     // Without the removed ones.
     std::vector<std::string> unusable_devices;  // Path and cause, for devices that are no known disk.
+    std::string version;                        // Both as of its latest heartbeat in this term.
+    std::vector<wire::DiskErasure> erasures;
   };
 
   DiskRegistry(Runtime& runtime, LeaderStore& store, DiskTable& table)

@@ -121,4 +121,23 @@ Result<wire::SyncSnapshotsResponse> SnapshotCatalog::sync_snapshots(const wire::
   return response;
 }
 
+Result<wire::LocateSnapshotsResponse> SnapshotCatalog::locate_snapshots(
+    const wire::LocateSnapshotsRequest& request) const {
+  const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{request.volume()});
+  if (request.volume() == 0) {
+    ASSIGN_OR_RETURN(volume, catalog_.find_volume(request.name()));
+  }
+  if (volume == nullptr) return make_error(ErrorCode::kNotFound, "volume {} was deleted", request.volume());
+  wire::LocateSnapshotsResponse response;
+  (*response.mutable_volume() = volume->get_record()).clear_root();
+  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
+    auto& listed = *response.add_snapshots();
+    listed.set_name(snapshot.name());
+    listed.set_id(snapshot.request_id());
+    listed.set_size_bytes(snapshot.size_bytes());
+    listed.set_root(snapshot.root());
+  }
+  return response;
+}
+
 }  // namespace strew

@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <charconv>
+
 #include "controller/store/request_history.h"
 #include "protocol/volume_fence.h"
 #include "protocol/volume_name.h"
@@ -57,10 +59,12 @@ const VolumeCatalog::Volume* VolumeCatalog::find_volume(VolumeId id) const {
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name) const {
-  const auto found = ids_by_name_.find(strip_export_suffix(name));
-  if (found != ids_by_name_.end()) {
-    const Volume& volume = volumes_.at(found->second);
-    if (name == volume.get_record().name() || name == volume.get_record().export_name()) return &volume;
+  if (const auto found = ids_by_name_.find(name); found != ids_by_name_.end()) return &volumes_.at(found->second);
+  if (const size_t index = name.find(kExportSeparator); index != std::string::npos) {
+    uint32_t id = 0;
+    std::from_chars(name.data() + index + 1, name.data() + name.size(), id);
+    const Volume* volume = find_volume(VolumeId{id});
+    if (volume != nullptr && name == volume->get_record().export_name()) return volume;
   }
   return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
 }
@@ -158,6 +162,38 @@ void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
                              volume.get_record().fence_count());
 }
 
+Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& new_name, uint64_t request_id) {
+  RETURN_IF_ERROR(validate_name("volume", new_name));
+  if (find_volume(new_name))
+    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
+  runtime_.get_logger().info("volume_renamed volume={} name={} previous_name={}", volume.get_id(), new_name,
+                             volume.get_record().name());
+  retire_name_if_in_use(volume);
+  remove_from_indexes(volume);
+  stored::Volume& durable = volumes_.at(volume.get_id()).durable;
+  durable.mutable_record()->set_name(new_name);
+  durable.mutable_record()->set_requires_export_name(retired_names_.contains(new_name));
+  record_request(*durable.mutable_rename_request_ids(), request_id);
+  counter_.set_rename_count(counter_.rename_count() + 1);
+  add_to_indexes(volume);
+  record_change(volume);
+  store_.stage(std::move(
+      ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumePrefix, durable.record().id()), durable)));
+  return {};
+}
+
+void VolumeCatalog::remove_parent(const Volume& clone) {
+  const auto [parent, snapshot_name] = get_parent(clone);
+  runtime_.count_event("snapshot.clone_flattened");
+  runtime_.get_logger().info("volume_flattened volume={} name={}", clone.get_id(), clone.get_record().name());
+  change_snapshots(clone.get_id(), [](stored::Volume& durable) {
+    durable.clear_parent_volume();
+    durable.clear_parent_snapshot();
+  });
+  // The parent's owner may now compact the snapshot.
+  if (get_clones(parent, snapshot_name).empty()) change_snapshots(parent, [](stored::Volume&) {});
+}
+
 // A client that opened the volume by its name would otherwise reconnect to the next volume of that name.
 void VolumeCatalog::retire_name_if_in_use(const Volume& volume) {
   const bool is_in_use = volume.durable.has_unlisted_clients() ||
@@ -215,7 +251,7 @@ const std::set<std::string>& VolumeCatalog::get_clones(VolumeId parent, const st
 Result<> VolumeCatalog::check_no_clones(const Volume& volume, const std::string& snapshot_name) const {
   const std::set<std::string>& clones = get_clones(volume.get_id(), snapshot_name);
   if (clones.empty()) return {};
-  return make_error(ErrorCode::kConflict, "snapshot {} of volume {} has clones ({}{}): delete them first",
+  return make_error(ErrorCode::kConflict, "snapshot {} of volume {} has clones ({}{}): flatten or delete them first",
                     snapshot_name, volume.get_record().name(), *clones.begin(),
                     clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
 }
@@ -244,6 +280,16 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
   // The index counts an overwritten block twice until it has read the page of the old one.
   (*found->second.durable.mutable_usage() = usage)
       .set_live_bytes(std::min(usage.live_bytes(), found->second.get_record().size_bytes()));
+}
+
+void VolumeCatalog::add_traffic(const wire::VolumeTraffic& traffic) {
+  const auto found = volumes_.find(VolumeId{traffic.volume()});
+  if (found == volumes_.end()) return;
+  wire::VolumeTraffic& total = found->second.traffic;
+  total.set_read_count(total.read_count() + traffic.read_count());
+  total.set_read_bytes(total.read_bytes() + traffic.read_bytes());
+  total.set_write_count(total.write_count() + traffic.write_count());
+  total.set_written_bytes(total.written_bytes() + traffic.written_bytes());
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {

@@ -30,6 +30,7 @@ class VolumeCatalog {
     stored::Volume durable;
     // durable.usage() follows the gateway's reports, and is stored only along with another change.
     bool is_usage_reported = false;  // In this term.
+    wire::VolumeTraffic traffic;     // Since the start of this term.
 
     VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }
@@ -58,6 +59,11 @@ class VolumeCatalog {
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Changes the export name and forgets the clients. A repetition with the same non-zero request_id changes nothing.
   void fence_volume(const Volume& volume, uint64_t request_id);
+  // The export name stays, so that clients can reconnect.
+  Result<> rename_volume(const Volume& volume, const std::string& new_name, uint64_t request_id);
+  uint64_t get_rename_count() const { return counter_.rename_count(); }
+  // Requires a clone that needs no chunk of another volume.
+  void remove_parent(const Volume& clone);
   // Deletes its snapshots too.
   // Returns kNotFound for a repetition, also if another volume has the name by then.
   Result<> delete_volume(const std::string& name, uint64_t request_id);
@@ -71,6 +77,7 @@ class VolumeCatalog {
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
+  void add_traffic(const wire::VolumeTraffic& traffic);
 
   bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
   wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;

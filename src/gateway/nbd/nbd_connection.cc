@@ -19,10 +19,6 @@ uint64_t get_transfer_bytes(const Request& request) {
   return command == Command::kRead || command == Command::kWrite ? request.size_bytes.value() : 0;
 }
 
-bool is_write_command(Command command) {
-  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
-}
-
 ChunkHeader make_final_chunk(const Request& request, ChunkType type, size_t size_bytes) {
   return {.type = std::to_underlying(type), .cookie = request.cookie, .size_bytes = size_bytes};
 }
@@ -32,13 +28,16 @@ uint32_t get_max_descriptor_count(const Request& request) {
 }
 
 // Merges equal neighbors, and describes no more than the request asks for.
-std::vector<BlockDescriptor> make_descriptors(const Request& request, const std::vector<AllocationExtent>& extents) {
+std::vector<BlockDescriptor> make_descriptors(const Request& request, const std::vector<AllocationExtent>& extents,
+                                              bool is_bitmap) {
+  const uint32_t allocated_flags = is_bitmap ? kStateDirty : 0;
+  const uint32_t unallocated_flags = is_bitmap ? 0 : kStateHoleAndZero;
   std::vector<BlockDescriptor> descriptors;
   uint64_t remaining_bytes = request.size_bytes;
   for (const AllocationExtent& extent : extents) {
     const auto size_bytes = static_cast<uint32_t>(std::min(extent.size_bytes, remaining_bytes));
     if (size_bytes == 0) continue;
-    const uint32_t flags = extent.is_allocated ? 0 : kStateHoleAndZero;
+    const uint32_t flags = extent.is_allocated ? allocated_flags : unallocated_flags;
     if (descriptors.empty() || descriptors.back().flags != flags) {
       if (descriptors.size() == get_max_descriptor_count(request)) break;
       descriptors.push_back({.flags = flags});
@@ -267,11 +266,7 @@ Task<> Connection::execute_request(Request request, Buffer payload, std::unique_
     if (data && grant != nullptr) grant->record_success();
     co_return data ? send_data(request, std::move(*data)) : handle_failure(request, data.error());
   }
-  if (command == Command::kBlockStatus) {
-    const auto extents =
-        co_await session.get_allocation(request.offset, request.size_bytes, get_max_descriptor_count(request));
-    co_return extents ? send_allocation(request, *extents) : handle_failure(request, extents.error());
-  }
+  if (command == Command::kBlockStatus) co_return co_await execute_block_status(request);
   if (payload.size() >= LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(payload.size());
   const Result<> result =
       co_await (command == Command::kWrite ? session.write(request.offset, std::move(payload))
@@ -302,13 +297,28 @@ void Connection::send_data(const Request& request, BufferChain data) {
   for (Buffer& piece : data) writer_.append(std::move(piece));
 }
 
-void Connection::send_allocation(const Request& request, const std::vector<AllocationExtent>& extents) {
-  const std::vector<BlockDescriptor> descriptors = make_descriptors(request, extents);
-  if (descriptors.empty()) return handle_failure(request, {ErrorCode::kIo, "the volume returned no extent"});
-  const size_t chunk_bytes = sizeof(Uint32) + descriptors.size() * sizeof(BlockDescriptor);
-  append_structures(writer_, make_final_chunk(request, ChunkType::kBlockStatus, chunk_bytes),
-                    Uint32{kAllocationContextId});
-  for (const BlockDescriptor& descriptor : descriptors) append_structures(writer_, descriptor);
+// The reply has one chunk for each context. Their extents may end at different offsets.
+Task<> Connection::execute_block_status(Request request) {
+  Session& session = *export_.session;
+  const uint32_t max_count = get_max_descriptor_count(request);
+  std::vector<std::vector<BlockDescriptor>> chunks;
+  for (const std::string& context : export_.features.contexts) {
+    const bool is_bitmap = context != kAllocationContext;
+    auto query = is_bitmap ? session.get_dirty_extents(context.substr(kDirtyBitmapPrefix.size()), request.offset,
+                                                       request.size_bytes, max_count)
+                           : session.get_allocation(request.offset, request.size_bytes, max_count);
+    const auto extents = co_await query;
+    if (!extents) co_return handle_failure(request, extents.error());
+    chunks.push_back(make_descriptors(request, *extents, is_bitmap));
+    if (chunks.back().empty()) co_return handle_failure(request, {ErrorCode::kIo, "the volume returned no extent"});
+  }
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    ChunkHeader header = make_final_chunk(request, ChunkType::kBlockStatus,
+                                          sizeof(Uint32) + chunks[index].size() * sizeof(BlockDescriptor));
+    if (index + 1 < chunks.size()) header.flags = 0;
+    append_structures(writer_, header, Uint32(kFirstContextId + index));
+    for (const BlockDescriptor& descriptor : chunks[index]) append_structures(writer_, descriptor);
+  }
 }
 
 void Connection::send_error(const Request& request, const RequestError& error) {

@@ -38,7 +38,7 @@ class Connection {
 
   void send_success(const Request& request);
   void send_data(const Request& request, BufferChain data);
-  void send_allocation(const Request& request, const std::vector<AllocationExtent>& extents);
+  Task<> execute_block_status(Request request);
   void send_error(const Request& request, const RequestError& error);
   void handle_failure(const Request& request, const Error& error);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/nbd/nbd_stream.h"
+#include "protocol/volume_name.h"
 
 namespace strew::nbd {
 namespace {
@@ -38,6 +39,7 @@ class Handshake {
     client_flags_ = earlier.client_flags;
     export_.features.has_structured_replies = earlier.has_structured_replies;
     context_export_name_ = earlier.context_export_name;
+    contexts_ = earlier.contexts;
   }
 
   Task<Result<NbdNegotiation>> process_options_until_tls() {
@@ -59,7 +61,8 @@ class Handshake {
       co_await writer_.drain();
       if (!result) co_return std::unexpected(result.error());
     }
-    export_.features.has_allocation_context = context_export_name_ == export_.name;
+    if (context_export_name_ == export_.name) export_.features.contexts = contexts_;
+    export_.features.is_read_only = export_.session->is_read_only();
     co_return std::move(export_);
   }
 
@@ -106,9 +109,9 @@ class Handshake {
     co_await writer_.drain();
     std::string unread_input(reinterpret_cast<const char*>(&header), sizeof(header));
     unread_input.append(to_string_view(data)).append(to_string_view(reader_.get_buffered()));
-    co_return co_await settings_.move_connection(
-        *name, reader_.get_socket(),
-        {client_flags_, export_.features.has_structured_replies, context_export_name_, std::move(unread_input)});
+    co_return co_await settings_.move_connection(*name, reader_.get_socket(),
+                                                 {client_flags_, export_.features.has_structured_replies,
+                                                  context_export_name_, std::move(unread_input), contexts_});
   }
 
   Task<Result<>> dispatch_option(Bytes data) {
@@ -142,7 +145,7 @@ class Handshake {
         co_return {};
       case Option::kListMetaContext:
       case Option::kSetMetaContext:
-        match_meta_contexts(data);
+        co_await match_meta_contexts(data);
         co_return {};
     }
     send_error(OptionReply::kUnsupported, fmt::format("option {} is not supported", std::to_underlying(option_)));
@@ -189,21 +192,36 @@ class Handshake {
     }
   }
 
-  void match_meta_contexts(Bytes data) {
+  Task<> match_meta_contexts(Bytes data) {
     const bool is_selection = option_ == Option::kSetMetaContext;
-    if (is_selection) context_export_name_.reset();
+    if (is_selection) contexts_.clear();
     if (is_selection && !export_.features.has_structured_replies) {
-      return send_error(OptionReply::kInvalid, "metadata contexts need structured replies");
+      co_return send_error(OptionReply::kInvalid, "metadata contexts need structured replies");
     }
     const Result<MetaContextRequest> request = parse_meta_context_request(data);
-    if (!request) return send_error(OptionReply::kInvalid, request.error().message);
-
-    const auto has_query = [&](std::string_view query) { return std::ranges::count(request->queries, query) > 0; };
-    if (has_query(kAllocationContext) || (!is_selection && (request->queries.empty() || has_query("base:")))) {
-      send_reply(OptionReply::kMetaContext, kAllocationContext, Uint32{is_selection ? kAllocationContextId : 0});
-      if (is_selection) context_export_name_ = request->export_name;
+    if (!request) co_return send_error(OptionReply::kInvalid, request.error().message);
+    if (is_selection) context_export_name_ = request->export_name;
+    const std::vector<std::string> offered = co_await list_contexts(request->export_name);
+    for (const std::string& context : offered) {
+      const auto matches_context = [&](const std::string& query) {
+        return query == context || (!is_selection && query.ends_with(':') && context.starts_with(query));
+      };
+      if (request->queries.empty() ? is_selection : std::ranges::none_of(request->queries, matches_context)) continue;
+      send_reply(OptionReply::kMetaContext, context, Uint32(is_selection ? kFirstContextId + contexts_.size() : 0));
+      if (is_selection) contexts_.push_back(context);
     }
     send_reply(OptionReply::kAck);
+  }
+
+  // An export that cannot be opened is refused later, by the option that opens it.
+  Task<std::vector<std::string>> list_contexts(std::string export_name) {
+    std::vector<std::string> contexts = {std::string(kAllocationContext)};
+    if (!export_name.contains(kSnapshotSeparator)) co_return contexts;
+    if (const auto session = co_await sessions_.open_session(export_name)) {
+      for (const std::string& name : (*session)->list_dirty_bitmaps())
+        contexts.push_back(std::string(kDirtyBitmapPrefix) + name);
+    }
+    co_return contexts;
   }
 
   bool require_no_data(Bytes data) {
@@ -213,7 +231,8 @@ class Handshake {
   }
 
   ExportDescription make_description(const Session& session) const {
-    return {session.get_size_bytes(), get_transmission_flags(export_.features)};
+    return {session.get_size_bytes(),
+            get_transmission_flags({export_.features.has_structured_replies, session.is_read_only()})};
   }
 
   // The reply's data is the fields, then the text.
@@ -235,7 +254,8 @@ class Handshake {
   uint32_t client_flags_ = 0;
   bool is_awaiting_tls_ = false;
   Option option_{};                                 // The one being processed.
-  std::optional<std::string> context_export_name_;  // The export for which base:allocation is selected.
+  std::optional<std::string> context_export_name_;  // The export for which contexts_ are selected.
+  std::vector<std::string> contexts_;
   Export export_;
 };
 

@@ -87,7 +87,8 @@ Result<MetaContextRequest> parse_meta_context_request(Bytes data) {
 }
 
 uint16_t get_transmission_flags(const Features& features) {
-  return kHasFlags | kSendFlush | kSendFua | kSendTrim | kSendWriteZeroes | kCanMultiConn | kSendCache | kSendFastZero |
+  return kHasFlags | kSendFlush | kSendFua | kCanMultiConn | kSendCache |
+         (features.is_read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero) |
          (features.has_structured_replies ? kSendDoNotFragment : 0);
 }
 
@@ -104,8 +105,10 @@ std::optional<RequestError> find_request_error(const Request& request, const Fea
   }
   if (command == Command::kFlush || command == Command::kDisconnect) return std::nullopt;
 
-  if (command == Command::kBlockStatus && !features.has_allocation_context) {
-    return {{ErrorNumber::kInvalid, "block status needs the base:allocation context"}};
+  if (features.is_read_only && is_write_command(command))
+    return {{ErrorNumber::kNotPermitted, "the export is read-only"}};
+  if (command == Command::kBlockStatus && features.contexts.empty()) {
+    return {{ErrorNumber::kInvalid, "block status needs a meta context, such as base:allocation"}};
   }
   if (command == Command::kBlockStatus && size_bytes == 0) return {{ErrorNumber::kInvalid, "block status of length 0"}};
   if ((command == Command::kRead || command == Command::kWrite) && size_bytes > kMaxPayloadBytes) {

@@ -30,13 +30,16 @@ inline constexpr uint32_t kMaxStringBytes = 4096;
 inline constexpr size_t kMaxMessageBytes = 256;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
-inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr uint32_t kFirstContextId = 1;
 inline constexpr uint32_t kStateHoleAndZero = 3;
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kStateDirty = 1;
 
 enum HandshakeFlag : uint16_t { kFixedNewstyle = 1 << 0, kNoZeroes = 1 << 1 };
 
 enum TransmissionFlag : uint16_t {
   kHasFlags = 1 << 0,
+  kReadOnly = 1 << 1,
   kSendFlush = 1 << 2,
   kSendFua = 1 << 3,
   kSendTrim = 1 << 5,
@@ -92,10 +95,14 @@ enum class Command : uint16_t {
   kBlockStatus = 7,
 };
 
+inline bool is_write_command(Command command) {
+  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
+}
+
 enum class ChunkType : uint16_t { kNone = 0, kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 inline constexpr uint16_t kChunkDone = 1;
 
-enum class ErrorNumber : uint32_t { kIo = 5, kInvalid = 22, kNoSpace = 28, kOverflow = 75 };
+enum class ErrorNumber : uint32_t { kNotPermitted = 1, kIo = 5, kInvalid = 22, kNoSpace = 28, kOverflow = 75 };
 
 // These structures have their wire layout: the integer types are unaligned, so there is no padding.
 
@@ -179,7 +186,8 @@ T load_structure(Bytes bytes) {
 // What the handshake agreed on.
 struct Features {
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  bool is_read_only = false;
+  std::vector<std::string> contexts;  // The selected meta contexts, with IDs from kFirstContextId.
 };
 
 struct MetaContextRequest {

@@ -19,8 +19,9 @@ class VolumeAccess;
 struct NbdNegotiation {
   uint32_t client_flags = 0;
   bool has_structured_replies = false;
-  std::optional<std::string> context_export_name;  // The export for which base:allocation is selected.
+  std::optional<std::string> context_export_name;  // The export for which contexts are selected.
   std::string unread_input;                        // From the header of that option on.
+  std::vector<std::string> contexts;
   std::optional<DetachedTlsSession> tls_session;
 };
 

@@ -1,5 +1,6 @@
 #include "gateway/ownership/journal_owner.h"
 
+#include "base/version.h"
 #include "gateway/ownership/volume_moves.h"
 #include "volume/index/volume_loader.h"
 
@@ -233,7 +234,10 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
+  request.set_version(get_version());
   meter_.fill_heartbeat(request);
+  // Traffic is sent once, so it waits here during an outage of the controllers.
+  if (services_.runtime.now() - last_heartbeat_time_ < 2 * kHeartbeatInterval) meter_.take_traffic(request);
   // The volumes are reported round-robin, so that a heartbeat does not block the event loop.
   const VolumeMap& volumes = engine_.get_volumes();
   auto next = volumes.upper_bound(last_usage_volume_);
@@ -261,6 +265,7 @@ void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& respons
     engine_.get_sweep_publisher().republish_all();
   }
   catalog_cursor_ = response.catalog_cursor();
+  rename_count_ = response.rename_count();
   if (response.needs_all_clients()) meter_.request_all_clients();
   if (response.has_catalog_changes()) catalog_changed_.set();
   if (is_stopping_) return;
@@ -299,6 +304,8 @@ Task<> JournalOwner::follow_catalog() {
       if (!entry) continue;
       entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
       entry.mapped()->get_record().set_size_bytes(record.size_bytes());
+      entry.mapped()->get_record().set_name(record.name());
+      entry.mapped()->get_record().set_requires_export_name(record.requires_export_name());
       entry.mapped()->apply_fence(record.fence_count());
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
       entry.mapped()->get_volume().apply_loss_record(record);

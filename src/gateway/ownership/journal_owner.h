@@ -12,6 +12,7 @@
 #include "gateway/ownership/owned_volume.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
+#include "volume/snapshot/volume_flattener.h"
 #include "volume/volume_engine.h"
 #include "volume/volume_usage.h"
 
@@ -39,6 +40,13 @@ class JournalOwner {
   void offer_handoff(const std::shared_ptr<OwnedVolume>& owned);
   // Called before a capture.
   void watch_snapshots(const OwnedVolume& owned) { watch_snapshots(owned, 0); }
+  // Requires that find_volume has the volume.
+  Task<Result<wire::FlattenVolumeResponse>> flatten_volume(VolumeId id) {
+    return flattener_.flatten_volume(engine_.get_volumes().at(id));
+  }
+  std::shared_ptr<Volume> make_unattached_volume(VolumeId id) { return engine_.make_unattached_volume(id); }
+  // As of the latest heartbeat.
+  uint64_t get_rename_count() const { return rename_count_; }
   // Starts to release every volume. is_empty tells when that is done.
   void release_all();
   bool is_empty() const { return volumes_.empty(); }
@@ -71,10 +79,12 @@ class JournalOwner {
   std::set<VolumeId> handoffs_;
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;
+  VolumeFlattener flattener_{services_.runtime, engine_.get_snapshot_maintainer()};
   bool is_stopping_ = false;
 
   uint64_t term_ = 0;
   uint64_t catalog_cursor_ = 0;
+  uint64_t rename_count_ = 0;
   TimePoint last_heartbeat_time_;
   std::map<VolumeId, VolumeUsage> reported_usages_;
   VolumeId last_usage_volume_{};

@@ -159,6 +159,17 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
   co_return reply;
 }
 
+Task<Result<Message<wire::FlattenVolumeResponse>>> serve_flatten(JournalOwner* owner,
+                                                                 wire::FlattenVolumeRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
+  }
+  Message<wire::FlattenVolumeResponse> reply;
+  CO_ASSIGN_OR_RETURN(reply.body, co_await owner->flatten_volume(VolumeId{request.volume()}));
+  co_return reply;
+}
+
 }  // namespace
 
 void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>& owner, VolumeRouter& router) {
@@ -173,6 +184,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
       get_forward_demand);
   server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
     return serve_capture(owner.get(), std::move(request.body));
+  });
+  server.add_handler(kFlattenVolume, [&](Message<wire::FlattenVolumeRequest> request) {
+    return serve_flatten(owner.get(), std::move(request.body));
   });
   server.add_handler(kListChunks, [&](Message<wire::ListChunksRequest> request) {
     return serve_chunk_list(owner.get(), std::move(request.body));

@@ -112,6 +112,7 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
     }
     record.extents = reservation->take_extents();
     if (is_repair) repair_written_bytes_ += stored.size();
+    if (request.replaces_corrupt_fragment()) ++checksum_error_count_;
   }
   if (const std::optional<FragmentRecord> existing = get_index().find(key)) {
     io_.get_runtime().count_event("fragments.written_again");

@@ -45,6 +45,7 @@ class FragmentStore {
     if (io_.is_out_of_space()) return catalog_.get_capacity_bytes();
     return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();
   }
+  uint64_t get_checksum_error_count() const { return checksum_error_count_; }
   uint64_t get_repair_read_bytes() const { return repair_read_bytes_; }
   uint64_t get_repair_written_bytes() const { return repair_written_bytes_; }
 
@@ -74,6 +75,7 @@ class FragmentStore {
   bool expects_deletes_ = true;  // False from a wait_for_collection that saw no delete until the next delete.
   std::atomic<uint64_t> repair_read_bytes_ = 0;
   uint64_t repair_written_bytes_ = 0;
+  uint64_t checksum_error_count_ = 0;
   TaskScope data_writes_{io_.get_runtime()};
 };
 

@@ -40,7 +40,12 @@ void remove_overlaps(std::vector<LiveExtent>& live) {
 
 class Compaction {
  public:
-  Compaction(Volume& volume, const wire::SyncSnapshotsResponse& listing) : volume_(volume), listing_(listing) {}
+  Compaction(Volume& volume, const wire::SyncSnapshotsResponse& listing, bool can_use_reserve,
+             std::vector<int> rewritten_indexes = {})
+      : volume_(volume),
+        listing_(listing),
+        can_use_reserve_(can_use_reserve),
+        rewritten_indexes_(std::move(rewritten_indexes)) {}
 
   Task<Result<>> run(const std::vector<ChunkUsage>& victims) {
     CO_ASSIGN_OR_RETURN(const std::vector<LiveExtent> live, co_await find_live_extents(victims));
@@ -50,13 +55,16 @@ class Compaction {
     for (const int index : affected_indexes_) {
       wire::SyncSnapshotsRequest::Replacement& replacement = *request.add_replacements();
       replacement.set_index(index);
-      CO_ASSIGN_OR_RETURN(*replacement.mutable_root(), co_await rewrite_index(listing_.snapshots(index)));
+      CO_ASSIGN_OR_RETURN(*replacement.mutable_root(),
+                          co_await rewrite_index(listing_.snapshots(index), must_rewrite(index)));
     }
     CO_RETURN_IF_ERROR(co_await replace_roots(request));
     co_return co_await relocate_volume_extents();
   }
 
  private:
+  bool must_rewrite(int index) const { return std::ranges::binary_search(rewritten_indexes_, index); }
+
   Task<Result<std::vector<LiveExtent>>> find_live_extents(const std::vector<ChunkUsage>& victims) {
     absl::flat_hash_set<uint64_t> serials;
     for (const ChunkUsage& victim : victims) serials.insert(victim.chunk.id.get_serial());
@@ -69,7 +77,7 @@ class Compaction {
           co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, [&](const Extent& extent) {
             if (serials.contains(extent.chunk.id.get_serial())) live.push_back({extent});
           }));
-      if (live.size() > old_count) affected_indexes_.push_back(index);
+      if (live.size() > old_count || must_rewrite(index)) affected_indexes_.push_back(index);
       remove_overlaps(live);
     }
     co_return live;
@@ -90,6 +98,8 @@ class Compaction {
   }
 
   Task<Result<>> copy_to_chunk(std::vector<LiveExtent> group) {
+    if (!can_use_reserve_)
+      CO_RETURN_IF_ERROR(volume_.get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT));
     co_await read_live_extents(volume_, group);
     BufferChain data;
     for (const LiveExtent& live : group) {
@@ -124,7 +134,7 @@ class Compaction {
   }
 
   // Returns the encoded root of an index with the same content that refers to the copies.
-  Task<Result<std::string>> rewrite_index(const wire::SnapshotRoot& snapshot) {
+  Task<Result<std::string>> rewrite_index(const wire::SnapshotRoot& snapshot, bool must_rewrite_all) {
     VolumeIndex index;
     std::vector<Extent> targets;
     CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
@@ -135,7 +145,8 @@ class Compaction {
     CO_ASSIGN_OR_RETURN(
         MergedBase merged,
         co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
-                             volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this)));
+                             volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this),
+                             must_rewrite_all));
     root.clear_runs();
     *root.mutable_base() = std::move(merged.description);
     co_return std::string(to_string_view(encode_root(std::move(root)).span()));
@@ -184,6 +195,8 @@ class Compaction {
 
   Volume& volume_;
   const wire::SyncSnapshotsResponse& listing_;
+  bool can_use_reserve_;
+  std::vector<int> rewritten_indexes_;
   std::vector<int> affected_indexes_;                     // Of the snapshots that refer to a victim.
   absl::btree_map<ChunkPosition, Relocation> moves_;      // By the end of the source.
   std::map<uint64_t, std::shared_ptr<const void>> pins_;  // By serial.
@@ -193,7 +206,12 @@ class Compaction {
 
 Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
                                  const std::vector<ChunkUsage>& victims) {
-  co_return co_await Compaction(volume, listing).run(victims);
+  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/true).run(victims);
+}
+
+Task<Result<>> copy_inherited_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                     const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes) {
+  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/false, std::move(rewritten_indexes)).run(victims);
 }
 
 }  // namespace strew

@@ -14,4 +14,9 @@ namespace strew {
 Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
                                  const std::vector<ChunkUsage>& victims);
 
+// As compact_snapshots, for victims of a parent volume. The snapshots at rewritten_indexes, which ascend, get a wholly
+// new index. It frees nothing, so it returns kNoSpace instead of using a reserve.
+Task<Result<>> copy_inherited_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                     const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes);
+
 }  // namespace strew

@@ -58,6 +58,19 @@ void SnapshotMaintainer::watch_volume(const std::shared_ptr<Volume>& volume, uin
   watch->is_notified.set();
 }
 
+Task<Result<>> SnapshotMaintainer::change_snapshots(Volume& volume, Task<Result<>> change) {
+  const auto entry = watches_.find(volume.get_id());
+  if (entry == watches_.end() || entry->second->volume.get() != &volume) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is no longer attached here", volume.get_id());
+  }
+  const std::shared_ptr<Watch> watch = entry->second;
+  const Semaphore::Permit lock = co_await watch->lock.acquire();
+  // The task then finds the chunks that change has retained and no snapshot refers to.
+  watch->needs_full_scan = true;
+  watch->is_notified.set();
+  co_return co_await change;
+}
+
 Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
   Volume& volume = *watch->volume;
   co_await yield_to_io();
@@ -80,6 +93,7 @@ Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
 }
 
 Task<Result<>> SnapshotMaintainer::maintain_volume(Watch& watch) {
+  const Semaphore::Permit lock = co_await watch.lock.acquire();
   const SharedChunks& shared = watch.volume->get_shared_chunks();
   if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "a capture is in progress");
   if (!shared.is_known() || watch.needs_full_scan || watch.announced_revision > watch.listing.revision()) {

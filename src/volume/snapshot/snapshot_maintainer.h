@@ -2,7 +2,7 @@
 // release.
 //
 // Invariants:
-// - One task per volume does all of this in sequence. A volume that never had a snapshot or a parent has no task.
+// - One task per volume does all of this under its lock. A volume that never had a snapshot or a parent has no task.
 // - A chunk is deleted only if the catalog, while it showed this attachment, listed no snapshot that refers to it, and
 //   the volume did not refer to it after that. Nothing can refer to it again: a new snapshot copies the volume, and a
 //   rollback or a clone copies a snapshot.
@@ -20,11 +20,14 @@ class SnapshotMaintainer {
 
   // Called with each snapshot_revision that the catalog shows for the volume, and with 0 before a capture.
   void watch_volume(const std::shared_ptr<Volume>& volume, uint64_t revision);
+  // Runs change between two steps of the volume's task. It may compact the snapshots. Requires a watched volume.
+  Task<Result<>> change_snapshots(Volume& volume, Task<Result<>> change);
 
  private:
   struct Watch {
     std::shared_ptr<Volume> volume;
     Event is_notified;
+    Semaphore lock{1};
     uint64_t announced_revision = 0;
     wire::SyncSnapshotsResponse listing;  // The snapshots that the retained chunks were found from.
     uint64_t max_extent_count = 0;        // Of their indexes.

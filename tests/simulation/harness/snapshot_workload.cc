@@ -19,6 +19,7 @@ constexpr uint64_t kMaxRequestsPerSession = 80;
 constexpr DurationRange kOperationInterval{0ms, 1500ms};
 constexpr DurationRange kConnectInterval{10ms, 600ms};
 constexpr DurationRange kThinkTime{0ms, 40ms};
+constexpr Duration kExportInterval = 5s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kCheckTimeout = 600s;
 
@@ -88,12 +89,49 @@ bool SnapshotWorkload::has_clones(const std::shared_ptr<Snapshot>& snapshot) con
 
 Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions) {
   TaskScope clients(process);
+  TaskScope export_clients(process);
   while (true) {
     co_await sleep_for(random_.generate_duration(kConnectInterval));
     if (volumes_.empty()) continue;
     const std::shared_ptr<Volume> volume = random_.choose_element(volumes_);
     if (!volume->has_client && has_work(*volume)) clients.spawn(use_volume(sessions, volume));
+    if (!is_enabled_ || volume->snapshots.size() < 2 || export_clients.get_task_count() != 0) continue;
+    export_clients.spawn([&, volume]() -> Task<> {
+      (void)co_await check_exports(sessions, volume->name, {volume->snapshots.front(), volume->snapshots.back()});
+      co_await sleep_for(kExportInterval);
+    });
   }
+}
+
+Task<Result<>> SnapshotWorkload::check_exports(SessionProvider& sessions, std::string volume_name,
+                                               std::array<std::shared_ptr<Snapshot>, 2> snapshots) {
+  std::unique_ptr<Session> session;
+  std::vector<Content> contents;
+  for (const std::shared_ptr<Snapshot>& snapshot : snapshots) {
+    CO_ASSIGN_OR_RETURN(session, co_await sessions.open_session(volume_name + '@' + snapshot->name));
+    CO_ASSIGN_OR_RETURN(const BufferChain data, co_await session->read(0, kVolumeBytes));
+    const std::optional<Content> content = decode_content(flatten(data).span());
+    if (!content || !is_possible_content(*snapshot, *content)) {
+      cluster_.report_violation(fmt::format("the export of {} has wrong content", snapshot->name));
+      co_return {};
+    }
+    contents.push_back(*content);
+  }
+  CO_ASSIGN_OR_RETURN(const auto extents,
+                      co_await session->get_dirty_extents(snapshots[0]->name, 0, kVolumeBytes, kVolumeBlocks));
+  uint64_t block = 0;
+  for (const AllocationExtent& extent : extents) {
+    for (const uint64_t end_block = block + extent.size_bytes / kBlockBytes; block < end_block; ++block) {
+      const bool has_changed = contents[0][block] != contents[1][block];
+      if (extent.is_allocated) {
+        cluster_.get_admin().count_event(has_changed ? "client.changed_block_dirty" : "client.unchanged_block_dirty");
+      } else if (has_changed) {
+        cluster_.report_violation(
+            fmt::format("block {} of {} differs from {}, but is clean", block, snapshots[1]->name, snapshots[0]->name));
+      }
+    }
+  }
+  co_return {};
 }
 
 Task<> SnapshotWorkload::use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume) {
@@ -144,7 +182,7 @@ Task<Result<>> SnapshotWorkload::scan_volume(Session& session, Volume& volume) {
 }
 
 // Repeats the request until it succeeds, so that its outcome is always known.
-Task<> SnapshotWorkload::call_api(std::string method, std::string path, nlohmann::json body) {
+Task<nlohmann::json> SnapshotWorkload::call_api(std::string method, std::string path, nlohmann::json body) {
   wire::ApiRequest request;
   request.set_method(method);
   request.set_path(path);
@@ -154,7 +192,8 @@ Task<> SnapshotWorkload::call_api(std::string method, std::string path, nlohmann
     const Result<wire::ApiResponse> reply = co_await cluster_.get_admin_controller().call(kApi, request);
     current_call_ = fmt::format("{} {} {}: {}", method, path, request.json(), reply ? "ok" : reply.error().message);
     cluster_.get_admin().get_logger().info("snapshot_call {}", current_call_);
-    if (reply || (method == "DELETE" && has_error(reply, ErrorCode::kNotFound))) co_return;
+    if (reply) co_return nlohmann::json::parse(reply->json());
+    if (method == "DELETE" && has_error(reply, ErrorCode::kNotFound)) co_return nlohmann::json();
     co_await sleep_for(4 * kPollInterval);
   }
 }
@@ -190,6 +229,13 @@ Task<> SnapshotWorkload::roll_back_volume(Volume& volume, std::shared_ptr<Snapsh
   volume.is_paused = false;
 }
 
+Task<> SnapshotWorkload::flatten_volume(Volume& volume) {
+  while (volume.parent != nullptr) {
+    const nlohmann::json reply = co_await call_api("POST", "/v1/volumes/" + volume.name + "/flatten");
+    if (reply.at("is_complete") == true) volume.parent = nullptr;
+  }
+}
+
 Task<> SnapshotWorkload::delete_volume(std::shared_ptr<Volume> volume) {
   volume->is_paused = true;
   co_await wait_until([&] { return !volume->has_client; });
@@ -212,14 +258,17 @@ Task<> SnapshotWorkload::run_random_operation() {
   const std::shared_ptr<Snapshot> snapshot = random_.choose_element(volume->snapshots);
   const uint64_t choice = random_.generate_below(10);
   if (choice < 2) {
-    if (volumes_.size() < kMaxVolumeCount) co_await create_clone(*volume, snapshot);
+    if (volumes_.size() == kMaxVolumeCount) co_return;
+    const std::shared_ptr<Volume> clone = co_await create_clone(*volume, snapshot);
+    if (random_.generate_bool(0.25)) co_await flatten_volume(*clone);
   } else if (choice < 4) {
     co_await roll_back_volume(*volume, snapshot);
   } else if (choice < 5) {
     co_await check_snapshot(*volume, snapshot);
-  } else if (choice < 7 && volume->parent != nullptr) {
+  } else if (choice < 7 && volume != volumes_.front()) {
     const auto is_cloned = std::bind_front(&SnapshotWorkload::has_clones, this);
-    if (std::ranges::none_of(volume->snapshots, is_cloned)) co_await delete_volume(volume);
+    if (std::ranges::any_of(volume->snapshots, is_cloned)) co_return;
+    co_await (choice == 5 && volume->parent != nullptr ? flatten_volume(*volume) : delete_volume(volume));
   } else if (!has_clones(snapshot)) {
     co_await call_api("DELETE", fmt::format("/v1/snapshots/{}/{}", volume->name, snapshot->name));
     std::erase(volume->snapshots, snapshot);

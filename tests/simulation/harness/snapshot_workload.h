@@ -1,10 +1,12 @@
-// Takes, clones, rolls back to and deletes snapshots of volumes that are being written, and checks their content.
+// Takes, exports, clones, rolls back to and deletes snapshots of volumes that are being written, flattens the clones,
+// and checks their content.
 //
 // These volumes are apart from those of Workload. Each has one request at a time, from any gateway, and a failed write
 // is repeated until it is acknowledged. So a volume has one sequence of states, and a snapshot must equal a state
 // between its request and its reply, with any part of the write that was in progress then.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -53,13 +55,17 @@ class SnapshotWorkload {
   Task<> use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume);
   Task<Result<>> send_write(Session& session, Volume& volume);
   Task<Result<>> scan_volume(Session& session, Volume& volume);
+  // Checks the content of both exports, and that each block in which they differ is dirty.
+  Task<Result<>> check_exports(SessionProvider& sessions, std::string volume_name,
+                               std::array<std::shared_ptr<Snapshot>, 2> snapshots);
 
   Task<> run_operator();
   Task<> run_random_operation();
-  Task<> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
+  Task<nlohmann::json> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
   Task<> create_snapshot(Volume& volume);
   Task<std::shared_ptr<Volume>> create_clone(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<> roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> flatten_volume(Volume& volume);
   Task<> delete_volume(std::shared_ptr<Volume> volume);
   Task<> check_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<> check_all_content();

@@ -1,0 +1,84 @@
+#include "controller/http/volume_query.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace strew::api {
+namespace {
+
+constexpr size_t kVolumesPerYield = 10'000;
+
+Result<Json> parse_query(const std::string& text) {
+  const std::set<std::string> names = {"prefix", "gateway", "after", "sort", "offset", "limit"};
+  Json query = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!query.is_object()) return Json::object();
+  for (const auto& parameter : query.items()) {
+    if (names.contains(parameter.key()) && parameter.value().is_string()) continue;
+    return make_error(ErrorCode::kInvalidArgument, "unknown query parameter '{}'; the volume list takes {}",
+                      parameter.key(), fmt::join(names, ", "));
+  }
+  return query;
+}
+
+Result<size_t> get_count_parameter(const Json& query, const std::string& name, size_t count) {
+  if (!query.contains(name) || absl::SimpleAtoi(query.at(name).get<std::string>(), &count)) return count;
+  return make_error(ErrorCode::kInvalidArgument, "{} {} is not a non-negative integer", name,
+                    serialize(query.at(name)));
+}
+
+// Larger values come first.
+double get_sort_value(const std::string& key, const VolumeCatalog::Volume& volume, const ClientReports& clients) {
+  if (key == "name") return 0;
+  if (key == "stored") return static_cast<double>(volume.durable.usage().stored_bytes());
+  const wire::IoRates rates = clients.sum_rates(volume.get_id());
+  if (key == "iops") return rates.requests_per_second();
+  return key == "bandwidth" ? rates.bytes_per_second() : rates.mean_latency_seconds();
+}
+
+}  // namespace
+
+std::string get_gateway_name(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  const JournalTable::Journal* serving = state.journals.find_serving_journal(JournalId{volume.get_record().journal()});
+  return serving != nullptr ? serving->record.gateway_name() : "";
+}
+
+Task<Result<std::vector<VolumeId>>> select_volumes(const ControlState& state, const ClientReports& clients,
+                                                   std::string query_json) {
+  CO_ASSIGN_OR_RETURN(const Json query, parse_query(query_json));
+  CO_ASSIGN_OR_RETURN(const size_t offset, get_count_parameter(query, "offset", 0));
+  CO_ASSIGN_OR_RETURN(const size_t limit, get_count_parameter(query, "limit", kMaxVolumeCount));
+  const std::string prefix = query.value("prefix", "");
+  const std::string after = query.value("after", "");
+  const std::string key = query.value("sort", "name");
+  if (!std::set<std::string>{"name", "iops", "bandwidth", "latency", "stored"}.contains(key)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "sort {} is not name, iops, bandwidth, latency or stored",
+                         serialize(key));
+  }
+  // The name of a gateway also matches those of its threads, NAME/INDEX.
+  const std::string gateway_prefix = query.contains("gateway") ? query.value("gateway", "") + '/' : "";
+
+  const std::map<std::string, VolumeId>& ids = state.catalog.get_ids_by_name();
+  std::vector<std::pair<double, VolumeId>> matches;
+  size_t visited_count = 0;
+  for (auto entry = after < prefix ? ids.lower_bound(prefix) : ids.upper_bound(after);
+       entry != ids.end() && entry->first.starts_with(prefix);) {
+    if (key == "name" && matches.size() >= offset && matches.size() - offset >= limit) break;
+    const VolumeCatalog::Volume& volume = *state.catalog.find_volume((entry++)->second);
+    if ((get_gateway_name(state, volume) + '/').starts_with(gateway_prefix)) {
+      matches.emplace_back(get_sort_value(key, volume, clients), volume.get_id());
+    }
+    if (++visited_count % kVolumesPerYield != 0) continue;
+    const std::string name = volume.get_record().name();
+    co_await yield_to_io();
+    entry = ids.upper_bound(name);
+  }
+  std::ranges::stable_sort(matches, std::greater(), [](const auto& match) { return match.first; });
+  std::vector<VolumeId> page;
+  for (size_t index = offset; index < matches.size() && page.size() < limit; ++index)
+    page.push_back(matches[index].second);
+  co_return page;
+}
+
+}  // namespace strew::api

@@ -1,0 +1,110 @@
+"""Snapshot exports, their dirty bitmaps, and the commands of docs/backup.md."""
+
+import os
+import random
+import re
+
+import nbd
+import pytest
+
+from bench.local_cluster import BLOCK_BYTES, MIB, REPOSITORY_ROOT
+from support import assert_refused, connect_nbd, run_tool
+from volume_content import hash_volume, open_volume, read_volume
+
+
+def get_snapshot_uri(cluster, snapshot_name, *options):
+    return cluster.run_command("snapshot", "uri", "vm1", snapshot_name, *options).strip()
+
+
+def list_dirty_blocks(uri, older_name, flags=0):
+    context = f"qemu:dirty-bitmap:{older_name}"
+    handle = nbd.NBD()
+    handle.set_uri_allow_local_file(True)
+    handle.add_meta_context("base:allocation")
+    handle.add_meta_context(context)
+    handle.connect_uri(uri)
+    blocks, offset = set(), 0
+    while offset < handle.get_size():
+        replies = {}
+        handle.block_status(handle.get_size() - offset, offset,
+                            lambda name, _offset, entries, _error: replies.update({name: entries}), flags)
+        assert replies.keys() == {"base:allocation", context}
+        for size_bytes, state in zip(replies[context][::2], replies[context][1::2]):
+            if state == 1:
+                blocks.update(range(offset // BLOCK_BYTES, (offset + size_bytes) // BLOCK_BYTES))
+            offset += size_bytes
+    handle.shutdown()
+    return blocks
+
+
+def test_manual_backs_up_only_the_change_and_restores_into_another_cluster(start_cluster, strew_binary, data_directory):
+    source, target = start_cluster(), start_cluster()
+    first, nightly, restore = re.findall(r"```bash\n(.*?)```", (REPOSITORY_ROOT / "docs/backup.md").read_text(), re.S)
+
+    def run_script(cluster, script):
+        variables = {"STREW_CONFIG": str(cluster.config_path), "PATH": f"{strew_binary.parent}:{os.environ['PATH']}"}
+        run_tool("bash", "-euo", "pipefail", "-c", script, cwd=data_directory, env=os.environ | variables)
+
+    source.create_volume("vm1", 5120 * MIB)
+    with open_volume(source, "vm1") as handle:
+        for offset in range(0, 64 * MIB, 4 * MIB):
+            handle.pwrite(os.urandom(4 * MIB), offset)
+        run_script(source, first)
+        handle.pwrite(os.urandom(MIB), 4999 * MIB)
+        handle.pwrite(b"unaligned", 12345)
+        handle.trim(40 * MIB, 8 * MIB)
+        source.run_command("volume", "resize", "vm1", "--size", "6G")
+        run_script(source, nightly)
+    assert (data_directory / "monday.qcow2").stat().st_size > 64 * MIB
+    assert (data_directory / "tuesday.qcow2").stat().st_size < 2 * MIB
+    run_script(target, restore)
+    assert target.query_object("volume", "show", "vm1")["size_bytes"] == 6144 * MIB
+    run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", source.get_uri("vm1"), target.get_uri("vm1"))
+
+
+def test_bitmap_has_exactly_the_changed_blocks_across_a_crash_and_a_rollback(start_cluster):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.threads=2",))
+    cluster.create_volume("vm1", 32 * MIB)
+    generator = random.Random(1)
+    changes = {}
+    for name in ("first", "second", "third"):
+        changes[name] = set(generator.sample(range(32 * MIB // BLOCK_BYTES), 300))
+        with open_volume(cluster, "vm1", "gateway0") as handle:
+            for block in changes[name]:
+                handle.pwrite(generator.randbytes(BLOCK_BYTES), block * BLOCK_BYTES)
+        cluster.run_command("snapshot", "create", "vm1", name)
+        if name == "second":
+            cluster.restart_processes(["gateway0"])
+            cluster.run_command("snapshot", "rollback", "vm1", "first", "--force")
+    uri = get_snapshot_uri(cluster, "third", "--gateway", "gateway1")
+    assert list_dirty_blocks(uri, "first") == changes["third"]
+    assert list_dirty_blocks(uri, "second", nbd.CMD_FLAG_REQ_ONE) == changes["second"] | changes["third"]
+    assert re.findall(r"dirty-bitmap:(\w+)", run_tool("nbdinfo", get_snapshot_uri(cluster, "second"))) == ["first"]
+
+
+def test_export_is_read_only_and_needs_the_credentials_of_its_volume(start_cluster):
+    cluster = start_cluster(settings=("local.nbd_transport=tls",))
+    other_uri = cluster.create_volume("other", MIB)
+    cluster.create_volume("vm1", MIB)
+    cluster.run_command("snapshot", "create", "vm1", "empty")
+    with open_volume(cluster, "vm1") as handle:
+        handle.pwrite(b"data", BLOCK_BYTES)
+    cluster.run_command("snapshot", "create", "vm1", "daily")
+    expected_hash = hash_volume(cluster, "vm1")
+    uri = get_snapshot_uri(cluster, "daily", "--credentials", cluster.write_credentials("vm1"))
+    assert list_dirty_blocks(uri, "empty") == {1}
+    handle = connect_nbd(uri)
+    assert handle.is_read_only() and handle.pread(MIB, 0) == read_volume(cluster, "vm1")
+    handle.set_strict_mode(0)
+    for send_request, argument in ((handle.pwrite, b"x"), (handle.trim, MIB), (handle.zero, MIB)):
+        with pytest.raises(nbd.Error, match="EPERM"):
+            send_request(argument, 0)
+    assert hash_volume(cluster, "vm1") == expected_hash
+    with pytest.raises(nbd.Error, match="policy"):
+        connect_nbd(re.sub(r"/other~[^?]*", "/vm1@daily", other_uri))
+
+    cluster.run_command("snapshot", "delete", "vm1", "daily")
+    assert_refused(cluster, "has no snapshot", "snapshot", "uri", "vm1", "daily")
+    cluster.run_command("snapshot", "create", "vm1", "daily")
+    with pytest.raises(nbd.Error, match="no export named"):
+        connect_nbd(uri)
