@@ -46,9 +46,14 @@ Result<size_t> remove_registrations(const Path& directory, const std::function<b
   return removed_count;
 }
 
-Result<> remove_socket(const Path& directory, const std::string& volume_name) {
+Result<> remove_socket(const Config& config, const Path& directory, const std::string& volume_name) {
+  const Result<Json> named = ApiClient(config).call_for_volume("GET", "volumes", volume_name);  // It may be deleted.
   const auto is_named = [&](const std::string& name) {
-    return name == volume_name || strip_export_suffix(name) == volume_name;
+    if (named && name == get_text(*named, "export_name")) return true;
+    if (strip_export_suffix(name) != volume_name) return name == volume_name;
+    // The export name of a renamed volume still starts with its previous name.
+    const Result<Json> volume = ApiClient(config).call_for_volume("GET", "volumes", name);
+    return !volume || get_text(*volume, "name") == volume_name;
   };
   ASSIGN_OR_RETURN(const size_t removed_count, remove_registrations(directory, is_named));
   if (removed_count > 0) return {};
@@ -70,7 +75,7 @@ Result<> wait_until_listening(const SocketAddress& address, const Path& path) {
 
 Result<> configure_volume_socket(const Config& config, const VhostOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Path directory, choose_directory(config, options));
-  if (options.should_remove) return remove_socket(directory, options.volume_name);
+  if (options.should_remove) return remove_socket(config, directory, options.volume_name);
   ASSIGN_OR_RETURN(const Json volume, ApiClient(config).call_for_volume("GET", "volumes", options.volume_name));
   const std::string export_name = get_text(volume, "export_name");
   RETURN_IF_ERROR(validate_volume_reference(export_name));

@@ -68,6 +68,10 @@ def test_renamed_volume_keeps_its_uri_across_a_crash(cluster):
     cluster.start()
     assert cluster.get_uri("new") == load.uris[0]
     assert cluster.query_object("volume", "show", "old")["parent_volume"] == "new"
+    for name in ("new", "old"):
+        cluster.run_command("volume", "socket", name)
+    for name in ("old", "new"):
+        cluster.run_command("volume", "socket", name, "--remove")
     assert_refused(cluster, "has clones (old)", "snapshot", "delete", "new", "base")
     load.verify_volumes()
     with pytest.raises(nbd.Error, match="no export named"):  # It would reach another volume.
