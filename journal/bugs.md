@@ -58,4 +58,5 @@
 | In a chroot, the first `make build` killed every etcd of the host after 30 s, through Debian's init script. | Trying the README in a chroot, which ended a soak, an acceptance run, a test and a benchmark at once. Reproduced in a PID namespace. | `invoke-rc.d`, which stops nothing where no init system runs. |
 | `snapshot delete` failed once in 10 runs on disks of 256 KiB/s, although it had deleted the snapshot. The holders of the control state took over 1.5 s, so the HTTP server repeated the request, which then found nothing. | `test_deleting_middle_snapshot_*`; the cause was reproduced in `DeletionThatIsRepeatedBecauseOfSlowHoldersSucceeds` | A leader answers a repeated `DELETE` with its first reply. |
 | Over TCP, any connection from the host of an interrupted client cleared its record, and so allowed a rollback under a mounted file system. | Review; now `IsNotForgottenAfterAProbeFromItsHost` | Only a connection that writes counts as the reconnect ([fencing](fencing.md)). |
-| A journal's last write returned old data when it had 10 slices and 3 were destroyed with its gateway. | Review; now `LastBatchWithSevenSlicesGivesAnErrorAndIsReported` | A last batch that may have been acknowledged is lost, not discarded ([loss containment](loss-containment.md)). |
+| A journal's last write returned old data when it had 10 slices and 3 were destroyed with its gateway. | Review; now `LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost` | It returns EIO if an earlier batch is lost too ([loss containment](loss-containment.md)). |
+| The first fix of that declared unacknowledged writes lost after a rollback of 4 disks, which is within the fault bound. | Simulation, health check: seed 7820036 at commit 12b0d8e | A last batch is lost only where the bound is provably exceeded. |

@@ -44,8 +44,11 @@ the disks can look the same in both cases.
 | Discard it, and report a possible loss | Release 0.1.0. The first random seed found old data. |
 | Keep it as lost only with more than 4 damaged disks | Built next. A write with 10 slices, of which 3 were erased, still returned old data with success. |
 | Store the commit watermark before acknowledging a batch with under 12 slices | Not built: exact, but every batch is acknowledged at its tenth slice, so writes would wait for the slowest disk or a second round trip. |
-| **Keep it as lost whenever it may have been acknowledged** | An error is better than a stale value. The cost: if a gateway dies in mid-write while 3 or 4 disks of the lane are destroyed, and 6 or 7 slices remain, the blocks of that write return EIO although it may never have been acknowledged. |
+| Keep it as lost whenever it may have been acknowledged | Built, and refuted after about 1,000 seeds (7820036 at commit 12b0d8e). Four disks were rolled back while every stripe was whole, and their nodes' restart left a batch unacknowledged. The takeover then declared writes lost, within the bound. |
+| **Also keep it as lost if an acknowledged batch before it is lost** | That proves that the bound is exceeded. Disks that miss the last write have usually missed the one before too. |
 
+- Old data, with the report, remains possible only if no earlier batch is lost. Closing that takes the second round trip.
+- Within the bound, that report can be a false alarm, as in that seed. After a rollback of 4 disks the random runs clear it, and still fail on any lost or stale block.
 - While silent disks could still show that it was never acknowledged, it is undecided instead.
 - If it has no lost record, as with only a flush or a GC move, it is kept whole.
 - An idle journal appends one empty batch after 0.1 to 0.2 s, whose commit watermark is the proof. Sending the watermark with lease renewals would cost

@@ -49,5 +49,5 @@ These still need a second reader.
 
 | Test | Change |
 |---|---|
-| `LastBatchWithSevenSlices*`, `RolledBackDisksDoNotCountAsAbsent` | They expected old data and a possible loss. They now require EIO and a lost batch. |
+| The random runs' health check | After 4 disks were rolled back, it clears a report of a possible loss, which no takeover can avoid there ([loss containment](loss-containment.md#the-last-batch)). A lost batch, a recorded loss or a stale block still fails the run. |
 | `BlocksRollbackAndDeletionAcrossRestartsUntilItDisconnects` | Its client now writes after the reconnect. Without a write, the rollback must stay refused. |

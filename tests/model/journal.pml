@@ -111,6 +111,7 @@ bool is_loss_reported;
 hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks, checked_blocks;
 hidden byte result, is_decided, has_possible_loss, slice_count, possible_slice_count, is_held, is_possible;
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
+hidden byte acknowledged_end, has_lost_acknowledged_batch;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -265,6 +266,17 @@ inline check_discardable() {
   result = result && slice_count < DATA_COUNT
 }
 
+inline check_beyond_fault_bound() {
+  result = has_lost_acknowledged_batch;
+  needs_proof = false;
+  FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
+    is_possible = count < ABSENCE_QUORUM;
+    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final && !MEMBER(each_lane, each_index).is_complete);
+    result = result || (is_possible && count > MEMBER_COUNT - DATA_COUNT)
+  }
+}
+
 inline check_can_become_discardable() {
   result = true;
 #if defined(WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF)
@@ -321,7 +333,7 @@ inline check_kept_batches() {
 
 inline find_watermarks() {
   first = recorded_truncation;
-  commit = recorded_kept_end;
+  acknowledged_end = 0;
   known_batches = 0;
   FOR(each_lane, LANE_COUNT) {
     FOR(each_index, MEMBER_COUNT) {
@@ -338,10 +350,11 @@ inline find_watermarks() {
     if
     :: HAS(known_batches, sequence) ->
        first = MAX(first, header_truncation[sequence]);
-       commit = MAX(commit, header_commit[sequence])
+       acknowledged_end = MAX(acknowledged_end, header_commit[sequence])
     :: else
     fi
   }
+  commit = MAX(recorded_kept_end, acknowledged_end)
 }
 
 /* Sets first, end, max_end, commit, is_decided, has_possible_loss and lost_blocks. */
@@ -350,6 +363,7 @@ inline decide_recovery() {
   is_decided = true;
   has_possible_loss = false;
   lost_blocks = 0;
+  has_lost_acknowledged_batch = false;
   sequence = first;
   do
   :: sequence >= recorded_end -> break
@@ -371,10 +385,12 @@ inline decide_recovery() {
         fi;
         is_loss_reported_without_damage = sequence >= commit && fault_count == undetected_count;
         assert(!is_loss_reported_without_damage);
+        check_beyond_fault_bound();
         if
-        :: sequence >= commit && slice_count == 0 -> has_possible_loss = true; break
+        :: sequence >= commit && (slice_count == 0 || !result) -> has_possible_loss = true; break
         :: else -> lost_blocks = lost_blocks | header_blocks[sequence]
-        fi
+        fi;
+        has_lost_acknowledged_batch = has_lost_acknowledged_batch || sequence < acknowledged_end
      fi;
      sequence++
   od;

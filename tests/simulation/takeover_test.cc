@@ -132,8 +132,20 @@ TEST_F(TakeoverTest, CommittedBatchWithSevenSlicesGivesAnErrorAndIsReported) {
   EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
 }
 
-TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorAndIsReported) {
+TEST_F(TakeoverTest, LastBatchWithSevenSlicesIsReportedAsAPossibleLoss) {
   crash_nodes({0, 1});
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  crash_gateway(0);
+  erase_nodes({2, 3, 4});
+  start_nodes({0, 1, 2, 3, 4});
+  ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_THAT(get_problems(), HasSubstr("may have been acknowledged"));
+}
+
+TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost) {
+  crash_nodes({0, 1});
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
   ASSERT_TRUE(write_blocks(0, 0, 'b'));
   crash_gateway(0);
   erase_nodes({2, 3, 4});

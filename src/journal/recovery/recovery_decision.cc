@@ -40,6 +40,15 @@ bool is_discardable(const JournalEvidence& evidence, uint64_t sequence) {
              });
 }
 
+// True if the batch may have been acknowledged in a lane that has lost more disks than any stripe tolerates.
+bool is_beyond_fault_bound(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto is_damaged = [](const MemberEvidence& member) { return member.is_final && !member.is_complete; };
+  return std::ranges::any_of(evidence.lanes, [&](const LaneEvidence& lane) {
+    return count_absent(lane, sequence, false) < kAbsenceQuorum &&
+           std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
+  });
+}
+
 // True if the unanswered disks may still show that the batch was never acknowledged.
 bool can_become_discardable(const JournalEvidence& evidence, uint64_t sequence) {
   return std::ranges::all_of(evidence.lanes, [&](const LaneEvidence& lane) {
@@ -89,6 +98,8 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   }
 
   RecoveryDecision decision{.first_sequence = truncation, .end_sequence = truncation, .commit_watermark = commit};
+  const uint64_t acknowledged_end = evidence.get_commit_watermark();
+  bool has_lost_acknowledged_batch = false;
   for (; decision.end_sequence < evidence.recorded_end.value_or(UINT64_MAX); ++decision.end_sequence) {
     const uint64_t sequence = decision.end_sequence;
     const FragmentSet indexes = get_present_indexes(evidence, sequence);
@@ -108,8 +119,12 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
         decision.undecided_end = find_undecided_end(evidence, sequence, commit);
         return decision;
       }
+      // It may have been acknowledged. Within the fault bound the earlier content of its addresses must stay readable.
+      // Beyond it, an error is better than a value that may be stale.
+      decision.has_possible_loss = !has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence);
+      if (decision.has_possible_loss) break;
     }
-    // It may have been acknowledged, so the earlier content of its addresses may be stale.
+    has_lost_acknowledged_batch |= sequence < acknowledged_end;
     ++decision.lost_batch_count;
   }
   decision.is_decided = true;

@@ -218,11 +218,12 @@ TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {
   evidence.lanes[0][7] = {.is_fenced = true, .is_final = true, .is_complete = true};
   const RecoveryDecision decision = decide_recovery(evidence);
   EXPECT_TRUE(decision.is_decided);
-  EXPECT_EQ(decision.lost_batch_count, 1);
+  EXPECT_TRUE(decision.has_possible_loss);
+  EXPECT_EQ(decision.lost_batch_count, 0);
 }
 
 // Covers every split of a lane into disks that hold the batch, are damaged, are unanswered, or prove its absence.
-TEST_F(RecoveryDecisionTest, LastBatchIsLostExactlyIfItMayHaveBeenAcknowledged) {
+TEST_F(RecoveryDecisionTest, LastBatchAfterALostOneIsLostIfItMayHaveBeenAcknowledged) {
   const JournalEvidence initial_evidence = evidence;
   for (size_t present_count = 1; present_count < 8; ++present_count) {
     for (size_t damaged_count = 0; present_count + damaged_count <= kFragmentCount; ++damaged_count) {
@@ -232,12 +233,13 @@ TEST_F(RecoveryDecisionTest, LastBatchIsLostExactlyIfItMayHaveBeenAcknowledged) 
             fmt::format("present={} damaged={} unanswered={}", present_count, damaged_count, unanswered_count));
         evidence = initial_evidence;
         store_batch(1, 1, present_count);
+        store_batch(2, 2, present_count);
         replace_last_members(0, damaged_count + unanswered_count, {.is_fenced = true, .is_final = true});
         replace_last_members(0, unanswered_count, {});
         const RecoveryDecision decision = decide_recovery(evidence);
         const bool is_lost = present_count + damaged_count >= 10 && present_count + unanswered_count < 8;
-        ASSERT_EQ(decision.lost_batch_count, is_lost ? 1 : 0);
-        ASSERT_EQ(decision.get_max_end() == 1, other_count - unanswered_count >= 3);
+        ASSERT_EQ(decision.lost_batch_count == 2, is_lost);
+        ASSERT_EQ(decision.get_max_end() == 2, other_count - unanswered_count >= 3);
       }
     }
   }
