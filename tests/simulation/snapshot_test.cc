@@ -1,5 +1,6 @@
 // Snapshots with a fault at a chosen step. harness/snapshot_workload.h covers random ones.
 #include "tests/simulation/session_fixture.h"
+#include "volume/index/volume_root.h"
 
 namespace strew {
 namespace {
@@ -43,6 +44,15 @@ class SnapshotTest : public SessionFixture {
   Result<std::string> read_snapshot(const std::string& name) {
     RETURN_IF_ERROR(call_until_success("POST", "/v1/snapshots/volume0/" + name + "/clones", {{"name", name}}));
     return read_volume(name);
+  }
+  Result<> flatten_volume(const std::string& name) {
+    const auto continue_flattening = [&]() -> Result<> {
+      ASSIGN_OR_RETURN(const nlohmann::json reply,
+                       cluster.call_api("POST", "/v1/volumes/" + name + "/flatten", nlohmann::json::object()));
+      if (reply.at("is_complete") == true) return {};
+      return make_error(ErrorCode::kTimeout, "{} is not flattened", name);
+    };
+    return cluster.wait_until(continue_flattening, 60s);
   }
   void restart_second_gateway() {
     crash_gateway(1);
@@ -133,12 +143,7 @@ TEST_F(SnapshotTest, FlattenedClonesOutliveTheirParentDespiteWritesAndCrashes) {
     }
     session.reset();
     restart_second_gateway();
-    const auto continue_flattening = [&]() -> Result<> {
-      ASSIGN_OR_RETURN(const nlohmann::json reply, cluster.call_api("POST", request.path(), nlohmann::json::object()));
-      if (reply.at("is_complete") == true) return {};
-      return make_error(ErrorCode::kTimeout, "{} is not flattened", name);
-    };
-    ASSERT_TRUE(is_success(cluster.wait_until(continue_flattening, 60s)));
+    ASSERT_TRUE(is_success(flatten_volume(name)));
     restart_second_gateway();
   }
   const auto parent = get_gateway(0).run(providers.at(get_gateway(0).name)->open_session("volume0@new")).value();
@@ -147,6 +152,20 @@ TEST_F(SnapshotTest, FlattenedClonesOutliveTheirParentDespiteWritesAndCrashes) {
   EXPECT_FALSE(get_gateway(0).run(parent->read(0, kBlockBytes))) << "the parent's chunks are gone";
   restart_second_gateway();
   for (const auto& [name, expected] : contents) EXPECT_EQ(read_volume(name), expected) << name;
+}
+
+TEST_F(SnapshotTest, RootOfAFlattenedCloneHasOnlyItsOwnChunks) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));  // Too few extents for a merge to become due.
+  ASSERT_TRUE(create_snapshot("new"));
+  ASSERT_TRUE(read_snapshot("new"));
+  ASSERT_TRUE(is_success(flatten_volume("new")));
+  ASSERT_TRUE(call_until_success("POST", "/v1/snapshots/new", {{"name", "own"}}));
+  wire::LocateSnapshotsRequest request;
+  request.set_name("new");
+  const auto listing = cluster.get_admin().run(cluster.get_admin_controller().call(kLocateSnapshots, request)).value();
+  const std::vector<Chunk> chunks = list_root_chunks(decode_root(to_bytes(listing.snapshots(0).root())).value());
+  ASSERT_FALSE(chunks.empty());
+  for (const Chunk& chunk : chunks) EXPECT_EQ(chunk.id.volume, VolumeId{listing.volume().id()});
 }
 
 TEST_F(SnapshotTest, ChunksOfAClonedSnapshotStayUntilTheCloneIsDeleted) {
