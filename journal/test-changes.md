@@ -11,6 +11,7 @@ with its state at commit de04b3f.
 | `journal.pml`, the exception that `truncation_with_rollbacks` needed | It is right that a stripe below K slices is outside the promises. But the exception switched off both read properties for **all** blocks, as did the older one for a reported loss. | Both cover only the blocks of the discarded batches. |
 | The model's `kept_batches` configuration | It was deleted with the rule that it checked, but was the only small one in which an acknowledged batch has two surplus slices. | Restored |
 | `RpcTest.PeerOfAnotherVersionIsRefusedByBothEnds` | It tried an older version instead of a newer one. | Both |
+| `RepairWritesThatWaitForGcDoNotBlockGcReads` | Its two small writes no longer reached any limit, so nothing could block the read. | The writes exceed the node's request memory. A client read replaces the deleted `BackgroundRequestsLeaveHalfOfTheAdmissionsToClients`. |
 
 ## Changed with the intended behavior
 
@@ -22,6 +23,8 @@ with its state at commit de04b3f.
 | `RolledBackMetadataStoreStopsEveryController`, `test_etcd_restored_from_old_directories_*` | Stricter. Instead of an exit they require refused requests and, in the unit test, that no key is written. The random runs no longer allow a controller to exit. |
 | The acceptance and independent drivers fence before a rollback or a deletion | Needed, and only done when a client is listed. They would not notice a record that stays without a fault, or a late write that only the fence stops. `test_snapshots.py` and the simulator's snapshot workload roll back without a fence, and cover those. |
 | `DeviceTest.IsOpenedForSynchronousWrites` | `DeviceSyncTest` is stricter: it sees each submitted write and sync. |
+| `BusySurvivorIsAskedAgainInsteadOfDecodingFromEight` | Deleted with the disks' refusals: a read now waits for credit. A node without memory can still refuse one, and no test checks what repair then reads. |
+| `NodeThatStaysDeadCountsAsMissed` | It waits 25 h instead of 20 s, because deletes are now retried for a day. |
 | `RepairPacerTest` | Deleted with the pacer. |
 
 ## As strict as before
@@ -31,6 +34,8 @@ with its state at commit de04b3f.
 | `CommittedBatchWithSevenSlices*`, `UnavailableCommittedBatch*` | Two nodes miss the write by a partition instead of a restart, which now makes the gateway rewrite the batch. Both still require the failed read, so they cannot pass without the damage. |
 | `RangesThatLostMoreStartFirst` | The last task may now be any that starts in the last millisecond. The check of every pair, which is the property, is unchanged and already allowed 10 ms. |
 | `NoRebuildReadsMoreThanEightFragments*` | Format 1 may read a ninth, which is its check. Format 2 keeps the bound. |
+| `HungDiskRefusesRenewalsAndBoundsItsQueue`, `RequestsWithoutCredit*`, the random runs' lowered limits | The same assertions, with limits in bytes instead of requests |
+| `PausedPeerBoundsTheUnsentBytes` | It uses an unpaced call. `CallThatEndsBeforeItsFirstGrantSendsNoPayload` covers paced ones. |
 | `test_monitoring.py`, `TransientFailureTest`, `RepairCluster`, the P1 monitor, the fault schedule | Other plumbing, and more assertions |
 
 The fault schedule has new kinds of fault, so a seed in `failed_seeds.txt` no longer repeats the run that failed. Only the scripted tests pin those bugs.

@@ -215,19 +215,24 @@ TEST_F(FragmentTest, RepairWaitsForGcOnlyWhileTheFullDiskSeesDeletes) {
 }
 
 TEST_F(FragmentTest, RepairWritesThatWaitForGcDoNotBlockGcReads) {
-  constexpr size_t kBackgroundRequestLimit = 2;
   settings.rpc.request_memory_bytes = 4 * kMiB;
   restart_node();
   uint32_t sequence = 0;
   while (write_fragment(make_chunk(++sequence, 7))) continue;
-  for (size_t count = 0; count < kBackgroundRequestLimit; ++count) {
-    const Chunk chunk = make_chunk(++sequence);
-    client_process.spawn(
-        send(kWriteFragment, make_write(chunk, 1, wire::TRAFFIC_REPAIR_1_LOST), {make_fragment(chunk)}));
+  ++sequence;
+  for (uint32_t index = 0; index <= 64; ++index) {  // Together they exceed request_memory_bytes.
+    client_process.spawn([this, chunk = make_chunk(sequence + index, index == 0 ? 2 : 16)]() -> Task<> {
+      (void)co_await client.call(kWriteFragment, settings.listen_address,
+                                 make_write(chunk, 1, wire::TRAFFIC_REPAIR_1_LOST),
+                                 {.payload = {make_fragment(chunk)}, .priority = Priority::kRepair1Lost});
+    });
   }
   simulator.run_for(settings.disk.collection_idle_timeout / 2);
-  const BlockRuns runs = {{0, 1}};
-  EXPECT_TRUE(call(kReadFragment, make_read_request(DiskId{1}, make_chunk(1).id, 0, runs, wire::TRAFFIC_GC)));
+  ASSERT_GT(simulator.get_event_count("rpc.credit_awaited"), 0);
+  EXPECT_TRUE(check_fragment(make_chunk(1, 7)));
+  const auto read = make_read_request(DiskId{1}, make_chunk(1).id, 0, BlockRuns{{0, 7}}, wire::TRAFFIC_GC);
+  EXPECT_TRUE(
+      client_process.run(client.call(kReadFragment, settings.listen_address, read, {.priority = Priority::kGc})));
   EXPECT_EQ(get_error_code(check_fragment(make_chunk(sequence))), ErrorCode::kNotFound);
   simulator.run_for(settings.disk.collection_idle_timeout);
   EXPECT_TRUE(check_fragment(make_chunk(sequence)));
