@@ -33,6 +33,11 @@ mimalloc never returns pages of the huge-page heap, and letting it decommit woul
 So after a peak above 128 MiB has ended, the heap's thread allocates the free space, discards its pages, and frees it again. Those pages
 are not prefaulted a second time.
 
+That margin was thin: a later build kept 529 to 638 MiB in three runs, and failed the test. `/proc/PID/pagemap` showed two causes. About 14
+segments of 32 MiB still belonged to a thread, where the heap's thread cannot allocate. And each discarded segment kept 8 MiB instead of 2,
+because alignment padded the allocations. The gateway's thread now first empties its block cache and collects its empty pages, and the
+allocations are unpadded: 298 to 329 MiB remain.
+
 ## The API
 
 httplib gives each connection a thread from its first byte. More threads only raise the number of connections needed, and

@@ -10,6 +10,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/units.h"
+#include "cli/allocation/block_cache.h"
 #include "runtime/linux/process_setup.h"
 #include "runtime/thread.h"
 
@@ -36,12 +37,13 @@ bool is_resident(char* page) {
 // mimalloc never returns pages of the heap. Allocating its free space, up to untouched_part, gives the right to discard
 // them.
 void discard_free_pages(std::span<char> heap, std::span<char> untouched_part) {
-  constexpr size_t kAllocationBytes = 6 * kMiB;  // Five fill a segment.
+  // Five fit in a segment, and each starts a page. mi_malloc_aligned would pad them, so that only four fit.
+  constexpr size_t kAllocationBytes = 6 * kMiB;
   constexpr size_t kRetainedCount = 10;
   std::vector<void*> allocations;
   // Cached segments outside the heap may come first, hence the factor.
   while (allocations.size() < 4 * heap.size() / kAllocationBytes) {
-    char* const start = static_cast<char*>(mi_malloc_aligned(kAllocationBytes, kBlockBytes));
+    char* const start = static_cast<char*>(mi_malloc(kAllocationBytes));
     allocations.push_back(start);
     if (start == nullptr || (start >= untouched_part.data() && start < std::to_address(untouched_part.end()))) break;
     if (allocations.size() > kRetainedCount) ::madvise(start, kAllocationBytes, MADV_DONTNEED);
@@ -92,7 +94,12 @@ void reserve_huge_page_heap(size_t size_bytes) {
   start_background_thread([=] { maintain_heap({start, size_bytes}); });
 }
 
-void release_free_pages() { is_release_requested = true; }
+// One cached block or one empty page keeps a whole segment in the calling thread's heap.
+void release_free_pages() {
+  free_cached_blocks();
+  mi_collect(/*force=*/false);
+  is_release_requested = true;
+}
 
 void reserve_buffer_pool(size_t size_bytes, size_t resident_bytes) { enable_buffer_pool(size_bytes, resident_bytes); }
 

@@ -36,10 +36,8 @@ constinit thread_local Cache cache{};
 
 struct CacheExitHandler {
   ~CacheExitHandler() {
+    strew::free_cached_blocks();
     cache.available_bytes = 0;
-    for (FreeBlock*& list : cache.lists) {
-      while (list != nullptr) mi_free(std::exchange(list, list->next));
-    }
   }
 };
 
@@ -53,6 +51,16 @@ struct CacheExitHandler {
 size_t get_class(size_t size) { return (size + kClassBytes - 1) / kClassBytes; }
 
 }  // namespace
+
+void strew::free_cached_blocks() {
+  for (size_t index = 0; index < cache.lists.size(); ++index) {
+    FreeBlock*& list = cache.lists[index];
+    while (list != nullptr) {
+      mi_free(std::exchange(list, list->next));
+      cache.available_bytes += index * kClassBytes;
+    }
+  }
+}
 
 void* operator new(size_t size) {
   if (size > kMaxCachedSize) return mi_new(size);

@@ -1,4 +1,4 @@
-// The switch of the per-thread cache of freed blocks in block_cache.cc.
+// Controls the per-thread cache of freed blocks in block_cache.cc.
 #pragma once
 
 #include <atomic>
@@ -8,5 +8,8 @@ namespace strew {
 // Only nodes and gateways set it. In a controller, blocks from other threads would fill each cache over hours, and no
 // request would gain from that (journal/soak.md).
 inline constinit std::atomic<bool> is_block_cache_enabled = false;
+
+// Empties the cache of the calling thread.
+void free_cached_blocks();
 
 }  // namespace strew
