@@ -75,7 +75,8 @@ PROFILES = {
     "disk-bound": dataclasses.replace(LATENCY, disks_per_machine=4, iops=4800),
     "overload": dataclasses.replace(LATENCY, bandwidth_divisor=50, iops=0, failures=1, lost_mib=1024),
     "unthrottled": dataclasses.replace(LATENCY, bandwidth_divisor=0, iops=100, failures=3, warmup_seconds=1),
-    "spread": Profile(200, 12, 250, iops=100, failures=10),
-    "literal": Profile(200, 12, 2000, iops=10, failures=1),
+    # 200 nodes take 100 s to open their connections to each other.
+    "spread": Profile(200, 12, 250, iops=100, failures=10, quiet_seconds=110),
+    "literal": Profile(200, 12, 2000, iops=10, failures=1, quiet_seconds=110),
     "wide": Profile(1000, 12, 1000, iops=20, failures=1, fill_mib_per_disk=4),
 }

@@ -23,7 +23,7 @@ struct NodeSettings {
   bool force_format = false;
   uint32_t bulk_thread_count = 0;
   // The idle connections to other nodes that it keeps open for repair. The nodes of a local cluster share this number.
-  uint32_t max_standby_connections = 8192;
+  uint32_t max_standby_connections = 49'152;
 
   Duration heartbeat_interval = 500ms;
   Duration sweep_interval = 5s;         // Between two pulls of new sweep records.

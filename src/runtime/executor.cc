@@ -1,13 +1,21 @@
 #include "runtime/executor.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "runtime/loop_delay.h"
 
 namespace strew {
 namespace {
 
 constinit thread_local Executor* current_executor = nullptr;
+constinit thread_local TimePoint iteration_start_time{};
 
 }  // namespace
+
+Duration get_loop_delay(TimePoint now) {
+  return current_executor == nullptr ? Duration::zero() : now - std::min(now, iteration_start_time);
+}
 
 bool Executor::is_current() const { return current_executor == this; }
 
@@ -37,6 +45,7 @@ void Executor::run_until_idle() {
     schedule(waiter);
   }
   Executor* const previous_executor = std::exchange(current_executor, this);
+  iteration_start_time = current_time;
   size_t extra_poll_count = 0;
   while (has_runnable()) {
     if (runnable_.empty() && extra_poll_count < max_extra_poll_count_) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "runtime/loop_delay.h"
 
 namespace strew {
 namespace {
@@ -204,7 +205,8 @@ void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete
   if (piece.is_probe) is_probing_ = false;
   if (is_complete) {
     const TimePoint now = executor_.now();
-    estimator_.record_piece(now, piece.operation, piece.size, now - piece.start_time, piece.is_probe);
+    estimator_.record_piece(now, piece.operation, piece.size, now - piece.start_time, get_loop_delay(now),
+                            piece.is_probe);
   }
   dispatch();
 }

@@ -12,6 +12,9 @@ constexpr size_t kWindowsPerSample = 4;
 constexpr double kFastGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
+// A piece waits for a loop iteration about three times, and a loop delay is half of one.
+constexpr int kLoopDelaysPerPiece = 6;
+// Beyond this many target delays, a larger window would only take the processor from clients.
 constexpr int kMaxDelayFactor = 8;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
 constexpr int kMinLatenciesPerProbe = 200;
@@ -53,7 +56,8 @@ void WindowEstimator::record_overdue_probe() {
   last_probe_time_ = TimePoint::min();
 }
 
-void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe) {
+void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t size, Duration latency,
+                                   Duration loop_delay, bool is_probe) {
   LatencyHistory& history = min_latencies_[std::to_underlying(operation)];
   // A probe that queued behind client work says nothing about the base latency.
   if (is_probe && sample_.client_bytes <= size) {
@@ -68,6 +72,7 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   sample_.background_bytes += size;
   ++sample_.piece_count;
   sample_.total_latency += latency;
+  sample_.total_loop_delay += loop_delay;
   sample_.min_latency = std::min(sample_.min_latency, latency);
   if (has_base_latency) sample_.total_base_latency += std::ranges::min(history);
   if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
@@ -87,12 +92,14 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
     const double target_seconds = to_seconds(base_latency + settings_.target_delay);
     // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
+    const Duration allowed_delay =
+        std::min(settings_.target_delay + kLoopDelaysPerPiece * sample_.total_loop_delay / sample_.piece_count,
+                 kMaxDelayFactor * settings_.target_delay);
     double min_target_bytes = kGrowthWithoutQueue * window_bytes_;
     if (sample_.min_latency - base_latency >= settings_.target_delay / 2) {
       min_target_bytes = 0;
     } else if (queue_delay >= settings_.target_delay / 2) {
-      min_target_bytes =
-          std::min(min_target_bytes, rate * to_seconds(base_latency + kMaxDelayFactor * settings_.target_delay));
+      min_target_bytes = std::min(min_target_bytes, rate * to_seconds(base_latency + allowed_delay));
     }
     const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
     floor_bytes_ = compute_floor_bytes(rate);

@@ -6,8 +6,8 @@
 // is the minimum over the last few probes. A probe is one small piece sent after the others have drained; without it
 // the minimum would include the queue that the window itself keeps, and both would grow without bound.
 //
-// A piece also waits for threads and for its peer's resource. That is no queue here, and shows as latency that varies:
-// while the fastest pieces meet no queue, the window may grow until the mean delay is 8 times the target.
+// A piece also waits for busy threads, which is no queue in the resource. So while the fastest pieces meet no queue,
+// the window also covers that wait.
 #pragma once
 
 #include <algorithm>
@@ -61,7 +61,8 @@ class WindowEstimator {
   // The resource may be far slower than the window and the piece timeout assume. Restarts the window from its minimum,
   // doubles the timeout, and makes another probe due. Does nothing once the timeout is long.
   void record_overdue_probe();
-  void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, bool is_probe);
+  void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, Duration loop_delay,
+                    bool is_probe);
 
  private:
   struct Sample {
@@ -72,6 +73,7 @@ class WindowEstimator {
     int64_t piece_count = 0;
     Duration total_latency{};
     Duration total_base_latency{};
+    Duration total_loop_delay{};
     Duration min_latency = Duration::max();
     bool was_window_full = false;
   };
