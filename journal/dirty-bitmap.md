@@ -42,4 +42,5 @@ which gives the snapshots and the volume one common copy.
 
 ## Left open
 
-The map takes time in proportion to the two indexes, not to the change. Index pages that both roots share could be skipped.
+Segments that both roots share are skipped without a read. A segment that a merge has rewritten is compared in full, however little
+of it changed.

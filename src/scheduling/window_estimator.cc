@@ -91,10 +91,10 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const Duration base_latency = sample_.total_base_latency / sample_.piece_count;
     const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
     const double target_seconds = to_seconds(base_latency + settings_.target_delay);
-    // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
     const Duration allowed_delay =
         std::min(settings_.target_delay + kLoopDelaysPerPiece * sample_.total_loop_delay / sample_.piece_count,
                  kMaxDelayFactor * settings_.target_delay);
+    // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
     double min_target_bytes = kGrowthWithoutQueue * window_bytes_;
     if (sample_.min_latency - base_latency >= settings_.target_delay / 2) {
       min_target_bytes = 0;

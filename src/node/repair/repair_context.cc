@@ -12,23 +12,7 @@ constexpr Duration kIdlePeriod = 10s;
 
 RepairContext::RepairContext(Runtime& runtime, RpcClient& rpc, LocalFragmentService& local_disks,
                              const RepairSettings& settings)
-    : runtime_(runtime), rpc_(rpc), local_disks_(local_disks), settings_(settings), local_calls_(runtime) {}
-
-// Like a remote handler, a local one runs to completion when its caller times out or is cancelled.
-template <typename T>
-Task<Result<T>> RepairContext::call_local(Task<Result<T>> handler) {
-  struct Outcome {
-    Result<T> result = make_error(ErrorCode::kTimeout, "a local disk did not answer");
-    Event finished;
-  };
-  const auto outcome = std::make_shared<Outcome>();
-  local_calls_.spawn([outcome, owned = std::move(handler)]() mutable -> Task<> {
-    outcome->result = co_await owned;
-    outcome->finished.set();
-  });
-  co_await outcome->finished.wait(runtime_.now() + settings_.transfer_timeout);
-  co_return std::move(outcome->result);
-}
+    : runtime_(runtime), rpc_(rpc), local_disks_(local_disks), settings_(settings) {}
 
 CallOptions RepairContext::make_options(wire::TrafficClass traffic_class, BufferChain payload) const {
   return {.timeout = settings_.transfer_timeout,
@@ -60,7 +44,10 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
 
 Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment(
     const wire::DiskInfo& disk, Message<wire::WriteFragmentRequest> request) {
-  if (local_disks_.has_disk(disk.id())) co_return co_await call_local(local_disks_.write_fragment(request));
+  if (local_disks_.has_disk(disk.id())) {
+    co_return co_await await_with_deadline(local_disks_.write_fragment(std::move(request)),
+                                           runtime_.now() + settings_.transfer_timeout);
+  }
   co_return co_await rpc_.call(kWriteFragment, disk.address(), request.body,
                                make_options(request.body.traffic_class(), request.payload));
 }

@@ -45,8 +45,6 @@ class RepairContext {
   RepairBudget& get_budget() { return budget_; }
 
  private:
-  template <typename T>
-  Task<Result<T>> call_local(Task<Result<T>> handler);
   void count_reads(uint32_t machine, uint32_t disk_id, int increment);
   CallOptions make_options(wire::TrafficClass traffic_class, BufferChain payload) const;
 
@@ -63,7 +61,6 @@ class RepairContext {
   absl::flat_hash_map<uint32_t, Avoidance> avoidances_;  // By disk ID.
   absl::btree_set<uint32_t> impaired_disks_;
   absl::btree_set<uint32_t> unreported_late_disks_;
-  TaskScope local_calls_;
 };
 
 }  // namespace strew

@@ -43,7 +43,7 @@ class IndexBase {
   };
   Task<Result<ChunkTable>> read_chunk_table(TableFilter filter);
 
-  // The three functions after it require its success, and no unload since.
+  // The four functions after it require its success, and no unload since.
   Task<Result<>> load_segments(IndexAccess access);
   size_t get_segment_count() const {
     STREW_CHECK(!segments_.empty());
@@ -51,6 +51,7 @@ class IndexBase {
   }
   const wire::IndexSegment& get_segment(size_t index) const { return segments_[index].get_description(); }
   // The segments cover all addresses.
+  size_t find_segment(uint64_t block) const;
   BlockRange get_segment_blocks(size_t index) const { return {boundaries_[index], boundaries_[index + 1]}; }
 
   // Frees all that it has read, except what a load_pages in progress needs. It must not run concurrently with itself, a
@@ -59,7 +60,6 @@ class IndexBase {
   uint64_t get_directory_bytes() const { return reader_.directory_bytes + segments_.size() * sizeof(IndexSegment); }
 
  private:
-  size_t find_segment(uint64_t block) const;
   Task<Result<wire::SegmentList>> read_segment_list(IndexAccess access);
 
   wire::IndexBase description_;

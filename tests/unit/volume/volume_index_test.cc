@@ -10,6 +10,7 @@
 #include "tests/unit/volume/version_1_base.h"
 #include "volume/index/index_runs.h"
 #include "volume/index/index_scan.h"
+#include "volume/snapshot/index_comparison.h"
 
 namespace strew {
 namespace {
@@ -279,6 +280,32 @@ TEST_F(SegmentedIndexTest, OverlappingRunsLoadAsTheOverlayThatWroteThem) {
   ASSERT_TRUE(process.run(load_runs({store, cache}, root, loaded, IndexAccess::kClient)));
   EXPECT_EQ(loaded.get_overlay().list_extents(), index.get_overlay().list_extents());
   EXPECT_EQ(loaded.get_overlay().get_stored_blocks(), index.get_overlay().get_stored_blocks());
+}
+
+TEST_F(VolumeIndexModelTest, ComparisonSkipsSharedSegmentsAndMissesNoChange) {
+  constexpr uint64_t kSizeBytes = kBlockCount * kBlockBytes;
+  for (int round = 0; round < 30; ++round) {
+    for (int count = 0; count < 20; ++count) assign_random_extent();
+    merge_during_changes();
+    VolumeIndex older;
+    (void)older.replace_base(index.get_base());
+    process.run(index.get_base()->unload());
+    ASSERT_EQ(process.run(compare_indexes(older, older, 0, kSizeBytes, 1000)).value().size(), 1);
+    EXPECT_TRUE(older.visit_extents({0, kBlockCount},
+                                    [](const Extent& extent) { return extent.kind == Extent::Kind::kUnknown; }));
+
+    assign_random_extent();
+    const auto extents = process.run(compare_indexes(older, index, 0, kSizeBytes, 1000)).value();
+    uint64_t block = 0;
+    for (const AllocationExtent& extent : extents) {
+      for (const uint64_t end = block + extent.size_bytes / kBlockBytes; block < end; ++block) {
+        const Extent before = process.run(list_first_extents(older, {block, block + 1}, 1)).value().front();
+        if (before.kind == Extent::Kind::kLost && before == expected[block]) continue;
+        ASSERT_EQ(extent.is_allocated, before != expected[block]) << block;
+      }
+    }
+    EXPECT_EQ(block, kBlockCount);
+  }
 }
 
 }  // namespace

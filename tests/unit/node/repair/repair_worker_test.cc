@@ -49,14 +49,18 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     FakeDisk& disk = disks[request.body.disk()];
     ++disk.read_count;
     co_await sleep_for(disk.read_latency);
-    const Buffer stored = disk.fragments[from_wire(request.body.chunk())][request.body.fragment_index()];
-    if (stored.empty()) co_return make_error(ErrorCode::kNotFound, "no fragment");
+    std::vector<wire::ChunkId> ids(request.body.further_chunks().begin(), request.body.further_chunks().end());
+    ids.insert(ids.begin(), request.body.chunk());
     Message<wire::Empty> reply;
-    for (int index = 0; index < request.body.block_runs_size(); index += 2) {
-      const uint32_t block_count = request.body.block_runs(index + 1);
-      reply.payload.push_back(
-          stored.slice(request.body.block_runs(index) * kStoredBlockBytes, block_count * kStoredBlockBytes));
-      read_block_count += block_count;
+    for (const wire::ChunkId& id : ids) {
+      const Buffer stored = disk.fragments[from_wire(id)][request.body.fragment_index()];
+      if (stored.empty()) co_return make_error(ErrorCode::kNotFound, "no fragment");
+      for (int index = 0; index < request.body.block_runs_size(); index += 2) {
+        const uint32_t block_count = request.body.block_runs(index + 1);
+        reply.payload.push_back(
+            stored.slice(request.body.block_runs(index) * kStoredBlockBytes, block_count * kStoredBlockBytes));
+        read_block_count += block_count;
+      }
     }
     co_return reply;
   }
@@ -435,6 +439,25 @@ TEST_F(RepairWorkerTest, UrgentWriteDoesNotQueueBehindWritesThatWaitForGc) {
   scope.spawn(small_worker.reconcile({.body = make_request(wire::TRAFFIC_REPAIR_2_LOST)}));
   simulator.run_for(4s);
   EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_2_LOST, wire::TRAFFIC_REPAIR_1_LOST));
+}
+
+TEST_F(RepairWorkerTest, FastLinkMergesTheReadsOfAHelperAndAnAbsentFragmentAffectsOnlyItsChunk) {
+  const WindowSettings window{.min_piece_bytes = 512 * kKiB};
+  RpcClient fast_client(process, ClusterKey{}, {.link = std::make_shared<LinkScheduler>(process, window, window)});
+  RepairWorker fast_worker(process, fast_client, *this);
+  add_clay_chunk();
+  const ChunkId damaged = add_clay_chunk();
+  add_clay_chunk();
+  replace_failed_member(0, 13);
+  ASSERT_TRUE(process.run(fast_worker.reconcile({.body = make_request()})));
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(get_read_count(), 11);
+
+  get_member(5).fragments[damaged][5] = {};
+  replace_failed_member(1, 14);
+  ASSERT_TRUE(process.run(fast_worker.reconcile({.body = make_request()})));
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_EQ(written_classes.size(), 7);
 }
 
 TEST_F(RepairWorkerTest, TaskThatIsNotPolledStops) {

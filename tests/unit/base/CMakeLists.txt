@@ -1,0 +1,1 @@
+strew_add_test(base strew_base)
