@@ -7,6 +7,8 @@ under the same SONAME. Every decode was then wrong, and nothing noticed: block c
 certified whatever the decoder produced. The library was only the trigger. Any fault of the processor or the memory in repair had
 the same effect.
 
+With ISA-L 2.31.1 built from source, a rebuild of 64 MiB on 0.1.0 left 1,408 of 16,384 blocks wrong. The same steps now leave none.
+
 The kernel now takes coefficients, and tables exist only between two adjacent ISA-L calls. That also removed 1 MB of stored tables.
 The rest of this entry is about the kind of fault.
 
@@ -43,12 +45,17 @@ Two details that the first sketch lacked:
 A cluster that ran 0.1.0 on the newer library has wrong parity on its disks, so the third is needed. It falls back to the second with
 8 readable fragments, but never after a failed check: dropping sources until the disagreement disappears would accept the wrong data.
 
+## Journal batches
+
+A slice's checksum covered only itself, so a takeover's decode had the same gap. The header, which every slice repeats, now has a
+checksum of the data. A recoverer tries each choice of parity slices twice, and runs the self-test before it declares a loss.
+
 ## Address lists
 
 GC needs the addresses of a chunk's blocks without a scan of the index. There were 8 spare bytes per block within the 129 sectors,
 but a list there can only be read by reading the whole chunk, dead blocks included: 4 times the live bytes of a typical victim. A
 coded tail per fragment needs 8 small reads and breaks Clay's quarter reads. So a list is ordinary payload or index data, and the
-chunk format does not change again for it. In the end [no lists were built](index-segments.md#address-lists).
+chunk format does not change again for it. [In the end](index-segments.md) a scan proved cheaper than any list. In the end [no lists were built](index-segments.md#address-lists).
 
 ## What the tests found
 
