@@ -3,6 +3,7 @@
 #include <httplib.h>
 #include <openssl/crypto.h>
 
+#include <cctype>
 #include <future>
 
 #include "base/version.h"
@@ -29,6 +30,18 @@ constexpr const char* kJsonType = "application/json";
 constexpr const char* kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
     "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+// A caller can paste a key where a name belongs, so every run of hexadecimal digits as long as a key is masked.
+std::string redact_for_log(std::string_view text) {
+  constexpr size_t kKeyDigitCount = 2 * sizeof(Secret);
+  std::string redacted(text.substr(0, kMaxLoggedBytes + kKeyDigitCount));
+  size_t digit_count = 0;
+  for (size_t index = 0; index < redacted.size(); ++index) {
+    digit_count = std::isxdigit(static_cast<unsigned char>(text[index])) != 0 ? digit_count + 1 : 0;
+    if (digit_count >= kKeyDigitCount) redacted.replace(index + 1 - digit_count, digit_count, digit_count, '*');
+  }
+  return redacted.substr(0, kMaxLoggedBytes);
+}
 
 enum HttpStatus : int {
   kBadRequest = 400,
@@ -247,8 +260,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     }
     if (!call.caller().empty()) {
       runtime_.get_logger().info("api_change method={} path={:?} body={:?} {} result={:?}", call.method(),
-                                 call.path().substr(0, kMaxLoggedBytes), call.json().substr(0, kMaxLoggedBytes),
-                                 call.caller(), reply ? "ok" : reply.error().message);
+                                 redact_for_log(call.path()), redact_for_log(call.json()), call.caller(),
+                                 reply ? "ok" : redact_for_log(reply.error().message));
     }
     promise->set_value(std::move(reply));
   }
