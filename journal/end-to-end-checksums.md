@@ -61,6 +61,6 @@ chunk format does not change again for it. [In the end](index-segments.md) a sca
 
 `coding_fault_test` intercepts the kernel at link time. With a bit flipped in an *input* buffer it left a range degraded for good. A
 gateway had encoded a chunk meanwhile: one node refused the changed data fragment, the other 11 made a quorum, and their parity
-described the changed bytes. The new check then rightly refused to rebuild that fragment. A writer now abandons an attempt as soon as
-a node reports a fragment corrupt before the quorum. That reply needs no disk write, so it nearly always comes first; if it does not, the
-block reads as EIO.
+described the changed bytes. The new check then rightly refused to rebuild that fragment. The first fix abandoned an attempt when
+a node reported a fragment corrupt before the quorum, on the guess that this reply nearly always comes first. Once payloads were paced, the
+test lost a chunk again. The writer now verifies the data fragments itself after it has computed the parity, which costs one more CRC pass.

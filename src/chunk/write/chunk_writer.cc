@@ -11,6 +11,18 @@ namespace {
 // Encoding this many blocks takes about as long as waking a bulk thread and being woken by it.
 constexpr size_t kMaxInlineEncodedBlocks = 32;
 
+// Parity that was computed from changed bytes could never rebuild that data fragment. Its node would refuse it, but
+// possibly after the other 11 have formed a quorum.
+Result<StoredFragments> encode_and_verify(const Chunk& chunk, const BufferChain& data) {
+  StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, data);
+  for (size_t index = 0; index < kDataFragmentCount; ++index) {
+    if (!verify_stored_fragment(chunk, index, fragments[index].span())) {
+      return make_error(ErrorCode::kTooFewHomes, "data fragment {} changed in memory while it was encoded", index);
+    }
+  }
+  return fragments;
+}
+
 }  // namespace
 
 Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClass traffic_class,
@@ -28,10 +40,17 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
     chunk.id.position = target.position;
     Runtime& runtime = context_.runtime;
     Thread& thread = block_count > kMaxInlineEncodedBlocks ? runtime.choose_bulk_thread() : runtime.get_main_thread();
-    StoredFragments fragments = co_await thread.run(
-        [chunk, data]() -> Task<StoredFragments> { co_return get_codec(chunk.code).encode_chunk(chunk, data); });
+    Result<StoredFragments> fragments = co_await thread.run(
+        [chunk, data]() -> Task<Result<StoredFragments>> { co_return encode_and_verify(chunk, data); });
+    if (!fragments) {
+      runtime.count_event("chunk.encode_check_failed");
+      runtime.get_logger().error("encode_check_failed volume={} error={:?}", chunk.id.volume,
+                                 fragments.error().message);
+      if (attempt_count >= context_.settings.max_write_attempts) co_return std::unexpected(fragments.error());
+      continue;
+    }
     auto attempt =
-        std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class, std::move(fragments));
+        std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class, std::move(*fragments));
     lock = {};
     const Result<> result = co_await run_attempt(std::move(attempt), traffic_class);
     // GC checks after its write whether that has reached the reserve.

@@ -41,9 +41,6 @@ Task<Result<>> WriteAttempt::wait_for_quorum() {
     }
     co_await wait_for_change();
   }
-  // The parity may have been computed from the changed bytes, and could then never rebuild that fragment.
-  if (has_corrupt_fragment_)
-    co_return make_error(ErrorCode::kTooFewHomes, "a fragment changed after it was encoded; {}", last_failure_);
   stall_time_ = start_time_ + kStallFactor * (context_.runtime.now() - start_time_) + kMinStallDelay;
   co_return {};
 }
@@ -130,7 +127,6 @@ void WriteAttempt::record_failure(size_t index, const Error& error) {
     const uint64_t reserved_bytes = std::min(capacity_bytes, get_reserved_bytes(capacity_bytes, traffic_class_));
     context_.monitor.record_used_bytes(disk, capacity_bytes - reserved_bytes);
   }
-  has_corrupt_fragment_ |= error.code == ErrorCode::kCorrupt;
   last_failure_ = fmt::format("disk {}: {}", disk, error.message);
   pending_.reset(index);
   changed_.notify_all();

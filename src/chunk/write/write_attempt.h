@@ -47,7 +47,6 @@ class WriteAttempt {
   FragmentSet durable_;
   FragmentSet full_;
   std::array<MachineId, kFragmentCount> machines_{};  // As the nodes themselves state, for the durable fragments.
-  bool has_corrupt_fragment_ = false;
   std::string last_failure_;
   Condition changed_;
   TaskScope writes_;

@@ -85,7 +85,25 @@ TEST_P(CodingFaultTest, SelfTestDetectsTheFault) {
   EXPECT_TRUE(has_error(run_coding_self_test(), ErrorCode::kCorrupt));
 }
 
-// Nodes refuse a data fragment whose buffer has changed, so a flipped input stores nothing.
+using FlippedInputTest = CodingFaultTest;
+
+INSTANTIATE_TEST_SUITE_P(Faults, FlippedInputTest,
+                         testing::Combine(testing::Values(Code::kReedSolomon, Code::kClay),
+                                          testing::Values(KernelFault::kFlippedInput)));
+
+TEST_P(FlippedInputTest, WriterRefusesTheChunkWithoutANodesReply) {
+  const auto session = open_session(get_gateway(0), 0).value();
+  kernel_fault = std::get<KernelFault>(GetParam());
+  EXPECT_FALSE(get_gateway(0).run(session->write(0, Buffer::copy_from(data.span()))).has_value());
+  EXPECT_GT(simulator.get_event_count("chunk.encode_check_failed"), 0);
+  EXPECT_EQ(simulator.get_event_count("chunk.write_attempt_failed"), 0);
+
+  kernel_fault = KernelFault::kNone;
+  write_volume();
+  crash_nodes({1, 2, 3, 4});
+  EXPECT_TRUE(read_volume());
+}
+
 using EncoderFaultTest = CodingFaultTest;
 
 INSTANTIATE_TEST_SUITE_P(Faults, EncoderFaultTest,
