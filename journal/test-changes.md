@@ -50,7 +50,8 @@ a fifth holder's return or `strew recover --force`.
 
 ## Changed by the reviewer
 
-These still need a second reader.
+A second model has read these. The first is a real relaxation, and records a defect that remains: status can report a possible loss within the
+fault bound. The second is stricter.
 
 | Test | Change |
 |---|---|

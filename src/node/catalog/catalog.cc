@@ -272,7 +272,6 @@ Task<> Catalog::preallocate_regions() {
   co_await extend(areas_.checkpoints, preallocated_checkpoint_sectors_, checkpoint_sectors);
 }
 
-// A region that is reused during the read looks damaged, which costs only a checkpoint.
 Task<Result<>> Catalog::run_scrub() {
   while (true) {
     co_await sleep_for(kMinScrubInterval +
@@ -285,6 +284,11 @@ Task<Result<>> Catalog::run_scrub() {
     if (result) result = co_await verify_region(areas_.logs[slot], superblock.logs[slot], kMaxLogCommitSectors);
     if (result) continue;
     CO_RETURN_IF_ERROR(io_.get_status());
+    // A newer checkpoint has replaced both regions, which look damaged once they are reused.
+    if (superblock_.get().checkpoint != superblock.checkpoint) {
+      io_.get_runtime().count_event("catalog.reused_during_scrub");
+      continue;
+    }
     io_.get_runtime().count_event("catalog.damage_found");
     io_.get_runtime().get_logger().warn("catalog_damaged disk={} cause={:?}", superblock.disk_id,
                                         result.error().message);

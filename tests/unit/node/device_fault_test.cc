@@ -86,6 +86,35 @@ TEST_F(DeviceFaultTest, UnreadableCatalogIsReplacedFromMemoryBeforeTheNextStart)
   EXPECT_EQ(simulator.get_event_count("catalog.damage_found"), 2);
 }
 
+TEST_F(DeviceFaultTest, CatalogThatIsRewrittenDuringItsScrubIsNotReportedAsDamaged) {
+  settings.disk.min_checkpoint_interval_bytes = 4 * kSectorBytes;
+  restart_node();
+  const Chunk read_chunk = make_chunk(1, 64);
+  ASSERT_TRUE(write_fragment(read_chunk));
+  disk.set_faults({.bytes_per_second = kMiB});
+  const auto read_forever = [&]() -> Task<> {
+    const BlockRun run = get_whole_fragment_run(read_chunk);
+    const auto request = make_read_request(DiskId{1}, read_chunk.id, 0, {&run, 1}, wire::TRAFFIC_CLIENT);
+    while (true) (void)co_await send(kReadFragment, request);
+  };
+  const auto write_forever = [&]() -> Task<> {
+    for (uint32_t sequence = 2;; ++sequence) {
+      const Chunk chunk = make_chunk(sequence);
+      (void)co_await send(kWriteFragment, make_write(chunk), {make_fragment(chunk)});
+      (void)co_await send(kDeleteChunks, make_delete(chunk));
+    }
+  };
+  // The scrub waits behind the reads, while the writes cause checkpoints.
+  TaskScope clients(client_process);
+  for (int index = 0; index < 4; ++index) clients.spawn(read_forever());
+  clients.spawn(write_forever());
+  simulator.run_for(400s);
+  clients.cancel_all();
+  simulator.run_for(10s);
+  EXPECT_GT(simulator.get_event_count("catalog.reused_during_scrub"), 0);
+  EXPECT_EQ(simulator.get_event_count("catalog.damage_found"), 0);
+}
+
 TEST_F(DeviceFaultTest, UnreadableSectorOfALaneLosesOneSliceAndMarksTheLaneIncomplete) {
   for (uint64_t sequence = 0; sequence < 3; ++sequence) ASSERT_TRUE(append_slice(1, sequence));
   disk.make_unreadable(find_on_disk(make_slice(1, 1, 64)));
