@@ -57,3 +57,4 @@ fault bound. The second is stricter.
 |---|---|
 | The random runs' health check | After 4 disks were rolled back, it clears a report of a possible loss, which no takeover can avoid there ([loss containment](loss-containment.md#the-last-batch)). A lost batch, a recorded loss or a stale block still fails the run. |
 | `BlocksRollbackAndDeletionAcrossRestartsUntilItDisconnects` | Its client now writes after the reconnect. Without a write, the rollback must stay refused. |
+| The exact listing in runs beyond the fault bound | Seed 14173029 at commit eb8c975 listed blocks that a surviving gateway still served from its cached index. If every unreadable block is listed, such a gateway is restarted once, and the listing must then be exact. |

@@ -138,8 +138,15 @@ class LossRun {
     return {};
   }
 
+  void restart_gateways() {
+    for (ClusterMember& gateway : cluster_.list_members(ClusterMember::Role::kGateway)) cluster_.crash(gateway);
+    cluster_.start_all();
+    get_simulator().run_for(8s);
+  }
+
   Result<> inject_losses() {
-    if (random_.generate_bool(0.8)) {
+    have_gateways_survived_ = !random_.generate_bool(0.8);
+    if (!have_gateways_survived_) {
       for (ClusterMember& gateway : cluster_.list_members(ClusterMember::Role::kGateway)) cluster_.crash(gateway);
       get_simulator().run_for(50ms);  // The nodes complete their writes.
     }
@@ -177,6 +184,9 @@ class LossRun {
       count_event("check.loss_listed");
       return {};
     }
+    is_listing_superset_ = std::ranges::equal(expected.blocks, is_listed, [](const ExpectedBlock& block, bool flag) {
+      return flag || !block.was_unreadable;
+    });
     return make_error(ErrorCode::kConflict, "{} has {} unreadable bytes, but the API lists {}", expected.volume.name,
                       count_unreadable_bytes(expected), loss.dump());
   }
@@ -212,13 +222,19 @@ class LossRun {
     RETURN_IF_ERROR(workload_.check_content(expected));
     if (count_unreadable_bytes(expected) == earlier_bytes) return {};
     // A cache may have hidden a part of the loss from the first reads.
-    RETURN_IF_ERROR(cluster_.wait_until(
-        [&]() -> Result<> {
-          if (check_listing(expected)) return {};
-          RETURN_IF_ERROR(workload_.check_content(expected));
-          return check_listing(expected);
-        },
-        60s, 10s));
+    const auto check_reads_and_listing = [&]() -> Result<> {
+      if (check_listing(expected)) return {};
+      is_listing_superset_ = false;
+      RETURN_IF_ERROR(workload_.check_content(expected));
+      return check_listing(expected);
+    };
+    if (Result<> listed = cluster_.wait_until(check_reads_and_listing, 60s, 10s); !listed) {
+      // A gateway that has survived the loss may serve listed blocks from a cached index directory until it restarts.
+      if (!is_listing_superset_ || !std::exchange(have_gateways_survived_, false)) return listed;
+      restart_gateways();
+      RETURN_IF_ERROR(workload_.check_content(expected));
+      RETURN_IF_ERROR(cluster_.wait_until(check_reads_and_listing, 60s, 10s));
+    }
     return random_.generate_bool(0.5) ? check_retention(expected) : Result<>();
   }
 
@@ -234,9 +250,7 @@ class LossRun {
 
   Result<> recover_cluster() {
     // After this restart no cache hides a loss, so that every block that is readable must stay so.
-    for (ClusterMember& gateway : cluster_.list_members(ClusterMember::Role::kGateway)) cluster_.crash(gateway);
-    cluster_.start_all();
-    get_simulator().run_for(8s);
+    restart_gateways();
     for (ExpectedVolume& volume : volumes_) {
       RETURN_IF_ERROR(workload_.check_content(volume));
       for (ExpectedBlock& block : volume.blocks) block.may_be_lost = block.was_unreadable;
@@ -262,6 +276,8 @@ class LossRun {
   std::vector<ExpectedVolume> snapshots_;
   std::set<ChunkId> chunks_before_loss_;
   std::set<StripeCorruptor::BatchKey> corrupted_batches_;
+  bool have_gateways_survived_ = false;
+  bool is_listing_superset_ = false;  // The last inexact listing had every unreadable block.
 };
 
 }  // namespace
