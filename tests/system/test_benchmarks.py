@@ -30,9 +30,10 @@ def run_benchmark(strew_binary, data_directory):
     return run
 
 
-@pytest.mark.parametrize("name", ["demo", pytest.param("rebuild", marks=pytest.mark.long)])
-def test_main_job_reports_rebuild(run_benchmark, data_directory, name):
-    output, results = run_benchmark(name)
+@pytest.mark.parametrize("name, options", [("demo", ""),
+                                           pytest.param("rebuild", "--profile small", marks=pytest.mark.long)])
+def test_main_job_reports_rebuild(run_benchmark, data_directory, name, options):
+    output, results = run_benchmark(name, options)
     assert f"{results['summary']['projected_seconds']:.0f} s" in output
     assert results["summary"]["total_lost_bytes"] > 32 * MIB
     assert results["rebuilds"][0]["load"]["marked"]["reads"]["count"] > 0
