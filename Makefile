@@ -2,8 +2,9 @@
 
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
-# A test cluster keeps up to four cores busy, and waits for much of its time.
-PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 : ($(JOBS) + 3) / 4 )))
+# A test cluster keeps up to four cores busy, and waits for much of its time. loadgroup assigns one test at a time,
+# whereas the default batches leave one process with minutes of work at the end.
+PYTEST := $(PYTHON) -m pytest --dist loadgroup --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 : ($(JOBS) + 3) / 4 )))
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
