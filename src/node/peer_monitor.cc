@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kEchoTimeout = 1s;
 constexpr Duration kMaxProbeDelay = 100ms;
 constexpr size_t kMaxEchoBytes = kMiB;
+// After this many failures in a row, only one probe in kBackoffFactor is sent, and the others repeat its outcome.
+constexpr uint64_t kFailuresBeforeBackoff = 8;
+constexpr uint64_t kBackoffFactor = 3;
 
 }  // namespace
 
@@ -32,7 +35,10 @@ Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
   wire::LinkProbeResult result;
   result.set_machine(probe.machine());
   result.set_outcome(wire::LinkProbeResult::UNREACHABLE);
-  if (co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
+  const uint64_t failure_count = unreachable_counts_[probe.machine()]++;
+  const bool is_due = failure_count < kFailuresBeforeBackoff || failure_count % kBackoffFactor == 0;
+  if (is_due && co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
+    unreachable_counts_.erase(probe.machine());
     const TimePoint planned_time = runtime_.now() + Duration(runtime_.generate_random() % kMaxProbeDelay.count());
     co_await sleep_until(planned_time);
     const TimePoint start_time = runtime_.now();

@@ -1,6 +1,7 @@
 // Observes other nodes for the controller's SlownessDetector, and keeps the connections that repair needs open.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -31,6 +32,7 @@ class PeerMonitor {
   wire::TransferReport report_;
   Duration scheduling_delay_{};
   std::set<std::string> connected_addresses_;
+  std::map<uint32_t, uint64_t> unreachable_counts_;  // Consecutive probes, by machine ID.
   TaskScope tasks_;
 };
 
