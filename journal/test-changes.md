@@ -51,7 +51,7 @@ a fifth holder's return or `strew recover --force`.
 ## Changed by the reviewer
 
 A second model has read these. The first is a real relaxation, and records a defect that remains: status can report a possible loss within the
-fault bound. The second is stricter.
+fault bound. The second is stricter. The third still fails on any unreadable block that is not listed.
 
 | Test | Change |
 |---|---|
