@@ -23,6 +23,17 @@ const std::string& get_user_name() {
   return name;
 }
 
+Result<Json> parse_response(const HttpRequest& request, const HttpResponse& response) {
+  Json body = Json::parse(response.body, nullptr, false);
+  if (response.status == kHttpOk && !body.is_discarded()) return body;
+  const std::string message = get_text(body, "error");
+  if (!message.empty())
+    return make_error(response.status == kHttpServiceUnavailable ? ErrorCode::kUnavailable : ErrorCode::kConflict, "{}",
+                      message);
+  return make_error(ErrorCode::kUnavailable, "{}: unexpected response with HTTP status {}", request.url,
+                    response.status);
+}
+
 }  // namespace
 
 ApiClient::ApiClient(const Config& config, Duration timeout)
@@ -34,12 +45,15 @@ ApiClient::ApiClient(const Config& config, Duration timeout)
       http_({.ca_pem = ca_pem_.value_or("")}) {}
 
 Result<Json> ApiClient::call(const std::string& method, const std::string& path, const Json& body) {
-  ASSIGN_OR_RETURN(const std::string address, find_address());
-  Result<Json> result =
-      send(address,
-           {.method = method, .url = path, .body = body.is_null() ? "" : serialize_json(body), .timeout = timeout_});
-  if (!result) address_index_ = (address_index_ + 1) % addresses_.size();
-  return result;
+  const HttpRequest request{
+      .method = method, .url = path, .body = body.is_null() ? "" : serialize_json(body), .timeout = timeout_};
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    ASSIGN_OR_RETURN(const std::string address, find_address());
+    Reply reply = send(address, request);
+    if (!reply.result) address_index_ = (address_index_ + 1) % addresses_.size();
+    if (!reply.is_connection_lost || method != "GET" || attempt_count == addresses_.size())
+      return std::move(reply.result);
+  }
 }
 
 Result<Json> ApiClient::call_for_volume(const std::string& method, std::string_view collection, const std::string& name,
@@ -54,7 +68,7 @@ Result<std::string> ApiClient::find_address() {
   std::string causes;
   for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
     const Result<Json> reply =
-        send(addresses_[address_index_], {.url = std::string(kPingPath), .timeout = kPingTimeout});
+        send(addresses_[address_index_], {.url = std::string(kPingPath), .timeout = kPingTimeout}).result;
     if (reply) return addresses_[address_index_];
     causes += "\n  " + reply.error().message;
     address_index_ = (address_index_ + 1) % addresses_.size();
@@ -62,18 +76,12 @@ Result<std::string> ApiClient::find_address() {
   return make_error(ErrorCode::kUnavailable, "no controller accepts the request:{}", causes);
 }
 
-Result<Json> ApiClient::send(const std::string& address, HttpRequest request) {
+ApiClient::Reply ApiClient::send(const std::string& address, HttpRequest request) {
   request.url = fmt::format("{}://{}{}", is_encrypted_ ? "https" : "http", address, request.url);
   request.headers = {"Authorization: Bearer " + token_, "Content-Type: application/json", "From: " + get_user_name()};
-  ASSIGN_OR_RETURN(const HttpResponse response, http_.send(request));
-  Json body = Json::parse(response.body, nullptr, false);
-  if (response.status == kHttpOk && !body.is_discarded()) return body;
-  const std::string message = get_text(body, "error");
-  if (!message.empty())
-    return make_error(response.status == kHttpServiceUnavailable ? ErrorCode::kUnavailable : ErrorCode::kConflict, "{}",
-                      message);
-  return make_error(ErrorCode::kUnavailable, "{}: unexpected response with HTTP status {}", request.url,
-                    response.status);
+  const Result<HttpResponse> response = http_.send(request);
+  if (!response) return {std::unexpected(response.error()), has_error(response, ErrorCode::kUnavailable)};
+  return {parse_response(request, *response)};
 }
 
 }  // namespace strew

@@ -15,7 +15,8 @@ class ApiClient {
 
   explicit ApiClient(const Config& config, Duration timeout = kDefaultTimeout);
 
-  // Sends the request once, to the first controller that answers a ping. path is already percent-encoded.
+  // Sends the request to the first controller that answers a ping. path is already percent-encoded.
+  // Only a GET that loses its connection is repeated, at the next controller.
   // Returns kUnavailable if a repetition may succeed.
   Result<Json> call(const std::string& method, const std::string& path, const Json& body = nullptr);
   Result<Json> get(const std::string& path) { return call("GET", path); }
@@ -24,8 +25,13 @@ class ApiClient {
                                const Json& body = nullptr);
 
  private:
+  struct Reply {
+    Result<Json> result;
+    bool is_connection_lost = false;
+  };
+
   Result<std::string> find_address();
-  Result<Json> send(const std::string& address, HttpRequest request);
+  Reply send(const std::string& address, HttpRequest request);
 
   std::vector<std::string> addresses_;
   std::string token_;
