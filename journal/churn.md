@@ -1,7 +1,7 @@
 # Churn and priority on real processes
 
 The simulator had shown what repair writes during churn, and in which order. `tests/system/test_churn.py` repeats that
-on `strew local`. Current figures are in [performance](../docs/performance.md).
+on `strew local`. The figures are in [performance](performance-0.1.0.md).
 
 No command lists a disk's fragments, and the controller's counters would judge themselves. So the test parses the
 catalogs in the disk files, which also works for a failed disk and a killed machine.

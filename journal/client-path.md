@@ -2,8 +2,8 @@
 
 All figures are from 32-core AMD EPYC VMs, with 16 nodes on tmpfs and 14 cores for the daemons and the client. "Separate
 host" means a VM that ran nothing else but shared its hardware with other tenants. "Loaded host" had a load average of 27
-to 70. Runs lasted 1.3 to 3 s, so a difference below 15% means nothing. Current results are in
-[docs/performance.md](../docs/performance.md).
+to 70. Runs lasted 1.3 to 3 s, so a difference below 15% means nothing. The final results are in
+[performance-0.1.0.md](performance-0.1.0.md).
 
 ## Roofline
 
@@ -173,7 +173,7 @@ one disk in 16 takes 6%, and writes wait 0.2 to 2.7 s for space. Repair now wait
 
 ## The side-by-side runs
 
-The table in [performance](../docs/performance.md#client-path) is the second of two runs, three hours apart on one VM. The first had older code,
+The table in [performance](performance-0.1.0.md#client-path) is the second of two runs, three hours apart on one VM. The first had older code,
 a busier host and better figures:
 
 | Medians | Vitastor, first / second | `baseline` | Strew | x Vitastor |

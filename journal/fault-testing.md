@@ -39,7 +39,7 @@ Two checks of the tests were wrong:
 The host was shared, and a stall of the host looks like a stall of the product. The benchmark therefore has a case without
 a fault, and reports how late its own thread wakes up. The bound itself is tested in simulated time, where it is exact.
 
-The runs that docs/performance.md does not list:
+The runs that performance-0.1.0.md does not list:
 
 | Setup | Load average | Longest request |
 |---|---|---|

@@ -1,8 +1,8 @@
 # Garbage collection
 
 All runs were on a 32-core AMD EPYC VM that other work kept at a load average of 80 to 170, on four of its cores unless
-stated. So rates vary by 30% between runs, while the byte ratios repeat within 4%. Current results are in
-[docs/performance.md](../docs/performance.md#garbage-collection).
+stated. So rates vary by 30% between runs, while the byte ratios repeat within 4%. The final results are in
+[performance-0.1.0.md](performance-0.1.0.md#garbage-collection).
 
 ## Problem
 

@@ -111,7 +111,7 @@ them was built and removed: in a test with 8 briefly silent machines, the busies
 
 ## Where it ended
 
-[performance.md](../docs/performance.md#rebuild) has the final runs. The three settings ran on different VMs, so they are
+[performance-0.1.0.md](performance-0.1.0.md#rebuild) has the final runs. The three settings ran on different VMs, so they are
 not an alternating comparison:
 
 | Real, Clay, a lane's disk fails | Projected | Lowest and median write p99 |

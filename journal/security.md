@@ -60,7 +60,7 @@ every volume's client certificate would have opened etcd, since etcd accepts wha
 
 ## Cost
 
-[The figures](../docs/performance.md#encryption) are from a busy host. A 1 MiB read takes 1,500 us more CPU time with internal
+[The figures](performance-0.1.0.md#encryption) are from a busy host. A 1 MiB read takes 1,500 us more CPU time with internal
 TLS. Two passes of AES-GCM at the 2.05 GB/s of `openssl speed` account for 1,020 us, and I attribute the rest, without a
 profile, to copies: OpenSSL copies each record in and out at both ends. So removing every copy would save at most a third, and
 the larger lever is a cipher kernel with VAES, which this processor has and OpenSSL 3.0 does not use for GCM. Neither was tried.

@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 One host cannot show real power loss, links that are capped from outside, or a thousand kernels. These runs used VMs joined by
-tunnels. [performance.md](../docs/performance.md#separate-machines) has the hardware and the figures that hold.
+tunnels. [performance-0.1.0.md](performance-0.1.0.md#separate-machines) has the hardware and the figures that hold.
 
 ## Method
 

@@ -35,4 +35,4 @@ wake-up, but was not shown.
 | Make the whole heap resident at the start | Not built. Every gateway thread would take 768 MiB, also an idle one. |
 | **A thread that stays 64 to 96 MiB ahead of the allocator** | Chosen. The event loop still takes one such fault per 32 MiB, because that page is how the thread sees the allocator's progress. |
 
-The figures after the change are in [docs/performance.md](../docs/performance.md#stalls-and-failover).
+The figures after the change are in [performance-0.1.0.md](performance-0.1.0.md#stalls-and-failover).
