@@ -20,6 +20,12 @@ The first and third failure of a run hit a disk of a journal lane. "Wait" is the
 - All 12 rebuilds of the new code ended, read 2.75 bytes per lost byte, and logged no `machine_slow`.
 - It is not known whether the new code's longer waits come from its higher load or from the host's other tenants.
 
+## Reed-Solomon, one run at 5a12b0a
+
+`bench.rebuild --set gateway.code=reed-solomon --failures 2 --lost-mib 2048 --small-lost-mib 512 --quiet-seconds 0 --warmup-seconds 5`, without 0.1.0 beside it,
+with a wait of 16 s. The transfers took 3.846 and 1.094 s, on 21 and 19 cores. That projects to 952 s by the fit and 1,025 s in proportion, which misses both the
+target of 360 s and 15 minutes. The worst second's p99 was 13.8 ms for reads and 17.4 ms for writes.
+
 ## Client path, at 2613cfb
 
 The mode with NBD TLS was left out. The waits were 0.2 to 0.4 s. The first run of 0.1.0 reached its time limit after its last measurement, while it read the volumes back.
