@@ -57,3 +57,44 @@ control, 16 for storage, 2 gateways and the recorder. Their faults included real
 At 49005b6 on separate machines, health was still `degraded` in 11 of 118 samples without a fault, under about one clone per second. The
 likely cause, not confirmed, is a handoff or rollback whose chunks are checked. A gateway's power loss or partition stalled the
 other gateway's clients for up to 7.2 s. Without a fault, no request took over 0.5 s.
+
+## Runs with a volatile write cache
+
+Fragments are now synced in groups, and the control state is on the nodes, so both checks ran again, together, on 20 VMs: 3 for control, 12 and later 14
+for storage, 2 with two gateways each, and the recorders. Internal traffic, etcd and the first check's NBD used TLS.
+
+A VM's power loss keeps `O_DIRECT` writes, which hides a missing sync. So 12 nodes ran with a preloaded library that clears that flag. As a control, a build
+whose device sync does nothing left all three volumes unreadable after one power loss. Stubbing `fdatasync` was no control, because the sync uses io_uring.
+
+The faults were power loss of nodes, each gateway machine, the control machines, all nodes, and twice all servers; pauses; three partitions; disk failures; a drain;
+and a disk restored from a 75 s old copy. At the end all machines lost power, etcd and 4 storage machines were erased, and all data was read after `strew recover` (6 to 7 s).
+
+| Commit | Requests | Snapshots | Busiest disk | Wrong or lost data | Result |
+|---|---|---|---|---|---|
+| 2613cfb | 970,000 | 460 | 1.38 shares | None | No promise violated. Two coverage rules failed: the plan lacked a second single and an isolated double disk failure. |
+| 59ab550, with those two faults appended | 1,020,000 | 550 | 1.57, 1.42 shares | None | Failed: 16 writes got ENOSPC with all machines up, and progress fell 3 times. |
+
+In the first run, the recorder's last scan stopped at a volume of the other check, and was repeated after the rebuild. Separate series of power losses of all 12 nodes
+under load lost nothing: 10 at 2613cfb, where a script error left only one volume loaded, and 4 at 59ab550.
+
+### Forwarded writes under jitter
+
+In the last 70 s at 59ab550, the VMs became slower. Writes of 2.4 to 6 MiB through the forwarding gateway then failed after 20 s, while the owner's took at most 2 s.
+The error named a takeover, although none ran. The first check's command permits ENOSPC at any time, so only a list of the errors by time showed this.
+Adding 6 ms of jitter to the gateways' network reproduces it without any other fault:
+
+| Forwarded writes | Through the second gateway | Longest write | ENOSPC |
+|---|---|---|---|
+| Paced (`Channel::kBulk`), no jitter | 16 to 19 MiB/s | 0.3 s | 0 |
+| Paced, jitter | 4 to 13 MiB/s | 21 s | 5 in 40 s |
+| Unpaced (`Channel::kForeground`), jitter; an experiment | 14 to 20 MiB/s | 0.9 s | 0 in 42 s |
+
+The likely mechanism, not traced: the paced transfer outlasts the 500 ms of a contended token, and the whole payload is sent again until the timeout.
+
+### Smaller findings
+
+- Two falls of the progress are a race in the recorder, which read the progress before a disk failure and the problems after it. The third is real:
+  after a total power loss, repair showed `idle` and 1.0, and then 0.99.
+- Disks without an injected fault were avoided as slow 9 and 15 times. Whether the VMs' disks stalled was not measured.
+- The rotation of the cluster key works, and the old key, token and volume credentials are refused. The manual lacked the `chown` of etcd's new certificate.
+- The steps for dm-crypt have not been run: the VMs' kernel has no device mapper.
