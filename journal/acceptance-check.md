@@ -95,6 +95,6 @@ The likely mechanism, not traced: the paced transfer outlasts the 500 ms of a co
 
 - Two falls of the progress are a race in the recorder, which read the progress before a disk failure and the problems after it. The third is real:
   after a total power loss, repair showed `idle` and 1.0, and then 0.99.
-- Disks without an injected fault were avoided as slow 9 and 15 times. Whether the VMs' disks stalled was not measured.
+- Disks without an injected fault were avoided as slow 10 and 15 times. Whether the VMs' disks stalled was not measured.
 - The rotation of the cluster key works, and the old key, token and volume credentials are refused. The manual lacked the `chown` of etcd's new certificate.
 - The steps for dm-crypt have not been run: the VMs' kernel has no device mapper.
