@@ -60,3 +60,4 @@
 | Over TCP, any connection from the host of an interrupted client cleared its record, and so allowed a rollback under a mounted file system. | Review; now `IsNotForgottenAfterAProbeFromItsHost` | Only a connection that writes counts as the reconnect ([fencing](fencing.md)). |
 | A journal's last write returned old data when it had 10 slices and 3 were destroyed with its gateway. | Review; now `LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost` | It returns EIO if an earlier batch is lost too ([loss containment](loss-containment.md)). |
 | The first fix of that declared unacknowledged writes lost after a rollback of 4 disks, which is within the fault bound. | Simulation, health check: seed 7820036 at commit 12b0d8e | A last batch is lost only where the bound is provably exceeded. |
+| A controller that was paused during `strew recover` resumed after another had been elected, and fenced the holders. The leader then changed nothing until the command was repeated. | Simulation: seed 33767655 at commit 59ab550; now `RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextLeader` | The recovery confirms its election just before the fence. A pause between those two steps still has that effect; closing it needs a fence that is conditional on the previous writer of each holder. |

@@ -232,6 +232,26 @@ TEST_F(ControlRecoveryTest, RecoveryThatIsInterruptedAtEachStepIsRepeated) {
   }
 }
 
+TEST_F(ControlRecoveryTest, RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextLeader) {
+  restart_controllers({});
+  ClusterMember& paused = cluster.find_member("controller0");
+  for (const char* name : {"controller1", "controller2"}) cluster.crash(cluster.find_member(name));
+  {
+    TaskScope command(cluster.get_admin());
+    command.spawn(run_recover_command(cluster, 30s));
+    ASSERT_TRUE(
+        simulator.run_until([&] { return simulator.get_event_count("control_recovery.discovery_started") > 0; }, 30s));
+  }
+  simulator.run_for(1s);
+  paused.process.pause();
+  for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
+  ASSERT_TRUE(is_success(run_recovery()));
+  paused.process.resume();
+  simulator.run_for(10s);
+  EXPECT_EQ(simulator.get_event_count("control_recovery.holders_fenced"), 1);
+  expect_whole_cluster();
+}
+
 TEST_F(ControlRecoveryTest, LeaderOfAnEarlierEpochWithItsOwnEtcdChangesNothing) {
   SimulatedMetadataStore other_metadata(simulator);
   for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);

@@ -30,12 +30,15 @@ class StateRecovery {
       : runtime_(runtime), rpc_(rpc), directory_(directory), store_(store), is_forced_(is_forced) {}
 
   Task<Result<>> run() {
+    runtime_.count_event("control_recovery.discovery_started");
     co_await sleep_for(kDiscoveryPeriod);
     CO_RETURN_IF_ERROR(find_copies());
     // The first pass changes nothing, so that a refused recovery disturbs no leader.
     co_await open_copies(std::nullopt);
     CO_RETURN_IF_ERROR(check_copies());
 
+    // After a pause, another controller may lead on a current state, which the fence would make it refuse.
+    CO_RETURN_IF_ERROR(co_await store_.confirm_election());
     wire::ControlWriter writer;
     writer.set_term(choose_epoch() * kControlEpochStride);
     writer.set_id(runtime_.generate_random());
