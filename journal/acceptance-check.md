@@ -87,9 +87,12 @@ Adding 6 ms of jitter to the gateways' network reproduces it without any other f
 |---|---|---|---|
 | Paced (`Channel::kBulk`), no jitter | 16 to 19 MiB/s | 0.3 s | 0 |
 | Paced, jitter | 4 to 13 MiB/s | 21 s | 5 in 40 s |
-| Unpaced (`Channel::kForeground`), jitter; an experiment | 14 to 20 MiB/s | 0.9 s | 0 in 42 s |
+| Unpaced (`Channel::kForeground`), jitter | 14 to 20 MiB/s | 0.9 s | 0 in 42 s |
 
 The likely mechanism, not traced: the paced transfer outlasts the 500 ms of a contended token, and the whole payload is sent again until the timeout.
+
+Forwarded writes are now unpaced. They share a connection with forwarded reads and token requests, so a large write delays those; that cost is not measured.
+No test reproduces the failure, and the effect of jitter on the paced transfers to nodes is not measured either.
 
 ### Smaller findings
 
