@@ -427,7 +427,7 @@ std::vector<RepairDispatch> RepairQueue::start_tasks() {
   while (get_next_retry_time() <= context_.runtime.now()) {
     update_item(items_.at(delayed_.begin()->second).range, kNoChange);
   }
-  if (std::cmp_equal(items_.size(), totals_.scrub_count + totals_.held_count)) source_bytes_.clear();
+  if (std::cmp_equal(items_.size(), totals_.scrub_count + totals_.held_count)) source_balancer_.clear();
   std::vector<RepairDispatch> tasks;
   // Each pass starts at most one task on each node, so that a full batch still keeps all nodes busy.
   for (bool has_progress = true; std::exchange(has_progress, false) && !queued_.empty();) {
@@ -479,7 +479,9 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
   RepairDispatch task{.first = item.range.first, .executor_disk = item.executor_disk};
   task.request.set_task_id(item.task_id);
   *task.request.mutable_range() = to_wire(item.range);
-  task.request.set_avoided_source_mask(choose_avoided_sources(item).to_ulong());
+  const FragmentSet avoided_sources = source_balancer_.choose_avoided_sources(
+      item.range, context_.disks, item.stored_bytes.value_or(0), item.read_amplification);
+  task.request.set_avoided_source_mask(avoided_sources.to_ulong());
   task.request.set_optional_member_mask(
       find_optional_members(item, assess_range(item.range, context_.disks)).to_ulong());
   task.request.set_scrub(item.is_scrub_due || item.active_damage.needs_scrub);
@@ -492,35 +494,6 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
   for (const DiskId disk : item.range.layout) add_disk(disk);
   for (const FormerHome& home : item.range.former_homes) add_disk(home.disk);
   return task;
-}
-
-// Layouts are random, so some machines share more ranges with a failed disk than others. Each task decodes from the 8
-// that have been asked for the least.
-FragmentSet RepairQueue::choose_avoided_sources(const RepairItem& item) {
-  const RangeAssessment assessment = assess_range(item.range, context_.disks);
-  if (assessment.rebuilding.none()) return {};
-  const auto get_source_bytes = [&](size_t index) -> uint64_t& {
-    return source_bytes_[context_.disks.get_disk(item.range.layout[index]).machine];
-  };
-  std::vector<std::pair<uint64_t, size_t>> sources;
-  for (size_t index = 0; index < kFragmentCount; ++index) {
-    if ((assessment.reachable & ~assessment.impaired & ~assessment.moving)[index])
-      sources.emplace_back(get_source_bytes(index), index);
-  }
-  std::ranges::sort(sources);
-  // The Clay chunks of a range read a quarter of all 11 survivors, whatever the advice.
-  const double clay_share = sources.size() < kFragmentCount - 1
-                                ? 0
-                                : (kReedSolomonReadAmplification - item.read_amplification) /
-                                      (kReedSolomonReadAmplification - kClayReadAmplification);
-  const auto stored_bytes = static_cast<double>(item.stored_bytes.value_or(0));
-  FragmentSet avoided;
-  for (size_t rank = 0; rank < sources.size(); ++rank) {
-    avoided[sources[rank].second] = rank >= kDataFragmentCount;
-    const double read_share = clay_share / 4 + (rank < kDataFragmentCount ? 1 - clay_share : 0);
-    get_source_bytes(sources[rank].second) += static_cast<uint64_t>(read_share * stored_bytes);
-  }
-  return avoided;
 }
 
 std::optional<wire::TrafficClass> RepairQueue::get_traffic_class(const RepairDispatch& task) const {

@@ -21,6 +21,7 @@
 #include "controller/repair/repair_cleaner.h"
 #include "controller/repair/repair_damage_log.h"
 #include "controller/repair/repair_rebuilt_bytes.h"
+#include "controller/repair/source_balancer.h"
 #include "protocol/node.pb.h"
 
 namespace strew {
@@ -170,7 +171,6 @@ class RepairQueue {
 
   bool has_task_slot(MachineId machine, uint8_t priority) const;
   RepairDispatch begin_task(RepairItem& item);
-  FragmentSet choose_avoided_sources(const RepairItem& item);
   // Returns whether the task did all that can be done now.
   bool apply_response(RepairItem& item, const wire::ReconcileResponse& response);
   void commit_moves(RepairItem& item, FragmentSet complete);
@@ -183,7 +183,7 @@ class RepairQueue {
   absl::btree_set<std::pair<TimePoint, RingPosition>> delayed_;
   absl::btree_set<QueueKey> queued_;
   std::map<std::pair<MachineId, uint8_t>, Window> windows_;
-  std::map<MachineId, uint64_t> source_bytes_;  // The reads asked of each machine since the queue was last empty.
+  SourceBalancer source_balancer_;  // Cleared whenever the queue is empty.
   RebuiltBytes rebuilt_bytes_{context_.runtime, context_.store};
   RepairTotals totals_;
   Event planning_event_;
