@@ -135,6 +135,8 @@ Task<Result<>> LaneSet::wait_for_lease(TimePoint deadline) {
   while (!has_lease()) {
     if (fenced_.is_set()) co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", journal_);
     services_.runtime.count_event("journal.lease_awaited");
+    const uint64_t clock_epoch = services_.rpc.get_clock_epoch();
+    if (std::exchange(requested_clock_epoch_, clock_epoch) != clock_epoch) renewal_requested_.notify_all();
     if (!co_await lease_changed_.wait(deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
                            "the read lease has expired: fewer than {} disks of any lane of journal {} answer",
@@ -176,6 +178,7 @@ uint64_t LaneSet::get_min_disk_capacity() const {
 
 Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
   const TimePoint start_time = services_.runtime.now();
+  const uint64_t clock_epoch = services_.rpc.get_clock_epoch();
   size_t success_count = 0;
   TaskScope calls(services_.runtime);
   for (size_t index = 0; index < kFragmentCount; ++index) {
@@ -204,6 +207,7 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
         report_failure(*lane, index, reply.error().code);
       } else if (++success_count == kLeaseQuorum) {
         lease_expiry_ = std::max(lease_expiry_, start_time + kLeaseDuration);
+        lease_clock_epoch_ = std::max(lease_clock_epoch_, clock_epoch);
         lease_changed_.notify_all();
       }
     });
@@ -216,7 +220,9 @@ Task<> LaneSet::renew_periodically() {
   TaskScope renewals(services_.runtime);
   while (true) {
     for (const std::shared_ptr<Lane>& lane : lanes_) renewals.spawn(renew_lease(lane));
-    co_await sleep_for(has_lease() && active_->has_write_quorum() ? kRenewalInterval : kUrgentRenewalInterval);
+    const bool is_urgent = !has_unexpired_lease() || !active_->has_write_quorum();
+    const TimePoint next_time = services_.runtime.now() + (is_urgent ? kUrgentRenewalInterval : kRenewalInterval);
+    while (co_await renewal_requested_.wait(next_time)) renewals.spawn(renew_lease(active_));
   }
 }
 

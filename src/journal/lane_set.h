@@ -4,6 +4,7 @@
 // - A lane is used only after the controller has recorded it, and never after its retirement was requested.
 // - A lane is retired only when the truncation watermark is past every batch that was sent on it.
 // - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
+// - After a response that shows that this clock may have stood still, no read is answered before a new renewal.
 // - Every member of every lane is probed by each renewal, whatever the controller says of its disk.
 #pragma once
 
@@ -57,7 +58,9 @@ class LaneSet {
   // Counts the member as unhealthy for a while. kFenced fences the journal.
   void report_failure(Lane& lane, size_t index, ErrorCode code);
 
-  bool has_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
+  // A read checks this after it has its result.
+  bool has_lease() const { return has_unexpired_lease() && lease_clock_epoch_ == services_.rpc.get_clock_epoch(); }
+  bool has_unexpired_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
   Task<Result<>> wait_for_lease(TimePoint deadline);
   // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts
   // healthy.
@@ -96,6 +99,10 @@ class LaneSet {
   uint64_t truncation_ = 0;
   uint64_t reopened_end_sequence_ = 0;
   TimePoint lease_expiry_;
+  // The RPC client's clock epochs at the start of the latest successful renewal, and of the latest requested one.
+  uint64_t lease_clock_epoch_ = 0;
+  uint64_t requested_clock_epoch_ = 0;
+  Condition renewal_requested_;
   TimePoint write_quorum_time_ = services_.runtime.now();
   Condition lease_changed_;
   Event fenced_;

@@ -153,7 +153,8 @@ Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, false, deadline));
     CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
     VolumeContext& context = volume.get_context();
-    if (context.journal.get_lanes().has_lease() && context.services.chunks.check_writable(wire::TRAFFIC_CLIENT))
+    if (context.journal.get_lanes().has_unexpired_lease() &&
+        context.services.chunks.check_writable(wire::TRAFFIC_CLIENT))
       co_return {};
     co_await sleep_for(kRetryDelay);
   }

@@ -212,7 +212,7 @@ Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal&
 bool JournalOwner::is_writable() {
   Journal& journal = engine_.get_journal();
   const LaneSet& lanes = journal.get_lanes();
-  return lanes.has_lease() && lanes.has_reached_write_quorum() && !journal.is_stalled() &&
+  return lanes.has_unexpired_lease() && lanes.has_reached_write_quorum() && !journal.is_stalled() &&
          lanes.count_healthy(*lanes.get_active()) >= kWriteQuorum;
 }
 

@@ -129,7 +129,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
 Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* owner, wire::ListChunksRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
   Volume& volume = owned->get_volume();
-  if (!volume.is_readable(kAllBlocks) || !volume.get_context().journal.get_lanes().has_lease()) {
+  if (!volume.is_readable(kAllBlocks) || !volume.get_context().journal.get_lanes().has_unexpired_lease()) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is not being served at present", request.volume());
   }
   Message<wire::ListChunksResponse> reply;

@@ -94,6 +94,16 @@ void SimulatedProcess::cut_power() {
   restart_clock();
 }
 
+void SimulatedProcess::suspend() {
+  pause();
+  suspension_time_ = now();
+}
+
+void SimulatedProcess::resume() {
+  is_paused_ = false;
+  if (const std::optional<TimePoint> time = std::exchange(suspension_time_, {})) jump_clock_forward(*time - now());
+}
+
 void SimulatedProcess::jump_clock_forward(Duration duration) {
   clock_origin_ += duration;
   visit_loops([](auto& loop) { loop.record_clock_change(); });

@@ -76,7 +76,9 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   void cut_power();
   // While paused, the process runs no code. Its clock, its disk operations and its kernel's sockets continue.
   void pause() { is_paused_ = true; }
-  void resume() { is_paused_ = false; }
+  // As pause, but its clock stops too, as in a suspended VM.
+  void suspend();
+  void resume();
   // The process runs only in the first percent milliseconds of every 100, as under a cgroup quota.
   void set_processor_percent(uint32_t percent) { processor_percent_ = percent; }
   void jump_clock_forward(Duration duration);
@@ -99,6 +101,7 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   TimePoint clock_origin_;
   double clock_rate_error_ = 0;
   bool is_paused_ = false;
+  std::optional<TimePoint> suspension_time_;
   uint32_t processor_percent_ = 100;
   std::vector<std::unique_ptr<SimulatedBulkLoop>> bulk_loops_;
   TaskScope tasks_{*this};
