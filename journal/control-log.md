@@ -64,3 +64,19 @@ etcd limits a page only by its count. A count that is safe for values of 1 MiB w
 - `strew recover` first trusted a leader that was serving. Such a leader has not read etcd since its election, so the command now makes it read again.
 - The log's space was first part of `used_bytes` in the API, which scripts compare with the data that they wrote.
 - A leader without a quorum resigned after 10 s. With a state that takes longer than that to copy, each successor would have started again. Appends now count as progress.
+
+## A key that was lost before the upgrade
+
+Format 1 has no digest, so the first leader of format 2 computed one over whatever etcd held, and a missing volume key was a deletion again.
+
+| Option | Verdict |
+|---|---|
+| Keep the chunks of every ID that has no record | The volume's root and recent writes are in a journal, which is deleted once no record names it. The chunks would be useless. |
+| Ask the nodes whether the ID has fragments | A volume can be in a journal only, and a deleted one has fragments until the next sweep. |
+| **Count** | 0.1.0 stored the request IDs of its last 256 deletions. With more absent volumes than those, the leader changes nothing until the key is back or `recover --force` accepts the state. A cluster with over 256 deletions needs that command once. |
+
+## A recovery that is paused before its fence
+
+The election check and the fence are two steps. A controller that was paused between them stored a new epoch on the holders of the next leader, which
+then refused its current etcd. No check before the fence can close that, so the fence names the writer that the first pass saw, and a holder with another
+one refuses it. A holder that the next leader has not reached yet still accepts it, and `strew recover` must then be repeated.

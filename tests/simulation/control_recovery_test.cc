@@ -252,6 +252,31 @@ TEST_F(ControlRecoveryTest, RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextL
   expect_whole_cluster();
 }
 
+TEST_F(ControlRecoveryTest, RecoveryThatIsPausedAfterItsElectionCheckDoesNotFenceTheNextLeader) {
+  for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
+  simulator.run_for(10ms);
+  const MetadataSnapshot current_state = cluster.get_metadata().take_snapshot();
+  restart_controllers({});
+  ClusterMember& paused = cluster.find_member("controller0");
+  for (const char* name : {"controller1", "controller2"}) cluster.crash(cluster.find_member(name));
+  {
+    TaskScope command(cluster.get_admin());
+    command.spawn(run_recover_command(cluster, 30s));
+    ASSERT_TRUE(wait_for_event("control_recovery.holders_checked"));
+  }
+  // The check commits, and its reply arrives after the pause.
+  const auto revision = cluster.get_metadata().take_snapshot().revision;
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.get_metadata().take_snapshot().revision > revision; }, 1s));
+  paused.process.pause();
+  cluster.get_metadata().restore_snapshot(current_state);
+  for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
+  simulator.run_for(4s);
+  paused.process.resume();
+  simulator.run_for(10s);
+  EXPECT_EQ(simulator.get_event_count("control_recovery.holders_fenced"), 0);
+  expect_whole_cluster();
+}
+
 TEST_F(ControlRecoveryTest, LeaderOfAnEarlierEpochWithItsOwnEtcdChangesNothing) {
   SimulatedMetadataStore other_metadata(simulator);
   for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);

@@ -1,5 +1,6 @@
 """A control plane that has lost state does no harm, and `strew recover` restores that state from the disks."""
 
+import base64
 import contextlib
 import json
 import shutil
@@ -197,6 +198,33 @@ def test_cluster_of_the_first_release_gains_holders_by_itself(strew_binary, data
             erase_directories(cluster, ETCD_MEMBERS)
         cluster.run_command("recover")
         assert describe_content(cluster) == json.loads((cluster.directory / "expected.json").read_text())
+
+
+@pytest.mark.parametrize("is_key_restored", [True, False], ids=["restored", "accepted"])
+def test_volume_key_that_was_lost_before_the_upgrade_deletes_nothing(strew_binary, data_directory, is_key_restored):
+    def call_etcd(method, body):
+        url = f"{cluster.cluster_settings['etcd_endpoints'][0]}/v3/kv/{method}"
+        with urllib.request.urlopen(url, json.dumps(body).encode()) as response:
+            return json.load(response)
+
+    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+        cluster = restore_image(Path(__file__).parent / "images" / "0.1.0.tar.xz", strew_binary,
+                                data_directory / "cluster", base_port)
+        stack.callback(cluster.stop)
+        expected_content = json.loads((cluster.directory / "expected.json").read_text())
+        cluster.start_processes(ETCD_MEMBERS)
+        key = base64.b64encode(f"strew/state/volume/{1:016x}".encode()).decode()
+        value = call_etcd("deleterange", {"key": key, "prev_kv": True})["prev_kvs"][0]["value"]
+        cluster.start_processes([entry["name"] for entry in cluster.query_list("local", "list", cluster.directory)])
+        wait_for_refusal(cluster)
+        if is_key_restored:
+            time.sleep(OBSERVATION_SECONDS)
+            call_etcd("put", {"key": key, "value": value})
+            cluster.run_command("recover")
+        else:
+            cluster.run_command("recover", "--force")
+            del expected_content["reed-solomon"]
+        assert describe_content(cluster) == expected_content
 
 
 def test_holder_that_the_leader_cannot_reach_counts_in_health_and_check_stop(cluster):

@@ -36,8 +36,10 @@ class StateRecovery {
     // The first pass changes nothing, so that a refused recovery disturbs no leader.
     co_await open_copies(std::nullopt);
     CO_RETURN_IF_ERROR(check_copies());
+    runtime_.count_event("control_recovery.holders_checked");
 
-    // After a pause, another controller may lead on a current state, which the fence would make it refuse.
+    // After a pause, another controller may lead on a current state, which the fence would make it refuse. One that
+    // is elected after this check replaces the writers of the first pass, on which the fence is conditional.
     CO_RETURN_IF_ERROR(co_await store_.confirm_election());
     wire::ControlWriter writer;
     writer.set_term(choose_epoch() * kControlEpochStride);
@@ -94,6 +96,7 @@ class StateRecovery {
         request.set_disk(copy.disk);
         if (writer) {
           *request.mutable_writer() = *writer;
+          *request.mutable_expected_writer() = copy.status.writer();
           request.mutable_max_position()->set_term(writer->term());
         }
         const auto reply = co_await rpc_.call(kOpenControlLog, copy.address, request, {.timeout = kStatusTimeout});

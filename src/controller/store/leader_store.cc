@@ -1,5 +1,7 @@
 #include "controller/store/leader_store.h"
 
+#include "controller/store/version_1_check.h"
+
 #include <map>
 
 namespace strew {
@@ -39,6 +41,11 @@ Task<Result<>> LeaderStore::open() {
   const Result<> integrity = check_state_integrity(leadership_.record, state_.image);
   is_intact_ = integrity.has_value();
   if (!is_intact_) declare_outdated(integrity.error().message);
+  // Such a state stays intact, so that a forced recovery accepts it.
+  if (leadership_.record.state_term() == 0) {
+    if (const Result<> checked = check_version_1_state(state_.image); !checked)
+      declare_outdated(checked.error().message);
+  }
   // The state belongs to this term's leader key only if no other leader has written meanwhile.
   co_return co_await confirm_election();
 }

@@ -1,6 +1,13 @@
 #include "node/control_log/control_log_store.h"
 
 namespace strew {
+namespace {
+
+bool is_same_writer(const wire::ControlWriter& first, const wire::ControlWriter& second) {
+  return first.term() == second.term() && first.id() == second.id();
+}
+
+}  // namespace
 
 Task<Result<>> ControlLogStore::open() {
   for (size_t index = 0; index < segments_.get_segment_count(); ++index) {
@@ -14,7 +21,10 @@ Task<Result<>> ControlLogStore::open() {
 
 Task<Result<wire::ControlLogStatus>> ControlLogStore::handle_request(const wire::OpenControlLogRequest& request) {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
-  const bool is_accepted = request.has_writer() && accepts_writer(request.writer(), request.max_position());
+  const bool is_writer_expected =
+      !request.has_expected_writer() || is_same_writer(request.expected_writer(), status_.writer());
+  const bool is_accepted =
+      request.has_writer() && is_writer_expected && accepts_writer(request.writer(), request.max_position());
   if (is_accepted) {
     session_ = io_.generate_nonce();
     // A disk without a state counts in no read quorum, so it need not remember the writer.
@@ -80,7 +90,7 @@ Result<> ControlLogStore::check_session(uint64_t session) const {
 bool ControlLogStore::accepts_writer(const wire::ControlWriter& writer,
                                      const wire::ControlPosition& max_position) const {
   const wire::ControlWriter& current = status_.writer();
-  return (writer.term() > current.term() || (writer.term() == current.term() && writer.id() == current.id())) &&
+  return (writer.term() > current.term() || is_same_writer(writer, current)) &&
          !is_before(max_position, status_.position());
 }
 
