@@ -40,8 +40,8 @@ std::optional<Result<Json>> route_loss_request(ControlState& state, const wire::
   if (request.method() != "DELETE") return std::nullopt;
   if (path == "/v1/losses" || path == "/v1/possible-losses") {
     state.journals.clear_possible_losses();
-    const Json accepted = accept_losses(state, state.losses.list_affected_volumes());
-    return path == "/v1/losses" ? accepted : Json::object();
+    // Only the first path may delete the chunks that are kept for a loss.
+    return path == "/v1/losses" ? accept_losses(state, state.losses.list_affected_volumes()) : Json::object();
   }
   if (!path.starts_with(kLossPathPrefix)) return std::nullopt;
   ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(path.substr(kLossPathPrefix.size())));
