@@ -52,10 +52,11 @@ waiting guest's record and allowed the rollback (`IsNotForgottenAfterAProbeFromI
 | Option | Verdict |
 |---|---|
 | Let the probe identify itself | `nbdinfo` and backups would still clear the record. |
-| Only a fence clears an interrupted TCP client | After one upgrade of the gateways, every rollback would need `--force`, and operators would always pass it. |
-| **Only a connection that writes data replaces an interrupted one** | A guest writes when it unmounts. A client that only reads stays listed, which errs on the safe side. |
-
-Two writers of one volume on one host are still one client over TCP.
+| Only a connection that writes data replaces an interrupted one | Built first. A second writer on the host then cleared the record of the waiting one. |
+| The same, with a durable count of the host's connections | Covers two writers that were both connected. A writer that starts while the other waits sends exactly what a reconnect sends. |
+| Find the process behind a loopback connection | Needs a scan of `/proc` and root, and does nothing for remote clients. |
+| Allow the rollback, and fence the volume with it | Safe, but changes the URI without being asked. |
+| **Only a fence clears an interrupted TCP client** | Rejected at first, because after one upgrade of the gateways each TCP volume's next rollback needs `--force`. It is the only option without a wrong case, and the least code. The package's unix socket does not pay that cost. |
 
 ## The fence
 

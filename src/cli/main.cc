@@ -446,6 +446,8 @@ class CommandLine {
         ->excludes("--nbd-tls");
     gateway.add_option("--vhost-directory", role_.vhost_directory, "Also serve vhost-user-blk, on sockets there")
         ->type_name("DIR");
+    gateway.add_option("--state-directory", role_.state_directory, "Keep an ID there, so that the name can change")
+        ->type_name("DIR");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
     gateway
         .add_option("--benchmark-disks", role_.benchmark_disks,

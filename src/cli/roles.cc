@@ -1,9 +1,11 @@
 #include "cli/roles.h"
 
+#include <absl/strings/numbers.h>
 #include <systemd/sd-daemon.h>
 
 #include <array>
 #include <climits>
+#include <random>
 #include <thread>
 
 #include "base/scope_exit.h"
@@ -11,6 +13,7 @@
 #include "cli/allocator.h"
 #include "cli/api_server.h"
 #include "cli/certificates.h"
+#include "cli/files.h"
 #include "cli/gateway_threads.h"
 #include "cli/iteration_profile.h"
 #include "controller/controller.h"
@@ -82,6 +85,20 @@ Result<> configure_nbd(GatewaySettings& settings, const Config& config, const Ro
   ASSIGN_OR_RETURN(settings.nbd.tls_context, TlsContext::create_server(credentials));
   settings.nbd_advertised_address.insert(0, kTlsAddressPrefix);
   return {};
+}
+
+// Creates the ID at the first start.
+Result<uint64_t> load_gateway_id(const Path& state_directory) {
+  ASSIGN_OR_RETURN(const Path directory, create_directory_tree(state_directory));
+  const Path path = directory / "gateway-id";
+  if (!is_present(path)) {
+    std::random_device random;
+    RETURN_IF_ERROR(
+        write_text_file(path, fmt::format("{:016x}\n", std::uniform_int_distribution<uint64_t>(1)(random))));
+  }
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  if (uint64_t id = 0; absl::SimpleHexAtoi(text, &id) && id != 0) return id;
+  return make_error(ErrorCode::kInvalidArgument, "{} has no hexadecimal ID: delete it to get a new one", path.string());
 }
 
 // Returns nothing if the API is served without TLS.
@@ -280,6 +297,9 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
   settings.nbd.admission.release_free_pages = release_free_pages;
+  if (!options.state_directory.empty()) {
+    ASSIGN_OR_RETURN(settings.id, load_gateway_id(options.state_directory));
+  }
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   if (!options.vhost_directory.empty()) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));

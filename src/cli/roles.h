@@ -26,6 +26,7 @@ struct RoleOptions {
   bool requires_nbd_tls = false;
   bool allows_nbd_plaintext = false;  // Beyond loopback.
   std::string vhost_directory;        // Empty for no vhost-user sockets.
+  std::string state_directory;        // Empty for no ID.
   std::vector<uint32_t> benchmark_disks;
 
   // Controller.

@@ -45,6 +45,7 @@ struct Gateway::Components {
 Task<wire::JournalRecord> Gateway::Components::open_journal() {
   wire::OpenJournalRequest request;
   request.set_gateway_name(settings.name);
+  request.set_gateway_id(settings.id);
   request.set_address(settings.advertised_address);
   request.set_nbd_address(settings.nbd_advertised_address);
   request.set_request_id(runtime.generate_random());

@@ -24,6 +24,21 @@ struct Connection {
   std::unique_ptr<Session> session;
 };
 
+// The gateway's end of a unix socket, which identifies the client's process.
+class ProcessSocket final : public Socket {
+ public:
+  ProcessSocket(std::unique_ptr<Socket> socket, int process_id) : socket_(std::move(socket)), process_id_(process_id) {}
+
+  Task<Result<size_t>> receive(Buffer destination) override { return socket_->receive(std::move(destination)); }
+  Task<Result<>> send(BufferChain data) override { return socket_->send(std::move(data)); }
+  PeerState get_peer_state() const override { return socket_->get_peer_state(); }
+  std::string get_peer_identity() const override { return fmt::format("process {}", process_id_); }
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  int process_id_;
+};
+
 class ClientTest : public SessionFixture {
  protected:
   ClientTest() : SessionFixture({.machine_count = 12, .volume_count = 1}) {}
@@ -38,6 +53,9 @@ class ClientTest : public SessionFixture {
     ASSIGN_OR_RETURN(const auto listener, gateway.listen(address));
     ASSIGN_OR_RETURN(connection.client_socket, host->run(host->connect(address)));
     ASSIGN_OR_RETURN(connection.server_socket, gateway.run(listener->accept()));
+    if (process_id) {
+      connection.server_socket = std::make_unique<ProcessSocket>(std::move(connection.server_socket), *process_id);
+    }
     ASSIGN_OR_RETURN(connection.session, gateway.run(providers.at(gateway.name)->open_session(name)));
     RETURN_IF_ERROR(gateway.run(connection.session->attach_client(*connection.server_socket)));
     return connection;
@@ -73,6 +91,8 @@ class ClientTest : public SessionFixture {
     }
     simulator.run_for(10s);
   }
+
+  std::optional<int> process_id;  // Of the clients that connect. Without it they use TCP.
 };
 
 using AbandonedWriteTest = ClientTest;
@@ -173,6 +193,7 @@ class ReconnectingClientTest : public ClientTest {
 };
 
 TEST_F(ReconnectingClientTest, BlocksRollbackAndDeletionAcrossRestartsUntilItDisconnects) {
+  process_id = 1;
   write_and_lose_connection();
   restart_members(Role::kGateway);
   restart_members(Role::kController);
@@ -189,18 +210,41 @@ TEST_F(ReconnectingClientTest, IsNotForgottenWhenOtherClientsDisconnect) {
   expect_refusals();
 }
 
-TEST_F(ReconnectingClientTest, IsNotForgottenAfterAProbeFromItsHost) {
-  for (const bool restarts_gateway : {false, true}) {
-    write_and_lose_connection();
-    for (int probe_count = 0; probe_count < 2; ++probe_count) {
-      if (restarts_gateway) restart_members(Role::kGateway);
-      probe_and_close();
-      ASSERT_TRUE(has_error(call_api("POST", kRollbackPath), ErrorCode::kConflict));
-    }
-    expect_refusals();
-    reconnect_write_and_close();
-    ASSERT_TRUE(is_success(call_api("POST", kRollbackPath)));
+// The parameters are whether the clients use a unix socket, and whether the gateway restarts.
+class SharedHostTest : public ReconnectingClientTest, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  void switch_to_process(int id) {
+    if (std::get<0>(GetParam())) process_id = id;
+    if (std::get<1>(GetParam())) restart_members(Role::kGateway);
   }
+};
+
+TEST_P(SharedHostTest, WaitingClientIsNotForgottenAfterAProbeOrAnotherWriter) {
+  switch_to_process(1);
+  write_and_lose_connection();
+  for (int probe_count = 0; probe_count < 2; ++probe_count) {
+    switch_to_process(2);
+    probe_and_close();
+    ASSERT_TRUE(has_error(call_api("POST", kRollbackPath), ErrorCode::kConflict));
+  }
+  switch_to_process(3);
+  reconnect_write_and_close();
+  ASSERT_TRUE(has_error(call_api("POST", kRollbackPath), ErrorCode::kConflict));
+  expect_refusals();
+  switch_to_process(1);
+  reconnect_write_and_close();
+  EXPECT_EQ(call_api("POST", kRollbackPath).has_value(), process_id.has_value());
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, SharedHostTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_F(ReconnectingClientTest, TcpClientsThatCloseTheirOwnConnectionsBlockNothing) {
+  Connection first = connect(0).value();
+  reconnect_write_and_close();
+  expect_refusals();
+  first.session->record_disconnect_request();
+  first.session.reset();
+  EXPECT_TRUE(is_success(call_api("POST", kRollbackPath)));
 }
 
 TEST_F(ReconnectingClientTest, CannotReconnectAfterAForcedRollback) {

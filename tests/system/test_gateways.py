@@ -1,14 +1,16 @@
 """No gateway serves stale data, whichever one owns the volume."""
 
 import contextlib
+from pathlib import Path
 
 import nbd
 import pytest
 
 from bench.fault_injection import pause_processes
 from bench.load_generator import MIXED_LOAD, LoadGenerator
-from bench.local_cluster import KIB, MIB
-from support import assert_fully_redundant, connect_nbd, wait_for_command
+from bench.local_cluster import KIB, MIB, wait_until
+from inspection import find_log_events
+from support import assert_fully_redundant, connect_nbd, run_in_background, wait_for_command
 
 OLD_BLOCK = b"o" * 4 * KIB
 NEW_BLOCK = b"n" * 4 * KIB
@@ -68,3 +70,18 @@ def test_paused_owner_does_not_answer_from_before_takeover(cluster, gateways, ur
         assert buffer.to_bytearray() == NEW_BLOCK
     assert connect_nbd(uris[0]).pread(len(NEW_BLOCK), 0) == NEW_BLOCK
     assert_fully_redundant(cluster)
+
+
+def test_gateway_that_restarts_with_a_new_name_replaces_its_record(cluster):
+    uri = cluster.create_volume("volume", MIB, "gateway0")
+    handle = connect_nbd(uri)
+    handle.pwrite(NEW_BLOCK, 0)
+    arguments = Path(f"/proc/{cluster.get_pids()['gateway0']}/cmdline").read_text().split("\0")[1:-1]
+    arguments[arguments.index("--name") + 1] = "renamed"
+    cluster.kill_processes(["gateway0"])
+    with run_in_background(cluster.binary, *arguments):
+        wait_until(lambda: [entry["name"] for entry in cluster.api.get("/v1/gateways")] == ["gateway1", "renamed"],
+                   "the former name is gone", 20)
+        assert connect_nbd(uri).pread(len(NEW_BLOCK), 0) == NEW_BLOCK
+        assert "recoverer_gateway=renamed" in find_log_events(cluster, "controller", "recoverer_assigned")[0]
+        wait_until(lambda: cluster.get_status()["problems"] == [], "no problem remains")

@@ -123,6 +123,7 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
                      {"--nbd-listen", settings_.nbd_transport == "unix" ? get_unix_address(plan.name)
                                                                         : get_address(nbd_offset + index)});
     append_arguments(plan.arguments, {"--vhost-directory", get_vhost_directory(directory_, plan.name)});
+    append_arguments(plan.arguments, {"--state-directory", directory_ / plan.name});
     if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }
   return plans;

@@ -117,17 +117,21 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
     return make_error(ErrorCode::kInvalidArgument,
                       "gateway_name is empty, or it, address or nbd_address has more than {} bytes", kMaxTextBytes);
   }
+  const std::string former_name = find_former_name(request);
   Journal* predecessor = nullptr;
   for (auto& [id, journal] : journals_) {
-    if (journal.record.gateway_name() != name) continue;
+    if (journal.record.gateway_name() != name && journal.record.gateway_name() != former_name) continue;
     if (journal.record.request_id() == request.request_id()) return journal.record;
-    if (journal.is_open()) predecessor = &journal;
-  }
-  // Two running gateways with one name would otherwise take over each other's journal without end.
-  if (predecessor != nullptr && predecessor->record.address() != request.address() &&
-      detector_.get_observed_time() - predecessor->heartbeat_at <= kRecentPeriod) {
-    return make_error(ErrorCode::kConflict, "gateway name {} is in use by the gateway at {}: choose another --name",
-                      name, predecessor->record.address());
+    if (!journal.is_open()) continue;
+    predecessor = &journal;
+    // Two running gateways with one name or ID would otherwise take over each other's journal without end.
+    if (journal.record.address() != request.address() &&
+        detector_.get_observed_time() - journal.heartbeat_at <= kRecentPeriod) {
+      const bool has_same_name = journal.record.gateway_name() == name;
+      return make_error(ErrorCode::kConflict, "gateway {} is in use by the gateway at {}: choose another {}",
+                        has_same_name ? "name " + name : fmt::format("ID {:016x}", request.gateway_id()),
+                        journal.record.address(), has_same_name ? "--name" : "--state-directory");
+    }
   }
   wire::JournalRecord record;
   // Nothing that a draw depends on for success changes here, so the lanes are drawn all or none.
@@ -147,7 +151,8 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
 
   ChangeGroup group;
   group.put(kCountersKey, counters_).put(make_numbered_key(kJournalPrefix, record.id()), record);
-  save_gateway(name, request.address(), request.nbd_address());
+  save_gateway(name, request.gateway_id(), request.address(), request.nbd_address());
+  if (gateways_.erase(former_name) > 0) store_.stage_erase(kGatewayPrefix + former_name);
   runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
   if (predecessor != nullptr) {
     assign_recoverer(*predecessor, journal, std::move(group));
@@ -241,7 +246,8 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   journal->clients.apply_heartbeat(request);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
   if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
-    save_gateway(journal->record.gateway_name(), journal->record.address(), request.nbd_address());
+    save_gateway(journal->record.gateway_name(), gateways_[journal->record.gateway_name()].id(),
+                 journal->record.address(), request.nbd_address());
   }
 
   wire::GatewayHeartbeatResponse response;
@@ -435,10 +441,26 @@ void JournalTable::save_journal(Journal& journal, ChangeGroup group) {
   store_.stage(std::move(group.put(make_numbered_key(kJournalPrefix, journal.record.id()), journal.record)));
 }
 
-void JournalTable::save_gateway(const std::string& name, const std::string& address, const std::string& nbd_address) {
+// Returns the other name under which the same thread of the same gateway is recorded, or an empty string.
+std::string JournalTable::find_former_name(const wire::OpenJournalRequest& request) const {
+  const auto get_thread_suffix = [](std::string_view name) {
+    return name.substr(std::min(name.find('/'), name.size()));
+  };
+  for (const auto& [name, gateway] : gateways_) {
+    if (gateway.id() == 0 || gateway.id() != request.gateway_id() || name == request.gateway_name()) continue;
+    if (get_thread_suffix(name) == get_thread_suffix(request.gateway_name())) return name;
+  }
+  return "";
+}
+
+void JournalTable::save_gateway(const std::string& name, uint64_t id, const std::string& address,
+                                const std::string& nbd_address) {
   stored::Gateway& gateway = gateways_[name];
-  if (gateway.name() == name && gateway.address() == address && gateway.nbd_address() == nbd_address) return;
+  if (gateway.name() == name && gateway.id() == id && gateway.address() == address &&
+      gateway.nbd_address() == nbd_address)
+    return;
   gateway.set_name(name);
+  gateway.set_id(id);
   gateway.set_address(address);
   gateway.set_nbd_address(nbd_address);
   store_.stage_put(kGatewayPrefix + name, gateway);

@@ -76,7 +76,8 @@ class JournalTable {
   void index_closed_journal(const Journal& journal);
   void delete_if_finished(JournalId id);
   void save_journal(Journal& journal, ChangeGroup group);
-  void save_gateway(const std::string& name, const std::string& address, const std::string& nbd_address);
+  std::string find_former_name(const wire::OpenJournalRequest& request) const;
+  void save_gateway(const std::string& name, uint64_t id, const std::string& address, const std::string& nbd_address);
 
   Runtime& runtime_;
   const ControllerSettings& settings_;

@@ -22,6 +22,7 @@ void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
   // After a restart, another thread of the gateway may serve the client.
   const std::string& thread_name = request.gateway_name();
   client.set_gateway_name(truncate_text(thread_name.substr(0, thread_name.find('/')), kMaxNameBytes));
+  client.set_gateway_id(request.gateway_id());
   client.set_start_id(request.start_id());
   client.set_sequence(request.sequence());
   for (const wire::ReportClientsRequest::Client& entry : request.clients()) {
@@ -37,17 +38,17 @@ void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::V
                                   const wire::ReportClientsRequest::Client& report) {
   const auto& clients = volume.durable.clients();
   const auto found = std::ranges::find_if(clients, [&](const stored::VolumeClient& other) {
-    return other.gateway_name() == client.gateway_name() && other.identity() == client.identity() &&
-           other.uses_volume_name() == client.uses_volume_name();
+    const bool is_same_gateway = other.gateway_id() == client.gateway_id() &&
+                                 (client.gateway_id() != 0 || other.gateway_name() == client.gateway_name());
+    return other.identity() == client.identity() && other.uses_volume_name() == client.uses_volume_name() &&
+           (report.is_single_process() ? is_same_gateway : other.start_id() == client.start_id());
   });
   const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
   if (is_same_start ? found->sequence() >= client.sequence() : report.has_disconnected()) return;
-  client.set_has_earlier_client(found != clients.end() && (!is_same_start || found->has_earlier_client()) &&
-                                !report.is_identified());
-  client.set_is_unreachable(report.is_unreachable() && !client.has_earlier_client());
+  client.set_is_unreachable(report.is_unreachable());
   catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
     if (found != clients.end()) durable.mutable_clients()->erase(found);
-    if (report.has_disconnected() && !client.has_earlier_client()) return;
+    if (report.has_disconnected()) return;
     if (durable.clients_size() < kMaxClientCount) {
       *durable.add_clients() = client;
     } else {
@@ -60,7 +61,8 @@ std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume
   std::vector<std::string> descriptions;
   for (const stored::VolumeClient& client : volume.durable.clients()) {
     if (ignores_unreachable && client.is_unreachable()) continue;
-    descriptions.push_back(fmt::format("{} on gateway {}", client.identity(), client.gateway_name()));
+    std::string description = fmt::format("{} on gateway {}", client.identity(), client.gateway_name());
+    if (std::ranges::count(descriptions, description) == 0) descriptions.push_back(std::move(description));
   }
   if (volume.durable.has_unlisted_clients()) {
     descriptions.push_back(fmt::format("clients beyond the {} that are recorded", kMaxClientCount));

@@ -14,19 +14,21 @@ bool is_single_process(const std::string& identity) {
 
 }  // namespace
 
-ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name)
+ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name,
+                               uint64_t gateway_id)
     : runtime_(runtime),
       controller_(controller),
       gateway_name_(std::move(gateway_name)),
+      gateway_id_(gateway_id),
       start_id_(runtime.generate_random()),
       tasks_(runtime) {
   tasks_.spawn(send_reports());
 }
 
-Result<> ClientRegistry::add_connection(Connection& connection, uint32_t rollback_count) {
-  const Key& key = connection.key;
+Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count) {
   const auto [entry, is_new] = clients_.try_emplace(key);
   Client& client = entry->second;
+  const bool needs_report = is_new || client.is_unreachable();
   if (client.interrupted_count > 0) {
     if (client.used_rollback_count.value_or(rollback_count) < rollback_count) {
       runtime_.count_event("gateway.reconnect_refused");
@@ -34,11 +36,10 @@ Result<> ClientRegistry::add_connection(Connection& connection, uint32_t rollbac
                         "volume {} was rolled back while {} used it: stop that client, and run `strew volume fence`",
                         key.volume, key.identity);
     }
-    --client.interrupted_count;
-    connection.may_be_reconnect = true;
+    if (is_single_process(key.identity)) --client.interrupted_count;
   }
   ++client.connection_count;
-  if (std::exchange(client.is_unreachable, false) || is_new) schedule_report(key);
+  if (needs_report) schedule_report(key);
   return {};
 }
 
@@ -49,28 +50,24 @@ Task<> ClientRegistry::wait_until_reported(Key key) {
   }
 }
 
-void ClientRegistry::remove_closed_connection(const Connection& connection) {
-  const Key& key = connection.key;
+void ClientRegistry::remove_closed_connection(const Key& key) {
   Client& client = clients_.at(key);
-  if (connection.has_written) writer_keys_.insert(key);
-  if (connection.may_be_reconnect && !connection.has_written && !is_single_process(key.identity)) {
-    ++client.interrupted_count;
-  }
-  if (--client.connection_count > 0 || client.interrupted_count > 0) return;
-  clients_.erase(key);
+  --client.connection_count;
+  if (client.connection_count > 0 || client.interrupted_count > client.timeout_count) return;
+  if (client.interrupted_count == 0) clients_.erase(key);
   schedule_report(key);
 }
 
-void ClientRegistry::remove_interrupted_connection(const Connection& connection,
-                                                   std::optional<uint32_t> used_rollback_count, bool is_unreachable) {
-  const Key& key = connection.key;
+void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count,
+                                                   bool is_unreachable) {
   Client& client = clients_.at(key);
-  if (connection.has_written) writer_keys_.insert(key);
   --client.connection_count;
   ++client.interrupted_count;
-  if (used_rollback_count) client.used_rollback_count = used_rollback_count;
-  client.is_unreachable = is_unreachable && client.connection_count == 0;
-  if (client.is_unreachable) schedule_report(key);
+  if (is_unreachable) ++client.timeout_count;
+  if (used_rollback_count) {
+    client.used_rollback_count = std::min(client.used_rollback_count.value_or(UINT32_MAX), *used_rollback_count);
+  }
+  if (client.is_unreachable()) schedule_report(key);
 }
 
 void ClientRegistry::schedule_report(const Key& key) {
@@ -83,6 +80,7 @@ Task<> ClientRegistry::send_reports() {
     while (changed_keys_.empty()) co_await key_changed_.wait();
     wire::ReportClientsRequest request;
     request.set_gateway_name(gateway_name_);
+    request.set_gateway_id(gateway_id_);
     request.set_start_id(start_id_);
     request.set_sequence(++sequence_);
     while (!changed_keys_.empty() && keys_in_flight_.size() < kMaxClientsPerReport) {
@@ -93,14 +91,12 @@ Task<> ClientRegistry::send_reports() {
       client.set_identity(key.identity);
       client.set_uses_volume_name(key.uses_volume_name);
       client.set_has_disconnected(!clients_.contains(key));
-      client.set_is_unreachable(clients_.contains(key) && clients_.at(key).is_unreachable);
-      client.set_is_identified(is_single_process(key.identity) || writer_keys_.contains(key));
+      client.set_is_unreachable(clients_.contains(key) && clients_.at(key).is_unreachable());
+      client.set_is_single_process(is_single_process(key.identity));
     }
     has_report_failed_ = !co_await controller_.call(kReportClients, request, kReportTimeout);
     if (has_report_failed_) changed_keys_.merge(keys_in_flight_);
-    for (const Key& key : std::exchange(keys_in_flight_, {})) {
-      if (!clients_.contains(key) && !changed_keys_.contains(key)) writer_keys_.erase(key);
-    }
+    keys_in_flight_.clear();
     report_ended_.notify_all();
     if (has_report_failed_) co_await sleep_for(kReportRetryDelay);
   }

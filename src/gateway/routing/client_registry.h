@@ -2,8 +2,8 @@
 // deletion under a client that is only waiting to reconnect.
 //
 // Invariant: a client is reported as disconnected only when it has itself closed each of its connections, or a later
-// connection that replaced it. All processes of a host share one identity over TCP, so there a connection replaces an
-// interrupted one only if it writes data: a probe or a backup does not, and a second writer needs a fence anyway.
+// connection of the same process that replaced it. All processes of a host share one identity over TCP, and nothing
+// tells a reconnect from another client, so there an interrupted connection is never replaced.
 #pragma once
 
 #include <map>
@@ -26,23 +26,16 @@ class ClientRegistry {
     auto operator<=>(const Key&) const = default;
   };
 
-  struct Connection {
-    Key key;
-    bool may_be_reconnect = false;  // Set by add_connection().
-    bool has_written = false;
-  };
-
-  ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name);
+  ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name, uint64_t gateway_id);
 
   // Returns kConflict if the client is reconnecting, and has used the volume before a rollback. That happens only if no
   // controller could be told of the client.
-  Result<> add_connection(Connection& connection, uint32_t rollback_count);
+  Result<> add_connection(const Key& key, uint32_t rollback_count);
   // Returns when the client's record is durable, or when no controller answers.
   Task<> wait_until_reported(Key key);
-  void remove_closed_connection(const Connection& connection);
+  void remove_closed_connection(const Key& key);
   // used_rollback_count is the session's, if any of its requests has succeeded.
-  void remove_interrupted_connection(const Connection& connection, std::optional<uint32_t> used_rollback_count,
-                                     bool is_unreachable);
+  void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
   bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
 
  private:
@@ -50,7 +43,9 @@ class ClientRegistry {
     size_t connection_count = 0;
     size_t interrupted_count = 0;  // Connections that the client has neither closed nor replaced.
     std::optional<uint32_t> used_rollback_count;
-    bool is_unreachable = false;  // Its last connection has ended with a TCP timeout.
+    size_t timeout_count = 0;  // Those of the interrupted connections that have ended with a TCP timeout.
+
+    bool is_unreachable() const { return connection_count == 0 && timeout_count == interrupted_count; }
   };
 
   void schedule_report(const Key& key);
@@ -59,10 +54,10 @@ class ClientRegistry {
   Runtime& runtime_;
   ControllerClient& controller_;
   std::string gateway_name_;
+  uint64_t gateway_id_;
   uint64_t start_id_;
   uint64_t sequence_ = 0;
   std::map<Key, Client> clients_;
-  std::set<Key> writer_keys_;  // An ended connection of theirs has written. Kept until the disconnect is reported.
   std::set<Key> changed_keys_;
   std::set<Key> keys_in_flight_;
   bool has_report_failed_ = false;

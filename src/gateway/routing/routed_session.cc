@@ -25,7 +25,7 @@ RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route,
       size_bytes_(record.size_bytes()),
       rollback_count_(record.rollback_count()),
       id_(runtime_.generate_random()),
-      connection_{{.volume = record.id(), .fence_count = record.fence_count(), .uses_volume_name = uses_volume_name}} {
+      client_key_{.volume = record.id(), .fence_count = record.fence_count(), .uses_volume_name = uses_volume_name} {
   end_.fence_count = record.fence_count();
 }
 
@@ -33,9 +33,9 @@ RoutedSession::~RoutedSession() {
   if (client_ == nullptr) return;
   ClientRegistry& clients = router_.get_clients();
   if (has_disconnect_request_ || client_->get_peer_state() == PeerState::kClosed) {
-    clients.remove_closed_connection(connection_);
+    clients.remove_closed_connection(client_key_);
   } else {
-    clients.remove_interrupted_connection(connection_,
+    clients.remove_interrupted_connection(client_key_,
                                           has_served_request_ ? std::optional(rollback_count_) : std::nullopt,
                                           client_->get_peer_state() == PeerState::kUnreachable);
   }
@@ -49,12 +49,12 @@ Task<Result<>> RoutedSession::open_at_owner(TimePoint deadline) {
 }
 
 Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
-  connection_.key.identity = socket.get_peer_identity();
-  CO_RETURN_IF_ERROR(router_.get_clients().add_connection(connection_, rollback_count_));
+  client_key_.identity = socket.get_peer_identity();
+  CO_RETURN_IF_ERROR(router_.get_clients().add_connection(client_key_, rollback_count_));
   client_ = &socket;
   // A client can send writes and close before its handshake is answered.
   if (socket.get_peer_state() != PeerState::kConnected) checked_foreign_token_.reset();
-  co_await router_.get_clients().wait_until_reported(connection_.key);
+  co_await router_.get_clients().wait_until_reported(client_key_);
   co_return {};
 }
 
@@ -161,7 +161,6 @@ Task<Result<>> RoutedSession::write_zeros(uint64_t offset, uint64_t size_bytes) 
 }
 
 Task<Result<>> RoutedSession::route_write(WriteRequest request) {
-  connection_.has_written |= request.size_bytes > 0;
   Result<> result = co_await route_request<void>(
       choose_timeout(router_.get_settings().write_timeout), [&](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr ? write_local(*destination.local, request, deadline)

@@ -73,7 +73,7 @@ class RoutedSession final : public Session {
   uint64_t size_bytes_;
   uint32_t rollback_count_;
   uint64_t id_;
-  ClientRegistry::Connection connection_;
+  ClientRegistry::Key client_key_;
   const Socket* client_ = nullptr;
   std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
   bool has_disconnect_request_ = false;
