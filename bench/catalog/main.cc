@@ -182,8 +182,8 @@ class CatalogBenchmark {
     wire::SweepRecord& record = *response.body.add_records();
     record.set_volume(response.body.cursor());
     record.set_watermark(UINT64_MAX);
-    record.add_live_serial_deltas(make_filled_chunk_id(0).get_serial() + 1);
-    record.mutable_live_serial_deltas()->Resize(kChunksPerVolume, 2);
+    // The odd sequences of epoch 1.
+    record.set_live_serial_deltas("\x81\x80\x80\x80\x10" + std::string(kChunksPerVolume, 2));
     co_return response;
   }
 

@@ -277,6 +277,7 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
 }
 
 Task<Result<wire::GetSweepRecordsResponse>> LeaderTerm::handle(const wire::GetSweepRecordsRequest& request) {
+  if (request.first_volume() != 0) co_return state_.sweep_records.get_rotation_page(request.first_volume());
   auto response = state_.sweep_records.get_page(request.term() == state_.store.get_term() ? request.cursor() : 0);
   response.set_term(state_.store.get_term());
   co_return response;

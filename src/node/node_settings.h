@@ -26,8 +26,8 @@ struct NodeSettings {
   uint32_t max_standby_connections = 49'152;
 
   Duration heartbeat_interval = 500ms;
-  Duration sweep_interval = 5s;         // Between two pulls of new sweep records.
-  Duration full_sweep_interval = 600s;  // The least time between two pulls of all sweep records.
+  Duration sweep_interval = 5s;             // Between two pulls of urgent sweep records.
+  Duration sweep_rotation_interval = 600s;  // Between two steps of the rotation through all sweep records.
   DiskSettings disk;
   RepairSettings repair;
   RpcSettings rpc;

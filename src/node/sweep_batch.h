@@ -5,35 +5,48 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <string>
 #include <vector>
 
 #include "placement/ids.h"
 #include "protocol/controller.pb.h"
+#include "runtime/task.h"
 
 namespace strew {
 
 class SweepBatch {
  public:
-  void add_page(const wire::GetSweepRecordsResponse& page);
+  // Ignores a record whose serials are malformed.
+  Task<> add_page(wire::GetSweepRecordsResponse page);
 
   // A quick filter. If it is false, no chunk of the volume is garbage.
   bool may_cover(VolumeId volume) const { return volume_filter_[std::to_underlying(volume) % kFilterBits]; }
   bool is_garbage(const ChunkId& id) const;
   bool is_empty() const { return volumes_.empty() && deleted_runs_.empty(); }
-  size_t get_serial_count() const { return serial_count_; }
+  size_t get_size_bytes() const { return size_bytes_; }
 
  private:
   static constexpr size_t kFilterBits = 1 << 17;
 
-  struct Volume {
-    uint64_t watermark = 0;
-    std::vector<uint64_t> live_serials;  // Ascending.
+  struct Sample {
+    uint64_t serial = 0;
+    size_t next_offset = 0;  // Of the delta that follows the serial.
   };
+  // The serials stay encoded, at about a byte each. A lookup decodes them from the nearest sample.
+  struct Volume {
+    bool is_live(uint64_t serial) const;
+
+    uint64_t watermark = 0;
+    std::string deltas;
+    std::vector<Sample> samples;
+  };
+
+  Task<> add_record(wire::SweepRecord& record);
 
   absl::flat_hash_map<VolumeId, Volume> volumes_;
   absl::btree_map<uint32_t, uint32_t> deleted_runs_;  // The first volume ID of each run, by its last.
   std::bitset<kFilterBits> volume_filter_;
-  size_t serial_count_ = 0;
+  size_t size_bytes_ = 0;
 };
 
 }  // namespace strew

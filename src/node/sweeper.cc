@@ -5,59 +5,71 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMaxBatchSerials = 4'000'000;
+// A byte of a record stands for about one chunk.
+constexpr size_t kMaxUrgentBytes = 16 * kMiB;
+constexpr size_t kRotationBytesPerInterval = 4 * kMiB;
 // Scans take at most about 1% of the time.
 constexpr int kIdleToScanRatio = 100;
-// A full sweep that needs many batches is in progress for at most about a tenth of the time.
-constexpr int kIdleToFullSweepRatio = 10;
 
 }  // namespace
 
 Task<> Sweeper::run() {
   std::vector<Disk*> previous_disks;
-  TimePoint next_full_time{};
-  Duration full_sweep_time{};  // The sum of the delays after its batches.
+  TimePoint next_rotation_time = runtime_.now() + settings_.sweep_rotation_interval;
   for (Duration delay = settings_.sweep_interval;; delay = std::max(delay, settings_.sweep_interval)) {
     co_await sleep_for(std::exchange(delay, {}));
     std::vector<Disk*> ready_disks;
     for (const auto& disk : disks_.get_disks()) {
-      if (disk->check_registered()) ready_disks.push_back(disk.get());
-    }
-    if (ready_disks.empty()) continue;
-    if (ready_disks != previous_disks || runtime_.now() >= next_full_time) {
-      position_.Clear();
-      next_full_time = kNoDeadline;
-      full_sweep_time = {};
+      if (!disk->check_registered()) continue;
+      ready_disks.push_back(disk.get());
+      if (std::ranges::count(previous_disks, disk.get()) == 0) urgent_position_.Clear();
     }
     previous_disks = ready_disks;
+    if (ready_disks.empty()) continue;
 
     SweepBatch batch;
-    const bool is_up_to_date = co_await pull_batch(batch);
-    if (is_up_to_date && next_full_time == kNoDeadline) {
-      next_full_time =
-          runtime_.now() + std::max(settings_.full_sweep_interval, full_sweep_time * kIdleToFullSweepRatio);
+    co_await pull_urgent_records(batch);
+    if (runtime_.now() >= next_rotation_time && co_await advance_rotation(batch)) {
+      next_rotation_time = runtime_.now() + settings_.sweep_rotation_interval;
     }
     if (batch.is_empty()) continue;
+    runtime_.count_event("sweep.bytes_pulled", batch.get_size_bytes());
     const TimePoint start_time = runtime_.now();
     for (Disk* disk : ready_disks) {
       co_await disk->get_fragments().sweep(batch);
     }
-    delay = std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.full_sweep_interval);
-    full_sweep_time += delay;
+    delay = std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.sweep_rotation_interval / 2);
   }
 }
 
-// Returns whether the batch reaches the controller's newest record.
-Task<bool> Sweeper::pull_batch(SweepBatch& batch) {
-  while (batch.get_serial_count() < kMaxBatchSerials) {
-    const auto page = co_await controller_.call(kGetSweepRecords, position_);
-    if (!page) break;
-    position_.set_term(page->term());
-    position_.set_cursor(page->cursor());
-    batch.add_page(*page);
-    if (!page->has_more()) co_return true;
+Task<> Sweeper::pull_urgent_records(SweepBatch& batch) {
+  for (bool has_more = true; has_more && batch.get_size_bytes() < kMaxUrgentBytes;) {
+    auto page = co_await controller_.call(kGetSweepRecords, urgent_position_);
+    if (!page) co_return;
+    urgent_position_.set_term(page->term());
+    urgent_position_.set_cursor(page->cursor());
+    // With a fixed start, a node that restarts within each rotation would never reach the last volumes.
+    if (rotation_volume_ == 0 && page->last_volume() > 0) {
+      rotation_volume_ = 1 + runtime_.generate_random() % page->last_volume();
+    }
+    has_more = page->has_more();
+    co_await batch.add_page(std::move(*page));
   }
-  co_return false;
+}
+
+Task<Result<>> Sweeper::advance_rotation(SweepBatch& batch) {
+  const uint32_t start_volume = std::max(rotation_volume_, 1U);
+  const size_t end_bytes = batch.get_size_bytes() + kRotationBytesPerInterval;
+  wire::GetSweepRecordsRequest request;
+  request.set_first_volume(start_volume);
+  for (int wrap_count = 0; batch.get_size_bytes() < end_bytes; request.set_first_volume(rotation_volume_)) {
+    CO_ASSIGN_OR_RETURN(auto page, co_await controller_.call(kGetSweepRecords, request));
+    rotation_volume_ = page.has_more() && !page.records().empty() ? page.records().rbegin()->volume() + 1 : 1;
+    wrap_count += rotation_volume_ <= request.first_volume() ? 1 : 0;
+    co_await batch.add_page(std::move(page));
+    if (wrap_count > 1 || (wrap_count == 1 && rotation_volume_ >= start_volume)) break;
+  }
+  co_return {};
 }
 
 }  // namespace strew

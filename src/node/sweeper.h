@@ -1,8 +1,8 @@
 // Pulls sweep records from the controller and deletes the chunks that they prove unreferenced.
 //
-// A record that is not routine is applied once, to the disks that are registered then. A full sweep pulls all records.
-// It runs when that set changes, and periodically for garbage that no owner knows of, such as a fragment that repair
-// moved while its chunk was deleted. Its period grows with its cost.
+// Urgent records, which follow a crash or a missed delete, are pulled as they appear, and again for a disk that
+// registers later. A rotation through all volumes finds the garbage that no owner knows of, such as a fragment that
+// repair moved while its chunk was deleted. It advances by a fixed number of bytes per interval, whatever restarts.
 #pragma once
 
 #include "node/disk_set.h"
@@ -19,13 +19,15 @@ class Sweeper {
   Task<> run();
 
  private:
-  Task<bool> pull_batch(SweepBatch& batch);
+  Task<> pull_urgent_records(SweepBatch& batch);
+  Task<Result<>> advance_rotation(SweepBatch& batch);
 
   Runtime& runtime_;
   const NodeSettings& settings_;
   DiskSet& disks_;
   ControllerClient& controller_;
-  wire::GetSweepRecordsRequest position_;
+  wire::GetSweepRecordsRequest urgent_position_;
+  uint32_t rotation_volume_ = 0;  // The next in the rotation, or 0 before its start has been chosen.
 };
 
 }  // namespace strew

@@ -33,9 +33,10 @@ struct VolumeSettings {
   size_t max_released_root_bytes = kMaxCatalogRootBytes;
   // After this long without a request, a volume flushes its memtable and frees the memory of its index.
   Duration idle_timeout = 5min;
-  // The interval between sweep records of a volume that changes, after a missed delete and otherwise.
+  // The least interval between sweep records of a volume that changes, after a missed delete and otherwise. An urgent
+  // record becomes routine after sweep_interval.
   Duration prompt_sweep_interval = 10s;
-  Duration sweep_interval = 1h;
+  Duration sweep_interval = 2h;
 };
 
 }  // namespace strew

@@ -46,7 +46,9 @@ Task<> ChunkDeleter::drain_queue(DiskId disk) {
   while (!queue.empty()) {
     const wire::DiskInfo* info = view_.find_disk(disk);
     const Duration stall_time = runtime_.now() - last_progress_time;
-    if (info == nullptr || info->is_removed() || stall_time > kMaxStallTime) {
+    // A removed disk is erased. Counting its deletes as missed would make every volume publish an urgent sweep record.
+    if (info != nullptr && info->is_removed()) break;
+    if (info == nullptr || stall_time > kMaxStallTime) {
       count_missed(queue.size());
       break;
     }

@@ -6,7 +6,6 @@
 
 #include <deque>
 #include <map>
-#include <string>
 
 #include "base/units.h"
 #include "placement/ids.h"
@@ -16,19 +15,18 @@ namespace strew {
 
 class SweepRecordTable {
  public:
-  // A routine record keeps its predecessor's cursor, so a node that has pulled that one does not get it.
   void publish_record(const wire::SweepRecord& record);
   // Adds the inclusive run of IDs, none of which was added before.
   void add_deleted_volumes(uint32_t first, uint32_t last);
-  // A cursor of 0 starts from the beginning.
+  // Returns the urgent records and the deletions after the cursor. A cursor of 0 starts from the beginning.
   wire::GetSweepRecordsResponse get_page(uint64_t cursor) const;
+  // Returns all records and deleted IDs from first_volume on. With has_more, the page ends at its last record.
+  wire::GetSweepRecordsResponse get_rotation_page(uint32_t first_volume) const;
 
  private:
   struct Record {
-    uint32_t volume = 0;
-    uint64_t watermark = 0;
-    int live_count = 0;
-    std::string serialized;
+    wire::SweepRecord message;
+    uint64_t cursor = 0;  // 0 for a routine record.
   };
   struct Deletion {
     uint64_t cursor = 0;
@@ -39,8 +37,8 @@ class SweepRecordTable {
   void drop_record(uint32_t volume);
 
   uint64_t last_cursor_ = 1;
-  std::map<uint64_t, Record> records_by_cursor_;
-  std::map<uint32_t, uint64_t> cursors_by_volume_;
+  std::map<uint32_t, Record> records_by_volume_;
+  std::map<uint64_t, uint32_t> urgent_volumes_by_cursor_;
   size_t record_bytes_ = 0;
 
   std::map<uint32_t, uint32_t> deleted_runs_;  // From first ID to last ID. Adjacent runs are merged.

@@ -2,6 +2,9 @@
 //
 // A record is true even from an owner that has been taken over: its watermark is below every chunk that is uncommitted,
 // and a successor writes only chunks of a higher epoch.
+//
+// An owner's first record and one that follows a missed delete are urgent. A new leader gets the latest records again,
+// without a scan. Urgent and routine records each have their own rate limit.
 #pragma once
 
 #include <map>
@@ -16,7 +19,7 @@ class SweepPublisher {
 
   Task<> run();
   // Called when a new leader has none of the records.
-  void republish_all() { publications_.clear(); }
+  void republish_all();
 
  private:
   struct Publication {
@@ -25,13 +28,19 @@ class SweepPublisher {
     uint64_t chunk_change_count = 0;
     uint64_t missed_delete_count = 0;
     bool had_uncommitted_chunks = false;
+    bool is_sent = false;
+    wire::SweepRecord record;
   };
 
-  bool is_due(const Volume& volume) const;
+  bool is_scan_due(Volume& volume) const;
+  Task<> update_record(Volume& volume);
+  bool is_send_due(Publication& publication);
 
   VolumeContext& context_;
   const VolumeMap& volumes_;
   std::map<VolumeId, Publication> publications_;
+  TimePoint next_urgent_time_{};
+  TimePoint next_routine_time_{};
 };
 
 }  // namespace strew

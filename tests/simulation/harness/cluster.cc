@@ -21,7 +21,7 @@ std::string get_process_name(const nlohmann::json& disk) {
 NodeSettings make_small_node_settings() {
   NodeSettings settings;
   settings.sweep_interval = 3s;
-  settings.full_sweep_interval = 20s;
+  settings.sweep_rotation_interval = 20s;
   settings.disk.discard_interval = 500ms;
   settings.disk.tombstone_lifetime = 10s;
   settings.disk.min_checkpoint_interval_bytes = 64 * kKiB;

@@ -23,7 +23,7 @@ wire::SweepRecord make_sweep_record(uint32_t volume, uint64_t watermark, int liv
   wire::SweepRecord record;
   record.set_volume(volume);
   record.set_watermark(watermark);
-  record.mutable_live_serial_deltas()->Resize(live_count, 1);
+  record.mutable_live_serial_deltas()->resize(live_count, 1);
   return record;
 }
 
@@ -201,16 +201,31 @@ TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   EXPECT_EQ(page_count, 2);
 }
 
-TEST(SweepRecordTableTest, RoutineRecordReachesOnlyNodesThatLackItsPredecessor) {
+TEST(SweepRecordTableTest, RoutineRecordIsOnlyInTheRotation) {
   SweepRecordTable table;
-  const uint64_t earlier_cursor = table.get_page(0).cursor();
   table.publish_record(make_sweep_record(1, 5));
-  const uint64_t later_cursor = table.get_page(earlier_cursor).cursor();
+  EXPECT_EQ(table.get_page(0).records_size(), 1);
   wire::SweepRecord routine = make_sweep_record(1, 6);
   routine.set_is_routine(true);
   table.publish_record(routine);
-  EXPECT_EQ(table.get_page(later_cursor).records_size(), 0);
-  EXPECT_EQ(table.get_page(earlier_cursor).records().at(0).watermark(), 6);
+  EXPECT_EQ(table.get_page(0).records_size(), 0);
+  EXPECT_EQ(table.get_rotation_page(1).records().at(0).watermark(), 6);
+}
+
+TEST(SweepRecordTableTest, RotationPagesCoverEachRecordAndDeletedRunOnce) {
+  SweepRecordTable table;
+  for (uint32_t volume = 1; volume <= 12; ++volume) table.publish_record(make_sweep_record(volume, 5, 6'250));
+  table.add_deleted_volumes(1, 1);
+  table.add_deleted_volumes(5, 8);
+  table.add_deleted_volumes(11, 12);
+  const wire::GetSweepRecordsResponse first = table.get_rotation_page(1);
+  ASSERT_TRUE(first.has_more());
+  EXPECT_EQ(first.records().rbegin()->volume(), 4);
+  EXPECT_THAT(first.deleted_volume_runs(), ElementsAre(1, 1));
+  const wire::GetSweepRecordsResponse second = table.get_rotation_page(5);
+  EXPECT_FALSE(second.has_more());
+  EXPECT_EQ(second.records_size(), 2);
+  EXPECT_THAT(second.deleted_volume_runs(), ElementsAre(5, 8, 11, 12));
 }
 
 TEST(SweepRecordTableTest, CursorOlderThanTheDeletionLogGetsAllRuns) {

@@ -316,8 +316,7 @@ TEST_F(FragmentTest, SweepDeletesOnlyUnreferencedChunks) {
   wire::SweepRecord& record = *sweep_page.add_records();
   record.set_volume(1);
   record.set_watermark(make_chunk(4).id.get_serial());
-  record.add_live_serial_deltas(make_chunk(1).id.get_serial());
-  record.add_live_serial_deltas(2);
+  record.set_live_serial_deltas("\x81\x80\x80\x80\x10\x02");  // The varints of 2^32 + 1 and 2.
   for (const uint32_t volume : {2, 6, 3, 3}) sweep_page.add_deleted_volume_runs(volume);
   simulator.run_for(2 * settings.sweep_interval);
   for (const uint32_t sequence : {1, 3, 4}) EXPECT_TRUE(check_fragment(make_chunk(sequence)));
