@@ -151,9 +151,9 @@ test-acceptance: build ## Check every promise from outside, with snapshots, GC a
 $(BENCHMARK_TARGETS): bench-%: build
 	$(PYTHON) -m bench.$(subst -,_,$*) $(BENCH_OPTIONS)
 
-bench-index: build ## Measure a volume's index with 10 million extents
+bench-index: build ## Measure fragmented volumes of up to 16 TiB, without payloads
 	cmake --build build --parallel $(JOBS) --target strew_index_bench
-	build/bin/strew_index_bench
+	$(PYTHON) -m bench.large_volume $(BENCH_OPTIONS)
 
 CATALOG_DISKS ?= 3
 bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fragments: memory, start, idle CPU, stalls

@@ -1,3 +1,6 @@
-add_executable(strew_index_bench main.cc)
+add_executable(strew_index_bench main.cc gateway_thread.cc synthetic_index.cc)
+if(TARGET strew_allocation)
+  target_link_libraries(strew_index_bench PRIVATE mimalloc strew_allocation)
+endif()
+target_link_libraries(strew_index_bench PRIVATE strew_cli)
 target_include_directories(strew_index_bench PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(strew_index_bench PRIVATE strew_volume strew_linux)

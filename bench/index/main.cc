@@ -1,255 +1,246 @@
-// Measures a volume's index at sizes whose data would not fit on a test machine. The index code is the product's. Its
-// chunks are in memory, and data chunks have IDs but no payload.
+// Measures a fragmented volume whose data would not fit on a test machine. Two real gateways in this process serve it
+// on a real cluster, which stores the journal and the index. Data chunks have sizes and no payload.
 //
-// Each volume is fully fragmented, and goes through one cycle: random 4 KiB writes with checkpoints until a merge is
-// due, an attach at that moment, random reads, a GC scan and the merge.
-#include <random>
+// bench/large_volume.py starts it with its options as JSON.
+#include <ctime>
+#include <iostream>
+#include <nlohmann/json.hpp>
 
-#include "bench/index/cpu_meter.h"
-#include "bench/index/memory_chunk_store.h"
+#include "bench/index/gateway_thread.h"
+#include "bench/index/synthetic_index.h"
+#include "chunk/chunk_client.h"
+#include "cli/allocation/block_cache.h"
+#include "cli/allocator.h"
+#include "cli/config.h"
+#include "protocol/methods.h"
 #include "runtime/linux/linux_runtime.h"
-#include "volume/gc/victim_scan.h"
-#include "volume/gc/victim_selection.h"
-#include "volume/index/index_runs.h"
 #include "volume/index/volume_root.h"
 
 namespace strew {
 namespace {
 
-constexpr uint64_t kLookupCount = 200'000;
-// Half of a journal, and 100 ms at 30,000 writes per second.
-constexpr uint32_t kChunksPerCheckpoint = 32;
-constexpr uint32_t kChunksPerResolution = 3;
+using nlohmann::json;
+using GatewayContext = GatewayThread::Context;
 
-double divide(uint64_t dividend, uint64_t divisor) {
-  return static_cast<double>(dividend) / static_cast<double>(divisor);
+constexpr size_t kQueueDepth = 32;
+constexpr uint64_t kMemtableWriteCount = 30'000;
+constexpr uint64_t kReadCount = 200'000;
+// Live data at 70% of the usable capacity, as a share of the space that is open to clients.
+constexpr double kLiveFraction = 0.7 * 0.95 / 0.975;
+
+double read_process_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+double get_event_count(const GatewayContext& context, const std::string& name) {
+  const auto counts = context.runtime.get_event_counts();
+  return counts.contains(name) ? static_cast<double>(counts.at(name)) : 0;
 }
 
-Chunk make_data_chunk(uint32_t sequence) {
-  return {{sequence * 2654435761U, VolumeId{1}, 1, sequence}, kMaxChunkBlocks};
+// Sends random requests of one block.
+Task<Result<>> send_requests(GatewayContext& context, uint64_t request_count, bool is_write) {
+  Session& session = *context.session;
+  const auto run_queue_slot = [&]() -> Task<Result<>> {
+    while (request_count > 0) {
+      --request_count;
+      const uint64_t offset = context.runtime.generate_random() % session.get_size_bytes() / kBlockBytes * kBlockBytes;
+      if (is_write) {
+        CO_RETURN_IF_ERROR(co_await session.write(offset, make_data_block()));
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const BufferChain data, co_await session.read(offset, kBlockBytes));
+      if (data.front().data()[0] != kDataByte) co_return make_error(ErrorCode::kCorrupt, "offset {} is wrong", offset);
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> slots;
+  std::generate_n(std::back_inserter(slots), kQueueDepth, [&] { return run_queue_slot(); });
+  for (const Result<>& result : co_await await_all(std::move(slots))) CO_RETURN_IF_ERROR(result);
+  co_return {};
+}
+
+Task<Result<>> fill_memtable(GatewayContext& context) { return send_requests(context, kMemtableWriteCount, true); }
+
+Task<Result<>> connect_client(GatewayContext& context) {
+  CO_ASSIGN_OR_RETURN(context.session, co_await context.gateway.get_session_provider().open_session("volume"));
+  co_return co_await send_requests(context, 1, false);
+}
+
+Task<Result<>> disconnect_client(GatewayContext& context) {
+  context.session.reset();
+  co_return {};
+}
+
+// Reads until the gateway owns the volume.
+Task<Result<>> take_ownership(GatewayContext& context) {
+  CO_RETURN_IF_ERROR(co_await connect_client(context));
+  for (bool is_owner = false; !is_owner;) {
+    is_owner = (co_await context.gateway.find_volume_size("volume", false)).has_value();
+    CO_RETURN_IF_ERROR(co_await send_requests(context, 1, false));
+  }
+  co_return {};
 }
 
 class IndexBenchmark {
  public:
-  // Longer extents than one block give as many chunks and segments in less memory, but not the cost of the pages.
-  IndexBenchmark(Runtime& runtime, uint64_t volume_bytes, uint32_t extent_blocks)
-      : runtime_(runtime), block_count_(volume_bytes / kBlockBytes), extent_blocks_(extent_blocks) {
-    settings_.index_segment_extents /= extent_blocks;
+  IndexBenchmark(LinuxRuntime& runtime, const json& options) : runtime_(runtime), options_(options) {
+    VolumeSettings& settings = config_.gateway.volume;
+    settings.index_segment_extents /= shape_.extent_blocks;
+    // With extents of one block, only the memory budget would start a merge of so large an index.
+    if (shape_.extent_blocks > 1) settings.min_merged_extents = UINT64_MAX;
   }
 
-  // Returns the report.
-  Task<Result<std::string>> run() {
-    CO_RETURN_IF_ERROR(co_await build_base());
-    CO_RETURN_IF_ERROR(co_await write_until_merge_is_due());
-    CO_RETURN_IF_ERROR(co_await measure_attach());
-    if (extent_blocks_ > 1) co_return report_;
-    CO_RETURN_IF_ERROR(co_await measure_lookups());
-    CO_RETURN_IF_ERROR(co_await measure_collection());
-    CO_RETURN_IF_ERROR(co_await measure_merge());
-    add_line("whole cycle: {:.1f} us of CPU per write; index bytes per data byte: {:.1f}% written, {:.1f}% read",
-             cycle_ms_ * divide(1000, write_count_),
-             100 * divide(store_.get_written_blocks() - built_blocks_, write_count_),
-             100 * divide(store_.get_read_blocks() - client_read_blocks_, write_count_));
-    co_return report_;
+  Result<> run() {
+    RETURN_IF_ERROR(runtime_.run_until_complete(install_index()));
+    GatewayThread first(make_gateway_settings("first"), ledger_);
+    GatewayThread second(make_gateway_settings("second"), ledger_);
+    std::this_thread::sleep_for(1s);  // The gateways open their journals.
+    RETURN_IF_ERROR(run_phase("attach", first, [&] { return first.run(connect_client); }));
+    RETURN_IF_ERROR(first.run(fill_memtable));
+    RETURN_IF_ERROR(run_phase("snapshot", first, [&] { return call_api("POST", "", R"({"name": "old"})"); }));
+    RETURN_IF_ERROR(first.run(fill_memtable));
+    RETURN_IF_ERROR(first.run(disconnect_client));
+    RETURN_IF_ERROR(run_phase("handoff", second, [&] { return second.run(take_ownership); }));
+    RETURN_IF_ERROR(run_phase("former owner", first, [] { return Result<>(); }));
+    RETURN_IF_ERROR(second.run(disconnect_client));
+    RETURN_IF_ERROR(run_phase("rollback", second, [&] { return call_api("POST", "/old/rollback", "{}"); }));
+    RETURN_IF_ERROR(run_phase("attach again", second, [&] { return second.run(connect_client); }));
+    if (shape_.extent_blocks > 1) return {};
+    RETURN_IF_ERROR(run_phase("first scans", second, [&] { return second.run(wait_for_sweep_record); }));
+    RETURN_IF_ERROR(call_api("DELETE", "/old", ""));
+    for (const char* name : {"warm-up", "writes"}) {
+      RETURN_IF_ERROR(
+          run_phase(name, second, [&] { return second.run(std::bind_front(&IndexBenchmark::measure_writes, this)); }));
+    }
+    return run_phase("reads", second,
+                     [&] { return second.run(std::bind_front(&IndexBenchmark::measure_reads, this)); });
   }
 
  private:
-  template <typename... Values>
-  void add_line(fmt::format_string<Values...> format, Values&&... values) {
-    report_ += "  " + fmt::format(format, std::forward<Values>(values)...) + "\n";
+  GatewaySettings make_gateway_settings(const std::string& name) const {
+    GatewaySettings settings = config_.gateway;
+    settings.name = name;
+    settings.listen_address = settings.advertised_address = "unix:" + (config_.directory / name).string();
+    settings.cluster_key = config_.cluster_key;
+    settings.controller_addresses = config_.controller_addresses;
+    return settings;
   }
 
-  // Neighboring extents are in unrelated chunks, at unrelated offsets.
-  Task<Result<>> build_base() {
-    const auto visit_extents = [this](BlockRange range, ExtentVisitor visit) {
-      for (; range.first < block_count_; range.first += extent_blocks_) {
-        const uint64_t index = range.first / extent_blocks_;
-        const Extent extent{{range.first, range.first + extent_blocks_},
-                            Extent::Kind::kStored,
-                            make_data_chunk(index * 2654435761U % base_chunk_count_),
-                            static_cast<uint32_t>((index / base_chunk_count_ + 601 * (index % base_chunk_count_)) *
-                                                  extent_blocks_ % kMaxChunkBlocks)};
-        if (!visit(extent)) return false;
-      }
-      return visit({range, Extent::Kind::kUnknown});
+  // Stores the root as a gateway does that releases the volume.
+  Task<Result<>> install_index() {
+    ClusterView view(runtime_, controller_);
+    CO_RETURN_IF_ERROR(co_await view.refresh());
+    ChunkClient chunks(runtime_, rpc_, controller_, view);
+    CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root,
+                        co_await write_synthetic_index(shape_, config_.gateway.volume, chunks, ledger_));
+    co_await sleep_for(1s);  // The last two fragments of each chunk complete in the background.
+    fmt::print("  {} extents in the base, {} runs, a root of {} bytes\n", root.base().extent_count(), root.runs_size(),
+               root.ByteSizeLong());
+    wire::OpenJournalRequest open;
+    open.set_gateway_name("first");
+    open.set_address(make_gateway_settings("first").advertised_address);
+    open.set_request_id(1);
+    CO_ASSIGN_OR_RETURN(const wire::JournalRecord journal, co_await controller_.call(kOpenJournal, open));
+    wire::MoveVolumesRequest request;
+    request.set_caller_journal(journal.id());
+    wire::MoveVolumesRequest::Move& move = *request.add_moves();
+    move.set_volume(std::to_underlying(shape_.id));
+    move.set_to_journal(journal.id());
+    CO_RETURN_IF_ERROR(co_await controller_.call(kMoveVolumes, request));
+    move.set_from_journal(journal.id());
+    move.set_from_epoch(kSyntheticEpoch);
+    move.clear_to_journal();
+    move.set_root(std::string(to_string_view(encode_root(root).span())));
+    CO_RETURN_IF_ERROR(co_await controller_.call(kMoveVolumes, request));
+    co_return {};
+  }
+
+  // path follows that of the volume's snapshots.
+  Result<> call_api(const std::string& method, const std::string& path, const std::string& body) {
+    wire::ApiRequest request;
+    request.set_method(method);
+    request.set_path("/v1/snapshots/volume" + path);
+    request.set_json(body);
+    request.set_request_id(runtime_.generate_random());
+    RETURN_IF_ERROR(runtime_.run_until_complete(controller_.call(kApi, request, 60s)));
+    return {};
+  }
+
+  // The iterations are those since the gateway's previous phase.
+  static Result<> run_phase(std::string_view name, GatewayThread& gateway, const std::function<Result<>()>& function) {
+    const auto start_time = std::chrono::steady_clock::now();
+    RETURN_IF_ERROR(function());
+    const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
+    return gateway.run([&](GatewayContext& context) -> Task<Result<>> {
+      std::cout << fmt::format("  {:<13}{:6.2f} s, iterations: {}\n", name, seconds, context.profile.take_summary())
+                << std::flush;
+      co_return {};
+    });
+  }
+
+  static Task<Result<>> wait_for_sweep_record(GatewayContext& context) {
+    const double scan_count = get_event_count(context, "sweep.index_scanned");
+    while (get_event_count(context, "sweep.index_scanned") == scan_count) co_await sleep_for(100ms);
+    co_return {};
+  }
+
+  // It ends with a merge, so the second call covers whole cycles of the index.
+  Task<Result<>> measure_writes(GatewayContext& context) {
+    const auto sample_counters = [&] {
+      return std::array{
+          to_seconds(context.runtime.now().time_since_epoch()), read_process_cpu_seconds(),
+          get_event_count(context, "flush.blocks_written") + get_event_count(context, "gc.blocks_written"),
+          get_event_count(context, "checkpoint.blocks_written"),
+          static_cast<double>(ledger_.background_index_read_blocks)};
     };
-    CO_ASSIGN_OR_RETURN(const MergedBase built,
-                        co_await merge_index(nullptr, visit_extents, settings_, store_.make_writer()));
-    *root_.mutable_base() = built.description;
-    index_.replace_base(std::make_shared<IndexBase>(store_, cache_, built.description));
-    built_blocks_ = store_.get_written_blocks();
-    add_line("base: {:.1f} MiB, {:.1f} bytes per extent", divide(built_blocks_ * kBlockBytes, kMiB),
-             divide(built_blocks_ * kBlockBytes, built.description.extent_count()));
-    co_return {};
-  }
-
-  void flush_random_blocks(uint32_t sequence, BlockSet& changes) {
-    std::vector<uint64_t> blocks(kMaxChunkBlocks);
-    for (uint64_t& block : blocks) block = random_() % block_count_;
-    std::ranges::sort(blocks);
-    blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
-    std::vector<Extent> extents;
-    for (const uint64_t block : blocks) {
-      extents.push_back({{block, block + 1},
-                         Extent::Kind::kStored,
-                         make_data_chunk(sequence),
-                         static_cast<uint32_t>(extents.size())});
-      changes.add(extents.back().blocks);
+    const std::array start = sample_counters();
+    double write_count = 0;
+    for (bool has_merged = false; !has_merged || write_count < options_.at("min_writes").get<double>();) {
+      const double merge_count = get_event_count(context, "checkpoint.merged");
+      CO_RETURN_IF_ERROR(co_await fill_memtable(context));
+      write_count += kMemtableWriteCount;
+      has_merged = get_event_count(context, "checkpoint.merged") > merge_count;
     }
-    index_.assign(extents);
-    write_count_ += blocks.size();
-  }
-
-  Task<Result<>> write_until_merge_is_due() {
-    StepStatistics flush_steps;
-    CpuMeter meter(runtime_, flush_steps);
-    const ExtentMap& overlay = index_.get_overlay();
-    BlockSet changes;
-    double checkpoint_ms = 0;
-    StepStatistics steps;
-    for (uint32_t count = 1; overlay.get_extent_count() < get_merge_threshold(block_count_) &&
-                             overlay.get_memory_bytes() < settings_.index_memory_bytes / 2;
-         ++count) {
-      flush_random_blocks(base_chunk_count_ + count, changes);
-      cache_.set_unevictable_bytes(index_.get_unevictable_bytes());
-      if (count % kChunksPerResolution == 0) {
-        CpuMeter resolution(runtime_, steps);
-        CO_RETURN_IF_ERROR(co_await index_.load_chunk_table());
-        if (extent_blocks_ == 1 && !index_.can_defer_resolution()) {
-          CO_RETURN_IF_ERROR(co_await index_.resolve_changes([](const ChunkId&) {}));
-        }
-        resolution.end_step();
-      }
-      if (count % kChunksPerCheckpoint != 0) continue;
-      CpuMeter checkpoint(runtime_, steps);
-      CO_RETURN_IF_ERROR(co_await write_runs(overlay, changes, settings_.chunk_blocks, store_.make_writer(), root_));
-      changes = {};
-      checkpoint_ms = std::max(checkpoint_ms, checkpoint.end_step());
-    }
-    cycle_ms_ += meter.end_step();
-    add_line("{} writes: {}, {:.0f} MiB of unevictable memory", write_count_, steps.format_summary(),
-             divide(index_.get_unevictable_bytes(), kMiB));
-    add_line("checkpoint, as for a snapshot or a handoff: {:.1f} ms, with a root of {:.1f} KiB", checkpoint_ms,
-             divide(encode_root(root_).size(), kKiB));
+    std::array increases = sample_counters();
+    std::ranges::transform(increases, start, increases.begin(), std::minus());
+    const auto [seconds, cpu_seconds, data_blocks, index_blocks, index_read_blocks] = increases;
+    fmt::print(
+        "  {} writes: {:.0f} IOPS, {:.1f} us of CPU each, amplification {:.2f}; index bytes per chunk byte: {:.1f}% "
+        "written, {:.1f}% read\n",
+        write_count, write_count / seconds, 1e6 * cpu_seconds / write_count, data_blocks / write_count,
+        100 * index_blocks / data_blocks, 100 * index_read_blocks / data_blocks);
     co_return {};
   }
 
-  static Task<Result<>> load_extent(const VolumeIndex& index, uint64_t block) {
-    const auto is_known = [](const Extent& extent) { return extent.kind != Extent::Kind::kUnknown; };
-    while (!index.visit_extents({block, block + 1}, is_known)) CO_RETURN_IF_ERROR(co_await index.load_pages(block, 1));
+  Task<Result<>> measure_reads(GatewayContext& context) {
+    const uint64_t start_count = ledger_.client_read_count;
+    CO_RETURN_IF_ERROR(co_await send_requests(context, kReadCount, false));
+    fmt::print("  {:.3f} chunk reads per random read\n",
+               static_cast<double>(ledger_.client_read_count - start_count) / kReadCount);
     co_return {};
   }
 
-  Task<Result<>> measure_attach() {
-    const uint64_t read_blocks = store_.get_read_blocks();
-    StepStatistics steps;
-    CpuMeter meter(runtime_, steps);
-    VolumeIndex index;
-    index.replace_base(std::make_shared<IndexBase>(store_, cache_, root_.base()));
-    const IndexReader reader{store_, cache_, [](const ChunkId&, Error error) { return error; }};
-    CO_RETURN_IF_ERROR(co_await load_runs(reader, root_, index, IndexAccess::kClient));
-    CO_RETURN_IF_ERROR(co_await load_extent(index, 1));
-    client_read_blocks_ += store_.get_read_blocks() - read_blocks;
-    const double total_ms = meter.end_step();
-    add_line("attach with {} runs, and first lookup: {:.0f} ms, {}", root_.runs_size(), total_ms,
-             steps.format_summary());
-    co_return {};
-  }
-
-  Task<Result<>> measure_lookups() {
-    const uint64_t read_blocks = store_.get_read_blocks();
-    const uint64_t read_count = store_.get_read_count();
-    StepStatistics steps;
-    CpuMeter meter(runtime_, steps);
-    for (uint64_t count = 0; count < kLookupCount; ++count) {
-      CO_RETURN_IF_ERROR(co_await load_extent(index_, random_() % block_count_));
-    }
-    client_read_blocks_ += store_.get_read_blocks() - read_blocks;
-    const double total_ms = meter.end_step();
-    add_line("random lookup: {:.1f} us, {:.3f} reads, {:.0f} bytes", total_ms * divide(1000, kLookupCount),
-             divide(store_.get_read_count() - read_count, kLookupCount),
-             divide((store_.get_read_blocks() - read_blocks) * kBlockBytes, kLookupCount));
-    co_return {};
-  }
-
-  Task<Result<>> measure_collection() {
-    const uint64_t moved_blocks = get_pass_blocks(1, kMaxChunkBlocks, index_.get_extent_count());
-    std::vector<ChunkUsage> victims(moved_blocks / kMaxChunkBlocks);
-    for (size_t index = 0; index < victims.size(); ++index) {
-      victims[index].chunk = make_data_chunk(index * base_chunk_count_ / victims.size());
-    }
-    const uint64_t read_blocks = store_.get_read_blocks();
-    StepStatistics steps;
-    CpuMeter meter(runtime_, steps);
-    const Result<std::vector<ScannedVictim>> scanned = co_await scan_victims(index_, victims);
-    CO_RETURN_IF_ERROR(scanned);
-    const double total_ms = meter.end_step();
-    cycle_ms_ += total_ms;
-    add_line("GC scan: {:.1f} us and {:.0f} bytes read per moved block, {}", total_ms * divide(1000, moved_blocks),
-             divide((store_.get_read_blocks() - read_blocks) * kBlockBytes, moved_blocks), steps.format_summary());
-    co_return {};
-  }
-
-  Task<Result<>> measure_merge() {
-    StepStatistics steps;
-    CpuMeter meter(runtime_, steps);
-    index_.begin_merge();
-    CO_ASSIGN_OR_RETURN(
-        const MergedBase merged,
-        co_await merge_index(index_.get_base().get(), std::bind_front(&VolumeIndex::visit_merged_changes, &index_),
-                             settings_, store_.make_writer()));
-    co_await index_.replace_base(std::make_shared<IndexBase>(store_, cache_, merged.description)).free_memory();
-    const double total_ms = meter.end_step();
-    cycle_ms_ += total_ms;
-    add_line("merge: {:.1f} us per write, {}", total_ms * divide(1000, write_count_), steps.format_summary());
-    co_return {};
-  }
-
-  Runtime& runtime_;
-  uint64_t block_count_;
-  uint32_t extent_blocks_;
-  uint64_t base_chunk_count_ = block_count_ / kMaxChunkBlocks;
-  VolumeSettings settings_;
-  MemoryChunkStore store_;
-  IndexCache cache_{settings_.index_memory_bytes};
-  VolumeIndex index_;
-  wire::VolumeRoot root_;
-  std::mt19937_64 random_{1};
-  uint64_t built_blocks_ = 0;
-  uint64_t client_read_blocks_ = 0;
-  uint64_t write_count_ = 0;
-  double cycle_ms_ = 0;
-  std::string report_;
+  LinuxRuntime& runtime_;
+  const json& options_;
+  Config config_ = load_config(options_.at("config").get<std::string>()).value();
+  VolumeShape shape_{options_.at("volume_id"), options_.at("block_count"), options_.at("extent_blocks")};
+  DataChunkLedger ledger_{static_cast<double>(shape_.block_count) / kLiveFraction};
+  RpcClient rpc_{runtime_, config_.cluster_key};
+  ControllerClient controller_{rpc_, config_.controller_addresses};
 };
-
-// On a shared machine, interrupts and the hypervisor count as CPU time. This shows how many long steps that causes.
-Task<std::string> measure_noise(Runtime& runtime) {
-  StepStatistics steps;
-  CpuMeter meter(runtime, steps);
-  std::vector<Buffer> buffers;
-  std::mt19937_64 random(1);
-  for (size_t count = 0; count < 50'000; ++count) {
-    buffers.push_back(Buffer::allocate(32 * kKiB));
-    std::ranges::generate(buffers.back(), [&] { return static_cast<uint8_t>(random()); });
-    co_await yield_to_io();
-  }
-  const double total_ms = meter.end_step();
-  co_return fmt::format("Control, with equal steps of {:.2f} ms: {}\n", total_ms / static_cast<double>(steps.count),
-                        steps.format_summary());
-}
 
 }  // namespace
 }  // namespace strew
 
-int main() {
-  const auto runtime = strew::LinuxRuntime::create("index_bench").value();
-  std::string report = "Times are CPU time of the index alone. Data chunks have no payload.\n";
-  report += runtime->run_until_complete(strew::measure_noise(*runtime));
-  for (const auto& [size_gib, extent_blocks] : {std::pair(2U, 1U), {32, 1}, {1024, 1}, {16384, 256}}) {
-    const std::string name = fmt::format("{} GiB in extents of {} KiB", size_gib, 4 * extent_blocks);
-    fmt::print(stderr, "measuring {}\n", name);
-    strew::IndexBenchmark benchmark(*runtime, size_gib * strew::kGiB, extent_blocks);
-    report += name + "\n" + runtime->run_until_complete(benchmark.run()).value();
-  }
-  fmt::print("{}", report);
+int main(int argument_count, char** arguments) try {
+  using namespace strew;
+  if (argument_count != 2) throw std::invalid_argument("expected one argument; run `make bench-index` instead");
+  const auto options = nlohmann::json::parse(arguments[1]);
+  delay_page_release();
+  is_block_cache_enabled = true;
+  reserve_huge_page_heap(1536 * kMiB);  // As for two gateways.
+  const auto runtime = LinuxRuntime::create("index_bench").value();
+  const Result<> result = IndexBenchmark(*runtime, options).run();
+  if (!result) throw std::runtime_error(result.error().message);
+} catch (const std::exception& error) {
+  std::cerr << "error: " << error.what() << '\n';
+  return 1;
 }

@@ -17,8 +17,10 @@ constexpr Duration kReleaseTimeout = 3s;
 }  // namespace
 
 struct Gateway::Components {
-  Components(Runtime& process_runtime, GatewaySettings gateway_settings)
-      : runtime(process_runtime), settings(std::move(gateway_settings)) {}
+  Components(Runtime& process_runtime, GatewaySettings gateway_settings, const ChunkStoreWrapper& wrap_store)
+      : runtime(process_runtime),
+        settings(std::move(gateway_settings)),
+        wrapped_chunks(wrap_store ? wrap_store(chunks) : nullptr) {}
 
   Task<wire::JournalRecord> open_journal();
   Task<> own_journals();
@@ -31,7 +33,8 @@ struct Gateway::Components {
   ControllerClient controller{rpc, settings.controller_addresses};
   ClusterView view{runtime, controller};
   ChunkClient chunks{runtime, rpc, controller, view, settings.chunk_client};
-  ClusterServices services{runtime, rpc, controller, view, chunks};
+  std::unique_ptr<ChunkStore> wrapped_chunks;
+  ClusterServices services{runtime, rpc, controller, view, wrapped_chunks ? *wrapped_chunks : chunks};
   IoMeter meter{runtime};
   std::unique_ptr<JournalOwner> owner;
   VolumeRouter router{services, settings, owner, meter};
@@ -80,8 +83,8 @@ Task<> Gateway::Components::own_journals() {
   }
 }
 
-Gateway::Gateway(Runtime& runtime, GatewaySettings settings)
-    : components_(std::make_unique<Components>(runtime, std::move(settings))) {
+Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWrapper& wrap_store)
+    : components_(std::make_unique<Components>(runtime, std::move(settings), wrap_store)) {
   add_gateway_handlers(components_->server, components_->owner, components_->router);
   components_->nbd.set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }

@@ -1,6 +1,7 @@
 // The gateway role: serves NBD, and owns the volumes that are attached to its journal.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "gateway/session.h"
@@ -8,9 +9,14 @@
 
 namespace strew {
 
+class ChunkStore;
+
 class Gateway {
  public:
-  Gateway(Runtime& runtime, GatewaySettings settings);
+  // Lets a benchmark put its own store between the volumes and the cluster's.
+  using ChunkStoreWrapper = std::function<std::unique_ptr<ChunkStore>(ChunkStore&)>;
+
+  Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWrapper& wrap_store = {});
   ~Gateway();
 
   // Returns only if an address cannot be bound.

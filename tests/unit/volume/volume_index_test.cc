@@ -5,8 +5,8 @@
 #include <random>
 #include <set>
 
-#include "bench/index/memory_chunk_store.h"
 #include "runtime/simulator/simulator.h"
+#include "tests/unit/volume/memory_chunk_store.h"
 #include "tests/unit/volume/version_1_base.h"
 #include "volume/index/index_runs.h"
 #include "volume/index/index_scan.h"
