@@ -6,7 +6,8 @@ namespace strew {
 
 Result<> list_losses(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json losses, ApiClient(config).get("/v1/losses"));
-  print_rows(format, losses, {"volume", "lost_bytes", "has_lost_writes", "lost_chunk_count", "snapshots"});
+  print_rows(format, losses,
+             {"volume", "lost_bytes", "has_lost_writes", "lost_chunk_count", "undecided_bytes", "snapshots"});
   return {};
 }
 
@@ -18,6 +19,10 @@ Result<> accept_losses(const Config& config, const LossOptions& options, OutputF
   return print_reply(options.volume_name ? api.call_for_volume("DELETE", "losses", *options.volume_name)
                                          : api.call("DELETE", "/v1/losses"),
                      format);
+}
+
+Result<> revert_possible_losses(const Config& config, OutputFormat format) {
+  return print_reply(ApiClient(config).call("DELETE", "/v1/possible-losses"), format);
 }
 
 }  // namespace strew

@@ -16,5 +16,6 @@ struct LossOptions {
 
 Result<> list_losses(const Config& config, OutputFormat format);
 Result<> accept_losses(const Config& config, const LossOptions& options, OutputFormat format);
+Result<> revert_possible_losses(const Config& config, OutputFormat format);
 
 }  // namespace strew

@@ -201,6 +201,8 @@ class CommandLine {
                                    bind_config(accept_losses, loss_, format_));
     accept.add_option("VOLUME", loss_.volume_name, "The name of the volume");
     accept.add_flag("--all", loss_.is_all, "The losses of all volumes and journals");
+    add_command(loss, "revert", "Serve the earlier content of all blocks whose last write may be lost",
+                bind_config(revert_possible_losses, format_));
   }
 
   void add_volume_commands() {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kPrefixBytes = 8;  // The checksum and the size of the header.
 constexpr int kValuesPerRecord = 6;
+constexpr uint64_t kRewriteFlag = 4;  // In the value of a record's type.
 constexpr uint64_t kMaxPayloadBytes = 8 * kMiB;
 
 bool is_in_header(RecordType type, uint32_t format_version) { return type != RecordType::kData && format_version >= 2; }
@@ -43,12 +44,13 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
   message.set_commit(header.commit);
   message.set_truncation(header.truncation);
   for (const Record& record : records) {
-    const std::array<uint64_t, kValuesPerRecord> values{std::to_underlying(record.type),
-                                                        std::to_underlying(record.volume),
-                                                        record.epoch,
-                                                        record.blocks.first,
-                                                        record.blocks.get_count(),
-                                                        record.payload.size()};
+    const std::array<uint64_t, kValuesPerRecord> values{
+        std::to_underlying(record.type) | (record.is_rewrite ? kRewriteFlag : 0),
+        std::to_underlying(record.volume),
+        record.epoch,
+        record.blocks.first,
+        record.blocks.get_count(),
+        record.payload.size()};
     message.mutable_records()->Add(values.begin(), values.end());
     if (is_in_header(record.type, header.format_version)) {
       *message.mutable_index_payloads() += to_string_view(record.payload.span());
@@ -58,7 +60,7 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
 }
 
 bool is_valid_record(std::span<const uint64_t, kValuesPerRecord> values) {
-  const uint64_t type = values[0];
+  const uint64_t type = values[0] & ~kRewriteFlag;
   const uint64_t first_block = values[3];
   const uint64_t block_count = values[4];
   const uint64_t payload_bytes = values[5];
@@ -130,10 +132,11 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   for (int offset = 0; offset < message.records_size(); offset += kValuesPerRecord) {
     const std::span<const uint64_t, kValuesPerRecord> values(message.records().data() + offset, kValuesPerRecord);
     if (!is_valid_record(values)) return make_corruption("has a malformed record");
-    records.push_back({static_cast<RecordType>(values[0]),
+    records.push_back({static_cast<RecordType>(values[0] & ~kRewriteFlag),
                        static_cast<VolumeId>(values[1]),
                        static_cast<uint32_t>(values[2]),
                        {values[3], values[3] + values[4]}});
+    records.back().is_rewrite = (values[0] & kRewriteFlag) != 0;
     payload_sizes.push_back(values[5]);
     (is_in_header(records.back().type, message.format_version()) ? index_payload_bytes : payload_bytes) += values[5];
   }

@@ -34,6 +34,14 @@ class BlockSet {
     ends_.emplace_hint(next, range.first, range.end);
   }
 
+  void remove(BlockRange range) {
+    add(range);
+    const auto [first, end] = *std::prev(ends_.upper_bound(range.first));
+    ends_.erase(first);
+    if (first < range.first) ends_.emplace(first, range.first);
+    if (range.end < end) ends_.emplace(range.end, end);
+  }
+
   bool overlaps(BlockRange range) const {
     const auto next = ends_.lower_bound(range.end);
     return next != ends_.begin() && std::prev(next)->second > range.first;
@@ -49,6 +57,16 @@ class BlockSet {
       range.first = next->second;
     }
     if (range.first < range.end) visit(range);
+  }
+
+  // Calls visit with each maximal part of range that is in the set.
+  template <typename Visitor>
+  void visit_overlaps(BlockRange range, Visitor visit) const {
+    auto next = ends_.upper_bound(range.first);
+    if (next != ends_.begin() && std::prev(next)->second > range.first) --next;
+    for (; next != ends_.end() && next->first < range.end; ++next) {
+      visit(BlockRange{std::max(range.first, next->first), std::min(range.end, next->second)});
+    }
   }
 
   // Maps the first block of each interval to its end. Intervals neither overlap nor touch.

@@ -79,7 +79,7 @@ bool Journal::is_stalled() const {
 
 bool Journal::can_seal_batch() const {
   if (sealed_count_ >= std::min(batches_.size(), settings_.max_batches_in_flight)) return false;
-  return sealed_count_ == 0 || sealed_count_ + 1 < batches_.size() ||
+  return sealed_count_ == 0 || !last_batch_has_records_ || sealed_count_ + 1 < batches_.size() ||
          batches_.back()->size_bytes >= settings_.min_pipelined_batch_bytes;
 }
 
@@ -217,6 +217,9 @@ void Journal::acknowledge_batches() {
       const auto best =
           std::ranges::max_element(batch->attempts, {}, [](const Attempt& attempt) { return attempt.machines.size(); });
       incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable};
+      // Such a batch stays below 12 slices, so its proof does not wait for store_commit_watermark.
+      if (batches_.empty() && last_batch_has_records_ && lanes_.count_healthy(*best->lane) < kFragmentCount)
+        open_batch();
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();

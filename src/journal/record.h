@@ -26,8 +26,11 @@ struct Record {
   uint32_t epoch = 0;
   BlockRange blocks;  // Contains every address whose content depends on this record.
   Buffer payload;
-  uint64_t sequence = 0;  // Of its batch. Set only by recovery.
-  bool is_lost = false;   // Recovery could not restore its payload, which is empty.
+  bool is_rewrite = false;  // It stores the current content of its blocks again: a flush or a carry-forward.
+  // Only recovery sets the rest.
+  uint64_t sequence = 0;      // Of its batch.
+  bool is_lost = false;       // Its payload cannot be restored, and is empty.
+  bool is_undecided = false;  // The same, but that may change, and its batch may be discarded.
 };
 
 // Requires one or more ascending extents. The volume and epoch are left unset.

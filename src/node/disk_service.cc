@@ -190,7 +190,11 @@ Task<Result<Message<wire::RenewLeaseResponse>>> DiskService::renew_lease(Message
 Task<Result<Message<wire::RecoverLaneResponse>>> DiskService::recover_lane(Message<wire::RecoverLaneRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.target().disk()}));
   CO_ASSIGN_OR_RETURN(Message<wire::RecoverLaneResponse> response, co_await disk->get_lanes().recover(request.body));
-  if (!find_lane_member(request.body.target())) response.body.set_is_complete(false);
+  if (!find_lane_member(request.body.target())) {
+    response.body.set_is_complete(false);
+    response.body.set_is_rolled_back(true);
+    response.body.clear_first_sequence_since_open();
+  }
   co_return response;
 }
 

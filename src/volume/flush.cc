@@ -142,7 +142,7 @@ Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) 
   for (const auto& [blocks, data] : runs) {
     // The copy releases the buffer of the original write, which may be much larger.
     const Buffer payload = data.size() == 1 ? Buffer::copy_from(data.front().span()) : flatten(data);
-    CO_RETURN_IF_ERROR(volume.submit({.blocks = blocks, .payload = payload}));
+    CO_RETURN_IF_ERROR(volume.submit({.blocks = blocks, .payload = payload, .is_rewrite = true}));
     volume.get_runtime().count_event("flush.blocks_carried", blocks.get_count());
   }
   runs.clear();

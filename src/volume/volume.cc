@@ -28,8 +28,10 @@ void Volume::set_unread_runs(bool has_unread_runs) {
 }
 
 bool Volume::is_readable(BlockRange blocks) const {
-  return phase_ == Phase::kServing || phase_ == Phase::kDraining ||
-         ((phase_ == Phase::kRecovered || has_unread_runs()) && !undecided_blocks_.overlaps(blocks));
+  if (state_.get_undecided().overlaps(blocks)) return false;
+  if (phase_ == Phase::kServing || phase_ == Phase::kDraining) return true;
+  return (phase_ == Phase::kRecovered || has_unread_runs()) &&
+         !(tentative_blocks_ && tentative_blocks_->overlaps(blocks));
 }
 
 Task<Result<>> Volume::wait_until_readable(BlockRange blocks, TimePoint deadline) {
@@ -75,7 +77,9 @@ Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std
     abandon_chunk(chunk.chunk);
     co_return {};
   }
-  co_return co_await commit(make_extent_record(type, extents), std::move(chunk.pin));
+  Record record = make_extent_record(type, extents);
+  record.is_rewrite = true;
+  co_return co_await commit(std::move(record), std::move(chunk.pin));
 }
 
 void Volume::abandon_chunk(const Chunk& chunk) {
@@ -85,6 +89,7 @@ void Volume::abandon_chunk(const Chunk& chunk) {
 
 void Volume::apply_acknowledged(uint64_t sequence) {
   const uint64_t stored_blocks = state_.get_index().get_stored_blocks();
+  if (!state_.get_undecided().get_entries().empty()) progress_.notify_all();
   delete_chunks(state_.apply_pending(sequence));
   if (state_.get_index().get_stored_blocks() != stored_blocks) count_chunk_change();
 }
@@ -138,6 +143,12 @@ uint64_t Volume::get_settled_serial() {
   const uint64_t unsettled_serial =
       std::min(get_sweep_watermark(), context_->services.chunks.get_first_unchecked_serial(id_));
   return std::max(state_.get_root().settled_serial(), unsettled_serial);
+}
+
+Buffer Volume::encode_current_root(wire::VolumeRoot root) {
+  root.set_settled_serial(get_settled_serial());
+  state_.get_undecided().store_in_root(root);
+  return encode_root(std::move(root));
 }
 
 void Volume::check_inherited_chunks(std::span<const Chunk> chunks) {

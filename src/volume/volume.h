@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/scope_exit.h"
 #include "journal/journal.h"
@@ -79,14 +80,16 @@ class Volume {
   Semaphore& get_checkpoint_lock() { return checkpoint_lock_; }
   // Held by a GC pass, and to replace the base of the index, which a pass relies on.
   Semaphore& get_base_lock() { return base_lock_; }
-  // Notified when the phase changes, and when a client write or a flush ends.
+  // Notified when the phase or the undecided blocks change, and when a client write or a flush ends.
   Condition& get_progress() { return progress_; }
 
   Phase get_phase() const { return phase_; }
   // A closed volume stays closed.
   void set_phase(Phase phase);
-  // Reads of these blocks wait, because an undecided batch changes them.
-  void set_undecided_blocks(BlockSet blocks) { undecided_blocks_ = std::move(blocks); }
+  // For a volume that has replayed records which another recoverer may discard. Until the adoption makes them final,
+  // reads of the blocks that they change wait, and no sweep record is published.
+  void set_tentative_blocks(BlockSet blocks) { tentative_blocks_ = std::move(blocks); }
+  bool has_tentative_records() const { return tentative_blocks_.has_value(); }
 
   // While set, the volume is loading but readable. Its index gives the addresses of the unread runs as lost.
   void set_unread_runs(bool has_unread_runs);
@@ -113,7 +116,7 @@ class Volume {
   Result<uint64_t> submit(Record record, std::shared_ptr<const void> pin = nullptr);
   // Submits the record before its first suspension, and waits until it is applied.
   Task<Result<>> commit(Record record, std::shared_ptr<const void> pin = nullptr, TimePoint deadline = kNoDeadline);
-  // Commits the extents, all of which are in the chunk. With no extents, deletes the chunk instead.
+  // Commits a rewrite of the extents, all of which are in the chunk. With no extents, deletes the chunk instead.
   Task<Result<>> commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents);
   // Deletes a chunk that no record refers to.
   void abandon_chunk(const Chunk& chunk);
@@ -131,6 +134,8 @@ class Volume {
   // A former owner may have died before it reported that a chunk lacks fragments. So the chunks from the root's settled
   // serial on are checked after an attach, and the serial advances only after that.
   uint64_t get_settled_serial();
+  // Adds the settled serial and the undecided blocks to the root.
+  Buffer encode_current_root(wire::VolumeRoot root);
   void check_inherited_chunks(std::span<const Chunk> chunks);
   void set_inherited_chunks_checked() { has_unchecked_chunks_ = false; }
   bool has_unchecked_chunks() const { return has_unchecked_chunks_; }
@@ -152,7 +157,7 @@ class Volume {
   LossState loss_;
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;
-  BlockSet undecided_blocks_;
+  std::optional<BlockSet> tentative_blocks_;
   Semaphore checkpoint_lock_{1};
   Semaphore base_lock_{1};
   size_t write_count_ = 0;

@@ -17,6 +17,7 @@ void VolumeState::add_pending(const Record& record, std::shared_ptr<const void> 
 std::vector<ChunkId> VolumeState::apply_pending(uint64_t sequence) {
   const PendingRecord pending = std::move(pending_.front());
   pending_.pop_front();
+  remove_overwritten_undecided(pending.record, pending.extents, sequence);
   if (has_extents(pending.record.type)) return apply_extents(pending.record.type, pending.extents, sequence);
   if (pending.record.type == RecordType::kRoot) {
     return apply_root(decode_root(pending.record.payload.span()).value(), sequence);
@@ -26,9 +27,13 @@ std::vector<ChunkId> VolumeState::apply_pending(uint64_t sequence) {
 }
 
 Result<> VolumeState::replay(const Record& record) {
-  if (record.type == RecordType::kData) apply_data(record, kRecoveredSequence);
+  if (record.type == RecordType::kData) {
+    remove_overwritten_undecided(record, {}, kRecoveredSequence);
+    apply_data(record, kRecoveredSequence);
+  }
   if (has_extents(record.type)) {
     ASSIGN_OR_RETURN(const std::vector<Extent> extents, decode_extents(record.payload.span()));
+    remove_overwritten_undecided(record, extents, kRecoveredSequence);
     if (record.sequence >= root_.first_sequence()) {
       // A chunk that loses its last reference here may regain one from a later record. Sweep deletes the others.
       apply_extents(record.type, extents, kRecoveredSequence);
@@ -37,6 +42,16 @@ Result<> VolumeState::replay(const Record& record) {
     }
   }
   return {};
+}
+
+void VolumeState::remove_overwritten_undecided(const Record& record, std::span<const Extent> extents,
+                                               uint64_t sequence) {
+  if (record.is_rewrite || !undecided_.overlaps(record.blocks)) return;
+  if (record.type == RecordType::kData) undecided_.remove_blocks(record.blocks);
+  if (record.type == RecordType::kMapping) {
+    for (const Extent& extent : extents) undecided_.remove_blocks(extent.blocks);
+  }
+  index_sequence_ = std::min(index_sequence_, sequence);  // The record is needed until a root has the smaller set.
 }
 
 void VolumeState::erase_from_memtable(std::span<const Extent> extents) {

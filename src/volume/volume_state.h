@@ -14,6 +14,7 @@
 #include "journal/record.h"
 #include "volume/index/volume_index.h"
 #include "volume/index/volume_root.h"
+#include "volume/loss/undecided_blocks.h"
 
 namespace strew {
 
@@ -40,7 +41,10 @@ class VolumeState {
   // Applies the oldest pending record. Returns the chunks that are no longer referenced.
   std::vector<ChunkId> apply_pending(uint64_t sequence);
   // Sets the checkpoint of a volume that is being loaded. Its content is added through get_index().
-  void set_root(wire::VolumeRoot root) { root_ = std::move(root); }
+  void set_root(wire::VolumeRoot root) {
+    undecided_ = UndecidedBlocks(root);
+    root_ = std::move(root);
+  }
   // Applies a record of a recovered journal, after the checkpoint has been loaded.
   Result<> replay(const Record& record);
 
@@ -59,6 +63,8 @@ class VolumeState {
   VolumeIndex& get_index() { return index_; }
   const VolumeIndex& get_index() const { return index_; }
   const wire::VolumeRoot& get_root() const { return root_; }
+  UndecidedBlocks& get_undecided() { return undecided_; }
+  const UndecidedBlocks& get_undecided() const { return undecided_; }
 
   // The blocks whose extents differ from the checkpoint, and an upper bound on the number of those extents.
   struct IndexChanges {
@@ -80,6 +86,7 @@ class VolumeState {
     std::shared_ptr<const void> pin;
   };
 
+  void remove_overwritten_undecided(const Record& record, std::span<const Extent> extents, uint64_t sequence);
   void apply_data(const Record& record, uint64_t sequence);
   std::vector<ChunkId> apply_extents(RecordType type, std::span<const Extent> extents, uint64_t sequence);
   std::vector<ChunkId> apply_root(wire::VolumeRoot root, uint64_t sequence);
@@ -90,6 +97,7 @@ class VolumeState {
   uint64_t new_block_count_ = 0;  // The memtable entries with is_new.
   VolumeIndex index_;
   wire::VolumeRoot root_;
+  UndecidedBlocks undecided_;  // Those of root_ may be outdated.
   IndexChanges index_changes_;
   std::deque<PendingRecord> pending_;
   uint64_t memtable_sequence_ = kNoSequence;

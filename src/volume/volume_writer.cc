@@ -86,6 +86,12 @@ Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest re
 // Builds on the block's latest submitted content, with no suspension between that lookup and its own submission.
 Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoint deadline) {
   const uint64_t block = request.offset / kBlockBytes;
+  while (volume.get_state().get_undecided().overlaps({block, block + 1}) &&
+         volume.get_phase() != Volume::Phase::kClosed) {
+    if (!co_await volume.get_progress().wait(deadline)) {
+      co_return make_error(ErrorCode::kTooFewHomes, "block {} of volume {} is undecided", block, volume.get_id());
+    }
+  }
   Semaphore::Permit permit;
   if (!request.data.empty()) permit = co_await volume.get_context().journal_budget.acquire_window(kBlockBytes);
   Extent fetched_extent;

@@ -60,6 +60,7 @@ typedef Member {
   bool is_known_fenced;
   bool is_final;
   bool is_complete;
+  bool is_rolled_back;
   byte sequences;
   byte known_unproven;
   byte known_truncation
@@ -74,6 +75,7 @@ typedef View { byte readable; byte written }
 Column column[MEMBER_COUNT];
 byte fault_count;
 byte undetected_count;  /* The faults that are undetected rollbacks. */
+byte rollback_count;    /* Those that are rollbacks, detected or not. */
 
 /* The owner. */
 byte sealed_count;
@@ -94,6 +96,7 @@ byte recorded_lanes = 1;
 byte recorded_truncation;
 byte recorded_kept_end;
 byte recorded_end = UNBOUNDED;
+bool allows_old_data;
 
 /* The recoverers. */
 byte recoverer_count;
@@ -105,13 +108,12 @@ bool is_replaced_recoverer_serving;
 /* History, which only the properties read. */
 byte observed_blocks;
 bool has_new_write;
-bool is_loss_reported;
 
 /* Temporaries, which are not part of the state. */
 hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks, checked_blocks;
-hidden byte result, is_decided, has_possible_loss, slice_count, possible_slice_count, is_held, is_possible;
+hidden byte result, is_decided, needs_operator, slice_count, possible_slice_count, is_held, is_possible;
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
-hidden byte acknowledged_end, has_lost_acknowledged_batch;
+hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -129,13 +131,16 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 
 /* Properties */
 
-/* More disks lost an acknowledged batch than its code tolerates, and the recoverer reported that. */
+/* More disks lost an acknowledged batch than its code tolerates, and an operator has given it up. */
 #define IS_BEYOND_TOLERANCE (first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
-#define IS_LOSS_PERMITTED (is_loss_reported && IS_BEYOND_TOLERANCE)
+#define IS_LOSS_PERMITTED (allows_old_data && IS_BEYOND_TOLERANCE)
 
-/* Undetected rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. */
+/* Rollbacks that leave an acknowledged batch undecodable look like a power loss during its write, unless more of them
+ * are detected than any stripe tolerates. */
+#define HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS (rollback_count - undetected_count <= MEMBER_COUNT - DATA_COUNT)
 inline check_first_discarded_stripe() {
-  is_stripe_intact = !(IS_BEYOND_TOLERANCE && undetected_count > 0);
+  is_stripe_intact = !(IS_BEYOND_TOLERANCE &&
+      (undetected_count > 0 || (rollback_count > 0 && HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS)));
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).confirmed, recorded_end));
     result = count >= WRITE_QUORUM;
@@ -179,7 +184,9 @@ inline check_fenced() {
   result = true;
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_known_fenced);
-    result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM)
+    is_possible = count >= FENCE_QUORUM;
+    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final);
+    result = result && (!HAS(recovered_lanes, each_lane) || is_possible || count == MEMBER_COUNT)
   }
 }
 
@@ -232,8 +239,20 @@ inline count_slices() {
 #endif
 }
 
+inline check_lane_damage() {
+  COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final && !MEMBER(each_lane, each_index).is_complete);
+  exceeds_fault_bound = count > MEMBER_COUNT - DATA_COUNT
+}
+
+/* Requires check_lane_damage. */
+#if defined(WEAKEN_DETECTED_ROLLBACK_IS_DAMAGE)
+#define COUNTS_ROLLBACKS false
+#else
+#define COUNTS_ROLLBACKS (!needs_proof && !exceeds_fault_bound)
+#endif
 #define IS_ABSENT(member) \
-  (member.is_complete && !HAS(member.sequences, sequence) && !(needs_proof && HAS(member.known_unproven, sequence)))
+  ((member.is_complete || (member.is_rolled_back && COUNTS_ROLLBACKS)) && !HAS(member.sequences, sequence) && \
+   !(needs_proof && HAS(member.known_unproven, sequence)))
 
 inline check_discardable() {
   count_slices();
@@ -256,6 +275,7 @@ inline check_discardable() {
 #else
     needs_proof = count >= DATA_COUNT;
 #endif
+    check_lane_damage();
     COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
 #if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
     result = result || count >= ABSENCE_QUORUM
@@ -270,10 +290,9 @@ inline check_beyond_fault_bound() {
   result = has_lost_acknowledged_batch;
   needs_proof = false;
   FOR(each_lane, LANE_COUNT) {
+    check_lane_damage();
     COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
-    is_possible = count < ABSENCE_QUORUM;
-    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final && !MEMBER(each_lane, each_index).is_complete);
-    result = result || (is_possible && count > MEMBER_COUNT - DATA_COUNT)
+    result = result || (count < ABSENCE_QUORUM && exceeds_fault_bound)
   }
 }
 
@@ -285,6 +304,7 @@ inline check_can_become_discardable() {
   needs_proof = false;
 #endif
   FOR(each_lane, LANE_COUNT) {
+    check_lane_damage();
     COUNT_MEMBERS((IS_ABSENT(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
     result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
   }
@@ -357,11 +377,11 @@ inline find_watermarks() {
   commit = MAX(recorded_kept_end, acknowledged_end)
 }
 
-/* Sets first, end, max_end, commit, is_decided, has_possible_loss and lost_blocks. */
+/* Sets first, end, max_end, commit, is_decided, needs_operator and lost_blocks. */
 inline decide_recovery() {
   find_watermarks();
   is_decided = true;
-  has_possible_loss = false;
+  needs_operator = false;
   lost_blocks = 0;
   has_lost_acknowledged_batch = false;
   sequence = first;
@@ -376,18 +396,25 @@ inline decide_recovery() {
      if
      :: slice_count >= DATA_COUNT -> lost_blocks = lost_blocks & ~header_blocks[sequence]
      :: else ->
-        check_can_become_discardable();
         if
-        :: possible_slice_count >= DATA_COUNT || (slice_count == 0 -> sequence < commit : sequence >= commit && result) ->
-           is_decided = false;
-           break
+        :: sequence >= commit -> check_can_become_discardable()
+        :: else -> check_all_answered(); result = slice_count == 0 && !result
+        fi;
+        if
+        :: possible_slice_count >= DATA_COUNT || result -> is_decided = false; break
         :: else -> check_loss_is_real()
         fi;
-        is_loss_reported_without_damage = sequence >= commit && fault_count == undetected_count;
+        is_loss_reported_without_damage =
+            sequence >= commit && fault_count == rollback_count && HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS;
         assert(!is_loss_reported_without_damage);
         check_beyond_fault_bound();
+        result = slice_count == 0 || (sequence >= commit && !result);
+#if !defined(WEAKEN_OLD_DATA_NEEDS_NO_OPERATOR)
+        needs_operator = result && !allows_old_data;
+#endif
         if
-        :: sequence >= commit && (slice_count == 0 || !result) -> has_possible_loss = true; break
+        :: needs_operator -> is_decided = false; break
+        :: !needs_operator && result && sequence >= commit -> break
         :: else -> lost_blocks = lost_blocks | header_blocks[sequence]
         fi;
         has_lost_acknowledged_batch = has_lost_acknowledged_batch || sequence < acknowledged_end
@@ -454,8 +481,7 @@ inline record_decision() {
   :: is_durable || end == 0 ->
      journal_state = DECIDED;
      recorded_kept_end = CLAMP(end, recorded_kept_end, recorded_end);
-     recorded_end = CLAMP(max_end, recorded_kept_end, recorded_end);
-     is_loss_reported = has_possible_loss
+     recorded_end = CLAMP(max_end, recorded_kept_end, recorded_end)
   :: else
   fi
 }
@@ -576,6 +602,7 @@ proctype run_slice(byte lane; byte index; byte batch) {
   :: d_step {  /* The disk returns to a state before this batch. */
        CAN_FAIL ->
        fault_count++;
+       rollback_count++;
        SELF.condition = ROLLED_BACK;
        CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
@@ -587,6 +614,7 @@ proctype run_slice(byte lane; byte index; byte batch) {
        HAS_UNDETECTED_ROLLBACKS && IS_BELOW_FAULT_LIMIT ->
        fault_count++;
        undetected_count++;
+       rollback_count++;
        SELF.condition = ROLLED_BACK_UNDETECTED;
        CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
@@ -644,6 +672,7 @@ proctype run_member(byte lane; byte index) {
        SELF.is_known_fenced = true;
        SELF.is_final = true;
        SELF.is_complete = IS_COMPLETE;
+       SELF.is_rolled_back = SELF.condition == ROLLED_BACK;
        SELF.sequences = SELF.stored;
        SELF.known_unproven = SELF.unproven;
 #if HAS_SPARES
@@ -696,6 +725,7 @@ inline clear_evidence() {
       MEMBER(each_lane, each_index).is_known_fenced = false;
       MEMBER(each_lane, each_index).is_final = false;
       MEMBER(each_lane, each_index).is_complete = false;
+      MEMBER(each_lane, each_index).is_rolled_back = false;
       MEMBER(each_lane, each_index).sequences = 0;
       MEMBER(each_lane, each_index).known_unproven = 0;
 #if HAS_SPARES
@@ -753,6 +783,7 @@ proctype run_takeover() {
        if
        :: is_decided && IS_DECISION_RECORDED -> replay_batches(); clear_evidence(); phase = SERVING_DECIDED
        :: !is_decided && MAY_SERVE_UNDECIDED && phase == DECIDING -> serve_undecided()
+       :: needs_operator && phase == SERVING_UNDECIDED -> allows_old_data = true  /* The operator's command. */
        :: !IS_DECISION_RECORDED && (is_decided || (!MAY_SERVE_UNDECIDED && phase == DECIDING)) -> record_decision()
        :: else
        fi;

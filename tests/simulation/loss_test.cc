@@ -28,12 +28,12 @@ class LossTest : public SessionFixture {
     ASSERT_TRUE(wait_for_event("checkpoint.merged"));
   }
 
-  void corrupt_batches(RecordType type, BlockRange blocks = kAllBlocks) {
+  void corrupt_batches(RecordType type, BlockRange blocks = kAllBlocks, FragmentSet indexes = kFirstFive) {
     size_t corrupted_count = 0;
     for (const auto& [key, batch] : corruptor.get_batches()) {
       const auto is_match = [&](const Record& record) { return record.type == type && record.blocks.overlaps(blocks); };
       if (std::ranges::any_of(batch.slices.get_record_headers(), is_match)) {
-        corrupted_count += corruptor.corrupt_batch(key, kFirstFive);
+        corrupted_count += corruptor.corrupt_batch(key, indexes);
       }
     }
     ASSERT_GT(corrupted_count, 0);
@@ -116,7 +116,8 @@ TEST_F(LossTest, LastBatchWithSevenSlicesAndOnlyIndexRecordsIsKept) {
   ASSERT_TRUE(get_gateway(0).run(open_session(get_gateway(0), 0).value()->write_zeros(7 * kBlockBytes, kBlockBytes)));
   crash_gateway(0);
   erase_nodes({2, 3, 4});
-  restart_gateway();
+  cluster.start_all();
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
   EXPECT_EQ(read_value(7), 0);
   EXPECT_EQ(simulator.get_event_count("recovery.possible_loss"), 0);
 }
@@ -138,6 +139,26 @@ TEST_F(LossTest, WriteSurvivesFourLossesAfterAnUndetectedRollbackOfAnotherDisk) 
   erase_nodes({1, 2, 3, 4});
   restart_gateway();
   EXPECT_EQ(read_value(7), 'b');
+}
+
+TEST_F(LossTest, JournalThatLacksAllSlicesOfABatchIsServedOnlyAfterAnOperatorRevertsIt) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  ASSERT_TRUE(write_blocks(0, 7, 'b'));
+  ASSERT_TRUE(write_blocks(0, 200, 'c'));
+  simulator.run_for(50ms);
+  corrupt_batches(RecordType::kData, {7, 8}, FragmentSet().set());
+  crash_gateway(0);
+  cluster.start_all();
+  ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses"));
+  EXPECT_EQ(read_value(7), kError);
+  EXPECT_THAT(get_problems(), HasSubstr("strew loss revert"));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/possible-losses"));
+  EXPECT_EQ(read_value(7), 'a');
+  EXPECT_EQ(read_value(200), 'c');
+  EXPECT_EQ(wait_for_loss()["has_lost_writes"], true);
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses"));
+  expect_full_recovery();
 }
 
 TEST_F(LossTest, LostRootRecordsLoseNothing) {

@@ -32,11 +32,11 @@ class TakeoverTest : public SessionFixture {
     simulator.get_network().partition(get_gateway(0), cluster.get_node(index).process);
   }
   // Crashes the owner after one attempt to send the write, so that it reaches no second lane.
-  void crash_owner_during_write(uint64_t block, char value) {
+  void crash_owner_during_write(uint64_t block, char value, size_t block_count = 1) {
     {
       const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
       TaskScope write(get_gateway(0));
-      write.spawn(session->write(block * kBlockBytes, make_block(value)));
+      write.spawn(session->write(block * kBlockBytes, make_block(value, block_count)));
       simulator.run_for(10ms);
     }
     crash_gateway(0);
@@ -132,15 +132,35 @@ TEST_F(TakeoverTest, CommittedBatchWithSevenSlicesGivesAnErrorAndIsReported) {
   EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
 }
 
-TEST_F(TakeoverTest, LastBatchWithSevenSlicesIsReportedAsAPossibleLoss) {
-  crash_nodes({0, 1});
-  ASSERT_TRUE(write_blocks(0, 0, 'b'));
-  crash_gateway(0);
-  erase_nodes({2, 3, 4});
-  start_nodes({0, 1, 2, 3, 4});
-  ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
+// An acknowledged write of 'b' to block 0 has 7 slices left, and no later batch shows that it was acknowledged.
+class PossibleLossTest : public TakeoverTest {
+ protected:
+  void SetUp() override {
+    TakeoverTest::SetUp();
+    ASSERT_TRUE(write_with_ten_slices(0, 'b'));
+    crash_gateway(0);
+    erase_nodes({2, 3, 4});
+    start_nodes({2, 3, 4});
+    ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
+    ASSERT_THAT(get_problems(), HasSubstr("strew loss revert"));
+  }
+};
+
+TEST_F(PossibleLossTest, EarlierContentIsServedOnlyAfterAnOperatorRevertsToIt) {
+  EXPECT_FALSE(read_block(1, 0));
+  EXPECT_TRUE(write_blocks(1, 1, 'c'));
+  EXPECT_EQ(cluster.call_api("GET", "/v1/losses")->at(0).at("undecided_ranges"),
+            nlohmann::json::parse(R"([{"offset": 0, "size_bytes": 4096}])"));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses"));
+  EXPECT_FALSE(read_block(1, 0));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/possible-losses"));
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
-  EXPECT_THAT(get_problems(), HasSubstr("may have been acknowledged"));
+}
+
+TEST_F(PossibleLossTest, RepeatingTheWriteEndsTheReportWithoutAnOperator) {
+  ASSERT_TRUE(write_blocks(1, 0, 'b'));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
+  EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
 }
 
 TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost) {
@@ -150,7 +170,7 @@ TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost) {
   crash_gateway(0);
   erase_nodes({2, 3, 4});
   start_nodes({0, 1, 2, 3, 4});
-  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  ASSERT_TRUE(wait_for_event("recovery.batch_lost"));
   EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
   EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
 }
@@ -319,6 +339,18 @@ TEST_F(DiskRollbackTest, OneOldDiskAndTwoPausedNodesDoNotDiscardAWriteWithTenSli
   EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
 }
 
+TEST_F(DiskRollbackTest, WriteOnADegradedLaneGivesAnErrorAfterThreeRollbacks) {
+  crash_nodes({0, 1});
+  copy_disks({2, 3, 4});
+  ASSERT_TRUE(write_blocks(0, 0, 'b'));
+  simulator.run_for(5ms);
+  crash_gateway(0);
+  simulator.run_for(20ms);
+  restart_nodes_on_copies();
+  start_nodes({0, 1});
+  EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
+}
+
 TEST_F(DiskRollbackTest, PausedOwnerStaysFencedAfterFourFencedDisksRollBack) {
   const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
   partition_from_controllers(get_gateway(0));
@@ -403,6 +435,82 @@ TEST_F(DiskRollbackTest, UndecidedBatchBlocksNoOtherReadOrVolumeUntilItsDiskAnsw
   start_nodes({11});
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
   EXPECT_TRUE(write_blocks(1, 0, 'd'));
+}
+
+// Blocks 0 to 3 have 'a', and an undecided write of 'b'. The parameter tells whether node 7, which is down, has the
+// eighth slice of that write.
+class UndecidedBlocksTest : public TakeoverTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    TakeoverTest::SetUp();
+    ASSERT_TRUE(write_blocks(0, 0, 'a', 4));
+    interrupt_write('b', 4, GetParam() ? 8 : 7);
+  }
+
+  // Afterwards gateway 0 owns the volume again, and node 7 is down.
+  void interrupt_write(char value, size_t block_count, size_t slice_count) {
+    for (size_t index = slice_count; index < kFragmentCount; ++index) cluster.crash(cluster.get_node(index), true);
+    crash_owner_during_write(0, value, block_count);
+    for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
+    cluster.start_all();
+    crash_nodes({7});
+    ASSERT_TRUE(wait_for_next_event("volume.adopted"));
+  }
+  [[nodiscard]] bool wait_for_next_event(std::string_view name) {
+    const uint64_t count = simulator.get_event_count(name);
+    return simulator.run_until([&] { return simulator.get_event_count(name) > count; }, 60s);
+  }
+  // A block that cannot be read is '!'.
+  std::string read_values(size_t gateway_index) {
+    std::string values;
+    for (uint64_t block = 0; block < 4; ++block) values += read_block(gateway_index, block).value_or('!');
+    return values;
+  }
+  void expect_values_after_decision(std::string_view if_kept, std::string_view if_discarded) {
+    start_nodes({7});
+    EXPECT_EQ(read_values(2), GetParam() ? if_kept : if_discarded);
+    EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsKept, UndecidedBlocksTest, testing::Bool());
+
+TEST_P(UndecidedBlocksTest, DecisionReplacesNoLaterWriteOrTrim) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
+  ASSERT_TRUE(get_gateway(0).run(session->write_zeros(2 * kBlockBytes, kBlockBytes)));
+  EXPECT_TRUE(
+      has_error(get_gateway(0).run(session->write(512, make_block('d').slice(0, 512))), ErrorCode::kTooFewHomes));
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
+  using std::string_view_literals::operator""sv;
+  EXPECT_EQ(read_values(0), "!c\0!"sv);
+  expect_values_after_decision("bc\0b"sv, "ac\0a"sv);
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "second"}}));
+}
+
+TEST_P(UndecidedBlocksTest, BlocksStayUndecidedThroughAFlushATakeoverAndAHandoff) {
+  ASSERT_TRUE(write_blocks(0, 1, 'c'));
+  ASSERT_TRUE(wait_for_next_event("flush.blocks_written"));
+  simulator.run_for(100ms);
+  crash_gateway(0);
+  cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 0));
+  ASSERT_TRUE(wait_for_next_event("volume.adopted"));
+  EXPECT_EQ(read_values(1), "!c!!");
+  ASSERT_GT(simulator.get_event_count("volume.released"), 0);
+  ASSERT_TRUE(write_blocks(1, 2, 'd'));
+  // These truncate the journal, and cause checkpoints and GC.
+  for (uint64_t index = 0; index < 100; ++index) ASSERT_TRUE(write_blocks(1, 10 + index * 7 % 200, 'x', 16));
+  crash_gateway(1);
+  EXPECT_EQ(read_values(2), "!cd!");
+  cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 1));
+  expect_values_after_decision("bcdb", "acda");
+}
+
+TEST_P(UndecidedBlocksTest, DiscardedOverwriteLeavesTheEarlierBatchToBeDecided) {
+  interrupt_write('c', 2, 7);
+  ASSERT_TRUE(wait_for_health(cluster, "degraded"));
+  EXPECT_THAT(get_problems(), testing::ContainsRegex("wait for journal [0-9]+ and [0-9]+"));
+  expect_values_after_decision("bbbb", "aaaa");
 }
 
 }  // namespace

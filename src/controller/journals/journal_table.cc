@@ -200,13 +200,20 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
     deleted.set_recoverer(request.caller_journal());
     deleted.set_end_sequence(request.end_sequence());
     deleted.set_undecided_count(request.undecided_count());
+    deleted.set_allows_old_data(true);  // Its lanes are retired, so the caller finds no slice.
     return deleted;
   }
-  if (!journals_.contains(id) || journals_.at(id).record.recoverer() != request.caller_journal()) {
+  if (!journals_.contains(id) ||
+      (journals_.at(id).record.recoverer() != request.caller_journal() && !has_dependent_volume(id))) {
     return make_error(ErrorCode::kFenced, "journal {} is not the recoverer of journal {}", caller->get_id(), id);
   }
   Journal& journal = journals_.at(id);
-  if (!narrow_end(journal.record, request)) return journal.record;
+  const bool is_newly_blocked = request.needs_operator() && !journal.record.needs_operator();
+  if (!narrow_end(journal.record, request) && !is_newly_blocked) return journal.record;
+  if (is_newly_blocked) {
+    journal.record.set_needs_operator(true);
+    runtime_.get_logger().error("possible_loss journal={} description=\"no disk can decide a batch\"", id);
+  }
 
   ChangeGroup group;
   if (!request.possible_loss().empty()) {
@@ -327,6 +334,16 @@ void JournalTable::clear_possible_losses() {
   }
 }
 
+void JournalTable::allow_old_data() {
+  for (const JournalId id : closed_journals_) {
+    Journal& journal = journals_.at(id);
+    if (!journal.record.needs_operator() || journal.record.allows_old_data()) continue;
+    runtime_.get_logger().warn("old_data_allowed journal={}", id);
+    journal.record.set_allows_old_data(true);
+    save_journal(journal, {});
+  }
+}
+
 Result<> JournalTable::remove_gateway(const std::string& name) {
   const auto is_thread = [&](const std::string& other) { return other == name || other.starts_with(name + '/'); };
   if (!gateways_.contains(name))
@@ -379,7 +396,9 @@ bool JournalTable::add_lane(wire::JournalRecord& record, const LaneRequirements&
 // evidence, and a gateway that reaches only a few nodes cannot delay its takeover.
 bool JournalTable::has_lost_lease(const Journal& journal) const {
   const auto denies_lease = [&](const wire::Lane::Member& member) {
-    const MachineId machine = disks_.find_disk(DiskId{member.disk()})->machine;
+    const DiskEntry& disk = *disks_.find_disk(DiskId{member.disk()});
+    if (disk.is_removed) return true;
+    const MachineId machine = disk.machine;
     const auto renewal = journal.renewed_at.find(machine);
     return detector_.is_heartbeat_recent(machine) &&
            (renewal == journal.renewed_at.end() || detector_.get_observed_time() - renewal->second > kRecentPeriod);
@@ -421,9 +440,18 @@ void JournalTable::index_closed_journal(const Journal& journal) {
   for (const wire::Lane& lane : journal.record.lanes()) closed_lanes_.insert(lane.id());
 }
 
+bool JournalTable::has_dependent_volume(JournalId id) const {
+  const auto volumes = dependent_volumes_.find(id);
+  return volumes != dependent_volumes_.end() && std::ranges::any_of(volumes->second, [&](VolumeId volume_id) {
+           const VolumeCatalog::Volume* volume = catalog_.find_volume(volume_id);
+           return volume != nullptr &&
+                  std::ranges::count(volume->get_record().loss().undecided().journals(), std::to_underlying(id)) > 0;
+         });
+}
+
 void JournalTable::delete_if_finished(JournalId id) {
   const wire::JournalRecord& record = journals_.at(id).record;
-  if (record.state() != wire::JOURNAL_DECIDED || catalog_.has_volumes(id)) return;
+  if (record.state() != wire::JOURNAL_DECIDED || catalog_.has_volumes(id) || has_dependent_volume(id)) return;
   runtime_.get_logger().info("journal_deleted journal={}", id);
   for (const wire::Lane& lane : record.lanes()) {
     lanes_.remove_lane(lane);
@@ -432,6 +460,7 @@ void JournalTable::delete_if_finished(JournalId id) {
   store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
   catalog_.transfer_changes(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);
+  dependent_volumes_.erase(id);
   journals_.erase(id);
 }
 

@@ -53,6 +53,10 @@ class JournalTable {
   // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
   void apply_node_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
   void clear_possible_losses();
+  // Gives up the batches that need an operator, so that their addresses get their earlier content.
+  void allow_old_data();
+  // The journal is not deleted while the volume's UndecidedReport lists it.
+  void add_dependent_volume(JournalId journal, VolumeId volume) { dependent_volumes_[journal].insert(volume); }
   // Forgets a gateway that is not up, and its further threads. It registers again at its next heartbeat or start.
   Result<> remove_gateway(const std::string& name);
 
@@ -74,6 +78,7 @@ class JournalTable {
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
   void index_closed_journal(const Journal& journal);
+  bool has_dependent_volume(JournalId id) const;
   void delete_if_finished(JournalId id);
   void save_journal(Journal& journal, ChangeGroup group);
   std::string find_former_name(const wire::OpenJournalRequest& request) const;
@@ -88,8 +93,9 @@ class JournalTable {
   LaneAllocator lanes_;
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;
-  std::set<JournalId> closed_journals_;  // Those that are not open.
-  std::set<uint64_t> closed_lanes_;      // Their lanes.
+  std::set<JournalId> closed_journals_;                        // Those that are not open.
+  std::set<uint64_t> closed_lanes_;                            // Their lanes.
+  std::map<JournalId, std::set<VolumeId>> dependent_volumes_;  // Some may have ceased to be.
   std::map<std::string, stored::Gateway> gateways_;
   std::map<JournalId, stored::PossibleLoss> possible_losses_;
 };

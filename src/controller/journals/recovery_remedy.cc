@@ -8,6 +8,10 @@
 namespace strew {
 
 std::string describe_recovery_remedy(const wire::JournalRecord& journal, const DiskTable& disks) {
+  if (journal.needs_operator() && !journal.allows_old_data()) {
+    return "; it may have lost writes, so the blocks that they may have changed are not served: restore its disks, or "
+           "run `strew loss revert` (DELETE /v1/possible-losses) to serve their earlier content";
+  }
   if (journal.undecided_count() == 0) return "";
   std::set<std::string> awaited_disks;
   for (const wire::Lane& lane : journal.lanes()) {

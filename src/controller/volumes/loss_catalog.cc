@@ -25,7 +25,16 @@ void insert_serial(Serials& serials, uint64_t serial) {
 
 void LossCatalog::index_losses() {
   for (const auto& [name, id] : catalog_.get_ids_by_name()) {
-    if (catalog_.find_volume(id)->get_record().loss().retained_serial() != 0) affected_ids_.insert(id);
+    index_loss(id, catalog_.find_volume(id)->get_record().loss());
+  }
+}
+
+void LossCatalog::index_loss(VolumeId id, const wire::VolumeLoss& loss) {
+  for (const uint64_t journal : loss.undecided().journals()) journals_.add_dependent_volume(JournalId{journal}, id);
+  if (loss.retained_serial() != 0 || loss.has_undecided()) {
+    affected_ids_.insert(id);
+  } else {
+    affected_ids_.erase(id);
   }
 }
 
@@ -69,6 +78,8 @@ Result<wire::VolumeRecord> LossCatalog::apply_report(const wire::ReportLossReque
     return make_error(ErrorCode::kNotOwner, "journal {} does not serve volume {} at epoch {}", request.journal(),
                       request.volume(), request.epoch());
   }
+  // A delayed request must not list a journal again.
+  if (request.has_undecided() && request.revision() != record.loss().revision()) return record;
   update_loss(*volume, request);
   return record;
 }
@@ -81,6 +92,8 @@ void LossCatalog::update_loss(const VolumeCatalog::Volume& volume, const wire::R
     if (!contains_serial(request.checked_serials(), serial)) loss.add_suspect_serials(serial);
   }
   if (request.has_report() && request.revision() == loss.revision()) *loss.mutable_report() = request.report();
+  if (request.has_undecided()) *loss.mutable_undecided() = request.undecided();
+  if (loss.undecided().journals().empty()) loss.clear_undecided();
   const bool has_new_loss = request.has_lost_writes() ||
                             !std::ranges::includes(previous.report().lost_serials(), loss.report().lost_serials());
   if (has_new_loss) {
@@ -115,11 +128,7 @@ void LossCatalog::save_loss(const VolumeCatalog::Volume& volume, const wire::Vol
   catalog_.change_volume(volume.get_id(),
                          [&](stored::Volume& durable) { *durable.mutable_record()->mutable_loss() = loss; });
   catalog_.record_change(volume);
-  if (loss.retained_serial() != 0) {
-    affected_ids_.insert(volume.get_id());
-  } else {
-    affected_ids_.erase(volume.get_id());
-  }
+  index_loss(volume.get_id(), loss);
 }
 
 std::vector<const VolumeCatalog::Volume*> LossCatalog::list_affected_volumes() const {
@@ -133,6 +142,11 @@ std::vector<const VolumeCatalog::Volume*> LossCatalog::list_affected_volumes() c
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {
   const wire::VolumeLoss& loss = volume.get_record().loss();
   const wire::LossReport& report = loss.report();
+  if (loss.retained_serial() == 0) {
+    return fmt::format(
+        "reads of {} bytes of volume {} wait for journal {} unless they are overwritten; see `strew loss list`",
+        loss.undecided().size_bytes(), volume.get_record().name(), fmt::join(loss.undecided().journals(), " and "));
+  }
   std::vector<std::string> causes;
   if (loss.has_lost_writes()) causes.emplace_back("writes in its journal");
   if (!report.lost_serials().empty()) causes.push_back(fmt::format("{} chunks", report.lost_serials_size()));

@@ -22,10 +22,11 @@ class LossCatalog {
   // Returns false if the volume has no loss to accept.
   bool accept_loss(const VolumeCatalog::Volume& volume);
 
-  // The volumes with a loss that is not accepted, in ID order.
+  // The volumes with a loss that is not accepted or with undecided blocks, in ID order.
   std::vector<const VolumeCatalog::Volume*> list_affected_volumes() const;
 
  private:
+  void index_loss(VolumeId id, const wire::VolumeLoss& loss);
   void add_suspect_serial(const VolumeCatalog::Volume& origin, uint64_t serial);
   void update_loss(const VolumeCatalog::Volume& volume, const wire::ReportLossRequest& request);
   void save_loss(const VolumeCatalog::Volume& volume, const wire::VolumeLoss& loss);

@@ -75,8 +75,9 @@ void JournalOwner::install_volume(const wire::VolumeRecord& record) {
 
 // A volume that cannot be decoded stays in the loading phase, and keeps its journal and its chunks.
 Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::string root,
-                                       std::vector<Record> records) {
-  Result<> loaded = co_await load_volume(owned->get_volume(), Buffer::copy_from(to_bytes(root)), std::move(records));
+                                       std::vector<Record> records, UndecidedSource source) {
+  Result<> loaded =
+      co_await load_volume(owned->get_volume(), Buffer::copy_from(to_bytes(root)), std::move(records), source);
   if (!loaded && !owned->is_closed()) {
     services_.runtime.get_logger().error("volume_load_failed volume={} cause=\"{}\"", owned->get_record().name(),
                                          loaded.error().message);
@@ -84,11 +85,17 @@ Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::
   co_return loaded;
 }
 
+void JournalOwner::start_serving(const OwnedVolume& owned) {
+  if (owned.is_closed()) return;
+  owned.get_volume().set_phase(Volume::Phase::kServing);
+  tasks_.spawn(undecided_resolver_.resolve_volume(engine_.get_volumes().at(owned.get_volume().get_id())));
+}
+
 Task<> JournalOwner::load_attached_volume(wire::VolumeRecord record) {
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch());
   if (!co_await load_root(owned, record.root(), {})) co_return;
   if (!record.has_unchecked_chunks()) owned->get_volume().set_inherited_chunks_checked();
-  owned->get_volume().set_phase(Volume::Phase::kServing);
+  start_serving(*owned);
   services_.runtime.get_logger().info("volume_attached volume={} epoch={}", record.name(), record.epoch());
 }
 
@@ -145,67 +152,6 @@ Task<std::vector<wire::VolumeRecord>> JournalOwner::list_volumes(uint64_t journa
     records.insert(records.end(), page->volumes().begin(), page->volumes().end());
     if (!page->has_more() || records.empty()) co_return records;
     request.set_after_volume(records.back().id());
-  }
-}
-
-Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
-  spdlog::logger& logger = services_.runtime.get_logger();
-  logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
-  auto recovery = std::make_unique<JournalRecovery>(services_, record, get_journal_id());
-  std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
-  RecoveredJournal journal;
-  TaskScope loads(services_.runtime);
-  TaskScope undecided_loads(services_.runtime);
-  while (true) {
-    Result<RecoveredJournal> recovered = co_await recovery->recover();
-    if (!recovered) {
-      logger.warn("takeover_ended journal={} cause=\"{}\"", record.id(), recovered.error().message);
-      // Only a journal that is no longer open loses its role as recoverer.
-      if (recovered.error().code == ErrorCode::kFenced) engine_.get_journal().get_lanes().fence();
-      co_return;
-    }
-    undecided_loads.cancel_all();
-    journal = std::move(*recovered);
-    logger.info("journal_recovered journal={} decided={} volumes={}", record.id(), journal.is_decided, volumes.size());
-    for (const wire::VolumeRecord& volume : std::exchange(volumes, {})) {
-      const bool is_decided = journal.is_volume_decided(VolumeId{volume.id()});
-      if (!is_decided) volumes.push_back(volume);
-      (is_decided ? loads : undecided_loads).spawn(recover_volume(volume, journal));
-    }
-    if (volumes.empty()) break;
-  }
-  recovery.reset();
-  journal.records.clear();
-  co_await loads.join();
-  logger.info("takeover_finished journal={}", record.id());
-}
-
-// journal is not used after the first suspension.
-Task<> JournalOwner::recover_volume(wire::VolumeRecord record, RecoveredJournal& journal) {
-  const VolumeId id{record.id()};
-  const bool is_decided = journal.is_volume_decided(id);
-  const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
-  Volume& volume = owned->get_volume();
-  catalog_changed_.set();  // The volume may have been deleted since it was listed.
-  // An undecided root covers all blocks. The chunks of the root before it may be deleted, and would look lost.
-  const bool has_undecided_root =
-      !is_decided && journal.undecided_blocks[id].overlaps({kAllBlocks.end - 1, kAllBlocks.end});
-  if (journal.is_all_undecided || has_undecided_root) co_return;
-  volume.set_undecided_blocks(std::move(journal.undecided_blocks[id]));
-  std::vector<Record> records = std::move(journal.records[id]);
-  std::erase_if(records, [&](const Record& entry) { return entry.epoch != record.epoch(); });
-  const bool has_records = !records.empty();
-  if (!co_await load_root(owned, record.root(), std::move(records))) co_return;
-  volume.set_phase(Volume::Phase::kRecovered);
-  if (!is_decided) co_return;
-  const Semaphore::Permit permit = co_await move_slots_.acquire();
-  const Result<wire::VolumeRecord> adopted = co_await adopt_volume(volume, record, has_records, adoption_scheduler_);
-  if (adopted) {
-    owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
-    volume.set_phase(Volume::Phase::kServing);
-    catalog_changed_.set();
-  } else if (!engine_.get_journal().get_lanes().get_fenced_event().is_set()) {
-    remove_volume(*owned);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "gateway/ownership/owned_volume.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
+#include "volume/loss/undecided_resolver.h"
 #include "volume/snapshot/volume_flattener.h"
 #include "volume/volume_engine.h"
 #include "volume/volume_usage.h"
@@ -55,13 +56,20 @@ class JournalOwner {
   std::shared_ptr<OwnedVolume> add_volume(const wire::VolumeRecord& record, uint32_t epoch);
   void watch_snapshots(const OwnedVolume& owned, uint64_t revision);
   void remove_volume(const OwnedVolume& owned);
-  Task<Result<>> load_root(std::shared_ptr<OwnedVolume> owned, std::string root, std::vector<Record> records);
+  Task<Result<>> load_root(std::shared_ptr<OwnedVolume> owned, std::string root, std::vector<Record> records,
+                           UndecidedSource source = {});
+  void start_serving(const OwnedVolume& owned);
   Task<> load_attached_volume(wire::VolumeRecord record);
   Task<> attach_detached_volume(uint32_t id);
   Task<> hand_off_volume(std::shared_ptr<OwnedVolume> owned);
 
+  // These are in journal_takeover.cc.
+  struct Takeover;
   Task<> take_over_journal(wire::JournalRecord record);
-  Task<> recover_volume(wire::VolumeRecord record, RecoveredJournal& journal);
+  Task<> load_each_decision(Takeover& takeover);
+  Task<Result<>> recover_volume(Takeover& takeover, wire::VolumeRecord record, RecoveredJournal& journal);
+  Task<> adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, wire::VolumeRecord record, bool has_records);
+
   Task<std::vector<wire::VolumeRecord>> list_volumes(uint64_t journal);
 
   Task<> send_heartbeats();
@@ -79,6 +87,7 @@ class JournalOwner {
   std::set<VolumeId> handoffs_;
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;
+  UndecidedResolver undecided_resolver_;
   VolumeFlattener flattener_{services_.runtime, engine_.get_snapshot_maintainer()};
   bool is_stopping_ = false;
 

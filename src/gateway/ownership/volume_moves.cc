@@ -2,7 +2,7 @@
 
 #include "volume/flush.h"
 #include "volume/index/checkpoint.h"
-#include "volume/loss/loss_maintainer.h"
+#include "volume/loss/loss_reports.h"
 
 namespace strew {
 namespace {
@@ -70,9 +70,7 @@ Task<Result<>> store_in_chunks(Volume& volume) {
 // The size is checked here, because a release cannot be abandoned once it has been requested.
 Task<Result<Buffer>> prepare_released_root(Volume& volume) {
   CO_RETURN_IF_ERROR(co_await store_in_chunks(volume));
-  wire::VolumeRoot root = volume.get_state().get_root();
-  root.set_settled_serial(volume.get_settled_serial());
-  Buffer encoded = encode_root(std::move(root));
+  Buffer encoded = volume.encode_current_root(volume.get_state().get_root());
   CO_RETURN_IF_ERROR(check_released_root_size(volume, encoded.size()));
   co_return encoded;
 }
@@ -120,6 +118,7 @@ Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::Volume
                                               AdoptionScheduler& scheduler) {
   VolumeContext& context = volume.get_context();
   CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
+  CO_RETURN_IF_ERROR(co_await report_undecided_blocks(volume));
   if (has_records) {
     // The index goes first, because the first record starts the sweep that may free the memtable's space.
     CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));

@@ -14,6 +14,7 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUndecidedDelay = 2s;
 // How long the node of a failed disk must deny having it before its slices count as destroyed.
 constexpr Duration kDestroyedDelay = 60s;
+constexpr Duration kOperatorPollInterval = 1s;
 constexpr uint64_t kBatchesPerYield = 64;
 
 // Counts in steps, so that a forward jump of this machine's clock shortens the wait by at most kMaxStep.
@@ -44,6 +45,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
   *request.mutable_target() = make_lane_target(record_.id(), record_.lanes(static_cast<int>(lane_index)), index);
   request.set_first_sequence(record_.truncation());
   bool is_complete = true;
+  uint64_t first_uncorrupted_sequence = 0;
   TimePoint denial_start_time = services_.runtime.now();
   while (true) {
     const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
@@ -69,7 +71,11 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
       continue;
     }
     is_complete = is_complete && page->body.is_complete();
+    member.is_rolled_back |= page->body.is_rolled_back();
     // The disk may have restarted between two pages.
+    first_uncorrupted_sequence =
+        std::max(first_uncorrupted_sequence,
+                 page->body.has_first_uncorrupted_sequence() ? page->body.first_uncorrupted_sequence() : UINT64_MAX);
     member.first_sequence_since_open =
         std::max(member.first_sequence_since_open,
                  page->body.has_first_sequence_since_open() ? page->body.first_sequence_since_open() : UINT64_MAX);
@@ -77,6 +83,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
     member.machine = disk->machine();
     member.is_final = !page->body.has_more();
     member.is_complete = member.is_final && is_complete;
+    if (member.is_final) member.first_uncorrupted_sequence = first_uncorrupted_sequence;
     evidence_changed_.notify_all();
     if (member.is_final) co_return;
     if (!page->body.sequences().empty()) request.set_first_sequence(*page->body.sequences().rbegin() + 1);
@@ -119,21 +126,28 @@ Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
 Task<Result<RecoveredJournal>> JournalRecovery::recover() {
   while (!evidence_.is_fenced()) co_await evidence_changed_.wait();
   // The wait also gives slow disks time to answer, so that a batch is kept where possible.
-  if (!evidence_.recorded_end && !has_returned_undecided_) co_await wait_for_lease_expiry(services_.runtime);
-  const TimePoint undecided_deadline =
-      has_returned_undecided_ ? kNoDeadline : services_.runtime.now() + kUndecidedDelay;
+  if (!evidence_.recorded_end) co_await wait_for_lease_expiry(services_.runtime);
+  const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
     const RecoveryDecision decision = decide_recovery(evidence_);
-    if (!decision.is_decided && services_.runtime.now() < undecided_deadline) {
-      co_await evidence_changed_.wait(undecided_deadline);
-    } else if (is_decision_recorded(evidence_, decision)) {
-      has_returned_undecided_ = !decision.is_decided;
-      if (has_returned_undecided_) services_.runtime.count_event("recovery.undecided");
+    const bool is_new = decision.is_decided || !returned_max_end_ ||
+                        (returned_max_end_ == UINT64_MAX && decision.undecided_end.has_value());
+    const TimePoint deadline = is_new ? undecided_deadline : kNoDeadline;
+    if (!decision.is_decided && !decision.needs_operator && services_.runtime.now() < deadline) {
+      co_await evidence_changed_.wait(deadline);
+    } else if (!is_decision_recorded(evidence_, decision)) {
+      if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
+        co_await store_spare_slice(*write);
+      } else {
+        CO_RETURN_IF_ERROR(co_await record_decision(decision));
+      }
+    } else if (is_new) {
+      returned_max_end_ = decision.get_max_end();
+      if (!decision.is_decided) services_.runtime.count_event("recovery.undecided");
       co_return co_await collect_records(decision);
-    } else if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
-      co_await store_spare_slice(*write);
     } else {
-      CO_RETURN_IF_ERROR(co_await record_decision(decision));
+      CO_RETURN_IF_ERROR(co_await record_decision(decision));  // The reply has the operator's answer.
+      if (!evidence_.allows_old_data) co_await sleep_for(kOperatorPollInterval);
     }
   }
 }
@@ -141,6 +155,7 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
 void JournalRecovery::adopt_recorded_end(const wire::JournalRecord& record) {
   evidence_.recorded_end = record.end_sequence();
   evidence_.recorded_kept_end = record.end_sequence() - record.undecided_count();
+  evidence_.allows_old_data = record.allows_old_data();
 }
 
 Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision) {
@@ -153,17 +168,14 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
     request.set_possible_loss(
         fmt::format("{} batches of journal {} have fewer than 8 slices; their addresses return EIO",
                     decision.lost_batch_count, record_.id()));
-  } else if (decision.has_possible_loss) {
-    request.set_possible_loss(
-        fmt::format("batch {} of journal {} has fewer than 8 slices and may have been acknowledged",
-                    decision.end_sequence, record_.id()));
   }
+  request.set_needs_operator(decision.needs_operator);
   while (true) {
     const Result<wire::JournalRecord> decided = co_await services_.controller.call(kDecideJournal, request);
     if (decided) {
       // Counted only now, because a replaced recoverer finds the lanes retired and empty.
       if (decision.lost_batch_count > 0) services_.runtime.count_event("recovery.batch_lost");
-      if (decision.has_possible_loss) services_.runtime.count_event("recovery.possible_loss");
+      if (decision.needs_operator && decided->needs_operator()) services_.runtime.count_event("recovery.possible_loss");
       adopt_recorded_end(*decided);
       co_return {};
     }
@@ -201,21 +213,23 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
 }
 
 Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
-  RecoveredJournal journal{.is_decided = decision.is_decided};
-  for (uint64_t sequence = decision.first_sequence; sequence < decision.end_sequence; ++sequence) {
-    const BatchSlices& batch = evidence_.batches.at(sequence);
-    for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
-    if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
-  }
-  journal.is_all_undecided = !journal.is_decided && !decision.undecided_end;
-  for (uint64_t sequence = decision.end_sequence; sequence < decision.undecided_end.value_or(0); ++sequence) {
-    const BatchSlices& batch = evidence_.batches.at(sequence);
-    // Records have no conditions, so those of a kept batch do not depend on an earlier batch that is unavailable.
-    if (sequence < decision.commit_watermark && batch.is_decodable()) {
-      for (Record& record : batch.decode_records()) journal.records[record.volume].push_back(std::move(record));
-    } else {
-      for (const Record& header : batch.get_record_headers())
-        journal.undecided_blocks[header.volume].add(header.blocks);
+  RecoveredJournal journal{.decision = decision};
+  if (journal.is_all_undecided()) co_return journal;
+  journal.has_unknown_losses = evidence_.allows_old_data && !evidence_.batches.contains(decision.end_sequence);
+  for (uint64_t sequence = decision.first_sequence; sequence < decision.get_max_end(); ++sequence) {
+    const auto batch = evidence_.batches.find(sequence);
+    if (batch == evidence_.batches.end()) {
+      journal.has_unknown_losses = true;
+      continue;
+    }
+    // Records have no conditions, so none depends on an earlier one that is undecided.
+    for (Record& record : batch->second.decode_records()) {
+      RecoveredVolume& volume = journal.volumes[record.volume];
+      if (sequence >= decision.end_sequence) {
+        record.is_undecided = std::exchange(record.is_lost, false);
+        volume.is_decided &= !record.is_undecided && sequence < decision.commit_watermark;
+      }
+      volume.records.push_back(std::move(record));
     }
     if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
   }

@@ -10,23 +10,27 @@
 
 namespace strew {
 
-struct RecoveredJournal {
-  std::map<VolumeId, std::vector<Record>> records;  // In journal order, of all epochs.
-  bool is_decided = false;
-  // When undecided: the addresses whose content is unknown, or all addresses of all volumes.
-  std::map<VolumeId, BlockSet> undecided_blocks;
-  bool is_all_undecided = false;
+struct RecoveredVolume {
+  std::vector<Record> records;  // In journal order, of all epochs.
+  // If not set, some records are undecided, or are in a batch that a later decision may discard.
+  bool is_decided = true;
+};
 
-  // If true, the volume's records are final, and it may be adopted.
-  bool is_volume_decided(VolumeId volume) const { return !is_all_undecided && !undecided_blocks.contains(volume); }
+struct RecoveredJournal {
+  std::map<VolumeId, RecoveredVolume> volumes;
+  RecoveryDecision decision;
+  bool has_unknown_losses = false;  // An operator has given up batches whose addresses are unknown.
+
+  // If true, any address of any volume may change.
+  bool is_all_undecided() const { return decision.get_max_end() == UINT64_MAX; }
 };
 
 class JournalRecovery {
  public:
   JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer);
 
-  // Returns when the former owner can no longer serve. The first call may return an undecided journal; the next one
-  // waits for the decision. Returns kFenced if this gateway is no longer the recoverer.
+  // Returns when the former owner can no longer serve. It may return an undecided journal. The next call then waits for
+  // the decision, or for a first bound on the undecided batches. Returns kFenced if this gateway may not decide.
   Task<Result<RecoveredJournal>> recover();
 
  private:
@@ -41,7 +45,7 @@ class JournalRecovery {
   wire::JournalRecord record_;
   JournalId recoverer_;
   JournalEvidence evidence_;
-  bool has_returned_undecided_ = false;
+  std::optional<uint64_t> returned_max_end_;  // Of the last decision that recover has returned.
   Condition evidence_changed_;
   TaskScope readers_;
 };

@@ -20,9 +20,18 @@ FragmentSet get_unanswered_indexes(const LaneEvidence& lane) {
   return indexes;
 }
 
+// True if more members have lost data than any stripe tolerates.
+bool exceeds_fault_bound(const LaneEvidence& lane) {
+  const auto is_damaged = [](const MemberEvidence& member) { return member.is_final && !member.is_complete; };
+  return std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
+}
+
+// Within the fault bound a detected rollback counts like an undetected one, which is like a restart.
 size_t count_absent(const LaneEvidence& lane, uint64_t sequence, bool needs_proof) {
+  const bool counts_rollbacks = !needs_proof && !exceeds_fault_bound(lane);
   return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
-    return member.is_complete && !member.sequences.contains(sequence) &&
+    return (member.is_complete || sequence >= member.first_uncorrupted_sequence) &&
+           (counts_rollbacks || !member.is_rolled_back) && !member.sequences.contains(sequence) &&
            (!needs_proof || sequence >= member.first_sequence_since_open);
   });
 }
@@ -42,10 +51,8 @@ bool is_discardable(const JournalEvidence& evidence, uint64_t sequence) {
 
 // True if the batch may have been acknowledged in a lane that has lost more disks than any stripe tolerates.
 bool is_beyond_fault_bound(const JournalEvidence& evidence, uint64_t sequence) {
-  const auto is_damaged = [](const MemberEvidence& member) { return member.is_final && !member.is_complete; };
   return std::ranges::any_of(evidence.lanes, [&](const LaneEvidence& lane) {
-    return count_absent(lane, sequence, false) < kAbsenceQuorum &&
-           std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
+    return count_absent(lane, sequence, false) < kAbsenceQuorum && exceeds_fault_bound(lane);
   });
 }
 
@@ -56,9 +63,14 @@ bool can_become_discardable(const JournalEvidence& evidence, uint64_t sequence) 
   });
 }
 
+FragmentSet get_unanswered_indexes(const JournalEvidence& evidence) {
+  FragmentSet indexes;
+  for (const LaneEvidence& lane : evidence.lanes) indexes |= get_unanswered_indexes(lane);
+  return indexes;
+}
+
 bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence) {
-  FragmentSet unanswered;
-  for (const LaneEvidence& lane : evidence.lanes) unanswered |= get_unanswered_indexes(lane);
+  const FragmentSet unanswered = get_unanswered_indexes(evidence);
   const bool may_depend_on_spares =
       sequence < evidence.recorded_kept_end && sequence >= evidence.get_commit_watermark();
   return (may_depend_on_spares && unanswered.any()) ||
@@ -75,9 +87,11 @@ std::optional<uint64_t> find_undecided_end(const JournalEvidence& evidence, uint
 
 }  // namespace
 
+// A destroyed member renews no lease either.
 bool JournalEvidence::is_fenced() const {
   return std::ranges::all_of(lanes, [](const auto& lane) {
-    return static_cast<size_t>(std::ranges::count_if(lane, &MemberEvidence::is_fenced)) >= kFenceQuorum;
+    return static_cast<size_t>(std::ranges::count_if(lane, &MemberEvidence::is_fenced)) >= kFenceQuorum ||
+           std::ranges::all_of(lane, &MemberEvidence::is_final);
   });
 }
 
@@ -100,29 +114,32 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   RecoveryDecision decision{.first_sequence = truncation, .end_sequence = truncation, .commit_watermark = commit};
   const uint64_t acknowledged_end = evidence.get_commit_watermark();
   bool has_lost_acknowledged_batch = false;
+  const auto make_undecided = [&](bool needs_operator) {
+    decision.undecided_end = find_undecided_end(evidence, decision.end_sequence, commit);
+    decision.needs_operator = needs_operator;
+    return decision;
+  };
   for (; decision.end_sequence < evidence.recorded_end.value_or(UINT64_MAX); ++decision.end_sequence) {
     const uint64_t sequence = decision.end_sequence;
     const FragmentSet indexes = get_present_indexes(evidence, sequence);
     if (indexes.count() >= kDataFragmentCount) continue;
     if (sequence >= commit && is_discardable(evidence, sequence)) break;
-    // Without a header, the addresses of a lost batch are unknown, so nothing can be served.
-    if (can_become_decodable(evidence, sequence) || (sequence < commit && indexes.none())) {
-      decision.undecided_end = find_undecided_end(evidence, sequence, commit);
-      return decision;
-    }
+    if (can_become_decodable(evidence, sequence)) return make_undecided(false);
     if (sequence >= commit) {
-      decision.has_possible_loss = indexes.none();
-      if (decision.has_possible_loss) break;
       // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
-      if (std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost)) continue;
-      if (can_become_discardable(evidence, sequence)) {
-        decision.undecided_end = find_undecided_end(evidence, sequence, commit);
-        return decision;
+      if (indexes.any() && std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost))
+        continue;
+      if (can_become_discardable(evidence, sequence)) return make_undecided(false);
+      // It may have been acknowledged, so its addresses must not return their earlier content. Unless the fault bound
+      // is known to be exceeded, that content may just as well be right, so it is kept for an operator's decision.
+      if (indexes.none() || (!has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence))) {
+        if (evidence.allows_old_data) break;
+        return make_undecided(true);
       }
-      // It may have been acknowledged. Within the fault bound the earlier content of its addresses must stay readable.
-      // Beyond it, an error is better than a value that may be stale.
-      decision.has_possible_loss = !has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence);
-      if (decision.has_possible_loss) break;
+    } else if (indexes.none()) {
+      // Without a header, the addresses of a lost batch are unknown, so nothing can be served.
+      if (get_unanswered_indexes(evidence).any()) return make_undecided(false);
+      if (!evidence.allows_old_data) return make_undecided(true);
     }
     has_lost_acknowledged_batch |= sequence < acknowledged_end;
     ++decision.lost_batch_count;

@@ -19,6 +19,8 @@ struct MemberEvidence {
   bool is_final = false;                   // It has returned all that it has, or it is known to be destroyed.
   bool is_complete = false;                // It is final, and knows of no acknowledged slice that is not in sequences.
   uint64_t first_sequence_since_open = 0;  // No undetected rollback can have removed a slice from here on.
+  bool is_rolled_back = false;             // Its rollback was detected.
+  uint64_t first_uncorrupted_sequence = UINT64_MAX;  // It is final, and no corruption has removed a slice from here on.
   uint64_t truncation = 0;
   std::set<uint64_t> sequences;                   // Corrupt slices included.
   std::map<uint64_t, FragmentSet> spare_indexes;  // By sequence. See spare_slices.h.
@@ -32,6 +34,7 @@ struct JournalEvidence {
   // From an earlier decision: the batches below recorded_kept_end are kept, and those from recorded_end on are not.
   uint64_t recorded_kept_end = 0;
   std::optional<uint64_t> recorded_end;
+  bool allows_old_data = false;  // An operator has given up the batches that no disk can decide.
   std::vector<std::array<MemberEvidence, kFragmentCount>> lanes;
   std::map<uint64_t, BatchSlices> batches;  // Each has at least one valid slice.
 
@@ -50,8 +53,8 @@ struct RecoveryDecision {
   std::optional<uint64_t> undecided_end;
   uint64_t commit_watermark = 0;  // Every batch below it is kept, also one after end_sequence.
   size_t lost_batch_count = 0;
-  // No slice of a batch at end_sequence is known, but disks that have lost data may have held one.
-  bool has_possible_loss = false;
+  // When undecided: no disk can tell any more whether the batch at end_sequence was acknowledged, or what it changes.
+  bool needs_operator = false;
 
   // No batch from this one on is kept.
   uint64_t get_max_end() const { return is_decided ? end_sequence : undecided_end.value_or(UINT64_MAX); }

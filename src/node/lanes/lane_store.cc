@@ -27,7 +27,9 @@ LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
 Task<Result<>> LaneStore::open() {
   open_id_ = io_.generate_nonce();
   floor_ = catalog_.get_state().lane_floor;
-  for (const auto& [id, record] : catalog_.get_state().lanes) lanes_[id].record = record;
+  for (const auto& [id, record] : catalog_.get_state().lanes) {
+    lanes_[id] = {.record = record, .first_uncorrupted_sequence = record.is_incomplete ? UINT64_MAX : 0};
+  }
   CO_RETURN_IF_ERROR(co_await log_.open([this] { record_damaged_segment(); }));
   has_garbage_.set();
   scope_.spawn(reclaim_space());
@@ -169,9 +171,10 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::
     response.body.add_slice_sizes(content.size());
     response.payload.push_back(content);
   }
-  const Lane* lane = find_lane(id);
-  response.body.set_is_complete(lane != nullptr && !lane->record.is_incomplete &&
-                                id >= catalog_.get_state().lane_damage.end_lane);
+  if (const Lane* lane = find_lane(id); lane != nullptr && id >= catalog_.get_state().lane_damage.end_lane) {
+    response.body.set_is_complete(!lane->record.is_incomplete);
+    response.body.set_first_uncorrupted_sequence(lane->first_uncorrupted_sequence);
+  }
   CO_RETURN_IF_ERROR(co_await catalog_.sync());
   co_return response;
 }
@@ -192,6 +195,7 @@ Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> LaneStore::read_slices(
       io_.get_runtime().count_event("lanes.corrupt_slice");
       release_slice(lane->slices.extract(key.sequence).mapped());
       lane->record.is_incomplete = true;
+      lane->first_uncorrupted_sequence = std::max(lane->first_uncorrupted_sequence, key.sequence + 1);
       record_lane(*lane);
     }
   }

@@ -41,6 +41,7 @@ class LaneStore {
     JournalId journal{};
     TimePoint renewal_time = TimePoint::min();
     std::optional<uint64_t> first_sequence_since_open;
+    uint64_t first_uncorrupted_sequence = 0;  // The catalog does not store it, so an open can make it UINT64_MAX.
   };
 
   struct SegmentUsage {

@@ -28,7 +28,7 @@ Result<wire::VolumeRoot> select_root(const Buffer& root_bytes, std::vector<Recor
 
 Task<Result<>> replay_records(std::span<const Record> records, VolumeState& state) {
   for (size_t index = 0; index < records.size(); ++index) {
-    if (!records[index].is_lost) CO_RETURN_IF_ERROR(state.replay(records[index]));
+    if (!records[index].is_lost && !records[index].is_undecided) CO_RETURN_IF_ERROR(state.replay(records[index]));
     if ((index + 1) % kRecordsPerYield == 0) co_await yield_to_io();
   }
   co_return {};
@@ -55,10 +55,11 @@ Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIn
                                access);
 }
 
-Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records) {
+Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records, UndecidedSource source) {
   if (root_bytes.empty() && records.empty()) volume.set_inherited_chunks_checked();
   CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, select_root(root_bytes, records));
   CO_ASSIGN_OR_RETURN(const BlockSet lost_blocks, find_lost_blocks(records));
+  CO_ASSIGN_OR_RETURN(const BlockSet undecided_blocks, find_undecided_blocks(records));
   if (!lost_blocks.get_intervals().empty()) {
     // The root knows nothing of the loss, so the record follows it whichever batch was lost.
     records.push_back(make_extent_record(RecordType::kMapping, make_lost_extents(lost_blocks)));
@@ -72,6 +73,7 @@ Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record
     const Result<> loaded =
         co_await load_index(volume, root, state.get_index(), make_read_error_handler(volume), IndexAccess::kClient);
     CO_RETURN_IF_ERROR(co_await replay_records(records, state));
+    state.get_undecided().add_entry(source, undecided_blocks);
     volume.get_state() = std::move(state);
     if (!loaded && !volume.has_unread_runs()) {
       volume.get_runtime().get_logger().warn("index_run_unreadable volume={} cause=\"{}\"", volume.get_id(),

@@ -17,6 +17,7 @@ Task<Result<>> load_index(Volume& volume, const wire::VolumeRoot& root, VolumeIn
 
 // Builds the state from the last root among the records, or else from root_bytes, and from the records. It retries
 // until each run is read or accepted as lost, or the volume closes. Meanwhile the other addresses are readable.
-Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records);
+// source is that of the undecided records, all of which are data records.
+Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record> records, UndecidedSource source = {});
 
 }  // namespace strew

@@ -9,11 +9,22 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 
+bool has_valid_ranges(const wire::VolumeRoot::UndecidedBlocks& undecided) {
+  uint64_t end = 0;
+  for (int index = 0; index < undecided.ranges_size(); ++index) {
+    const uint64_t block_count = undecided.ranges(index);
+    if (block_count > kBlockAddressLimit - end || (block_count == 0 && index > 0)) return false;
+    end += block_count;
+  }
+  return undecided.ranges_size() % 2 == 0;
+}
+
 }  // namespace
 
 Buffer encode_root(wire::VolumeRoot root) {
-  // A root without chunks is the same in every version.
-  root.set_format_version(root.runs().empty() && root.base().chunks().empty() ? 1 : kFormatVersion);
+  // An empty root is the same in every version.
+  const bool is_empty = root.runs().empty() && root.base().chunks().empty() && root.undecided().empty();
+  root.set_format_version(is_empty ? 1 : kFormatVersion);
   return serialize_message(root);
 }
 
@@ -38,6 +49,9 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
       return make_error(ErrorCode::kCorrupt, "a checkpoint run has first_block {} and end_block {}", blocks.first,
                         blocks.end);
     }
+  }
+  if (!std::ranges::all_of(root.undecided(), has_valid_ranges)) {
+    return make_error(ErrorCode::kCorrupt, "the undecided ranges of a volume root are malformed");
   }
   const wire::IndexBase& base = root.base();
   ASSIGN_OR_RETURN(const uint64_t capacity_bytes, get_stream_capacity(base.chunks()));

@@ -1,6 +1,7 @@
 #include "volume/loss/loss_maintainer.h"
 
 #include "protocol/loss_limits.h"
+#include "volume/loss/loss_reports.h"
 #include "volume/loss/loss_rewrite.h"
 
 namespace strew {
@@ -13,17 +14,6 @@ constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
 constexpr Duration kRepeatInterval = 30s;
 // Audits read chunks and delay deletes, so a repetition also waits this many times the duration of the last one.
 constexpr int kPauseRatio = 10;
-
-Task<Result<>> send_report(Volume& volume, wire::ReportLossRequest request) {
-  request.set_volume(std::to_underlying(volume.get_id()));
-  request.set_journal(std::to_underlying(volume.get_context().journal.get_id()));
-  request.set_epoch(volume.get_epoch());
-  request.set_next_serial(volume.get_next_serial());
-  CO_ASSIGN_OR_RETURN(const wire::VolumeRecord record,
-                      co_await volume.get_context().services.controller.call(kReportLoss, std::move(request)));
-  volume.apply_loss_record(record);
-  co_return {};
-}
 
 wire::LossReport make_report(const LossState& loss, const LossFindings& findings) {
   wire::LossReport report;
@@ -45,16 +35,7 @@ wire::LossReport make_report(const LossState& loss, const LossFindings& findings
     }
   }
   for (const uint64_t serial : lost_serials) add_serial(report.mutable_lost_serials(), serial);
-  for (const auto& [first, end] : findings.lost_blocks.get_intervals()) {
-    const uint64_t offset = first * kBlockBytes;
-    if (offset >= loss.get_volume_bytes()) break;
-    const uint64_t size_bytes = std::min(end * kBlockBytes, loss.get_volume_bytes()) - offset;
-    report.set_lost_bytes(report.lost_bytes() + size_bytes);
-    if (report.ranges_size() == kMaxListedLostRanges) continue;
-    wire::LossReport::ByteRange& range = *report.add_ranges();
-    range.set_offset(offset);
-    range.set_size_bytes(size_bytes);
-  }
+  report.set_lost_bytes(list_byte_ranges(findings.lost_blocks, loss.get_volume_bytes(), *report.mutable_ranges()));
   for (const std::string& name : findings.snapshot_names) report.add_snapshots(name);
   return report;
 }
@@ -89,18 +70,6 @@ Task<Result<LossFindings>> audit_without_deletes(Volume& volume, const AuditScop
 
 }  // namespace
 
-Task<Result<>> report_lost_writes(Volume& volume) {
-  wire::ReportLossRequest request;
-  request.set_has_lost_writes(true);
-  while (volume.get_loss().has_unreported_lost_writes()) {
-    const Result<> reported = co_await send_report(volume, request);
-    if (has_error(reported, ErrorCode::kNotFound)) co_return reported;
-    volume.get_loss().set_unreported_lost_writes(!reported);
-    if (!reported) co_await sleep_for(kInterval);
-  }
-  co_return {};
-}
-
 Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, AuditHistory& history) {
   LossState& loss = volume->get_loss();
   const SerialSet suspects = loss.get_suspects();
@@ -118,7 +87,7 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
     *request.mutable_report() = make_report(loss, findings);
     // The audit of a volume that is still loading has not seen its snapshots.
     if (is_serving) *request.mutable_checked_serials() = recorded.suspect_serials();
-    CO_RETURN_IF_ERROR(co_await send_report(*volume, request));
+    CO_RETURN_IF_ERROR(co_await send_loss_report(*volume, request));
     if (loss.get_recorded().report().SerializeAsString() != request.report().SerializeAsString()) {
       co_return make_error(ErrorCode::kConflict, "the loss record has changed since revision {}", recorded.revision());
     }

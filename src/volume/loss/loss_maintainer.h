@@ -8,10 +8,6 @@
 
 namespace strew {
 
-// Returns once the controller has recorded the lost writes of a recovered volume, if it has any. This precedes the
-// adoption, after which no journal shows them. Returns kNotFound for a deleted volume.
-Task<Result<>> report_lost_writes(Volume& volume);
-
 class LossMaintainer {
  public:
   LossMaintainer(VolumeContext& context, const VolumeMap& volumes) : context_(context), volumes_(volumes) {}

@@ -9,6 +9,9 @@ namespace strew {
 
 Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
+  if (volume.get_state().get_undecided().overlaps(kAllBlocks)) {
+    co_return make_error(ErrorCode::kBusy, "volume {} has undecided blocks: see `strew status`", volume.get_id());
+  }
   // Without a checkpoint in progress, the index is exactly the root plus the index changes.
   Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
   co_await prepare_capture(volume);
@@ -35,9 +38,8 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
     shared.add_deletion_candidate(from_wire(root.runs(index).chunk().id()));
   }
   CO_RETURN_IF_ERROR(appended);
-  root.set_settled_serial(volume.get_settled_serial());
   volume.get_runtime().count_event("snapshot.captured");
-  co_return encode_root(std::move(root));
+  co_return volume.encode_current_root(std::move(root));
 }
 
 }  // namespace strew

@@ -75,7 +75,8 @@ Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkl
     if (snapshots != nullptr) RETURN_IF_ERROR(snapshots->suspend_and_check());
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));
-  if (cluster.get_simulator().get_event_count("loss.recorded") == 0) return {};
+  Simulator& simulator = cluster.get_simulator();
+  if (simulator.get_event_count("loss.recorded") + simulator.get_event_count("recovery.possible_loss") == 0) return {};
   return make_error(ErrorCode::kDataLoss, "a loss was reported within the fault bound");
 }
 

@@ -138,17 +138,6 @@ Result<> check_recovery(SimulatedCluster& cluster, Workload& workload) {
   RETURN_IF_ERROR(workload.suspend());
   RETURN_IF_ERROR(workload.read_all_volumes(kRecoveryTimeout));
   RETURN_IF_ERROR(workload.get_history().check_linearizability());
-  // A batch that the rolled-back disks never got looks like one that they have lost. The reads show that none was.
-  Simulator& simulator = cluster.get_simulator();
-  if (simulator.get_event_count("fault.four_disk_rollback") > 0 &&
-      simulator.get_event_count("recovery.possible_loss") > 0 &&
-      simulator.get_event_count("recovery.batch_lost") == 0) {
-    const auto clear_reports = [&]() -> Result<> {
-      RETURN_IF_ERROR(cluster.call_api("DELETE", "/v1/possible-losses"));
-      return {};
-    };
-    RETURN_IF_ERROR(cluster.wait_until(clear_reports, kRecoveryTimeout));
-  }
   RETURN_IF_ERROR(wait_for_health(cluster, "ok"));
   RETURN_IF_ERROR(cluster.wait_until([&] { return check_rebalanced(cluster); }, kRecoveryTimeout));
   RETURN_IF_ERROR(cluster.wait_until([&] { return check_no_leaked_space(cluster); }, kRecoveryTimeout, 2s));

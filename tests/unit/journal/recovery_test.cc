@@ -97,7 +97,7 @@ TEST_F(RecoveryDecisionTest, KeepsCommittedEightSlicesAndEndsAtAnAbsentBatch) {
   const RecoveryDecision decision = decide_recovery(evidence);
   EXPECT_TRUE(decision.is_decided);
   EXPECT_EQ(decision.end_sequence, 3);
-  EXPECT_FALSE(decision.has_possible_loss);
+  EXPECT_FALSE(decision.needs_operator);
 }
 
 TEST_F(RecoveryDecisionTest, BatchWithEightSlicesIsKeptAndGetsSpareSlices) {
@@ -121,7 +121,7 @@ TEST_F(RecoveryDecisionTest, RestartedDisksNeitherDiscardADecodableBatchNorRepor
         const RecoveryDecision decision = decide_recovery(evidence);
         ASSERT_EQ(decision.end_sequence, present_count >= 8 ? 2 : 1);
         ASSERT_EQ(decision.is_decided, present_count >= 8 || present_count + unanswered_count < 8 || proof_count >= 3);
-        ASSERT_FALSE(decision.has_possible_loss);
+        ASSERT_FALSE(decision.needs_operator);
       }
     }
   }
@@ -210,16 +210,48 @@ TEST_F(RecoveryDecisionTest, AbsenceIsNeededInEveryLane) {
   EXPECT_FALSE(decide_recovery(evidence).is_decided);
 }
 
-TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {
+TEST_F(RecoveryDecisionTest, DamagedDisksDoNotCountAsAbsent) {
   store_batch(1, 1, 7);
   replace_last_members(0, 4, {.is_fenced = true, .is_final = true});
   evidence.lanes[0][7] = {};
   EXPECT_FALSE(decide_recovery(evidence).is_decided);
   evidence.lanes[0][7] = {.is_fenced = true, .is_final = true, .is_complete = true};
   const RecoveryDecision decision = decide_recovery(evidence);
-  EXPECT_TRUE(decision.is_decided);
-  EXPECT_TRUE(decision.has_possible_loss);
-  EXPECT_EQ(decision.lost_batch_count, 0);
+  EXPECT_TRUE(decision.needs_operator);
+  EXPECT_EQ(decision.undecided_end, 2);
+  evidence.allows_old_data = true;
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 1);
+  EXPECT_EQ(decide_recovery(evidence).lost_batch_count, 0);
+}
+
+TEST_F(RecoveryDecisionTest, UpToFourDetectedRollbacksCountLikeRestarts) {
+  const MemberEvidence rolled_back{
+      .is_fenced = true, .is_final = true, .is_rolled_back = true, .first_uncorrupted_sequence = 0};
+  store_batch(1, 1, 7);
+  replace_last_members(0, 4, rolled_back);
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 1);
+  evidence.lanes[0][7] = {};
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 2);
+  evidence.lanes[0][7] = rolled_back;
+  EXPECT_EQ(decide_recovery(evidence).lost_batch_count, 1);
+}
+
+TEST_F(RecoveryDecisionTest, CorruptionOfEarlierBatchesLeavesTheEndKnown) {
+  replace_last_members(0, kFragmentCount, {.is_fenced = true, .is_final = true, .first_uncorrupted_sequence = 2});
+  store_batch(1, 1, 8);
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 2);
+  for (MemberEvidence& member : evidence.lanes[0]) member.first_uncorrupted_sequence = 3;
+  EXPECT_TRUE(decide_recovery(evidence).needs_operator);
+}
+
+TEST_F(RecoveryDecisionTest, CommittedBatchWithoutSlicesNeedsAllAnswersAndAnOperator) {
+  store_batch(2, 2, 12);
+  EXPECT_TRUE(decide_recovery(evidence).needs_operator);
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), UINT64_MAX);
+  evidence.allows_old_data = true;
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 3);
+  replace_last_members(1, 1, {});
+  EXPECT_FALSE(decide_recovery(evidence).is_decided);
 }
 
 // Covers every split of a lane into disks that hold the batch, are damaged, are unanswered, or prove its absence.
@@ -248,8 +280,8 @@ TEST_F(RecoveryDecisionTest, LastBatchAfterALostOneIsLostIfItMayHaveBeenAcknowle
 TEST_F(RecoveryDecisionTest, LaneWithTenDamagedDisksIsAPossibleLoss) {
   replace_last_members(0, 10, {.is_fenced = true, .is_final = true});
   const RecoveryDecision decision = decide_recovery(evidence);
-  EXPECT_TRUE(decision.is_decided);
-  EXPECT_TRUE(decision.has_possible_loss);
+  EXPECT_EQ(decision.get_max_end(), UINT64_MAX);
+  EXPECT_TRUE(decision.needs_operator);
 }
 
 TEST_F(RecoveryDecisionTest, CommittedBatchBelowEightSlicesIsLostAndLaterOnesAreKept) {
@@ -275,6 +307,10 @@ TEST_F(RecoveryDecisionTest, FourFencedDisksInOneLaneAreTooFew) {
   EXPECT_TRUE(evidence.is_fenced());
   replace_last_members(1, 8, {});
   EXPECT_FALSE(evidence.is_fenced());
+  replace_last_members(1, 7, {.is_final = true});
+  EXPECT_FALSE(evidence.is_fenced());
+  replace_last_members(1, 8, {.is_final = true});
+  EXPECT_TRUE(evidence.is_fenced());
 }
 
 }  // namespace

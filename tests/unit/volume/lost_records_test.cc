@@ -38,6 +38,29 @@ TEST(LostRecordsTest, LaterWritesAndMappingsReplaceLostBlocksButRelocationsDoNot
   EXPECT_THAT(find_lost_blocks(records)->get_intervals(), ElementsAre(Pair(0, 1), Pair(2, 3), Pair(4, 6), Pair(7, 10)));
 }
 
+TEST(LostRecordsTest, UndecidedRewriteBlocksOnlyAddressesWithoutAnEarlierRecord) {
+  const std::vector<Record> records{make_data_record({0, 4}),
+                                    {.blocks = {2, 6}, .is_rewrite = true, .is_undecided = true},
+                                    {.blocks = {10, 13}, .is_undecided = true},
+                                    make_data_record({11, 12})};
+  EXPECT_THAT(find_undecided_blocks(records)->get_intervals(), ElementsAre(Pair(4, 6), Pair(10, 11), Pair(12, 13)));
+}
+
+TEST(LostRecordsTest, OnlyTheLastWriteOfEachRequestedBlockIsExtracted) {
+  const std::vector<Record> records{make_data_record({1, 9}),
+                                    make_data_record({4, 5}),
+                                    make_zero_record(RecordType::kMapping, {{{5, 6}}}),
+                                    {.blocks = {6, 20}, .is_lost = true}};
+  BlockSet blocks;
+  blocks.add({2, 7});
+  const std::vector<Record> writes = extract_last_writes(records, blocks).value();
+  ASSERT_EQ(writes.size(), 3);
+  EXPECT_THAT(decode_extents(writes[0].payload.span()).value(), ElementsAre(Extent{{6, 7}, Extent::Kind::kLost}));
+  EXPECT_TRUE(std::ranges::equal(writes[1].payload, records[1].payload));
+  EXPECT_EQ(writes[2].blocks, BlockRange(2, 4));
+  EXPECT_EQ(writes[2].payload.data(), records[0].payload.data() + kBlockBytes);
+}
+
 TEST(LostRecordsTest, OneSliceRestoresTheIndexRecordsAndTheWritesWithinIt) {
   const std::vector<Record> records{make_data_record({1, 8}), make_zero_record(RecordType::kMapping, {{{30, 40}}}),
                                     make_data_record({9, 10})};

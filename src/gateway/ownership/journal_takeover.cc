@@ -1,0 +1,118 @@
+// The part of JournalOwner that takes over the volumes of another journal.
+//
+// Invariant: a volume is loaded again after each new decision until its adoption starts, and never after that.
+#include "gateway/ownership/journal_owner.h"
+#include "gateway/ownership/volume_moves.h"
+#include "volume/loss/lost_records.h"
+
+namespace strew {
+namespace {
+
+// Every root of the volume has a copy of the ranges. With more, the volume stays read-only until the decision.
+constexpr size_t kMaxUndecidedRanges = 8192;
+constexpr Duration kWritablePollInterval = 100ms;
+
+// Only batches of format version 1 have such records.
+bool is_undecided_index_record(const Record& record) { return record.is_undecided && record.type != RecordType::kData; }
+
+bool has_too_many_ranges(const UndecidedBlocks::Entry& entry) {
+  return entry.blocks.get_intervals().size() > kMaxUndecidedRanges;
+}
+
+}  // namespace
+
+struct JournalOwner::Takeover {
+  Takeover(Executor& executor, JournalId journal_id) : journal(journal_id), adoptions(executor) {}
+
+  JournalId journal;
+  std::shared_ptr<JournalRecovery> recovery;               // Null once the journal is decided.
+  std::map<uint32_t, wire::VolumeRecord> waiting_volumes;  // Those whose adoption has not started, by ID.
+  Event loaded;                                            // The end is recorded, and no volume is waiting.
+  TaskScope adoptions;
+};
+
+Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
+  spdlog::logger& logger = services_.runtime.get_logger();
+  logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
+  Takeover takeover(services_.runtime, JournalId{record.id()});
+  takeover.recovery = std::make_shared<JournalRecovery>(services_, record, get_journal_id());
+  undecided_resolver_.share_recovery(takeover.journal, takeover.recovery);
+  for (const wire::VolumeRecord& volume : co_await list_volumes(record.id())) {
+    takeover.waiting_volumes[volume.id()] = volume;
+  }
+  TaskScope loader(services_.runtime);
+  loader.spawn(load_each_decision(takeover));
+  co_await takeover.loaded.wait();
+  loader.cancel_all();
+  co_await takeover.adoptions.join();
+  logger.info("takeover_finished journal={}", record.id());
+}
+
+Task<> JournalOwner::load_each_decision(Takeover& takeover) {
+  spdlog::logger& logger = services_.runtime.get_logger();
+  TaskScope loads(services_.runtime);
+  for (bool is_decided = false; !is_decided;) {
+    Result<RecoveredJournal> journal = co_await takeover.recovery->recover();
+    if (!journal) {
+      logger.warn("takeover_ended journal={} cause=\"{}\"", takeover.journal, journal.error().message);
+      // Only a journal that is no longer open loses its role as recoverer.
+      engine_.get_journal().get_lanes().fence();
+      co_return;
+    }
+    is_decided = journal->decision.is_decided;
+    logger.info("journal_recovered journal={} decided={} volumes={}", takeover.journal, is_decided,
+                takeover.waiting_volumes.size());
+    loads.cancel_all();
+    for (const auto& [id, volume] : std::map(takeover.waiting_volumes))
+      loads.spawn(recover_volume(takeover, volume, *journal));
+    if (takeover.waiting_volumes.empty()) takeover.loaded.set();
+  }
+  takeover.recovery = nullptr;
+  co_await loads.join();
+}
+
+// journal is not used after the first suspension.
+Task<Result<>> JournalOwner::recover_volume(Takeover& takeover, wire::VolumeRecord record, RecoveredJournal& journal) {
+  const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch() + 1);
+  Volume& volume = owned->get_volume();
+  catalog_changed_.set();  // The volume may have been deleted since it was listed.
+  RecoveredVolume recovered = std::move(journal.volumes[volume.get_id()]);
+  std::erase_if(recovered.records, [&](const Record& entry) { return entry.epoch != record.epoch(); });
+  if (journal.is_all_undecided() || std::ranges::any_of(recovered.records, is_undecided_index_record)) co_return {};
+  const UndecidedSource source{takeover.journal, record.epoch(), journal.decision.end_sequence};
+  if (!recovered.is_decided) {
+    const uint64_t first_tentative = std::max(source.first_sequence, journal.decision.commit_watermark);
+    CO_ASSIGN_OR_RETURN(BlockSet tentative_blocks, find_changed_blocks(recovered.records, first_tentative));
+    volume.set_tentative_blocks(std::move(tentative_blocks));
+  }
+  volume.get_loss().set_unreported_lost_writes(journal.has_unknown_losses);
+  const bool has_records = !recovered.records.empty();
+  CO_RETURN_IF_ERROR(co_await load_root(owned, record.root(), std::move(recovered.records), source));
+  volume.set_phase(Volume::Phase::kRecovered);
+  if (!recovered.is_decided) {
+    if (std::ranges::any_of(volume.get_state().get_undecided().get_entries(), has_too_many_ranges)) co_return {};
+    // Without a write quorum, only a new load can make the blocks readable after a decision.
+    while (!is_writable()) co_await sleep_for(kWritablePollInterval);
+  }
+  takeover.waiting_volumes.erase(record.id());
+  takeover.adoptions.spawn(adopt_recovered_volume(owned, record, has_records));
+  if (takeover.waiting_volumes.empty()) takeover.loaded.set();
+  co_return {};
+}
+
+Task<> JournalOwner::adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, wire::VolumeRecord record,
+                                            bool has_records) {
+  const Semaphore::Permit permit = co_await move_slots_.acquire();
+  const Result<wire::VolumeRecord> adopted =
+      co_await adopt_volume(owned->get_volume(), record, has_records, adoption_scheduler_);
+  if (adopted) {
+    owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
+    owned->get_volume().apply_loss_record(*adopted);
+    start_serving(*owned);
+    catalog_changed_.set();
+  } else if (!engine_.get_journal().get_lanes().get_fenced_event().is_set()) {
+    remove_volume(*owned);
+  }
+}
+
+}  // namespace strew

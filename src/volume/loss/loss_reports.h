@@ -1,0 +1,21 @@
+// Tells the controller about a volume's lost and undecided blocks.
+#pragma once
+
+#include "volume/volume.h"
+
+namespace strew {
+
+using ByteRanges = google::protobuf::RepeatedPtrField<wire::LossReport::ByteRange>;
+
+// Adds the first ranges of the blocks, and returns the size of all of them. Both end at volume_bytes.
+uint64_t list_byte_ranges(const BlockSet& blocks, uint64_t volume_bytes, ByteRanges& ranges);
+
+// One attempt. It fills in the volume and its owner, and applies the reply.
+Task<Result<>> send_loss_report(Volume& volume, wire::ReportLossRequest request);
+
+// These two return once the controller has the volume's current state, or kNotFound for a deleted volume. They precede
+// an adoption, after which the former journal could be deleted.
+Task<Result<>> report_lost_writes(Volume& volume);
+Task<Result<>> report_undecided_blocks(Volume& volume);
+
+}  // namespace strew

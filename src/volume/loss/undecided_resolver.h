@@ -1,0 +1,38 @@
+// Gives the undecided blocks of served volumes their final content, once their former journal is decided.
+//
+// Invariants:
+// - The catalog lists a journal for a volume for as long as any root that can be loaded refers to it.
+// - A volume's newest entry is resolved first, so the records of an older journal never replace those of a newer one.
+#pragma once
+
+#include "journal/recovery/journal_recovery.h"
+#include "volume/volume.h"
+
+namespace strew {
+
+class UndecidedResolver {
+ public:
+  // Returns when the volume has no undecided blocks and the controller knows that, or when the volume closes.
+  Task<Result<>> resolve_volume(std::shared_ptr<Volume> volume);
+  // While the takeover's recovery exists, its evidence is used, and the journal is not read again.
+  void share_recovery(JournalId journal, const std::shared_ptr<JournalRecovery>& recovery);
+
+ private:
+  // Shared by the volumes that wait for one journal.
+  struct JournalReader {
+    explicit JournalReader(Executor& executor) : task(executor) {}
+
+    std::shared_ptr<JournalRecovery> recovery;
+    RecoveredJournal journal;
+    Event decided;
+    TaskScope task;
+  };
+
+  std::shared_ptr<JournalReader> open_reader(VolumeContext& context, JournalId journal);
+  static Task<> read_journal(JournalReader& reader, ClusterServices services, JournalId journal, JournalId caller);
+
+  std::map<JournalId, std::weak_ptr<JournalReader>> readers_;
+  std::map<JournalId, std::weak_ptr<JournalRecovery>> recoveries_;
+};
+
+}  // namespace strew
