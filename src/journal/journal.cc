@@ -182,6 +182,7 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   } else {
     lanes_.report_failure(lane, index, reply.error().code);
     batch->attempt_ended.notify_all();
+    confirm_degraded_batch();
   }
 }
 
@@ -217,14 +218,21 @@ void Journal::acknowledge_batches() {
       const auto best =
           std::ranges::max_element(batch->attempts, {}, [](const Attempt& attempt) { return attempt.machines.size(); });
       incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable};
-      // Such a batch stays below 12 slices, so its proof does not wait for store_commit_watermark.
-      if (batches_.empty() && last_batch_has_records_ && lanes_.count_healthy(*best->lane) < kFragmentCount)
-        open_batch();
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
     can_seal_.notify_all();
   }
+  confirm_degraded_batch();
+}
+
+// A batch that stays below 12 slices survives fewer faults, so its proof does not wait for store_commit_watermark.
+void Journal::confirm_degraded_batch() {
+  if (!batches_.empty() || !last_batch_has_records_) return;
+  const auto last = incomplete_batches_.find(first_unacknowledged_ - 1);
+  if (last == incomplete_batches_.end() || lanes_.count_healthy(*last->second.lane) == kFragmentCount) return;
+  open_batch();
+  can_seal_.notify_all();
 }
 
 uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {

@@ -91,6 +91,7 @@ class Journal {
   Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
   void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
   void acknowledge_batches();
+  void confirm_degraded_batch();
 
   ClusterServices services_;
   JournalSettings settings_;
