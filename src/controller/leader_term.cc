@@ -277,8 +277,9 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
 }
 
 Task<Result<wire::GetSweepRecordsResponse>> LeaderTerm::handle(const wire::GetSweepRecordsRequest& request) {
-  if (request.first_volume() != 0) co_return state_.sweep_records.get_rotation_page(request.first_volume());
-  auto response = state_.sweep_records.get_page(request.term() == state_.store.get_term() ? request.cursor() : 0);
+  const uint64_t cursor = request.term() == state_.store.get_term() ? request.cursor() : 0;
+  auto response = request.first_volume() != 0 ? state_.sweep_records.get_rotation_page(request.first_volume())
+                                              : state_.sweep_records.get_page(cursor);
   response.set_term(state_.store.get_term());
   co_return response;
 }
