@@ -56,9 +56,9 @@ record in the range are adopted at once. [takeover.md](takeover.md) had rejected
 A committed batch whose disks are down used to block the addresses of all later batches too. Records have no conditions, so the later ones are
 now replayed around it.
 
-A volume that an undecided batch does change is still read-only as a whole. To take writes, it would have to carry the pending addresses through
+A volume that an undecided batch does change stayed read-only as a whole. To take writes, it would have to carry the pending addresses through
 adoption, snapshots and later takeovers, and stop sweep and GC, since the batch may refer to chunks. A guest would gain little, because it first
-repeats the very write that is undecided. That is not built.
+repeats the very write that is undecided. It was [built later](undecided-blocks.md).
 
 The owner also makes such batches rarer: it sends nothing on a lane in which its renewals reach fewer than 10 members. A new lane counted as
 reachable at first, which let one batch through on each; it now waits for its first renewal.

@@ -47,8 +47,7 @@ the disks can look the same in both cases.
 | Keep it as lost whenever it may have been acknowledged | Built, and refuted after about 1,000 seeds (7820036 at commit 12b0d8e). Four disks were rolled back while every stripe was whole, and their nodes' restart left a batch unacknowledged. The takeover then declared writes lost, within the bound. |
 | **Also keep it as lost if an acknowledged batch before it is lost** | That proves that the bound is exceeded. Disks that miss the last write have usually missed the one before too. |
 
-- Old data, with the report, remains possible only if no earlier batch is lost. Closing that takes the second round trip.
-- Within the bound, that report can be a false alarm, as in that seed. After a rollback of 4 disks the random runs clear it, and still fail on any lost or stale block.
+- Otherwise it was discarded with a report. [undecided-blocks.md](undecided-blocks.md) has the rule that replaced that.
 - While silent disks could still show that it was never acknowledged, it is undecided instead.
 - If it has no lost record, as with only a flush or a GC move, it is kept whole.
 - An idle journal appends one empty batch after 0.1 to 0.2 s, whose commit watermark is the proof. Sending the watermark with lease renewals would cost
@@ -84,7 +83,26 @@ its chunks reconciled, but not its journal slices. The batch stayed at 11 slices
 rewrites the batches from before any restart of a lane member, which it sees in the lease replies. Asking the disk which slices it has would save
 the rewrite only for idle journals: a busy one has incomplete batches after every restart, and so rewrites all earlier ones anyway.
 
+## Runs
+
+A run of scattered changes spans nearly the whole volume. So one chunk with 7 fragments made most of a volume unreadable, and all of it read-only.
+
+| Option | Verdict |
+|---|---|
+| A few covering ranges per run in the root | No help for scattered writes, and roots are copied into every slice. |
+| The run's addresses in a second chunk | It gives exact errors, but the data stays unreachable. |
+| The whole run in a second chunk | 12 more fragment writes per checkpoint. If 5 of 12 machines are destroyed, both copies of a one-block run are lost in 17% of cases. |
+| **A copy in each data fragment of the run's own chunk** | Built. It survives any 7 losses, with no further request. |
+
+A run of one block costs nothing more, because its other data fragments were padding. By calculation, at 8 bytes per extent the larger ones add 56 bytes per
+scattered 4 KiB block each time that they are written: 1.4%. The effect on speed was not measured.
+
+## Audits in a loop
+
+Seed 14173029 at commit a0a7b07 ran 1,280 audits and 482 failed merges. One chunk of a base was unrepairable but readable, which asks for a merge. Another was lost and
+not accepted, which fails that merge. The merge is now requested only if it can succeed. An audit that fails or leaves work also backs off, from 0.5 to 32 s.
+
 ## Not done
 
-A run of scattered changes spans nearly the whole volume, and a base has one directory. So one lost index chunk can still make most of a
-volume unreadable while its data chunks are intact. They are kept, but no tool rebuilds an index from them.
+A base has one segment list. So one lost chunk can still make most of a volume unreadable while its data chunks are intact. They are kept, but no tool rebuilds
+an index from them.

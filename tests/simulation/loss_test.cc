@@ -40,12 +40,19 @@ class LossTest : public SessionFixture {
   }
 
   // Corrupts the stored chunks of volume0 whose first byte is, or is not, a letter that a test wrote.
-  void corrupt_chunks(bool has_data) {
+  void corrupt_chunks(bool has_data, FragmentSet indexes = kFirstFive) {
     size_t corrupted_count = 0;
     for (const auto& [id, fragments] : corruptor.get_chunks()) {
-      if ((fragments[0].data()[0] >= 'a') == has_data) corrupted_count += corruptor.corrupt_chunk(id, kFirstFive);
+      if ((fragments[0].data()[0] >= 'a') == has_data) corrupted_count += corruptor.corrupt_chunk(id, indexes);
     }
     ASSERT_GT(corrupted_count, 0);
+  }
+
+  void report_corruption(const ChunkId& id) {
+    wire::ReportDamageRequest request;
+    request.add_reports()->set_position(id.position);
+    *request.mutable_reports(0)->add_corrupt_chunks() = to_wire(id);
+    ASSERT_TRUE(cluster.get_admin().run(cluster.get_admin_controller().call(kReportDamage, request)));
   }
 
   void restart_gateway() {
@@ -55,6 +62,17 @@ class LossTest : public SessionFixture {
     ASSERT_TRUE(simulator.run_until(
         [&] { return simulator.get_event_count("controller.journal_decided") > decided_count; }, 60s));
     simulator.run_for(1s);
+  }
+
+  void destroy_disks(std::initializer_list<size_t> node_indexes) {
+    erase_nodes(node_indexes);
+    cluster.start_all();
+    simulator.run_for(20s);
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) {
+      if (disk.at("state") != "failed") continue;
+      ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
+    }
   }
 
   nlohmann::json wait_for_loss() {
@@ -228,17 +246,26 @@ TEST_F(LossTest, AcceptanceRestoresTheRedundancyOfTheBlocksThatRemain) {
 TEST_F(LossTest, RepairFindsALostChunkThatNoClientReads) {
   ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
   simulator.run_for(100ms);
-  erase_nodes({0, 1, 2, 3, 4});
-  cluster.start_all();
-  simulator.run_for(20s);
-  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-  for (const nlohmann::json& disk : disks) {
-    if (disk.at("state") != "failed") continue;
-    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
-  }
+  destroy_disks({0, 1, 2, 3, 4});
   ASSERT_EQ(wait_for_loss()["lost_chunk_count"], 1);
   accept_loss();
   expect_full_recovery();
+}
+
+TEST_F(LossTest, RangesAndLanesWithNineRemovedDisksAreReplaced) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  simulator.run_for(500ms);
+  crash_gateway(0);
+  // The holders of the control state are replaced between the two steps. Ranges and lanes are not.
+  erase_nodes({0, 1, 2, 3, 4});
+  start_nodes({0, 1, 2, 3, 4});
+  simulator.run_for(20s);
+  destroy_disks({5, 6, 7, 8});
+  ASSERT_EQ(wait_for_loss()["lost_chunk_count"], 1);
+  ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses"));
+  expect_full_recovery();
+  EXPECT_EQ(read_value(0), 'b');
 }
 
 TEST_F(LossTest, UnrepairableChunkWhoseBlocksAllRemainIsRewrittenWithoutALoss) {
@@ -247,10 +274,7 @@ TEST_F(LossTest, UnrepairableChunkWhoseBlocksAllRemainIsRewrittenWithoutALoss) {
   simulator.run_for(100ms);
   const ChunkId id = corruptor.get_chunks().begin()->first;
   ASSERT_TRUE(corruptor.corrupt_chunk(id, kFirstFive << 1));
-  wire::ReportDamageRequest request;
-  request.add_reports()->set_position(id.position);
-  *request.mutable_reports(0)->add_corrupt_chunks() = to_wire(id);
-  ASSERT_TRUE(cluster.get_admin().run(cluster.get_admin_controller().call(kReportDamage, request)));
+  report_corruption(id);
   ASSERT_TRUE(wait_for_event("loss.data_chunks_replaced"));
   expect_full_recovery();
   EXPECT_EQ(read_value(0), 'a');
@@ -284,11 +308,47 @@ TEST_F(LossTest, LostIndexBaseAffectsOnlyItsAddressesAndIsReplacedAfterAcceptanc
   EXPECT_EQ(read_value(200), 'b');
 }
 
+TEST_F(LossTest, BaseWithOneLostAndOneReadableChunkIsNotAuditedInALoop) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  merge_index();
+  simulator.run_for(100ms);
+  // The merge wrote the segment and then the segment list, each of one block.
+  std::map<uint64_t, ChunkId> ids_by_serial;
+  for (const auto& [id, fragments] : corruptor.get_chunks()) ids_by_serial[id.get_serial()] = id;
+  const auto list_chunk = ids_by_serial.rbegin();
+  ASSERT_TRUE(corruptor.corrupt_chunk(list_chunk->second, kFirstFive << 1));
+  ASSERT_TRUE(corruptor.corrupt_chunk(std::next(list_chunk)->second, kFirstFive));
+  report_corruption(list_chunk->second);
+  ASSERT_FALSE(wait_for_loss().empty());
+  simulator.run_for(60s);
+  EXPECT_LT(simulator.get_event_count("loss.audit_started"), 10);
+  EXPECT_EQ(simulator.get_event_count("loss.merge_requested"), 0);
+  accept_loss();
+  expect_full_recovery();
+}
+
+TEST_F(LossTest, IndexRunWithOneDataFragmentLosesNothingAndIsRewritten) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  ASSERT_TRUE(write_blocks(0, 1000, 'b'));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
+  simulator.run_for(1s);
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/first/rollback"));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/first"));
+  corrupt_chunks(false, FragmentSet().set().reset(6));
+  restart_gateway();
+  EXPECT_TRUE(write_blocks(0, 1, 'c'));
+  EXPECT_EQ(read_value(1000), 'b');
+  EXPECT_EQ(read_value(500), 0);
+  ASSERT_TRUE(wait_for_event("loss.runs_rewritten"));
+  expect_full_recovery();
+  EXPECT_EQ(simulator.get_event_count("loss.recorded"), 0);
+}
+
 TEST_F(LossTest, LostIndexRunOfASnapshotAffectsOnlyItsAddressesAfterARollback) {
   ASSERT_TRUE(write_blocks(0, 128, 'a', 128));
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
   simulator.run_for(1s);
-  corrupt_chunks(false);
+  corrupt_chunks(false, kDataFragments);
   restart_gateway();
   EXPECT_EQ(read_value(128), 'a');
   nlohmann::json loss = wait_for_loss();

@@ -90,7 +90,12 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
   for (const DiskId home : list_homes(range_)) {
     if (!inventory.fenced_disks.contains(home)) unreachable_disks_.insert(home);
   }
-  if (!has_fence_quorum(range_, inventory.fenced_disks)) {
+  // A removed disk never returns, so no listing is missing and no writer can reach a quorum with it.
+  const bool are_others_removed = std::ranges::all_of(unreachable_disks_, [&](DiskId home) {
+    const auto disk = scope_->disks.find(home);
+    return disk != scope_->disks.end() && disk->second.is_removed();
+  });
+  if (!are_others_removed && !has_fence_quorum(range_, inventory.fenced_disks)) {
     context_.get_runtime().count_event("repair.too_few_fenced");
     writable_.reset();
     co_return {};

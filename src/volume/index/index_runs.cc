@@ -1,14 +1,16 @@
 #include "volume/index/index_runs.h"
 
 #include <algorithm>
+#include <optional>
 
+#include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 #include "volume/index/volume_root.h"
 
 namespace strew {
 namespace {
 
-// An extent and its chunk take under 64 bytes. Half as many keep the time to pack a run under a millisecond.
+// The time to pack a run stays under a millisecond, and at 16 bytes per extent it fits in one fragment.
 constexpr size_t kExtentsPerBlock = kBlockBytes / 128;
 constexpr size_t kExtentsPerStep = 1024;
 constexpr size_t kMaxConcurrentReads = 32;
@@ -16,29 +18,50 @@ constexpr size_t kMaxConcurrentReads = 32;
 constexpr size_t kExtentsPerSample = 1024;
 constexpr size_t kSamplesPerSlice = 4;
 
-Task<Result<>> write_run(std::vector<Extent>& extents, uint32_t chunk_blocks, const IndexChunkWriter& write_chunk,
+// A run may span all addresses, and nothing else tells which of them it changes. So each data fragment has a copy, and
+// the run survives the loss of any 7 fragments (journal/loss-containment.md).
+Task<Result<>> write_run(std::span<const Extent> extents, uint32_t chunk_blocks, const IndexChunkWriter& write_chunk,
                          wire::VolumeRoot& root) {
-  IndexStreamWriter stream;
-  stream.append_bytes(pack_extents(extents).span());
-  StreamChunks chunks;
-  CO_RETURN_IF_ERROR(co_await stream.write_chunks(write_chunk, chunk_blocks, true, chunks));
-  STREW_CHECK(chunks.size() == 1);
+  const Buffer packed = pack_extents(extents);
+  if (packed.size() > chunk_blocks / kDataFragmentCount * kBlockBytes) {
+    CO_RETURN_IF_ERROR(co_await write_run(extents.first(extents.size() / 2), chunk_blocks, write_chunk, root));
+    co_return co_await write_run(extents.subspan(extents.size() / 2), chunk_blocks, write_chunk, root);
+  }
+  const Buffer padded = Buffer::allocate_zeroed(round_up(packed.size(), kBlockBytes));
+  std::ranges::copy(packed, padded.data());
+  BufferChain blocks;
+  for (size_t offset = 0; offset < kDataFragmentCount * padded.size(); offset += kBlockBytes) {
+    blocks.push_back(padded.slice(offset % padded.size(), kBlockBytes));
+  }
+  CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_chunk(std::move(blocks)));
   wire::VolumeRoot::Run& run = *root.add_runs();
-  *run.mutable_chunk() = chunks[0];
-  run.set_size_bytes(stream.get_size_bytes());
+  *run.mutable_chunk() = to_wire(chunk);
+  run.set_is_replicated(true);
+  run.set_size_bytes(packed.size());
   run.set_extent_count(extents.size());
   run.set_first_block(extents.front().blocks.first);
   run.set_end_block(extents.back().blocks.end);
-  extents.clear();
   co_return {};
+}
+
+// Returns kDataLoss only if every copy does.
+Task<Result<Buffer>> read_any_copy(IndexReader& reader, const wire::VolumeRoot::Run& run, IndexAccess access) {
+  StreamChunks chunks;
+  *chunks.Add() = run.chunk();
+  std::optional<Error> error;
+  for (const BlockRange copy : list_run_copies(run)) {
+    const uint64_t offset = copy.first * kBlockBytes;
+    Result<Buffer> bytes = co_await reader.read_bytes(chunks, offset, offset + run.size_bytes(), access);
+    if (bytes) co_return bytes;
+    if (!error || error->code == ErrorCode::kDataLoss) error = std::move(bytes.error());
+  }
+  co_return std::unexpected(std::move(*error));
 }
 
 Task<Result<PackedExtents>> read_run(IndexReader& reader, const wire::VolumeRoot::Run& run, IndexAccess access,
                                      Semaphore& read_slots, Semaphore& parse_lock) {
   const Semaphore::Permit permit = co_await read_slots.acquire();
-  StreamChunks chunks;
-  *chunks.Add() = run.chunk();
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader.read_bytes(chunks, 0, run.size_bytes(), access));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_any_copy(reader, run, access));
   // Reads that end together are parsed in separate iterations of the event loop.
   const Semaphore::Permit lock = co_await parse_lock.acquire();
   co_await yield_to_io();
@@ -123,7 +146,9 @@ Task<Result<>> write_runs(const ExtentMap& map, const BlockSet& blocks, uint32_t
         return ++visited_count % kExtentsPerStep != 0 && extents.size() < max_count;
       });
       if (!is_done) co_await yield_to_io();
-      if (extents.size() == max_count) CO_RETURN_IF_ERROR(co_await write_run(extents, chunk_blocks, write_chunk, root));
+      if (extents.size() < max_count) continue;
+      CO_RETURN_IF_ERROR(co_await write_run(extents, chunk_blocks, write_chunk, root));
+      extents.clear();
     }
   }
   if (!extents.empty()) CO_RETURN_IF_ERROR(co_await write_run(extents, chunk_blocks, write_chunk, root));

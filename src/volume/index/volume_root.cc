@@ -41,8 +41,8 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     return make_error(ErrorCode::kCorrupt, "a volume root of {} bytes is malformed", bytes.size());
   }
   for (const wire::VolumeRoot::Run& run : root.runs()) {
-    ASSIGN_OR_RETURN(const Chunk chunk, from_wire(run.chunk()));
-    if (run.size_bytes() > chunk.block_count * kBlockBytes) {
+    RETURN_IF_ERROR(from_wire(run.chunk()));
+    if (run.size_bytes() > list_run_copies(run).front().get_count() * kBlockBytes) {
       return make_error(ErrorCode::kCorrupt, "a checkpoint run of {} bytes exceeds its chunk", run.size_bytes());
     }
     if (const BlockRange blocks = get_run_blocks(run); blocks.first >= blocks.end || blocks.end > kBlockAddressLimit) {
@@ -65,6 +65,14 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
 
 BlockRange get_run_blocks(const wire::VolumeRoot::Run& run) {
   return run.end_block() == 0 ? kAllBlocks : BlockRange{run.first_block(), run.end_block()};
+}
+
+std::vector<BlockRange> list_run_copies(const wire::VolumeRoot::Run& run) {
+  std::vector<BlockRange> copies(run.is_replicated() ? kDataFragmentCount : 1);
+  const uint64_t copy_blocks = run.chunk().block_count() / copies.size();
+  for (size_t index = 0; index < copies.size(); ++index)
+    copies[index] = {index * copy_blocks, (index + 1) * copy_blocks};
+  return copies;
 }
 
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root) {

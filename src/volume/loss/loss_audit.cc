@@ -111,6 +111,13 @@ class LossAudit {
       if (is_candidate(chunk.id) || failed_index_serials_.contains(chunk.id.get_serial())) add_candidate(chunk);
     }
     CO_RETURN_IF_ERROR(co_await probe_chunks(candidates));
+    for (const wire::VolumeRoot::Run& run : root.runs()) {
+      const auto lost = findings_.chunks.find(from_wire(run.chunk().id()).get_serial());
+      if (lost == findings_.chunks.end()) continue;
+      BlockSet& unreadable = lost->second.unreadable_offsets;
+      if (!std::ranges::all_of(list_run_copies(run), std::bind_front(&BlockSet::overlaps, &unreadable)))
+        unreadable = {};
+    }
     std::erase_if(damage.extents, [&](const Extent& extent) { return !is_lost(extent.chunk); });
     co_return damage;
   }

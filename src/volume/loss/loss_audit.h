@@ -9,7 +9,7 @@ struct LostChunk {
   Chunk chunk;
   BlockSet unreadable_offsets;
 
-  // True if it has fewer than 8 fragments, but those have all of its blocks.
+  // True if it has fewer than 8 fragments, but those have all of its blocks, or one copy of its run.
   bool is_readable() const { return unreadable_offsets.get_intervals().empty(); }
 };
 

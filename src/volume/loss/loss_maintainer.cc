@@ -14,6 +14,8 @@ constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
 constexpr Duration kRepeatInterval = 30s;
 // Audits read chunks and delay deletes, so a repetition also waits this many times the duration of the last one.
 constexpr int kPauseRatio = 10;
+// The delay after an audit that failed or left work doubles this many times.
+constexpr uint32_t kMaxBackoffCount = 6;
 
 wire::LossReport make_report(const LossState& loss, const LossFindings& findings) {
   wire::LossReport report;
@@ -98,19 +100,22 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
   for (const Extent& extent : findings.data_extents) {
     if (loss.is_accepted(extent.chunk.id)) history.shared_chunks.insert(extent.chunk.id);
   }
-  if (!is_serving || !needs_rewrite(*volume, findings)) history.completed_revision = loss.get_recorded().revision();
+  history.is_complete = !is_serving || !needs_rewrite(*volume, findings);
   co_return {};
 }
 
 Task<> LossMaintainer::run_job(std::shared_ptr<Volume> volume) {
   Runtime& runtime = context_.services.runtime;
-  AuditHistory& history = histories_[volume->get_id()] = {.volume = volume, .is_busy = true};
+  AuditHistory& history = histories_[volume->get_id()];
+  history = {.volume = volume, .is_busy = true, .incomplete_count = history.incomplete_count};
   const TimePoint start_time = runtime.now();
   if (const Result<> result = co_await maintain_volume(volume, history); !result) {
     runtime.count_event("loss.audit_failed");
     runtime.get_logger().debug("loss_audit_failed volume={} cause=\"{}\"", volume->get_id(), result.error().message);
   }
   history.is_busy = false;
+  history.end_revision = volume->get_loss().get_recorded().revision();
+  history.incomplete_count = history.is_complete ? 0 : history.incomplete_count + 1;
   history.end_time = runtime.now();
   history.duration = history.end_time - start_time;
 }
@@ -131,7 +136,9 @@ bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
   if (history.is_busy || elapsed < history.duration) return false;
   const auto is_unshared = [&](const ChunkId& id) { return !volume->is_chunk_shared(id); };
   if (history.volume.lock() != volume || history.was_serving != is_serving) return true;
-  if (history.completed_revision != recorded.revision()) return true;
+  if (history.end_revision != recorded.revision()) return true;
+  if (!history.is_complete)
+    return elapsed >= kInterval * (1U << std::min(history.incomplete_count - 1, kMaxBackoffCount));
   if (has_unaccepted_loss && elapsed >= std::max(kRepeatInterval, kPauseRatio * history.duration)) return true;
   if (!is_serving) return !has_unaccepted_loss;
   return !loss.get_suspects().empty() || std::ranges::any_of(history.shared_chunks, is_unshared);

@@ -19,7 +19,9 @@ class LossMaintainer {
     std::weak_ptr<Volume> volume;
     bool is_busy = false;
     bool was_serving = false;
-    std::optional<uint64_t> completed_revision;  // Of the loss record, after an audit that left no work.
+    bool is_complete = false;       // It succeeded, and left no work.
+    uint64_t end_revision = 0;      // Of the loss record.
+    uint32_t incomplete_count = 0;  // The consecutive audits that failed or left work.
     TimePoint end_time;
     Duration duration{};
     std::set<ChunkId> shared_chunks;  // Accepted as lost, and to be replaced once they are no longer shared.

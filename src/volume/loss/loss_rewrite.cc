@@ -11,9 +11,11 @@ bool can_discard_chunk(Volume& volume, const LossFindings& findings, const Chunk
   return findings.is_readable(id) || volume.get_loss().is_accepted(id);
 }
 
+// The merge reads the whole base, so it fails while any loss in it is not accepted.
 bool has_replaceable_base(Volume& volume, const LossFindings& findings) {
-  return std::ranges::any_of(findings.base_chunks,
-                             [&](const Chunk& chunk) { return can_discard_chunk(volume, findings, chunk.id); });
+  return !findings.base_chunks.empty() && std::ranges::all_of(findings.base_chunks, [&](const Chunk& chunk) {
+    return can_discard_chunk(volume, findings, chunk.id);
+  });
 }
 
 // A shared chunk stays as it is, because GC does not move its blocks.
