@@ -58,9 +58,14 @@ Task<Result<>> Disk::open_stores(size_t disk_index) {
   CO_RETURN_IF_ERROR(opened);
   has_identity_ = true;
   start_generation_ = stores_->superblock.get().generation;
+  if (stores_->superblock.get().is_erased != 0) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the disk was removed and erased: delete its --disk argument, or write zeros to its first 128 "
+                         "KiB to use it again");
+  }
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
-  CO_RETURN_IF_ERROR(co_await stores_->lanes.open());
+  CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_));
   is_open_ = true;
   runtime_.get_logger().info(
       "disk_opened path={} id={} fragments={} seconds={:.3f}", path_, stores_->superblock.get().disk_id,

@@ -12,14 +12,14 @@ constexpr Duration kOpenTimeout = 5s;
 constexpr Duration kOpenRetryDelay = 100ms;
 constexpr uint64_t kStepBytes = kMiB;
 
-Task<Result<>> check_disk_uuid(Device& device, const std::string& uuid) {
+Task<Result<Superblock>> read_superblock(Device& device, const std::string& uuid) {
   for (const uint64_t sector : kSuperblockSectors) {
     const Buffer content = Buffer::allocate_aligned(kSectorBytes);
     const Result<> read = co_await device.read(sector * kSectorBytes, content);
-    if (!read && sector == kSuperblockSectors.back()) co_return read;
+    if (!read && sector == kSuperblockSectors.back()) co_return std::unexpected(read.error());
     if (!read) continue;
     const Result<Superblock> superblock = decode_superblock(content.span());
-    if (superblock && to_string_view(superblock->uuid) == uuid) co_return {};
+    if (superblock && to_string_view(superblock->uuid) == uuid) co_return superblock;
   }
   co_return make_error(ErrorCode::kConflict, "its path now names another device");
 }
@@ -32,7 +32,12 @@ Task<Result<>> erase_device(Runtime& runtime, const std::string& path, wire::Dis
     opened = co_await runtime.open_device(path);
   }
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Device> device, std::move(opened));
-  CO_RETURN_IF_ERROR(co_await check_disk_uuid(*device, erasure.uuid()));
+  CO_ASSIGN_OR_RETURN(Superblock superblock, co_await read_superblock(*device, erasure.uuid()));
+  superblock.is_erased = 1;
+  ++superblock.update_count;
+  for (const uint64_t sector : kSuperblockSectors) {
+    CO_RETURN_IF_ERROR(co_await device->write(sector * kSectorBytes, {encode_superblock(superblock)}));
+  }
   const Buffer zeros = Buffer::allocate_aligned(kStepBytes);
   std::ranges::fill(zeros.span(), 0);
   const uint64_t end_offset = device->get_size_bytes() / kSectorBytes * kSectorBytes;

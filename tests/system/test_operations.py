@@ -155,6 +155,7 @@ def test_disks_of_a_drained_machine_are_erased_or_reported(start_cluster):
     cluster.inject_fault(failed["path"], "resume")
     cluster.restart_processes([machine])
     wait_until(lambda: cluster.api.get(f"/v1/disks/{failed['id']}")["erasure"]["state"] == "erased", "it is erased")
+    assert working["path"] in find_log_events(cluster, machine, "was removed and erased")[0]
     assert is_erased(failed) and len(cluster.get_disks()) == 24
     load.verify_volumes()
     assert_fully_redundant(cluster)

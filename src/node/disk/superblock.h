@@ -50,6 +50,7 @@ struct Superblock {
   Region checkpoint;
   std::array<Region, 2> logs;
   uint64_t added_sector_count = 0;  // By which the data area has grown since formatting.
+  uint64_t is_erased = 0;           // It was removed, and the other sectors are or will be zeros.
 
   uint64_t get_total_sector_count() const { return sector_count + added_sector_count; }
   DiskAreas get_areas() const {

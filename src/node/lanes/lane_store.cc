@@ -24,21 +24,21 @@ LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
       log_(io, catalog, settings, std::bind_front(&LaneStore::index_slice, this), [this] { has_garbage_.set(); }),
       scope_(io.get_runtime()) {}
 
-Task<Result<>> LaneStore::open() {
+Task<Result<>> LaneStore::open(std::string path) {
   open_id_ = io_.generate_nonce();
   floor_ = catalog_.get_state().lane_floor;
   for (const auto& [id, record] : catalog_.get_state().lanes) {
     lanes_[id] = {.record = record, .first_uncorrupted_sequence = record.is_incomplete ? UINT64_MAX : 0};
   }
-  CO_RETURN_IF_ERROR(co_await log_.open([this] { record_damaged_segment(); }));
+  CO_RETURN_IF_ERROR(co_await log_.open([&] { record_damaged_segment(path); }));
   has_garbage_.set();
   scope_.spawn(reclaim_space());
   co_return {};
 }
 
-void LaneStore::record_damaged_segment() {
+void LaneStore::record_damaged_segment(const std::string& path) {
   io_.get_runtime().count_event("lanes.damaged_segment");
-  io_.get_runtime().get_logger().warn("lane_segment_damaged");
+  io_.get_runtime().get_logger().warn("lane_segment_damaged path={}", path);
   catalog_.append(LaneDamageRecord{kAllLanes});
 }
 

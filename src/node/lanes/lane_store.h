@@ -23,7 +23,7 @@ class LaneStore {
  public:
   LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
 
-  Task<Result<>> open();
+  Task<Result<>> open(std::string path);
   // The first reply after open must know of every lane that existed or was fenced before. It does,
   // because the controller confirms its leadership before it answers a disk that was just opened.
   void apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply, const wire::NodeHeartbeatResponse::Disk& entry);
@@ -57,7 +57,7 @@ class LaneStore {
   void release_slice(const SliceLocation& location);
   void release_slices_below(Lane& lane, uint64_t sequence);
   void record_lane(const Lane& lane);
-  void record_damaged_segment();
+  void record_damaged_segment(const std::string& path);
   Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(
       std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class);
   Task<Result<>> reclaim_space();
