@@ -59,7 +59,8 @@ void add_run_options(CLI::App& app, RunSettings& settings) {
   app.add_option("--depth", worker.depth, "Requests in flight per volume. 0: 16, or at most 256 with --rate");
   app.add_option("--duration", settings.duration_seconds, "Seconds. 0: until SIGINT or SIGTERM")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--passes", worker.pass_count, "End after requests for this multiple of each volume's size")
+  app.add_option("--passes", worker.pass_count,
+                 "End after requests for this multiple of each volume's size, or at ENOSPC")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--span", settings.span_bytes, "Use only this prefix of each volume")
       ->transform(CLI::AsSizeValue(false));

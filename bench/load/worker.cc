@@ -86,8 +86,9 @@ void Worker::run() {
 
 bool Worker::accepts_requests(const Volume& volume) const {
   if (control_.is_stopping || !(settings_.should_reconnect || is_connected(volume))) return false;
-  return settings_.pass_count == 0 ||
-         volume.issued_block_count < settings_.pass_count * volume.history->get_block_count();
+  if (settings_.pass_count == 0) return true;
+  // On a full cluster, each remaining write of the passes would wait for the write timeout.
+  return !has_refused_write_ && volume.issued_block_count < settings_.pass_count * volume.history->get_block_count();
 }
 
 bool Worker::has_work() const {
@@ -230,6 +231,7 @@ void Worker::record_request(const Request& request, std::string_view error) {
     ++(request.is_write ? progress_.write_count : progress_.read_count);
   } else {
     ++progress_.error_count;
+    has_refused_write_ |= error == "ENOSPC";
   }
 }
 

@@ -93,6 +93,7 @@ class Worker {
   std::vector<Volume*> volumes_;
   const RunControl& control_;
   bool is_polling_ = false;
+  bool has_refused_write_ = false;
   uint64_t recent_request_count_ = 0;
   int epoll_descriptor_;
   RequestGenerator generator_;

@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from bench.fault_injection import kill_and_restart
+from bench.load_generator import LoadGenerator
 from bench.local_cluster import KIB, MIB
 from support import connect_nbd, wait_for_command
 
@@ -36,3 +37,9 @@ def test_only_a_volume_that_waits_without_limit_outlasts_the_write_timeout(start
     for cookie, (handle, offset, data) in zip(cookies, writes):
         wait_for_command(handle, cookie)
         assert handle.pread(len(data), offset) == data
+
+
+def test_fill_ends_at_the_first_refused_writes(start_cluster, data_directory):
+    cluster = start_cluster(disk_size_bytes=16 * MIB, settings=(f"gateway.write_timeout={WRITE_TIMEOUT_SECONDS}s",))
+    load = LoadGenerator([cluster.create_volume("volume", 1024 * MIB)], data_directory / "load")
+    assert 0 < load.run("--preset", "fill", "--depth", 8, allow_errors=True)["error_count"] <= 8
