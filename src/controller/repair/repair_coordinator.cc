@@ -205,7 +205,8 @@ void RepairCoordinator::update_progress() {
   // The rebalancer queues its plan a few ranges at a time, and none while a range is degraded.
   const uint64_t planned_bytes = totals.degraded_count == 0 ? rebalancer_.get_remaining_bytes() : 0;
   const uint64_t total_bytes = std::max({static_cast<uint64_t>(totals.remaining_bytes), planned_bytes, partial_bytes_});
-  const int64_t range_count = std::max<int64_t>(totals.degraded_count, total_bytes != 0 ? 1 : 0);
+  // A held range is not finished: a new leader or a restarted disk makes it degraded again.
+  const auto range_count = std::max<int64_t>({totals.degraded_count, totals.held_count, total_bytes != 0 ? 1 : 0});
   progress_.record_work(static_cast<double>(total_bytes - partial_bytes_ + range_count * kWorkBytesPerRange),
                         period_.is_active);
 }

@@ -18,7 +18,9 @@ constexpr Duration kMaxReportGap = 500ms;
 
 Task<Result<>> RepairProgress::load() {
   CO_ASSIGN_OR_RETURN(const auto records, co_await store_.load<stored::RepairProgress>(std::string(kKey)));
-  if (!records.empty()) record_ = records.front();
+  if (records.empty()) co_return {};
+  record_ = records.front();
+  is_measurement_pending_ = true;
   staged_fraction_ = record_.fraction();
   co_return {};
 }
@@ -31,8 +33,8 @@ void RepairProgress::restart() {
 }
 
 void RepairProgress::record_work(double remaining_work, bool is_running) {
-  if (remaining_work == 0) restart();
   is_measurement_pending_ = false;
+  if (remaining_work == 0) record_.Clear();
   const double completed_work = std::max(0.0, record_.remaining_work() - remaining_work);
   if (completed_work > 0) {
     record_.set_fraction(record_.fraction() + (1 - record_.fraction()) * completed_work / record_.remaining_work());
@@ -43,7 +45,7 @@ void RepairProgress::record_work(double remaining_work, bool is_running) {
   } else {
     rate_.reset();
   }
-  if (runtime_.now() >= next_stage_time_) stage_record();
+  if (remaining_work == 0 || runtime_.now() >= next_stage_time_) stage_record();
 }
 
 void RepairProgress::update_rate(double completed_work) {
@@ -78,8 +80,9 @@ std::optional<double> RepairProgress::estimate_remaining_seconds() const {
 
 void RepairProgress::stage_record() {
   next_stage_time_ = runtime_.now() + kStageInterval;
-  if (std::exchange(staged_fraction_, record_.fraction()) == record_.fraction()) return;
-  if (record_.fraction() == 0) return store_.stage_erase(kKey);
+  const std::optional<double> fraction = has_work() ? std::optional(record_.fraction()) : std::nullopt;
+  if (std::exchange(staged_fraction_, fraction) == fraction) return;
+  if (!fraction) return store_.stage_erase(kKey);
   store_.stage_put(kKey, record_);
 }
 

@@ -52,7 +52,7 @@ class RepairProgress {
   LeaderStore& store_;
   stored::RepairProgress record_;
   bool is_measurement_pending_ = false;
-  double staged_fraction_ = 0;
+  std::optional<double> staged_fraction_;  // A record is stored while work remains.
   TimePoint next_stage_time_ = TimePoint::min();
   std::optional<RateWindow> rate_;
 };

@@ -46,6 +46,14 @@ TEST_F(RepairProgressTest, LeaderChangesAndASilentMachineDoNotLowerIt) {
   EXPECT_EQ(cluster.count_degraded_chunks(), 0);
 }
 
+TEST_F(RepairProgressTest, NewLeaderDoesNotReportAnUnstartedRebuildAsComplete) {
+  cluster.fail_disk(1);
+  cluster.get_simulator().run_for(50ms);
+  cluster.restart_leader();
+  EXPECT_LT(cluster.get_service().describe_repair().at("progress"), 0.1);
+  run_until_progress(1);
+}
+
 TEST_F(RepairProgressTest, FollowsTheRebuiltBytesAndRestartsWithEachFailure) {
   for (const uint32_t disk : {1, 50}) {
     const auto lost_count = static_cast<double>(cluster.get_disk(disk).fragments.size());
