@@ -56,6 +56,23 @@ The third row was 37% short in the unit test, whose nodes report in step: its wi
 the whole burst. The 6 s rebuild still misses 25% near its first tenth, which ends after one second and includes the start-up. Relative to the
 remaining time the error is larger, because the last tasks run on few disks: at 90% the estimate can be a third to a quarter of the truth.
 
+Eight more rebuilds were recorded at 25 samples per second, on a busy machine, and other estimators were replayed on those traces.
+
+| Rate over | 5.7 s | 7.2 s | 7.4 s | 9.1 s | Four of 16 to 20 s |
+|---|---|---|---|---|---|
+| The chosen window, as reported | -10 to +64% | -18 to +28% | -12 to +23% | -49 to -1% | -21 to +23% |
+| The last half of the work | -10 to +24% | -18 to +19% | -27 to +31% | -51 to -12% | -42 to +17% |
+| Its last third | -11 to +8% | -18 to +21% | -27 to +9% | -52 to -15% | -53 to +1% |
+| A least-squares slope over its last half | -10 to +27% | -18 to +20% | -26 to +31% | -51 to -12% | -42 to +19% |
+| The chosen window, shortened in the first 2 s | -10 to +49% | -18 to +21% | -15 to +41% | -51 to -12% | -28 to +26% |
+
+Each gain on the short rebuilds costs more on the long ones, which are the realistic ones, so the estimator stays. The overestimates all fall in the first 2 s, while the rate is still
+rising. In the 9.1 s rebuild the last 8% took half of the time, which no earlier rate predicts. Giving no estimate in the first 2 s would bring 7 of 8
+within 25%, but only by omission.
+
+Progress once fell from 1.0 to 0.99 after a total power loss. That run's logs were not kept, but two paths lead there. A held range counted as finished, although a new
+leader plans it again. And a fraction of 0 was not stored, so a new leader showed 1.0 until its first scan. Both now count as remaining work.
+
 ## Live bytes
 
 A block in the memtable was counted beside its old copy in the index. Looking up every memtable block for each heartbeat would block
@@ -67,3 +84,8 @@ instead, and a new leader delays a listing for up to 1.5 s until the gateways ha
 
 `--dump-dom` shows one moment, so the tests now drive Chromium over its DevTools pipe. The HTTP library offers no way to turn off
 Brotli or to lower its quality, so the server removes it from the request's `Accept-Encoding`.
+
+## The page and the alerts in the system check
+
+Evaluating the alert rules in Python would test a copy of PromQL. `promtool test rules` needs evenly spaced samples and exact labels. So the local run
+starts Prometheus itself with the shipped file, and samples its alerts and the page each second. In a full run, each of 51 error replies showed in both.

@@ -12,8 +12,8 @@ build_packages=(
 test_packages=(
   clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy shellcheck spin gcc
   python3-libnbd python3-libvirt python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist
-  busybox-static chromium cpio curl e2fsprogs etcd-client fio iproute2 libvirt-daemon openssl qemu-system-x86
-  qemu-utils
+  busybox-static chromium cpio curl e2fsprogs etcd-client fio iproute2 libvirt-daemon openssl prometheus
+  qemu-system-x86 qemu-utils
 )
 
 case "${1:-}" in
@@ -38,14 +38,16 @@ echo "Installing: ${missing_packages[*]}"
 run_as_root apt-get update -qq
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
 
-# Debian enables and starts etcd on installation. Strew needs only the binary. An etcd that was installed before this
-# script ran is left unchanged.
-if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
+# Debian enables and starts these services on installation. Strew needs only their binaries. One that was installed
+# before this script ran is left unchanged.
+for package in etcd-server prometheus; do
+  [[ " ${missing_packages[*]} " == *" $package "* ]] || continue
+  service=${package%-server}
   if [[ -d /run/systemd/system ]]; then
-    run_as_root systemctl disable --now etcd.service
-  elif [[ -x /etc/init.d/etcd ]]; then
-    # invoke-rc.d does nothing in a chroot, where the init script would kill every /usr/bin/etcd of the host.
-    run_as_root invoke-rc.d etcd stop
-    run_as_root update-rc.d etcd disable
+    run_as_root systemctl disable --now "$service.service"
+  elif [[ -x /etc/init.d/$service ]]; then
+    # invoke-rc.d does nothing in a chroot, where the init script would kill every such process of the host.
+    run_as_root invoke-rc.d "$service" stop
+    run_as_root update-rc.d "$service" disable
   fi
-fi
+done

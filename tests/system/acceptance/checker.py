@@ -5,7 +5,8 @@ import collections
 import json
 import sys
 
-from tests.system.acceptance import availability_rules, consistency_rules, coverage_rules, repair_rules, status_rules
+from tests.system.acceptance import (
+    availability_rules, consistency_rules, coverage_rules, monitor_rules, repair_rules, status_rules)
 from tests.system.acceptance.record import Fault, Record, Report, read_events
 
 UNTIMED_RULES = (consistency_rules.check_consistency, availability_rules.check_write_quorum,
@@ -16,6 +17,9 @@ UNTIMED_RULES = (consistency_rules.check_consistency, availability_rules.check_w
 TIMED_RULES = (availability_rules.check_health, availability_rules.check_reply_times,
                repair_rules.check_rebuild_latency, status_rules.check_false_outages,
                status_rules.check_stopped_processes, status_rules.check_tolerated_failures)
+# These need the samples of monitors.py, which only a local run has. Their limits leave several seconds of margin.
+MONITOR_RULES = (monitor_rules.check_page_health, monitor_rules.check_reported_failures,
+                 monitor_rules.check_wait_alerts, monitor_rules.check_false_alarms)
 EXAMPLES_PER_RULE = 5
 
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, CommandError, LocalCluster, reserve_ports
 from tests.system.acceptance import checker, schedule
 from tests.system.acceptance.local_faults import FaultInjector
+from tests.system.acceptance.monitors import record_monitors
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
 PORT_COUNT = 40
@@ -60,7 +61,8 @@ def record_local_run(binary, output_directory, scale_mib, seed, run_schedule, se
         cluster.start()
         injector = FaultInjector(cluster, stack.enter_context(fault_log_path.open("w")), seed)
         try:
-            record_schedule(injector, build_recorder_command(cluster, record_path, scale_mib), run_schedule)
+            with record_monitors(cluster, record_path):
+                record_schedule(injector, build_recorder_command(cluster, record_path, scale_mib), run_schedule)
         except (TimeoutError, CommandError, KeyError) as error:  # KeyError: the target of a fault had exited.
             with record_path.open("a") as record_file:
                 print(json.dumps({"type": "failure", "message": repr(error)}), file=record_file)
@@ -78,7 +80,8 @@ def main():
     arguments = parser.parse_args()
     report = checker.check_record(record_local_run(
         arguments.binary.resolve(), arguments.output_directory.resolve(), arguments.scale, arguments.seed,
-        lambda injector: schedule.run_full_schedule(injector, arguments.duration), base_port=arguments.base_port))
+        lambda injector: schedule.run_full_schedule(injector, arguments.duration), base_port=arguments.base_port),
+        checker.UNTIMED_RULES + checker.TIMED_RULES + checker.MONITOR_RULES)
     print(checker.format_report(report))
     sys.exit(1 if report.violations else 0)
 

@@ -27,6 +27,9 @@ async def record_sample(session):
         if replies[-1] is None:
             return None
     disks, repair, volumes, status = replies
+    if status["disk_counts"]["failed"] > sum(disk["state"] == "failed" for disk in disks):
+        # The progress may be from before a failure that status shows.
+        repair = (await session.query_json("repair", "status"))[0] or repair
     session.append_event("sample", start=start, end=session.get_time(), health=status["health"],
                          problems=status["problems"], term=status["term"],
                          tolerated_failure_count=status["tolerated_failure_count"],

@@ -39,17 +39,17 @@ def check_hidden_symptoms(record, report):
                 report.add_violation("status hides a waiting or failed request", f"at {sample.start}: {request}")
 
 
+def is_outage_disproved(record, start, end):
+    nearby = [write for write in record.requests if write.command in WRITE_COMMANDS
+              and write.end > start - RECOVERY_REPORT_SECONDS and write.start < end + 1]
+    has_both_sides = any(write.end < start - 1 for write in nearby) and any(write.start > end for write in nearby)
+    return has_both_sides and all(write.result == "ok" and write.end - write.start < 1 for write in nearby)
+
+
 def check_false_outages(record, report):
     """Health denies writes only near a write that failed or took over a second."""
-    writes = [request for request in record.requests if request.command in WRITE_COMMANDS]
     for sample in record.samples:
-        if sample.health in ("ok", "degraded"):
-            continue
-        nearby = [write for write in writes
-                  if write.end > sample.start - RECOVERY_REPORT_SECONDS and write.start < sample.end + 1]
-        has_both_sides = any(write.end < sample.start - 1 for write in nearby) and any(
-            write.start > sample.end for write in nearby)
-        if has_both_sides and all(write.result == "ok" and write.end - write.start < 1 for write in nearby):
+        if sample.health not in ("ok", "degraded") and is_outage_disproved(record, sample.start, sample.end):
             report.add_violation("status reports an outage that no client had", f"at {sample.start}: {sample.problems}")
 
 

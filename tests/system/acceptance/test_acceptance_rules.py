@@ -159,6 +159,33 @@ def test_status_rules(expected, faults, events):
     assert_violation(expected, "".join(find_violations(rule, events, faults) for rule in rules))
 
 
+def make_page(start, health="ok", writes="idle"):
+    return "page", dict(start=start, end=start, health=health, problems="", reads="idle", writes=writes)
+
+
+def make_alerts(start, *names, gateway="g"):
+    return "alerts", dict(start=start, end=start, alerts=[{"alertname": name, "gateway": gateway} for name in names])
+
+
+REFUSED_WRITE = make_request("write", 47, 48, result="ENOSPC")
+WAITING_READ = make_request("read", 30, 60)
+
+
+@pytest.mark.parametrize("expected, events", [
+    ("", [REFUSED_WRITE, make_page(50, "degraded", "1 failed"), make_alerts(50, "StrewWritesRefused")]),
+    ("page hides a failed", [REFUSED_WRITE, make_page(50, "degraded"), make_alerts(50, "StrewWritesRefused")]),
+    ("no alert for a failed", [REFUSED_WRITE, make_alerts(50, "StrewWritesRefused", gateway="other")]),
+    ("", [WAITING_READ, make_page(50, "unknown"), make_alerts(50, "StrewClientsWaiting")]),
+    ("page hides a waiting", [WAITING_READ, make_page(50)]),
+    ("no alert for a waiting", [WAITING_READ, make_alerts(50)]),
+    ("no client had", [WAITING_READ, make_alerts(80, "StrewClientsWaiting")]),
+    ("no client had", [*FAST_WRITES, make_alerts(50, "StrewClientErrors")]),
+    ("no client had", [make_request("write", 45, 45.1), *FAST_WRITES, make_page(50, "read_only")]),
+])
+def test_monitor_rules(expected, events):
+    assert_violation(expected, "".join(find_violations(rule, events) for rule in checker.MONITOR_RULES))
+
+
 def test_idle_run_exercises_nothing():
     report = checker.check_record(Record([make_history(), make_sample(0)], []), rules=())
     assert [evidence for _, evidence in report.violations] == list(coverage_rules.FULL_FIGURES)

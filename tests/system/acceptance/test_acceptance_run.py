@@ -18,6 +18,7 @@ def test_promises_hold_under_the_short_schedule(request):
         BINARY_DIRECTORY.parent / "test-logs" / request.node.name, scale_mib=12, seed=1,
         run_schedule=lambda injector: schedule.run_short_schedule(injector, WRITE_TIMEOUT_SECONDS),
         settings=(f"gateway.write_timeout={WRITE_TIMEOUT_SECONDS}s",))
-    report = checker.check_record(record, checker.UNTIMED_RULES, coverage_rules.BASIC_FIGURES)
+    report = checker.check_record(record, checker.UNTIMED_RULES + checker.MONITOR_RULES, coverage_rules.BASIC_FIGURES)
     print(checker.format_report(report))
     assert not report.violations
+    assert report.figures["failures shown by the page and an alert"] > 0

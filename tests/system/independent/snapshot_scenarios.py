@@ -156,6 +156,7 @@ def roll_back_volume(harness):
 def delete_loaded_clones(harness):
     for clone in harness.uris.keys() - VOLUME_SIZES.keys():
         harness.stop_load([clone])
+        fence_stopped_clients(harness, clone)
         with harness.open_client(clone) as client:
             client.scan_volume()
         for snapshot in [snapshot for snapshot in harness.snapshots if snapshot.volume == clone]:
