@@ -230,6 +230,7 @@ Task<> SimulatedCluster::run_node(ClusterMember& member) {
 
 Task<> SimulatedCluster::run_gateway(ClusterMember& member) {
   GatewaySettings settings = complete_settings(settings_.gateway, member);
+  settings.nbd_listen_address = get_nbd_listen_address(member);
   settings.nbd_advertised_address = settings.name + ":10809";
   Gateway gateway(member.process, std::move(settings));
   TaskScope clients(member.process);

@@ -52,6 +52,9 @@ struct ClusterMember {
   uint32_t rename_count = 0;  // A renamed node has the machine name "PROCESS_NAME.COUNT".
 };
 
+// Tests that drive sessions themselves listen on the advertised port.
+inline std::string get_nbd_listen_address(const ClusterMember& gateway) { return gateway.process.name + ":10810"; }
+
 // Returns the process name of the node that has a disk of GET /v1/disks.
 std::string get_process_name(const nlohmann::json& disk);
 

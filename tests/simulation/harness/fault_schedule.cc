@@ -34,6 +34,7 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.packet_loss", &FaultSchedule::lose_packets},
       {"fault.large_packet_loss", &FaultSchedule::drop_large_packets},
       {"fault.starved_processor", &FaultSchedule::starve_processor},
+      {"fault.slow_clients", &FaultSchedule::stall_clients},
       {"fault.permanent_partition", &FaultSchedule::partition_permanently},
       {"fault.connection_reset", &FaultSchedule::reset_connections},
       {"fault.metadata_errors", &FaultSchedule::inject_metadata_errors},

@@ -16,6 +16,7 @@
 
 #include "tests/simulation/harness/disk_filler.h"
 #include "tests/simulation/harness/operator_schedule.h"
+#include "tests/simulation/harness/slow_clients.h"
 
 namespace strew {
 
@@ -29,6 +30,7 @@ class FaultSchedule {
   void run_phase(size_t fault_count);
   // Ends the phase's maintenance and drains. Requires free space, because a full cluster rightly holds back a drain.
   Result<> finish_membership_changes();
+  Result<> finish_slow_clients() { return slow_clients_.check_and_close(); }
 
  private:
   // Each returns false, without effect, if the fault does not apply to the member now.
@@ -54,6 +56,7 @@ class FaultSchedule {
   bool lose_packets(ClusterMember& member) { return set_link_conditions(member, {.loss_probability = 0.1}); }
   bool drop_large_packets(ClusterMember& member) { return set_link_conditions(member, {.max_packet_bytes = 1500}); }
   bool starve_processor(ClusterMember& member);
+  bool stall_clients(ClusterMember& member);
   bool partition_permanently(ClusterMember& member);
   bool reset_connections(ClusterMember& member);
   bool inject_metadata_errors(ClusterMember& member);
@@ -102,6 +105,7 @@ class FaultSchedule {
   SeededRandom& random_;
   OperatorSchedule operator_{cluster_};
   DiskFiller filler_{cluster_};
+  SlowClients slow_clients_{cluster_};
   uint32_t density_;
   std::vector<FaultKind> kinds_;
   size_t active_count_ = 0;

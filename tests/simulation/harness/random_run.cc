@@ -72,6 +72,7 @@ Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkl
     faults.run_phase(random.generate_between(kMinFaultCount, kMaxFaultCount));
     if (is_filled) RETURN_IF_ERROR(workload.delete_filler_volume());
     RETURN_IF_ERROR(faults.finish_membership_changes());
+    RETURN_IF_ERROR(faults.finish_slow_clients());
     if (snapshots != nullptr) RETURN_IF_ERROR(snapshots->suspend_and_check());
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));

@@ -20,6 +20,10 @@ bool FaultSchedule::starve_processor(ClusterMember& member) {
   return true;
 }
 
+bool FaultSchedule::stall_clients(ClusterMember& member) {
+  return member.role == ClusterMember::Role::kGateway && slow_clients_.start_clients(member);
+}
+
 // It never heals, so the recovery checks run with it. Repair must reach each of the two nodes through others.
 bool FaultSchedule::partition_permanently(ClusterMember& member) {
   const ClusterMember& peer = cluster_.get_node(random_.generate_below(cluster_.get_settings().machine_count));
