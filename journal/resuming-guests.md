@@ -31,3 +31,9 @@ The service now follows `BLOCK_IO_ERROR` events, and repeats `cont` at most twic
 
 Repeating a write after its timeout could apply it twice, around another client's write. Such a volume instead gets a deadline of two years, so
 the write is submitted once. A takeover still ends the session, because the outcome of its writes is then unknown.
+
+## Under systemd
+
+The package was installed once in a Debian 12 guest under QEMU's software emulation, by the steps of the deployment page, with etcd on TLS and 11 further nodes.
+The gateway's unit became active with its socket listening and no controller running. A libvirt guest that a refused write had paused was resumed with no set-up.
+`virsh` showed that 8.9 s after the first accepted write; an emulated machine on a busy host says nothing about the 5 s target.

@@ -27,7 +27,7 @@ only the load, and are taken after it. Memory needed its own bound:
 
 Progress is measured per MiB, so a client at 10 MiB/s is never evicted. Requests that the cluster or a rate limit delays are not evicted
 either: about 16 such connections with 64 MiB each make others' 32 MiB requests wait, although not their small ones. The receive buffer of each
-connection, up to 256 KiB, and requests that other gateways forward, are outside the bound.
+connection, up to 256 KiB, is outside the bound.
 
 mimalloc never returns pages of the huge-page heap, and letting it decommit would bring back the [page fault stalls](stalls.md).
 So after a peak above 128 MiB has ended, the heap's thread allocates the free space, discards its pages, and frees it again. Those pages
@@ -37,6 +37,18 @@ That margin was thin: a later build kept 529 to 638 MiB in three runs, and faile
 segments of 32 MiB still belonged to a thread, where the heap's thread cannot allocate. And each discarded segment kept 8 MiB instead of 2,
 because alignment padded the allocations. The gateway's thread now first empties its block cache and collects its empty pages, and the
 allocations are unpadded: 298 to 329 MiB remain.
+
+## Idle connections
+
+A client could hold all 16,384 connections of a gateway thread. An idle timeout would disconnect idle guests, and a fixed limit per volume would refuse clients of
+a gateway that has free slots. The peer's address is no group either, since all guests of a hypervisor share it. So only at the limit, the volume with the most
+connections loses its newest.
+
+## One bound per process
+
+Refusing work by the resident size would bound everything, but it would refuse reconnects because of pages that the allocator keeps. `gateway.memory` is therefore divided
+among the budgets that already exist. A controller's responses were outside any budget, at up to 64 MiB for each connection. Their size is unknown until they are
+built, so they cannot wait for credit. They are charged afterwards, until they are sent, and later requests are refused.
 
 ## The API
 

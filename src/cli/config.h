@@ -44,6 +44,7 @@ struct Config {
   std::string log_level = "info";
   ControllerSettings controller;
   GatewaySettings gateway;
+  uint64_t gateway_memory_bytes = 0;  // 0 leaves each budget at its default.
   uint32_t gateway_thread_count = 1;
   uint32_t gateway_copy_thread_count = 2;
   uint32_t gateway_extra_poll_count = 4;

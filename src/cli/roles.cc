@@ -87,6 +87,18 @@ Result<> configure_nbd(GatewaySettings& settings, const Config& config, const Ro
   return {};
 }
 
+// Returns the budget of the gateway's own clients. Forwarded requests get as much.
+Result<uint64_t> compute_request_memory(const Config& config) {
+  if (config.gateway_memory_bytes == 0) return config.gateway.nbd.admission.memory_bytes;
+  const uint64_t fixed_bytes =
+      config.gateway.volume.index_memory_bytes + config.gateway_thread_count * kGatewayThreadHeapBytes;
+  const uint64_t min_bytes = fixed_bytes + 2 * nbd::RequestMemory::kMinLimitBytes * config.gateway_thread_count;
+  if (config.gateway_memory_bytes >= min_bytes) return (config.gateway_memory_bytes - fixed_bytes) / 2;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "gateway.memory is {} MiB, but gateway.index_memory and gateway.threads need {} MiB",
+                    config.gateway_memory_bytes / kMiB, divide_rounding_up(min_bytes, kMiB));
+}
+
 // Creates the ID at the first start.
 Result<uint64_t> load_gateway_id(const Path& state_directory) {
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(state_directory));
@@ -296,6 +308,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
 Result<> run_gateway(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
+  ASSIGN_OR_RETURN(settings.nbd.admission.memory_bytes, compute_request_memory(config));
   settings.nbd.admission.release_free_pages = release_free_pages;
   if (!options.state_directory.empty()) {
     ASSIGN_OR_RETURN(settings.id, load_gateway_id(options.state_directory));

@@ -45,9 +45,13 @@ Result<> RequestBudget::Reservation::charge_received_bytes(size_t size_bytes) {
   };
   if (queue_ != nullptr) RETURN_IF_ERROR(check_share(*queue_, kQueueReceivedDivisor, "for this disk or volume"));
   RETURN_IF_ERROR(check_share(peer_, kPeerReceivedDivisor, "of this connection"));
+  charge_unchecked_bytes(size_bytes);
+  return {};
+}
+
+void RequestBudget::Reservation::charge_unchecked_bytes(size_t size_bytes) {
   received_bytes_ += size_bytes;
   add_bytes(&Account::received_bytes, static_cast<int64_t>(size_bytes));
-  return {};
 }
 
 void RequestBudget::Reservation::take_credit(size_t size_bytes) {

@@ -6,8 +6,7 @@
 //
 // Invariants:
 // - In each half, a peer or a queue holds at most a fraction of what is free, or else a single reservation. Paused
-// peers
-//   and hung disks therefore always leave memory for the others.
+//   peers and hung disks therefore always leave memory for the others.
 // - Each traffic class of a resource has its own queue, so no class waits for the memory of another. A peer's share
 //   does not apply in a queue that holds nothing, so requests for a busy disk leave no other disk idle.
 // - A queue's active credit, which its resource works on, has a small share. Credit that waits for a slow or paused
@@ -59,6 +58,8 @@ class RequestBudget {
 
     // Returns kBusy with the exhausted share.
     Result<> charge_received_bytes(size_t size_bytes);
+    // For a response that exists already. It counts toward the refusal of later requests.
+    void charge_unchecked_bytes(size_t size_bytes);
     bool try_take_credit(size_t size_bytes);
     Task<> wait_for_credit(size_t size_bytes, FlowId flow);
     // Requires credit.

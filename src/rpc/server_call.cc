@@ -86,7 +86,11 @@ bool ServerCall::send_response(const google::protobuf::MessageLite& body, Buffer
   };
   const Result<> appended = stream.append_message(header, body, std::move(payload), {demand_.flow, notify_call});
   if (!appended) send_error(appended.error());
-  return demand_.response_bytes == 0 ||
+  // The bodies of a controller's responses have no bound that a demand could state.
+  const size_t body_bytes = body.GetCachedSize();
+  const bool is_body_charged = body_bytes > kCallOverheadBytes;
+  if (is_body_charged) reservation_.charge_unchecked_bytes(body_bytes);
+  return (demand_.response_bytes == 0 && !is_body_charged) ||
          (!stream.get_pacer().has_offer(request_.call_id) && stream.get_unsent_bytes() <= kMaxUnchargedBytes);
 }
 

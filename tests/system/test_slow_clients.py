@@ -77,6 +77,21 @@ def test_memory_of_unread_replies_is_bounded_and_returned(cluster):
     print("final bytes", read_memory_bytes(pid, "VmRSS"))
 
 
+def test_gateway_stays_within_its_memory_setting_under_local_and_forwarded_requests(start_cluster):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.memory=1300M", "gateway.index_memory=16M"))
+    uris = [cluster.create_volume("volume", MAX_REQUEST_BYTES, "gateway0"), cluster.get_uri("volume", "gateway1")]
+    handle = connect_nbd(uris[0])
+    write_with_timeout(handle, MAX_REQUEST_BYTES)
+    with contextlib.ExitStack() as stack:
+        for uri in 10 * uris:
+            stack.enter_context(open_raw_connection(uri)).sendall(3 * encode_large_request(READ))
+        wait_until(lambda: handle.pread(KIB, 0) and find_log_events(cluster, "gateway0", "nbd_stalled_client_evicted"),
+                   "the owner has reached its bound")
+    assert max(read_memory_bytes(pid, "VmHWM") for pid in cluster.get_pids("gateway").values()) < 1300 * MIB
+    cluster.kill_processes(["gateway0"])
+    assert_refused(cluster, "need 1296 MiB", "local", "up", cluster.directory, "--set=gateway.memory=1G")
+
+
 def test_gateway_notifies_systemd_and_serves_while_its_log_pipe_is_full(cluster, data_directory):
     uri = cluster.create_volume("volume", MIB)
     arguments = Path(f"/proc/{cluster.get_pids()['gateway0']}/cmdline").read_text().split("\0")[:-1]

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "gateway/nbd/connection_slots.h"
 #include "gateway/nbd/request_admission.h"
 #include "gateway/session.h"
 #include "runtime/runtime.h"
@@ -63,15 +64,20 @@ class NbdServer {
   size_t get_connection_count() const { return connections_.get_task_count(); }
 
  private:
+  bool try_free_slot();
+  bool is_log_allowed();
   void log_refusal(std::string_view cause);
   Task<> accept_connections(std::unique_ptr<Listener> listener);
-  Task<> run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation);
+  Task<> run_until_evicted(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation);
+  Task<> run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation,
+                        SessionProvider& sessions);
 
   Runtime& runtime_;
   SessionProvider& sessions_;
   const NbdSettings settings_;
   VolumeAccess* access_;
   nbd::RequestAdmission admission_;
+  nbd::ConnectionSlots slots_;
   TimePoint next_log_time_ = TimePoint::min();
   Event is_stopping_;
   std::function<void(std::string)> refusal_observer_;

@@ -504,6 +504,33 @@ TEST_F(NbdTest, ConnectionThatIsIdleAfterABurstWaitsWithASmallBuffer) {
   }
 }
 
+TEST_F(NbdTest, IdleConnectionsAtTheLimitExcludeNoClient) {
+  for (const bool opens_export : {false, true}) {
+    start_server({.max_connection_count = 20});
+    open_export();
+    std::unique_ptr<Socket> first_socket = std::move(socket);
+    std::vector<std::unique_ptr<Socket>> idle_sockets;
+    while (idle_sockets.size() < 40) {
+      opens_export ? open_export() : connect();
+      idle_sockets.push_back(std::move(socket));
+    }
+    open_export();
+    EXPECT_EQ(execute(encode_write(0, "data")).error, 0);
+    EXPECT_EQ(server->get_connection_count(), 20);
+    socket = std::move(first_socket);
+    reader.emplace(*socket);
+    EXPECT_EQ(execute(encode_write(0, "data")).error, 0);
+  }
+}
+
+TEST_F(NbdTest, VolumeWithFewConnectionsLosesNoneAtTheLimit) {
+  start_server({.max_connection_count = 1});
+  open_export();
+  const std::unique_ptr<Socket> refused = client.run(client.connect(address)).value();
+  EXPECT_FALSE(client.run(refused->receive(Buffer::allocate(1))));
+  EXPECT_EQ(execute(encode_write(0, "data")).error, 0);
+}
+
 TEST_F(NbdTest, MutatedStreamsCostOnlyTheirConnection) {
   const std::string valid = encode_option(8, "") + encode_option(10, encode_query("disk", "base:allocation")) +
                             encode_option(7, encode_export("disk")) + encode_write(0, "data") +

@@ -345,6 +345,23 @@ TEST_F(RpcTest, PausedSenderDoesNotStallOtherPacedTransfers) {
   paused.crash();
 }
 
+TEST_F(RpcTest, UnreadResponseBodiesCountTowardTheMemoryBound) {
+  start_server({.request_memory_bytes = 8 * kMiB});
+  text_request.set_address(std::string(64 * kKiB, 'a'));
+  const Buffer body = Buffer::copy_from(to_bytes(text_request.SerializeAsString()));
+  std::unique_ptr<Socket> socket = client_process.run(client_process.connect(kAddress)).value();
+  ASSERT_TRUE(client_process.run(authenticate_as_client(client_process, socket, kKey)));
+  for (uint32_t call_id = 0; call_id < 256; ++call_id) {
+    const Buffer header = make_header({.type = FrameType::kRequest,
+                                       .code = kEcho.number,
+                                       .call_id = call_id,
+                                       .body_bytes = static_cast<uint32_t>(body.size())});
+    ASSERT_TRUE(client_process.run(socket->send({header, body})));
+  }
+  EXPECT_GT(simulator.get_event_count("rpc.server_busy"), 192);
+  EXPECT_TRUE(call(kEcho));
+}
+
 TEST_F(RpcTest, IdleConnectionIsClosedAndReopenedOnDemand) {
   start_server();
   ASSERT_TRUE(call(kEcho));
