@@ -44,7 +44,9 @@ The handshake waits up to 1 s for the record, and goes on without a controller, 
 itself refuses a reconnect across a rollback.
 
 A client that dies while it is disconnected stays recorded, so the next rollback needs a fence. The drivers of the acceptance and independent checks
-now fence in that case. A client that no controller ever heard of is forgotten if its gateway restarts.
+now fence in that case. A client that no controller had heard of was at first forgotten if its gateway restarted. Refusing it would break a released promise, and the
+journal cannot hold it, because a forwarder's journal is not the volume's. So the gateway keeps it in its state directory. A thread writes that file, and the
+handshake does not wait for it: a crash within those milliseconds still loses the entry.
 
 At first any connection from the same IP address passed for the reconnect. So the probe of `strew-resume-guests`, which runs on every hypervisor, cleared a
 waiting guest's record and allowed the rollback (`IsNotForgottenAfterAProbeFromItsHost`). The same held for processes outside the gateway's PID namespace.

@@ -1,11 +1,9 @@
 #include "cli/roles.h"
 
-#include <absl/strings/numbers.h>
 #include <systemd/sd-daemon.h>
 
 #include <array>
 #include <climits>
-#include <random>
 #include <thread>
 
 #include "base/scope_exit.h"
@@ -13,7 +11,7 @@
 #include "cli/allocator.h"
 #include "cli/api_server.h"
 #include "cli/certificates.h"
-#include "cli/files.h"
+#include "cli/gateway_state.h"
 #include "cli/gateway_threads.h"
 #include "cli/iteration_profile.h"
 #include "controller/controller.h"
@@ -97,20 +95,6 @@ Result<uint64_t> compute_request_memory(const Config& config) {
   return make_error(ErrorCode::kInvalidArgument,
                     "gateway.memory is {} MiB, but gateway.index_memory and gateway.threads need {} MiB",
                     config.gateway_memory_bytes / kMiB, divide_rounding_up(min_bytes, kMiB));
-}
-
-// Creates the ID at the first start.
-Result<uint64_t> load_gateway_id(const Path& state_directory) {
-  ASSIGN_OR_RETURN(const Path directory, create_directory_tree(state_directory));
-  const Path path = directory / "gateway-id";
-  if (!is_present(path)) {
-    std::random_device random;
-    RETURN_IF_ERROR(
-        write_text_file(path, fmt::format("{:016x}\n", std::uniform_int_distribution<uint64_t>(1)(random))));
-  }
-  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  if (uint64_t id = 0; absl::SimpleHexAtoi(text, &id) && id != 0) return id;
-  return make_error(ErrorCode::kInvalidArgument, "{} has no hexadecimal ID: delete it to get a new one", path.string());
 }
 
 // Returns nothing if the API is served without TLS.
@@ -310,9 +294,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
   ASSIGN_OR_RETURN(settings.nbd.admission.memory_bytes, compute_request_memory(config));
   settings.nbd.admission.release_free_pages = release_free_pages;
-  if (!options.state_directory.empty()) {
-    ASSIGN_OR_RETURN(settings.id, load_gateway_id(options.state_directory));
-  }
+  if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   if (!options.vhost_directory.empty()) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));

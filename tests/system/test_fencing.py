@@ -11,6 +11,7 @@ import pytest
 
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
+from inspection import get_event_count
 from support import assert_refused, connect_nbd, run_in_background
 
 ROLLBACK = ("snapshot", "rollback", "volume", "empty")
@@ -77,6 +78,32 @@ def test_qemu_cannot_reconnect_after_a_forced_rollback(cluster):
         handle = connect_nbd(cluster.get_uri("volume", "gateway0"))
         assert "write failed" in run_qemu_command("write -P 2 0 4k")
     assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
+
+
+@pytest.mark.parametrize("is_rolled_back_first", [False, True])
+def test_qemu_that_no_controller_knew_is_remembered_across_a_restart_of_its_gateway(cluster, is_rolled_back_first):
+    handle = connect_nbd(cluster.get_uri("volume", "gateway0"))
+    handle.pwrite(b"a" * BLOCK_BYTES, 0)
+    handle.shutdown()
+    wait_until(lambda: cluster.query_object("volume", "show", "volume")["clients"] == [], "the close is recorded")
+    with contextlib.ExitStack() as stack:
+        with partition_network(cluster, ["gateway0"], list(cluster.get_pids("controller"))):
+            run_qemu_command = stack.enter_context(attach_qemu(cluster, "gateway0", 4 if is_rolled_back_first else 120))
+            assert "wrote 4096/4096" in run_qemu_command("write -P 1 0 4k")
+            wait_until((cluster.directory / "gateway0" / "unreported-clients").exists, "the client is stored")
+            cluster.kill_processes(["gateway0"])
+        if is_rolled_back_first:
+            wait_until(lambda: cluster.try_command(*ROLLBACK).returncode == 0, "the rollback succeeds")
+            cluster.start_processes(["gateway0"])
+            assert "write failed" in run_qemu_command("write -P 2 0 4k")
+            assert get_event_count(cluster, "gateway0", "gateway.reconnect_refused") > 0
+        else:
+            cluster.start_processes(["gateway0"])
+            wait_until(lambda: cluster.query_object("volume", "show", "volume")["clients"], "the client is recorded")
+            assert_refused(cluster, "may reconnect", *ROLLBACK)
+            assert "wrote 4096/4096" in run_qemu_command("write -P 2 0 4k")
+    # A refused client has closed no connection, so it stays listed.
+    assert (cluster.try_command(*ROLLBACK).returncode != 0) == is_rolled_back_first
 
 
 @pytest.mark.parametrize("has_disconnect_request", [False, True])

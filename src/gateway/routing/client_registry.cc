@@ -14,47 +14,58 @@ bool is_single_process(const std::string& identity) {
 
 }  // namespace
 
-ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name,
-                               uint64_t gateway_id)
+ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, const GatewaySettings& settings)
     : runtime_(runtime),
       controller_(controller),
-      gateway_name_(std::move(gateway_name)),
-      gateway_id_(gateway_id),
+      gateway_name_(settings.name),
+      gateway_id_(settings.id),
+      unreported_clients_(settings.unreported_clients ? settings.unreported_clients
+                                                      : std::make_shared<UnreportedClients>()),
       start_id_(runtime.generate_random()),
       tasks_(runtime) {
   tasks_.spawn(send_reports());
+  if (gateway_name_.contains('/')) return;  // The first thread reports for all.
+  for (const auto& [key, rollback_count] : unreported_clients_->list_earlier_clients()) {
+    clients_[key].interrupted_count = 1;
+    schedule_report(key);
+  }
 }
 
 Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count) {
-  const auto [entry, is_new] = clients_.try_emplace(key);
-  Client& client = entry->second;
-  const bool needs_report = is_new || client.is_unreachable();
-  if (client.interrupted_count > 0) {
-    if (client.used_rollback_count.value_or(rollback_count) < rollback_count) {
-      runtime_.count_event("gateway.reconnect_refused");
-      return make_error(ErrorCode::kConflict,
-                        "volume {} was rolled back while {} used it: stop that client, and run `strew volume fence`",
-                        key.volume, key.identity);
-    }
-    if (is_single_process(key.identity)) --client.interrupted_count;
+  const auto known = clients_.find(key);
+  const bool is_interrupted = known != clients_.end() && known->second.interrupted_count > 0;
+  if ((is_interrupted && known->second.used_rollback_count.value_or(rollback_count) < rollback_count) ||
+      unreported_clients_->has_missed_rollback(key, rollback_count)) {
+    runtime_.count_event("gateway.reconnect_refused");
+    return make_error(ErrorCode::kConflict,
+                      "volume {} was rolled back while {} used it: stop that client, and run `strew volume fence`",
+                      key.volume, key.identity);
   }
+  const bool needs_report = known == clients_.end() || known->second.is_unreachable();
+  Client& client = clients_[key];
+  if (is_interrupted && is_single_process(key.identity)) --client.interrupted_count;
   ++client.connection_count;
   if (needs_report) schedule_report(key);
   return {};
 }
 
-Task<> ClientRegistry::wait_until_reported(Key key) {
+Task<> ClientRegistry::wait_until_reported(Key key, uint32_t rollback_count) {
+  const auto is_unreported = [&] { return changed_keys_.contains(key) || keys_in_flight_.contains(key); };
   const TimePoint deadline = runtime_.now() + kReportTimeout;
-  while (!has_report_failed_ && (changed_keys_.contains(key) || keys_in_flight_.contains(key))) {
+  while (!has_report_failed_ && is_unreported()) {
     if (!co_await report_ended_.wait(deadline)) break;
   }
+  if (is_unreported()) unreported_clients_->add_client(key, rollback_count);
 }
 
 void ClientRegistry::remove_closed_connection(const Key& key) {
   Client& client = clients_.at(key);
   --client.connection_count;
   if (client.connection_count > 0 || client.interrupted_count > client.timeout_count) return;
-  if (client.interrupted_count == 0) clients_.erase(key);
+  if (client.interrupted_count == 0) {
+    clients_.erase(key);
+    unreported_clients_->remove_client(key, is_single_process(key.identity));
+  }
   schedule_report(key);
 }
 

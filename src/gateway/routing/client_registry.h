@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 
+#include "gateway/settings.h"
 #include "protocol/controller_client.h"
 #include "runtime/task_scope.h"
 
@@ -17,22 +18,15 @@ namespace strew {
 
 class ClientRegistry {
  public:
-  struct Key {
-    uint32_t volume = 0;
-    uint32_t fence_count = 0;
-    std::string identity;
-    bool uses_volume_name = false;
+  using Key = ClientKey;
 
-    auto operator<=>(const Key&) const = default;
-  };
-
-  ClientRegistry(Runtime& runtime, ControllerClient& controller, std::string gateway_name, uint64_t gateway_id);
+  ClientRegistry(Runtime& runtime, ControllerClient& controller, const GatewaySettings& settings);
 
   // Returns kConflict if the client is reconnecting, and has used the volume before a rollback. That happens only if no
   // controller could be told of the client.
   Result<> add_connection(const Key& key, uint32_t rollback_count);
   // Returns when the client's record is durable, or when no controller answers.
-  Task<> wait_until_reported(Key key);
+  Task<> wait_until_reported(Key key, uint32_t rollback_count);
   void remove_closed_connection(const Key& key);
   // used_rollback_count is the session's, if any of its requests has succeeded.
   void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
@@ -55,6 +49,7 @@ class ClientRegistry {
   ControllerClient& controller_;
   std::string gateway_name_;
   uint64_t gateway_id_;
+  std::shared_ptr<UnreportedClients> unreported_clients_;
   uint64_t start_id_;
   uint64_t sequence_ = 0;
   std::map<Key, Client> clients_;

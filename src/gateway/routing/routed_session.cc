@@ -54,7 +54,7 @@ Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
   client_ = &socket;
   // A client can send writes and close before its handshake is answered.
   if (socket.get_peer_state() != PeerState::kConnected) checked_foreign_token_.reset();
-  co_await router_.get_clients().wait_until_reported(client_key_);
+  co_await router_.get_clients().wait_until_reported(client_key_, rollback_count_);
   co_return {};
 }
 

@@ -23,7 +23,7 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
       settings_(settings),
       owner_(owner),
       meter_(meter),
-      clients_(services.runtime, services.controller, settings.name, settings.id),
+      clients_(services.runtime, services.controller, settings),
       last_running_time_(services.runtime.now()),
       tasks_(services.runtime) {
   tasks_.spawn([this]() -> Task<> {

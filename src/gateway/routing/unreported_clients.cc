@@ -1,0 +1,61 @@
+#include "gateway/routing/unreported_clients.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+#include <utility>
+
+namespace strew {
+
+UnreportedClients::UnreportedClients(const std::string& text) {
+  std::istringstream lines(text);
+  ClientKey key;
+  uint32_t rollback_count = 0;
+  while (std::getline(lines >> key.volume >> key.fence_count >> rollback_count >> key.uses_volume_name >> std::ws,
+                      key.identity)) {
+    clients_[key] = rollback_count;
+  }
+  earlier_clients_ = clients_;
+}
+
+void UnreportedClients::add_client(const ClientKey& key, uint32_t rollback_count) {
+  const std::scoped_lock lock(mutex_);
+  // A fence has excluded these.
+  clients_.erase(clients_.lower_bound({key.volume}), clients_.lower_bound({key.volume, key.fence_count}));
+  if (clients_.emplace(key, rollback_count).second) record_change();
+}
+
+void UnreportedClients::remove_client(const ClientKey& key, bool is_single_process) {
+  const std::scoped_lock lock(mutex_);
+  if (is_single_process) earlier_clients_.erase(key);
+  if (!earlier_clients_.contains(key) && clients_.erase(key) > 0) record_change();
+}
+
+bool UnreportedClients::has_missed_rollback(const ClientKey& key, uint32_t rollback_count) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = earlier_clients_.find(key);
+  return entry != earlier_clients_.end() && entry->second < rollback_count;
+}
+
+UnreportedClients::RollbackCounts UnreportedClients::list_earlier_clients() {
+  const std::scoped_lock lock(mutex_);
+  return earlier_clients_;
+}
+
+std::string UnreportedClients::wait_for_change() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return std::exchange(has_changed_, false); });
+  std::string text;
+  for (const auto& [key, rollback_count] : clients_) {
+    text += fmt::format("{} {} {} {:d} {}\n", key.volume, key.fence_count, rollback_count, key.uses_volume_name,
+                        key.identity);
+  }
+  return text;
+}
+
+void UnreportedClients::record_change() {
+  has_changed_ = true;
+  changed_.notify_one();
+}
+
+}  // namespace strew
