@@ -43,6 +43,7 @@ foreach(directory base runtime scheduling rpc erasure placement protocol chunk j
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench/catalog)
+add_subdirectory(bench/control)
 add_subdirectory(bench/index)
 add_subdirectory(bench/load)
 add_subdirectory(bench/node)

@@ -42,7 +42,7 @@ TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 .NOTPARALLEL:
 .PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
-.PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs
+.PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs control-driver
 
 build: ## Build the optimized build/bin/strew
 	scripts/install_dependencies.sh build
@@ -150,6 +150,10 @@ test-acceptance: build ## Check every promise from outside, with snapshots, GC a
 
 $(BENCHMARK_TARGETS): bench-%: build
 	$(PYTHON) -m bench.$(subst -,_,$*) $(BENCH_OPTIONS)
+
+bench-control-plane: control-driver
+control-driver: build
+	cmake --build build --parallel $(JOBS) --target strew_control_driver
 
 bench-index: build ## Measure fragmented volumes of up to 16 TiB, without payloads
 	cmake --build build --parallel $(JOBS) --target strew_index_bench

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
+#include "chunk/map_relay.h"
 #include "protocol/conversions.h"
+#include "rpc/frame_stream.h"
 
 namespace strew {
+namespace {
 
-ClusterView::ClusterView(Runtime& runtime, ControllerClient& controller, Duration poll_interval)
-    : runtime_(runtime), controller_(controller), poll_interval_(poll_interval) {}
+constexpr size_t kMaxPagesInFlight = 8;
+
+}  // namespace
+
+ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller)
+    : runtime_(runtime), rpc_(rpc), controller_(controller) {}
 
 Task<> ClusterView::run() {
   bool was_current = true;
@@ -16,7 +23,7 @@ Task<> ClusterView::run() {
     if (!result) runtime_.count_event("view.poll_failed");
     if (!result && was_current) runtime_.get_logger().warn("cluster_view_stale error={:?}", result.error().message);
     was_current = result.has_value();
-    co_await sleep_for(poll_interval_);
+    co_await sleep_for(controller_.get_poll_interval());
   }
 }
 
@@ -43,28 +50,60 @@ void ClusterView::apply_range(const Range& range) { map_.apply(range); }
 
 Task<Result<>> ClusterView::fetch_changes() {
   while (true) {
-    CO_ASSIGN_OR_RETURN(const wire::GetClusterViewResponse changes,
-                        co_await controller_.call(kGetClusterView, cursor_));
-    CO_RETURN_IF_ERROR(apply_changes(changes));
-    if (!changes.has_more()) break;
+    CO_ASSIGN_OR_RETURN(const wire::GetClusterViewResponse reply, co_await feed_.fetch_next_reply());
+    CO_RETURN_IF_ERROR(apply_changes(reply.changes()));
+    feed_.advance_past(reply);
+    journals_per_disk_ = static_cast<double>(reply.journal_count() * kFragmentCount) /
+                         static_cast<double>(std::max(up_disk_count_, kFragmentCount));
+    if (reply.is_deferred()) co_return make_error(ErrorCode::kBusy, "the leader is sending the view to other gateways");
+    if (!reply.relay_routes().empty()) CO_RETURN_IF_ERROR(co_await fetch_relayed_pages(reply));
+    if (!reply.has_more()) break;
   }
   if (map_.is_complete()) is_loaded_.set();
   co_return {};
 }
 
-Result<> ClusterView::apply_changes(const wire::GetClusterViewResponse& changes) {
-  for (const wire::DiskInfo& disk : changes.disks()) disks_[DiskId{disk.id()}] = disk;
-  const ptrdiff_t up_count =
-      std::ranges::count_if(disks_, [](const auto& entry) { return entry.second.state() == wire::DISK_UP; });
-  journals_per_disk_ = static_cast<double>(changes.journal_count() * kFragmentCount) /
-                       static_cast<double>(std::max<size_t>(up_count, kFragmentCount));
-  cursor_.set_term(changes.term());
-  cursor_.set_disk_cursor(changes.disk_cursor());
-  // The cursor is not the map's version, which apply_range can raise past changes that are still to be fetched.
+Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewResponse& reply) {
+  auto routes = reply.relay_routes();
+  const uint64_t version_count = std::max<uint64_t>(reply.page_version_count(), 1);
+  uint64_t complete_version = reply.relayed_version();
+  Result<> result;
+  const auto fetch_page = [&](uint64_t page_index) -> Task<> {
+    auto& route = *routes[static_cast<int>(page_index % routes.size())].mutable_addresses();
+    wire::GetMapPageRequest request;
+    request.set_term(reply.term());
+    request.set_after_version(page_index * version_count);
+    request.set_last_version(request.after_version() + version_count);
+    *request.mutable_relay_addresses() = route;
+    const Result<wire::GetMapPageResponse> page = co_await fetch_map_page(rpc_, controller_, request);
+    route = request.relay_addresses();
+    const Result<> applied = page ? apply_changes(page->changes()) : std::unexpected(page.error());
+    if (applied) co_return;
+    result = applied;
+    complete_version = std::min(complete_version, request.after_version());
+  };
+  TaskScope fetches(runtime_);
+  for (uint64_t index = feed_.get_range_version() / version_count; index < complete_version / version_count; ++index) {
+    fetches.spawn(fetch_page(index));
+    co_await fetches.join(kMaxPagesInFlight - 1);
+  }
+  co_await fetches.join();
+  feed_.skip_ranges(complete_version);
+  co_return result;
+}
+
+Result<> ClusterView::apply_changes(const std::string& encoded_changes) {
+  wire::ClusterViewChanges changes;
+  RETURN_IF_ERROR(parse_body(to_bytes(encoded_changes), changes));
+  for (const wire::DiskInfo& disk : changes.disks()) {
+    const auto [entry, is_new] = disks_.try_emplace(DiskId{disk.id()});
+    if (!is_new && entry->second.state() == wire::DISK_UP) --up_disk_count_;
+    if (disk.state() == wire::DISK_UP) ++up_disk_count_;
+    entry->second = disk;
+  }
   for (const wire::Range& message : changes.ranges()) {
     ASSIGN_OR_RETURN(const Range range, from_wire(message));
     map_.apply(range);
-    cursor_.set_range_version(std::max(cursor_.range_version(), range.version));
   }
   return {};
 }

@@ -3,15 +3,15 @@
 
 #include <map>
 
+#include "chunk/view_feed.h"
 #include "placement/placement_map.h"
-#include "protocol/controller_client.h"
 #include "runtime/sync.h"
 
 namespace strew {
 
 class ClusterView {
  public:
-  ClusterView(Runtime& runtime, ControllerClient& controller, Duration poll_interval = 250ms);
+  ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller);
 
   // Polls the controller until it is cancelled.
   Task<> run();
@@ -33,15 +33,18 @@ class ClusterView {
 
  private:
   Task<Result<>> fetch_changes();
-  Result<> apply_changes(const wire::GetClusterViewResponse& changes);
+  Task<Result<>> fetch_relayed_pages(const wire::GetClusterViewResponse& reply);
+  Result<> apply_changes(const std::string& encoded_changes);
 
   Runtime& runtime_;
+  RpcClient& rpc_;
   ControllerClient& controller_;
-  const Duration poll_interval_;
   std::map<DiskId, wire::DiskInfo> disks_;
   PlacementMap map_;
   double journals_per_disk_ = 0;
-  wire::GetClusterViewRequest cursor_;
+  size_t up_disk_count_ = 0;
+  // Its position is not the map's version, which apply_range can raise past changes that are still to be fetched.
+  ViewFeed feed_{controller_};
   Event is_loaded_;
 
   Semaphore fetch_lock_{1};

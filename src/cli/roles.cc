@@ -314,9 +314,10 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(const TlsCredentials etcd_credentials, load_etcd_client_credentials(config));
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
   warn_about_plaintext_etcd(*runtime, config);
+  delay_page_release();
   EtcdStore metadata(*runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = etcd_credentials});
-  Controller controller(*runtime, metadata, std::move(settings));
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
+  Controller controller(*runtime, metadata, std::move(settings));  // Its threads also connect for the API server.
   RETURN_IF_ERROR(api.listen(options.api_listen_address, api_credentials));
   return runtime->run_until_complete(supervise_role(*runtime, controller.run(), wait_for_termination(*runtime)));
 }

@@ -7,6 +7,7 @@
 #include "controller/journals/journal_table.h"
 #include "controller/membership/slowness_detector.h"
 #include "controller/repair/placement_service.h"
+#include "controller/view/view_publisher.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
 #include "controller/volumes/loss_catalog.h"
@@ -60,6 +61,7 @@ struct ControlState {
   OwnerMonitor owner_monitor{runtime, journals, catalog};
   LossCatalog losses;
   PlacementService placement;
+  ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement.ranges_per_page};
   ControlPlaneMonitor control_plane;
 };
 

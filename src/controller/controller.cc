@@ -6,12 +6,15 @@
 #include "controller/leader_term.h"
 #include "controller/store/election.h"
 #include "rpc/server.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
 
 // A leader without any node heartbeat, or without a quorum of holders, for this long may be partitioned, and resigns.
 constexpr Duration kIsolationTimeout = 10s;
+// All nodes and gateways connect at once when the leader changes.
+constexpr size_t kHandshakeThreadCount = 3;
 
 }  // namespace
 
@@ -28,14 +31,17 @@ class Controller::State {
                         [](Message<wire::Empty>) -> Task<Result<Message<wire::Empty>>> { co_return {}; });
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
-                 kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss, kLocateSnapshots);
+                 kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss, kLocateSnapshots, kGetMapPage);
   }
 
   Task<Result<>> run() {
     CO_RETURN_IF_ERROR(server_.listen(settings_.listen_address));
     for (;;) {
-      CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election_.campaign());
-      const Error cause = co_await lead(std::move(leadership));
+      Standby standby(runtime_, metadata_);
+      TaskScope following(runtime_);
+      following.spawn(standby.run());
+      CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election_.campaign([&] { return standby.has_state(); }));
+      const Error cause = co_await lead(std::move(leadership), standby);
       runtime_.get_logger().warn("term_ended cause=\"{}\"", cause.message);
       if (cause.code == ErrorCode::kCorrupt) co_return std::unexpected(cause);
       if (pending_recovery_) {
@@ -105,15 +111,15 @@ class Controller::State {
     co_return co_await recover_control_state(runtime_, rpc_, nodes_, store, is_forced);
   }
 
-  Task<Error> lead(Leadership leadership) {
+  Task<Error> lead(Leadership leadership, Standby& standby) {
     runtime_.count_event("controller.term_started");
     runtime_.get_logger().info("term_started term={} control_version={}", leadership.record.term(),
                                leadership.record.control_version());
-    term_.emplace(runtime_, settings_, metadata_, rpc_, nodes_, std::move(leadership));
+    term_.emplace(runtime_, settings_, metadata_, rpc_, nodes_, leadership);
     const ScopeExit destroy_term([this] { term_.reset(); });
     TaskScope scope(runtime_);
     if (settings_.controller_addresses.size() > 1) scope.spawn(resign_when_isolated());
-    co_return co_await term_->run();
+    co_return co_await term_->run(standby.take_state(std::move(leadership)));
   }
 
   // Resigns once per outage, so that the leader stops changing when all nodes are down.
@@ -135,6 +141,7 @@ class Controller::State {
   Result<> recovery_result_;  // An error is kept until one request has returned it.
   bool may_resign_ = true;
   std::optional<LeaderTerm> term_;  // Destroyed before the server, whose handlers wait for it.
+  BulkThreads threads_{runtime_, kHandshakeThreadCount};
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata, ControllerSettings settings)

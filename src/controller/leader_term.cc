@@ -71,9 +71,9 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, Met
       state_(runtime, settings, metadata, rpc, nodes, std::move(leadership)),
       tasks_(runtime) {}
 
-Task<Error> LeaderTerm::run() {
+Task<Error> LeaderTerm::run(Task<Result<DecodedState>> read_state) {
   tasks_.spawn([this]() -> Task<> { end(co_await state_.store.run()); });
-  tasks_.spawn(load_and_tick());
+  tasks_.spawn(load_and_tick(std::move(read_state)));
   co_await ended_.wait();
   co_return *end_cause_;
 }
@@ -87,9 +87,10 @@ Duration LeaderTerm::get_isolation_duration() const {
   return std::max(state_.detector.get_isolation_duration(), duration_without_holders_);
 }
 
-Task<> LeaderTerm::load_and_tick() {
-  if (const Result<> loaded = co_await load(); !loaded) co_return end(loaded.error());
+Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
+  if (const Result<> loaded = co_await load(std::move(read_state)); !loaded) co_return end(loaded.error());
   is_loaded_ = true;
+  runtime_.get_logger().info("term_loaded term={}", state_.store.get_term());
   state_.detector.tick(false);
   if (state_.store.is_state_intact()) tasks_.spawn(verify_and_lead());
   for (TimePoint recorded_at = runtime_.now(); state_.store.check_current();) {
@@ -136,14 +137,15 @@ Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind) {
   co_return co_await state_.store.sync(kHolderQuorumTimeout);
 }
 
-Task<Result<>> LeaderTerm::load() {
-  CO_RETURN_IF_ERROR(co_await state_.store.open());
+Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
+  CO_ASSIGN_OR_RETURN(DecodedState decoded, co_await read_state);
+  CO_RETURN_IF_ERROR(co_await state_.store.open(std::move(decoded.stored)));
   if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
-  CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id()));
+  CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
-  co_return co_await state_.placement.load();
+  co_return co_await state_.placement.load(std::move(decoded.map));
 }
 
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeatRequest& request) {
@@ -292,12 +294,11 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::PublishSweepRecordsRequ
 }
 
 Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClusterViewRequest& request) {
-  wire::GetClusterViewResponse response;
-  response.set_term(state_.store.get_term());
-  state_.disks.fill_view(request.term() == response.term() ? request.disk_cursor() : 0, response);
-  state_.placement.fill_view(request.range_version(), response);
-  response.set_journal_count(state_.journals.get_journals().size());
-  co_return response;
+  co_return state_.view.get_changes(request, state_.journals.get_journals().size());
+}
+
+Task<Result<wire::GetMapPageResponse>> LeaderTerm::handle(const wire::GetMapPageRequest& request) {
+  co_return state_.view.get_map_page(request);
 }
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportDamageRequest& request) {
@@ -314,7 +315,7 @@ Task<Result<Response>> LeaderTerm::confirm_response(Result<Response> response) {
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequest& request) {
   // Lanes that were drawn earlier would all use the first machines to register.
-  if (!state_.placement.get_summary().has_map) {
+  if (!state_.placement.has_map()) {
     co_return make_error(ErrorCode::kTooFewHomes, "the cluster is waiting for {} machines to register; {} have",
                          state_.settings.initial_machine_count, state_.disks.get_machines().size());
   }
@@ -325,8 +326,8 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequ
   return confirm_response(state_.journals.update_lanes(request));
 }
 
-Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(const wire::GatewayHeartbeatRequest& request) {
-  auto response = state_.journals.apply_gateway_heartbeat(request);
+Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(wire::GatewayHeartbeatRequest& request) {
+  auto response = state_.journals.apply_gateway_heartbeat(std::move(request));
   if (response) co_return response;
   co_return co_await confirm_response(std::move(response));
 }

@@ -13,6 +13,7 @@
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
 #include "controller/http/deletion_reply_cache.h"
+#include "controller/standby.h"
 #include "protocol/methods.h"
 
 namespace strew {
@@ -26,7 +27,7 @@ class LeaderTerm {
              NodeDirectory& nodes, Leadership leadership);
 
   // Returns why the term ended. kCorrupt is fatal to the controller.
-  Task<Error> run();
+  Task<Error> run(Task<Result<DecodedState>> read_state);
 
   bool is_loading() const { return !is_loaded_; }
   bool is_serving() const { return is_loaded_ && !end_cause_ && state_.store.has_lease(); }
@@ -71,14 +72,14 @@ class LeaderTerm {
     return RequestKind::kNeedsMap;
   }
 
-  bool has_map() const { return state_.placement.get_summary().has_map; }
+  bool has_map() const { return state_.placement.has_map(); }
   Task<Result<>> admit_request(RequestKind kind);
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind);
   Task<> verify_and_lead();
   Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
-  Task<> load_and_tick();
-  Task<Result<>> load();
+  Task<> load_and_tick(Task<Result<DecodedState>> read_state);
+  Task<Result<>> load(Task<Result<DecodedState>> read_state);
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);
   Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
@@ -90,10 +91,11 @@ class LeaderTerm {
   Task<Result<wire::GetSweepRecordsResponse>> handle(const wire::GetSweepRecordsRequest& request);
   Task<Result<wire::Empty>> handle(const wire::PublishSweepRecordsRequest& request);
   Task<Result<wire::GetClusterViewResponse>> handle(const wire::GetClusterViewRequest& request);
+  Task<Result<wire::GetMapPageResponse>> handle(const wire::GetMapPageRequest& request);
   Task<Result<wire::Empty>> handle(const wire::ReportDamageRequest& request);
   Task<Result<wire::JournalRecord>> handle(const wire::OpenJournalRequest& request);
   Task<Result<wire::JournalRecord>> handle(const wire::UpdateLanesRequest& request);
-  Task<Result<wire::GatewayHeartbeatResponse>> handle(const wire::GatewayHeartbeatRequest& request);
+  Task<Result<wire::GatewayHeartbeatResponse>> handle(wire::GatewayHeartbeatRequest& request);
   Task<Result<wire::ListJournalVolumesResponse>> handle(const wire::ListJournalVolumesRequest& request);
   Task<Result<wire::LocateVolumeResponse>> handle(const wire::LocateVolumeRequest& request);
   Task<Result<wire::LocateSnapshotsResponse>> handle(const wire::LocateSnapshotsRequest& request);

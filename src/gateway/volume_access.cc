@@ -77,7 +77,7 @@ void VolumeAccess::remove_grant(VolumeCredential credential) {
 
 Task<> VolumeAccess::follow_revocations() {
   while (!grants_.empty()) {
-    co_await sleep_for(kCheckInterval);
+    co_await sleep_for(std::max(kCheckInterval, controller_.get_poll_interval()));
     co_await check_grants();
   }
 }

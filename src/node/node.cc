@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "chunk/map_relay.h"
 #include "node/control_log/control_log_service.h"
 #include "node/disk_service.h"
 #include "node/disk_set.h"
@@ -29,6 +30,7 @@ struct Node::State {
   PeerMonitor peer_monitor{runtime, settings, rpc, repair_worker};
   HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor};
   Sweeper sweeper{runtime, settings, disks, controller};
+  MapRelay map_relay{runtime, rpc, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
   TaskScope scope{runtime};
   BulkThreads threads{runtime, settings.bulk_thread_count};
@@ -63,6 +65,7 @@ Task<Result<>> Node::run() {
   add_control_log_handlers(state.server, state.disks);
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));
   state.server.add_handler(kProbeNode, std::bind_front(&State::probe_node, &state));
+  state.server.add_handler(kGetMapPage, std::bind_front(&MapRelay::get_page, &state.map_relay));
   state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));
   state.disks.start();

@@ -1,28 +1,39 @@
 // Calls to whichever controller leads.
+//
+// The load on the leader does not grow with the number of gateways: the more journals the cluster view reports, the
+// less often each gateway polls, and the fewer calls about single volumes it has in flight.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/control_epoch.h"
 #include "protocol/methods.h"
 #include "rpc/client.h"
+#include "runtime/task_scope.h"
 
 namespace strew {
 
 class ControllerClient {
  public:
-  ControllerClient(RpcClient& rpc, std::vector<std::string> addresses) : rpc_(rpc), addresses_(std::move(addresses)) {}
+  ControllerClient(RpcClient& rpc, const std::vector<std::string>& addresses);
 
   // Tries each controller at most once, the last known leader first, with the timeout for each. If none answers as the
   // leader it returns kUnavailable, and the request may have taken effect.
   template <typename Request, typename Response>
   Task<Result<Response>> call(Method<Request, Response> method, Request request, Duration timeout = 2s) {
+    CO_ASSIGN_OR_RETURN(const Semaphore::Permit shares, co_await admit_call(method.number, timeout));
     std::string causes;
     const size_t first_index = leader_index_;
-    for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
-      const size_t index = (first_index + attempt) % addresses_.size();
-      auto reply = co_await rpc_.call(method, addresses_[index], request, {.timeout = timeout});
+    for (size_t attempt = 0; attempt < peers_.size(); ++attempt) {
+      const size_t index = (first_index + attempt) % peers_.size();
+      Peer& peer = peers_[index];
+      if (should_skip(peer)) {
+        causes += fmt::format("; {}: it has not answered since a timeout", peer.address);
+        continue;
+      }
+      auto reply = co_await rpc_.call(method, peer.address, request, {.timeout = timeout});
       if (reply && !accept_epoch(reply->body)) {
         reply = make_error(ErrorCode::kNotLeader, "its state is from before the recovery of epoch {}", epoch_);
       }
@@ -31,13 +42,27 @@ class ControllerClient {
         if (!reply) co_return std::unexpected(std::move(reply.error()));
         co_return std::move(reply->body);
       }
-      if (leader_index_ == index) leader_index_ = (index + 1) % addresses_.size();
-      causes += fmt::format("; {}: {}", addresses_[index], reply.error().message);
+      if (reply.error().code == ErrorCode::kTimeout) peer.timed_out.set();
+      if (leader_index_ == index) leader_index_ = (index + 1) % peers_.size();
+      causes += fmt::format("; {}: {}", peer.address, reply.error().message);
     }
     co_return make_error(ErrorCode::kUnavailable, "no controller answers as the leader{}", causes);
   }
 
+  void set_journal_count(uint32_t journal_count) { journal_count_ = journal_count; }
+  // The time between a gateway's heartbeats, and between its polls of the cluster view.
+  Duration get_poll_interval() const;
+
  private:
+  struct Peer {
+    std::string address;
+    Event timed_out;  // Stays set until it answers a probe.
+  };
+
+  Task<Result<Semaphore::Permit>> admit_call(uint16_t method_number, Duration timeout);
+  Task<> probe_peer(Peer& peer);
+  bool should_skip(const Peer& peer) const;
+
   static bool is_routing_error(ErrorCode code) {
     return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
   }
@@ -52,9 +77,12 @@ class ControllerClient {
   }
 
   RpcClient& rpc_;
-  std::vector<std::string> addresses_;
+  std::vector<Peer> peers_;
   size_t leader_index_ = 0;
   uint64_t epoch_ = 0;
+  uint32_t journal_count_ = 0;
+  Semaphore volume_call_shares_;
+  std::optional<TaskScope> probes_;  // From the first call on.
 };
 
 }  // namespace strew

@@ -50,6 +50,7 @@ inline constexpr Method<wire::ReportLossRequest, wire::VolumeRecord> kReportLoss
 inline constexpr Method<wire::CheckCredentialsRequest, wire::CheckCredentialsResponse> kCheckCredentials{230};
 inline constexpr Method<wire::ReportClientsRequest, wire::Empty> kReportClients{260};
 inline constexpr Method<wire::LocateSnapshotsRequest, wire::LocateSnapshotsResponse> kLocateSnapshots{350};
+inline constexpr Method<wire::GetMapPageRequest, wire::GetMapPageResponse> kGetMapPage{500};
 
 // Gateway.
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};

@@ -46,6 +46,8 @@ class MetadataStore {
   virtual ~MetadataStore() = default;
   // Returns all entries whose key starts with prefix, in key order, as of one revision.
   virtual Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) = 0;
+  // Returns the entries of those keys that exist, in the same order. Takes at most kMaxOperationCount keys.
+  virtual Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) = 0;
   // Returns the new revision, or kConflict if a precondition does not hold.
   virtual Task<Result<int64_t>> commit(MetadataTransaction transaction) = 0;
   // Reads through each configured member separately. A store without members returns none.

@@ -88,7 +88,7 @@ def test_client_benchmark_reports_row(run_benchmark, name, options, expected_row
 @pytest.mark.long
 @pytest.mark.parametrize("name, options, expected_text", [
     ("busy_neighbor", "--disk-mib 256 --seconds 1", "Neighbors: p99"),
-    ("control_plane", "--machines 12 --repeats 1", "seconds_from_kill_to_answer"),
+    ("control_plane", "--machines 14 --repeats 1 --seconds 1", "seconds_from_kill_to_answer"),
     ("many_volumes", f"{SMALL_CLIENT_OPTIONS} --volumes 0 --catalog-volumes 100", "With 100 volumes"),
     ("overload", "--gateways 2 --depths 1 8 --seconds 1", "Small writes: p99"),
 ], ids=["busy_neighbor", "control_plane", "many_volumes", "overload"])

@@ -39,7 +39,7 @@ class Verifier {
         rpc_(rpc),
         controller_(controller),
         settings_(std::move(settings)),
-        view_(runtime, controller),
+        view_(runtime, rpc, controller),
         chunk_slots_(settings_.concurrent_chunk_count) {}
 
   Task<VerifyReport> run(std::vector<VolumeId> volumes) {

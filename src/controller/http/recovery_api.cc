@@ -18,7 +18,7 @@ Result<RecoveryOptions> parse_recovery_request(const wire::ApiRequest& request) 
 Json describe_running_recovery() { return {{"is_complete", false}}; }
 
 Result<Json> describe_completed_recovery(const ControlState& state) {
-  if (!state.placement.get_summary().has_map) return make_error(ErrorCode::kUnavailable, "etcd has no placement map");
+  if (!state.placement.has_map()) return make_error(ErrorCode::kUnavailable, "etcd has no placement map");
   size_t up_gateway_count = 0;
   size_t unserved_journal_count = 0;
   for (const auto& [id, journal] : state.journals.get_journals()) {

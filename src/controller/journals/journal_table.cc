@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/text.h"
+#include "protocol/control_epoch.h"
 #include "protocol/volume_constants.h"
 
 namespace strew {
@@ -19,6 +20,12 @@ constexpr int kMaxMoveCount = 64;
 constexpr size_t kMaxTextBytes = 1024;
 // A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
 constexpr Duration kRecentPeriod = 1500ms;
+constexpr size_t kMaxAssignmentsPerTick = 64;  // Each examines all journals.
+// Gateways that a term has not heard from are awaited while others keep returning. The more are missing, the longer
+// the gap between two returns may be.
+constexpr Duration kRestartGapPerGateway = 250ms;
+constexpr Duration kMaxRestartGap = 30s;
+constexpr Duration kMaxRestartPeriod = 300s;
 
 Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t caller) {
   const bool is_attach = move.from_journal() == 0 && move.to_journal() == caller;
@@ -71,6 +78,7 @@ Task<Result<>> JournalTable::load() {
   if (!counters.empty()) counters_ = counters.front();
   for (const wire::JournalRecord& record : records) {
     const Journal& journal = journals_[JournalId{record.id()}] = {record};
+    journals_by_gateway_.emplace(record.gateway_name(), journal.get_id());
     if (!journal.is_open()) index_closed_journal(journal);
     for (const wire::Lane& lane : record.lanes()) {
       const auto is_known = [&](const wire::Lane::Member& member) { return disks_.find_disk(DiskId{member.disk()}); };
@@ -80,15 +88,20 @@ Task<Result<>> JournalTable::load() {
       lanes_.add_lane(lane);
     }
   }
-  for (const stored::Gateway& gateway : gateways) gateways_[gateway.name()] = gateway;
+  for (const stored::Gateway& gateway : gateways) {
+    gateways_[gateway.name()] = gateway;
+    if (gateway.id() != 0) names_by_gateway_id_[gateway.id()].insert(gateway.name());
+  }
   for (const stored::PossibleLoss& loss : losses) possible_losses_[JournalId{loss.journal()}] = loss;
   co_return {};
 }
 
 void JournalTable::tick() {
+  const bool awaits_restarts = are_gateways_restarting();
+  size_t assignment_count = 0;
   for (auto& [id, journal] : journals_) {
     if (journal.is_open()) {
-      if (is_gateway_up(journal) || !has_lost_lease(journal)) continue;
+      if (is_gateway_up(journal) || (awaits_restarts && !journal.report) || !has_lost_lease(journal)) continue;
     } else {
       const Journal* recoverer = find_journal(JournalId{journal.record.recoverer()});
       if (recoverer != nullptr && recoverer->record.state() != wire::JOURNAL_DECIDED) continue;
@@ -96,8 +109,18 @@ void JournalTable::tick() {
     const Journal* successor = choose_recoverer();
     if (successor == nullptr) break;
     assign_recoverer(journal, *successor);
+    if (++assignment_count == kMaxAssignmentsPerTick) break;
   }
   for (const JournalId id : std::set(closed_journals_)) delete_if_finished(id);
+}
+
+// After a power loss, the first gateways to return would otherwise take over the volumes of all the others.
+bool JournalTable::are_gateways_restarting() const {
+  const Duration observed_time = detector_.get_observed_time();
+  if (observed_time > kMaxRestartPeriod) return false;
+  const ptrdiff_t missing_count = std::ranges::count_if(
+      journals_, [](const auto& entry) { return entry.second.is_open() && !entry.second.report; });
+  return observed_time - last_restart_at_ < std::min(kRestartGapPerGateway * missing_count, kMaxRestartGap);
 }
 
 Result<> JournalTable::start_takeover(JournalId id) {
@@ -119,8 +142,8 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   }
   const std::string former_name = find_former_name(request);
   Journal* predecessor = nullptr;
-  for (auto& [id, journal] : journals_) {
-    if (journal.record.gateway_name() != name && journal.record.gateway_name() != former_name) continue;
+  for (const JournalId id : list_gateway_journals({name, former_name})) {
+    Journal& journal = journals_.at(id);
     if (journal.record.request_id() == request.request_id()) return journal.record;
     if (!journal.is_open()) continue;
     predecessor = &journal;
@@ -148,6 +171,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   record.set_revision(1);
   Journal& journal =
       journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
+  journals_by_gateway_.emplace(name, journal.get_id());
 
   ChangeGroup group;
   group.put(kCountersKey, counters_).put(make_numbered_key(kJournalPrefix, record.id()), record);
@@ -155,6 +179,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   if (gateways_.erase(former_name) > 0) store_.stage_erase(kGatewayPrefix + former_name);
   runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
   if (predecessor != nullptr) {
+    if (!predecessor->report) last_restart_at_ = detector_.get_observed_time();
     assign_recoverer(*predecessor, journal, std::move(group));
   } else {
     store_.stage(std::move(group));
@@ -237,21 +262,21 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
   return record;
 }
 
-Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
-    const wire::GatewayHeartbeatRequest& request) {
+Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wire::GatewayHeartbeatRequest request) {
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
   journal->heartbeat_at = detector_.get_observed_time();
   const bool has_written =
       journal->report && request.io_totals().writes().size_bytes() > journal->report->io_totals().writes().size_bytes();
   if (request.is_writable() || has_written) journal->writable_at = journal->heartbeat_at;
-  journal->report.emplace(request).clear_usages();
-  journal->report->clear_clients();
-  journal->report->clear_traffic();
   if (journal->clients.is_new_report(request)) {
     for (const wire::VolumeTraffic& traffic : request.traffic()) catalog_.add_traffic(traffic);
   }
   journal->clients.apply_heartbeat(request);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
+  request.clear_usages();
+  request.clear_clients();
+  request.clear_traffic();
+  journal->report = request;
   if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
     save_gateway(journal->record.gateway_name(), gateways_[journal->record.gateway_name()].id(),
                  journal->record.address(), request.nbd_address());
@@ -261,8 +286,8 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(
   response.set_term(store_.get_term());
   response.set_catalog_cursor(catalog_.get_cursor());
   response.set_rename_count(catalog_.get_rename_count());
-  bool has_changes =
-      request.term() != store_.get_term() || catalog_.has_changes(journal->get_id(), request.catalog_cursor());
+  bool has_changes = request.term() == 0 || get_control_epoch(request.term()) != get_control_epoch(store_.get_term()) ||
+                     catalog_.has_changes(journal->get_id(), request.catalog_cursor());
   for (const JournalId id : closed_journals_) {
     if (journals_.at(id).record.recoverer() != request.journal()) continue;
     *response.add_journals_to_recover() = journals_.at(id).record;
@@ -314,11 +339,10 @@ Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::Locat
 
 void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& request,
                                         wire::NodeHeartbeatResponse& response) {
-  for (const uint64_t id : request.renewed_journals()) {
-    const auto found = journals_.find(JournalId{id});
-    if (found != journals_.end())
-      found->second.renewed_at[MachineId{response.machine()}] = detector_.get_observed_time();
-  }
+  const Duration observed_time = detector_.get_observed_time();
+  RenewalTimes& renewals = renewals_[MachineId{response.machine()}];
+  for (const uint64_t id : request.renewed_journals()) renewals[JournalId{id}] = observed_time;
+  absl::erase_if(renewals, [&](const auto& entry) { return observed_time - entry.second > kRecentPeriod; });
   for (wire::NodeHeartbeatResponse::Disk& disk : *response.mutable_disks()) {
     for (const uint64_t lane : lanes_.get_live_lanes(DiskId{disk.id()})) {
       disk.add_live_lanes(lane);
@@ -399,9 +423,11 @@ bool JournalTable::has_lost_lease(const Journal& journal) const {
     const DiskEntry& disk = *disks_.find_disk(DiskId{member.disk()});
     if (disk.is_removed) return true;
     const MachineId machine = disk.machine;
-    const auto renewal = journal.renewed_at.find(machine);
-    return detector_.is_heartbeat_recent(machine) &&
-           (renewal == journal.renewed_at.end() || detector_.get_observed_time() - renewal->second > kRecentPeriod);
+    const auto renewals = renewals_.find(machine);
+    if (renewals == renewals_.end() || !detector_.is_heartbeat_recent(machine)) return false;
+    const auto renewal = renewals->second.find(journal.get_id());
+    return renewal == renewals->second.end() || (detector_.has_reported_since(machine, renewal->second) &&
+                                                 detector_.get_observed_time() - renewal->second > kRecentPeriod);
   };
   return std::ranges::all_of(journal.record.lanes(), [&](const wire::Lane& lane) {
     return std::cmp_greater_equal(std::ranges::count_if(lane.members(), denies_lease), kFenceQuorum);
@@ -460,6 +486,7 @@ void JournalTable::delete_if_finished(JournalId id) {
   store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
   catalog_.transfer_changes(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);
+  journals_by_gateway_.erase({record.gateway_name(), id});
   dependent_volumes_.erase(id);
   journals_.erase(id);
 }
@@ -470,13 +497,27 @@ void JournalTable::save_journal(Journal& journal, ChangeGroup group) {
   store_.stage(std::move(group.put(make_numbered_key(kJournalPrefix, journal.record.id()), journal.record)));
 }
 
+std::set<JournalId> JournalTable::list_gateway_journals(std::initializer_list<std::string> names) const {
+  std::set<JournalId> ids;
+  for (const std::string& name : names) {
+    for (auto entry = journals_by_gateway_.lower_bound({name, JournalId{}});
+         entry != journals_by_gateway_.end() && entry->first == name; ++entry) {
+      ids.insert(entry->second);
+    }
+  }
+  return ids;
+}
+
 // Returns the other name under which the same thread of the same gateway is recorded, or an empty string.
 std::string JournalTable::find_former_name(const wire::OpenJournalRequest& request) const {
   const auto get_thread_suffix = [](std::string_view name) {
     return name.substr(std::min(name.find('/'), name.size()));
   };
-  for (const auto& [name, gateway] : gateways_) {
-    if (gateway.id() == 0 || gateway.id() != request.gateway_id() || name == request.gateway_name()) continue;
+  const auto names = names_by_gateway_id_.find(request.gateway_id());
+  if (names == names_by_gateway_id_.end()) return "";
+  for (const std::string& name : names->second) {
+    const auto gateway = gateways_.find(name);
+    if (gateway == gateways_.end() || gateway->second.id() != names->first || name == request.gateway_name()) continue;
     if (get_thread_suffix(name) == get_thread_suffix(request.gateway_name())) return name;
   }
   return "";
@@ -490,6 +531,7 @@ void JournalTable::save_gateway(const std::string& name, uint64_t id, const std:
     return;
   gateway.set_name(name);
   gateway.set_id(id);
+  if (id != 0) names_by_gateway_id_[id].insert(name);
   gateway.set_address(address);
   gateway.set_nbd_address(nbd_address);
   store_.stage_put(kGatewayPrefix + name, gateway);

@@ -29,7 +29,6 @@ class JournalTable {
     ClientTable clients;
     Duration heartbeat_at{};
     std::optional<Duration> writable_at;  // It last reported that it can write, or that a client write has succeeded.
-    std::map<MachineId, Duration> renewed_at;
 
     JournalId get_id() const { return JournalId{record.id()}; }
     bool is_open() const { return record.state() == wire::JOURNAL_OPEN; }
@@ -47,7 +46,7 @@ class JournalTable {
   Result<wire::JournalRecord> open_journal(const wire::OpenJournalRequest& request);
   Result<wire::JournalRecord> update_lanes(const wire::UpdateLanesRequest& request);
   Result<wire::JournalRecord> decide_journal(const wire::DecideJournalRequest& request);
-  Result<wire::GatewayHeartbeatResponse> apply_gateway_heartbeat(const wire::GatewayHeartbeatRequest& request);
+  Result<wire::GatewayHeartbeatResponse> apply_gateway_heartbeat(wire::GatewayHeartbeatRequest request);
   Result<wire::MoveVolumesResponse> move_volumes(const wire::MoveVolumesRequest& request);
   Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request) const;
   // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
@@ -72,8 +71,11 @@ class JournalTable {
   bool uses_disk(DiskId disk) const { return lanes_.has_live_lane(disk); }
 
  private:
+  using RenewalTimes = absl::flat_hash_map<JournalId, Duration>;
+
   const Journal* find_journal(JournalId id) const;
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
+  bool are_gateways_restarting() const;
   bool has_lost_lease(const Journal& journal) const;
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
@@ -81,6 +83,7 @@ class JournalTable {
   bool has_dependent_volume(JournalId id) const;
   void delete_if_finished(JournalId id);
   void save_journal(Journal& journal, ChangeGroup group);
+  std::set<JournalId> list_gateway_journals(std::initializer_list<std::string> names) const;
   std::string find_former_name(const wire::OpenJournalRequest& request) const;
   void save_gateway(const std::string& name, uint64_t id, const std::string& address, const std::string& nbd_address);
 
@@ -91,12 +94,16 @@ class JournalTable {
   const FailureDetector& detector_;
   VolumeCatalog& catalog_;
   LaneAllocator lanes_;
+  Duration last_restart_at_{};                  // Of a gateway that had not reported in this term.
+  std::map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;
   std::set<JournalId> closed_journals_;                        // Those that are not open.
   std::set<uint64_t> closed_lanes_;                            // Their lanes.
   std::map<JournalId, std::set<VolumeId>> dependent_volumes_;  // Some may have ceased to be.
   std::map<std::string, stored::Gateway> gateways_;
+  std::set<std::pair<std::string, JournalId>> journals_by_gateway_;
+  std::map<uint64_t, std::set<std::string>> names_by_gateway_id_;  // Some may have been removed or given another ID.
   std::map<JournalId, stored::PossibleLoss> possible_losses_;
 };
 

@@ -47,8 +47,7 @@ std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire:
   }
   std::vector<Candidate> members = select_members(proposals, journal, requirements);
   // The ring's sample may have missed the few good disks of a small or damaged cluster.
-  if (members.size() < kFragmentCount || members.back().rank != DiskRank::kUp ||
-      members.back().disk_overlap_count > 0 || ring_.has_rack_limit()) {
+  if (!is_optimal(members)) {
     for (const RingDisk& disk : ring_.get_disks()) proposals.push_back(disk.id);
     members = select_members(proposals, journal, requirements);
   }
@@ -68,6 +67,19 @@ std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire:
   return lane;
 }
 
+bool LaneAllocator::is_optimal(const std::vector<Candidate>& members) const {
+  std::vector<MachineId> machines;
+  for (const Candidate& member : members) {
+    const MachineId machine = disks_.find_disk(member.disk)->machine;
+    if (member.rank != DiskRank::kUp || member.disk_overlap_count > 0 ||
+        !ring_.is_within_rack_limit(machine, machines)) {
+      return false;
+    }
+    machines.push_back(machine);
+  }
+  return members.size() == kFragmentCount;
+}
+
 std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::vector<DiskId>& proposals,
                                                                     const wire::JournalRecord& journal,
                                                                     const LaneRequirements& requirements) {
@@ -79,15 +91,11 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
       own_machines.insert(disks_.find_disk(DiskId{member.disk()})->machine);
     }
   }
-  std::map<MachineId, size_t> machine_lane_counts;
-  for (const auto& [id, lanes] : lanes_by_disk_) {
-    if (!lanes.empty()) machine_lane_counts[disks_.find_disk(id)->machine] += lanes.size();
-  }
   std::vector<Candidate> candidates;
   for (const DiskId id : proposals) {
     const DiskEntry& disk = *disks_.find_disk(id);
     candidates.push_back({rank_disk(disk, requirements), own_disks.count(id), own_machines.count(disk.machine),
-                          lanes_by_disk_[id].size(), machine_lane_counts[disk.machine], candidates.size(), id});
+                          lanes_by_disk_[id].size(), machine_lane_counts_[disk.machine], candidates.size(), id});
   }
   std::ranges::sort(candidates);
 
@@ -108,11 +116,17 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
 }
 
 void LaneAllocator::add_lane(const wire::Lane& lane) {
-  for (const wire::Lane::Member& member : lane.members()) lanes_by_disk_[DiskId{member.disk()}].insert(lane.id());
+  for (const wire::Lane::Member& member : lane.members()) {
+    lanes_by_disk_[DiskId{member.disk()}].insert(lane.id());
+    ++machine_lane_counts_[disks_.find_disk(DiskId{member.disk()})->machine];
+  }
 }
 
 void LaneAllocator::remove_lane(const wire::Lane& lane) {
-  for (const wire::Lane::Member& member : lane.members()) lanes_by_disk_[DiskId{member.disk()}].erase(lane.id());
+  for (const wire::Lane::Member& member : lane.members()) {
+    lanes_by_disk_[DiskId{member.disk()}].erase(lane.id());
+    --machine_lane_counts_[disks_.find_disk(DiskId{member.disk()})->machine];
+  }
 }
 
 // Failed disks stay on the ring, because a lane needs 12 members even when only 8 machines are up.
@@ -120,7 +134,10 @@ void LaneAllocator::update_ring() {
   if (std::exchange(ring_change_count_, disks_.get_change_count()) == disks_.get_change_count()) return;
   std::vector<RingDisk> ring_disks;
   for (const auto& [id, disk] : disks_.get_disks()) ring_disks.push_back(disk.get_ring_disk());
-  if (ring_disks != ring_.get_disks()) ring_ = Ring(std::move(ring_disks));
+  if (ring_disks == ring_.get_disks()) return;
+  ring_ = Ring(std::move(ring_disks));
+  machine_lane_counts_.clear();
+  for (const RingDisk& disk : ring_.get_disks()) machine_lane_counts_[disk.machine] += lanes_by_disk_[disk.id].size();
 }
 
 }  // namespace strew

@@ -1,7 +1,10 @@
 // Chooses the disks of new lanes, and knows the live lanes of each disk.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <optional>
 #include <set>
 #include <vector>
@@ -29,20 +32,22 @@ class LaneAllocator {
 
   void add_lane(const wire::Lane& lane);
   void remove_lane(const wire::Lane& lane);
-  const std::set<uint64_t>& get_live_lanes(DiskId disk) { return lanes_by_disk_[disk]; }
+  const absl::btree_set<uint64_t>& get_live_lanes(DiskId disk) { return lanes_by_disk_[disk]; }
   bool has_live_lane(DiskId disk) const { return lanes_by_disk_.contains(disk) && !lanes_by_disk_.at(disk).empty(); }
 
  private:
   struct Candidate;
 
   void update_ring();
+  bool is_optimal(const std::vector<Candidate>& members) const;
   std::vector<Candidate> select_members(const std::vector<DiskId>& proposals, const wire::JournalRecord& journal,
                                         const LaneRequirements& requirements);
 
   const DiskTable& disks_;
   Ring ring_;
   uint64_t ring_change_count_ = 0;
-  std::map<DiskId, std::set<uint64_t>> lanes_by_disk_;
+  absl::node_hash_map<DiskId, absl::btree_set<uint64_t>> lanes_by_disk_;
+  absl::flat_hash_map<MachineId, size_t> machine_lane_counts_;  // Counted again with each new ring, as disks may move.
 };
 
 }  // namespace strew

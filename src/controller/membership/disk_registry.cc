@@ -67,7 +67,7 @@ Task<Result<>> DiskRegistry::load() {
     recorded_progress.set_used_bytes(disk.progress.used_bytes());
     recorded_progress.set_control_log_bytes(disk.progress.control_log_bytes());
     update_progress(disk, recorded_progress);
-    disks_by_uuid_[record.uuid()] = disk.get_id();
+    disks_by_uuid_[record.uuid()] = &disk;
     if (!record.is_removed()) machine->second.disks.insert(disk.get_id());
     publish_disk(disk);
   }
@@ -77,7 +77,7 @@ Task<Result<>> DiskRegistry::load() {
 
 const DiskRegistry::Disk* DiskRegistry::find_disk(const std::string& uuid) const {
   const auto found = disks_by_uuid_.find(uuid);
-  return found == disks_by_uuid_.end() ? nullptr : &disks_.at(found->second);
+  return found == disks_by_uuid_.end() ? nullptr : found->second;
 }
 
 const DiskRegistry::Machine* DiskRegistry::find_machine(const std::string& name) const {
@@ -191,12 +191,12 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
     if (!report.failure().empty()) machine.unusable_devices.push_back(report.path() + ": " + report.failure());
     return nullptr;
   }
-  Disk& disk = disks_[known == disks_by_uuid_.end() ? get_next_id(disks_) : known->second];
+  Disk& disk = known == disks_by_uuid_.end() ? disks_[get_next_id(disks_)] : *known->second;
   if (disk.record.id() == 0) {
     disk.record.set_id(std::to_underlying(disks_.rbegin()->first));
     disk.record.set_uuid(report.uuid());
     disk.progress.set_disk(disk.record.id());
-    disks_by_uuid_[report.uuid()] = disk.get_id();
+    disks_by_uuid_[report.uuid()] = &disk;
   }
   const auto is_registered = [&] {
     return machine.disks.contains(disk.get_id()) && disk.record.start_id() == machine.record.start_id();

@@ -8,6 +8,8 @@
 // - A disk's generation and repair counters never decrease.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 #include <string>
@@ -101,7 +103,7 @@ class DiskRegistry {
   std::string cluster_id_;
   std::map<DiskId, Disk> disks_;
   std::map<MachineId, Machine> machines_;
-  std::map<std::string, DiskId> disks_by_uuid_;
+  absl::flat_hash_map<std::string, Disk*> disks_by_uuid_;
   std::map<std::string, MachineId> machines_by_name_;
   std::map<std::string, RackId> rack_ids_ = {{"", RackId{}}};  // Valid for this term only.
   std::set<uint32_t> dirty_pages_;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "controller/view/disk_feed.h"
 #include "placement/ring.h"
 #include "protocol/controller.pb.h"
 
@@ -69,8 +70,7 @@ class DiskTable {
   // True once initial_machine_count machines have an up disk, and no disk has registered for registration_quiet_period.
   bool is_ready_for_initial_map() const { return is_ready_for_initial_map_; }
 
-  // Sets disk_cursor, and adds the disks that changed after cursor. Small changes of used_bytes are left out.
-  void fill_view(uint64_t cursor, wire::GetClusterViewResponse& response) const;
+  const DiskFeed& get_feed() const { return feed_; }
 
   void set_disk(const DiskEntry& disk);
   void set_machine(const MachineEntry& machine);
@@ -78,23 +78,13 @@ class DiskTable {
   void set_ready_for_initial_map(bool is_ready) { is_ready_for_initial_map_ = is_ready; }
 
  private:
-  struct Publication {
-    uint64_t cursor = 0;
-    uint64_t used_bytes = 0;
-  };
-
-  void publish(const DiskEntry& disk);
-
   std::map<DiskId, DiskEntry> disks_;
   std::map<MachineId, MachineEntry> machines_;
   std::vector<Observer> observers_;
   uint64_t change_count_ = 0;
   bool is_silence_trusted_ = false;
   bool is_ready_for_initial_map_ = false;
-
-  uint64_t view_cursor_ = 0;
-  std::map<DiskId, Publication> publications_;
-  std::map<uint64_t, DiskId> disks_by_cursor_;
+  DiskFeed feed_;
 };
 
 }  // namespace strew

@@ -195,9 +195,10 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
 
   Suspicion suspicion = evidence.is_slow ? Suspicion::kSlow : Suspicion::kNone;
   if (is_machine_silent || is_absent || stall_duration > kStallTimeout) suspicion = Suspicion::kSilent;
-  registry_.set_suspicion(disk.get_id(), suspicion);
+  if (suspicion != disk.suspicion) registry_.set_suspicion(disk.get_id(), suspicion);
   if (suspicion != Suspicion::kSilent) evidence.responsive_at = observed_time_;
-  registry_.set_silence_long(disk.get_id(), observed_time_ - evidence.responsive_at > kBriefSilenceLimit);
+  const bool is_silence_long = observed_time_ - evidence.responsive_at > kBriefSilenceLimit;
+  if (is_silence_long != disk.is_silence_long) registry_.set_silence_long(disk.get_id(), is_silence_long);
   if (const stored::Machine& machine = registry_.get_machines().at(disk.get_machine()).record;
       machine.is_in_maintenance()) {
     if (disk.record.start_id() != machine.start_id())

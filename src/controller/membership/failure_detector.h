@@ -8,6 +8,8 @@
 // - A disk that loads its catalog makes progress, however long that takes.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <vector>
@@ -45,6 +47,9 @@ class FailureDetector {
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
   bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
+  bool has_reported_since(MachineId id, Duration time) const {
+    return machines_.contains(id) && machines_.at(id).heartbeat_at > time;
+  }
   // Whether the disk's own machine has reported it as working within suspect_timeout.
   bool is_disk_present(DiskId id) const;
   // Whether it has done so at a later observed time than the given one.
@@ -94,8 +99,8 @@ class FailureDetector {
   RpcClient& rpc_;
   DiskRegistry& registry_;
   DiskTable& table_;
-  std::map<MachineId, MachineEvidence> machines_;
-  std::map<DiskId, DiskEvidence> disks_;
+  absl::node_hash_map<MachineId, MachineEvidence> machines_;
+  absl::node_hash_map<DiskId, DiskEvidence> disks_;
   std::map<std::string, Refusal> refusals_;
 
   TimePoint ticked_at_;

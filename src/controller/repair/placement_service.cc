@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/repair/repair_coordinator.h"
-#include "protocol/conversions.h"
 
 namespace strew {
 namespace {
@@ -53,8 +52,8 @@ PlacementService::PlacementService(Runtime& runtime, LeaderStore& store, DiskTab
 
 PlacementService::~PlacementService() = default;
 
-Task<Result<>> PlacementService::load() {
-  CO_RETURN_IF_ERROR(co_await state_->placement.load());
+Task<Result<>> PlacementService::load(PlacementMap map) {
+  CO_RETURN_IF_ERROR(co_await state_->placement.load(std::move(map)));
   co_return co_await state_->coordinator.load();
 }
 
@@ -68,13 +67,9 @@ Task<> PlacementService::run() {
   (void)co_await state_->coordinator.run();
 }
 
-void PlacementService::fill_view(uint64_t range_version, wire::GetClusterViewResponse& response) {
-  if (!state_->placement.has_map()) return;
+const PlacementMap& PlacementService::stage_map() {
   state_->placement.flush();
-  const PlacementMap& map = state_->placement.get_map();
-  const std::vector<Range> ranges = map.list_ranges_since(range_version, state_->settings.ranges_per_page);
-  for (const Range& range : ranges) *response.add_ranges() = to_wire(range);
-  response.set_has_more(!ranges.empty() && ranges.back().version < map.get_version());
+  return state_->placement.get_map();
 }
 
 void PlacementService::report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports) {
@@ -87,6 +82,8 @@ void PlacementService::set_unrecoverable_chunk_observer(std::function<void(const
 }
 
 void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
+
+bool PlacementService::has_map() const { return state_->placement.has_map(); }
 
 PlacementSummary PlacementService::get_summary() const {
   PlacementSummary summary = state_->coordinator.get_summary();

@@ -7,6 +7,7 @@
 #include "controller/membership/disk_table.h"
 #include "controller/repair/placement_settings.h"
 #include "controller/store/leader_store.h"
+#include "placement/placement_map.h"
 #include "protocol/chunk.h"
 #include "rpc/client.h"
 
@@ -32,13 +33,13 @@ class PlacementService {
                    PlacementSettings settings);
   ~PlacementService();
 
-  // Called once, after the disks are loaded and before any other method.
-  Task<Result<>> load();
+  // Called once, after the disks are loaded and before any other method, with the decoded map of the store.
+  Task<Result<>> load(PlacementMap map);
   // Builds the first map when the disk table is ready, and repairs. Returns only after the term has ended.
   Task<> run();
 
-  // Adds one page of the ranges above range_version, and sets has_more. The reply must follow a sync().
-  void fill_view(uint64_t range_version, wire::GetClusterViewResponse& response);
+  // Returns the map, with all of its changes staged. Any reply from it must follow a sync().
+  const PlacementMap& stage_map();
   // Stages what is new in the reports. The reply must follow a sync().
   void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
   // The observer is called for the chunks that have fewer than 8 fragments although all of their disks have answered.
@@ -46,6 +47,8 @@ class PlacementService {
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
 
+  bool has_map() const;
+  // Its cost grows with the number of disks.
   PlacementSummary get_summary() const;
   // Whether any range has the disk in its layout or as a former home.
   bool holds_data(DiskId disk) const;

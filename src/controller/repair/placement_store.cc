@@ -9,56 +9,70 @@ namespace {
 
 constexpr std::string_view kHeaderKey = "placement/header";
 constexpr std::string_view kLogPrefix = "placement/log/";
-// A prefix without the last hexadecimal digit of a page's key selects this many pages.
-constexpr uint32_t kPagesPerLoad = 16;
+constexpr std::string_view kPagePrefix = "placement/page/";
 constexpr uint32_t kBuiltRangesPerYield = 1024;
 
 // Generations alternate between two sets of keys, so an interrupted checkpoint leaves nothing that grows.
 std::string make_page_key(uint64_t generation, uint32_t page_index) {
-  return make_numbered_key(fmt::format("placement/page/{}/", generation % 2), page_index);
+  return make_numbered_key(fmt::format("{}{}/", kPagePrefix, generation % 2), page_index);
+}
+
+Result<> apply_batch(PlacementMap& map, const stored::RangeBatch& batch) {
+  for (const wire::Range& message : batch.ranges()) {
+    const Result<Range> range = from_wire(message);
+    if (!range) return make_error(ErrorCode::kCorrupt, "stored placement map: {}", range.error().message);
+    map.apply(*range);
+  }
+  return {};
+}
+
+Task<Result<>> apply_batches(PlacementMap& map, const StateImage& image, std::string prefix) {
+  CO_ASSIGN_OR_RETURN(const auto batches, co_await decode_records<stored::RangeBatch>(image, std::move(prefix)));
+  for (const stored::RangeBatch& batch : batches) {
+    CO_RETURN_IF_ERROR(apply_batch(map, batch));
+    co_await yield_to_io();
+  }
+  co_return {};
 }
 
 }  // namespace
 
+Task<Result<PlacementMap>> decode_placement_map(const StateImage& image) {
+  PlacementMap map;
+  CO_ASSIGN_OR_RETURN(const auto headers, co_await decode_records<stored::MapHeader>(image, std::string(kHeaderKey)));
+  if (headers.empty()) co_return map;
+  const stored::MapHeader& header = headers.front();
+  for (uint32_t index = 0; index < header.page_count(); ++index) {
+    CO_RETURN_IF_ERROR(co_await apply_batches(map, image, make_page_key(header.generation(), index)));
+  }
+  CO_RETURN_IF_ERROR(co_await apply_batches(map, image, std::string(kLogPrefix)));
+  if (map.is_complete()) co_return map;
+  co_return make_error(ErrorCode::kCorrupt, "the {} pages of placement map generation {} do not cover the ring",
+                       header.page_count(), header.generation());
+}
+
+// The pages before the first header may be of an interrupted map, whose versions the next one uses again.
+bool update_placement_map(PlacementMap& map, std::string_view key, std::string_view value) {
+  if (!map.is_complete()) return key != make_state_key(kHeaderKey);
+  if (!key.starts_with(make_state_key(kPagePrefix)) && !key.starts_with(make_state_key(kLogPrefix))) return true;
+  stored::RangeBatch batch;
+  return decode_stored_value(key, value, batch) && apply_batch(map, batch);
+}
+
 PlacementStore::PlacementStore(Runtime& runtime, LeaderStore& store, const PlacementSettings& settings)
     : runtime_(runtime), store_(store), settings_(settings) {}
 
-Task<Result<>> PlacementStore::load() {
-  const TimePoint start_time = runtime_.now();
+Task<Result<>> PlacementStore::load(PlacementMap map) {
   CO_ASSIGN_OR_RETURN(const auto headers, co_await store_.load<stored::MapHeader>(std::string(kHeaderKey)));
   if (headers.empty()) co_return {};
-  const stored::MapHeader& header = headers.front();
-  for (uint32_t index = 0; index < header.page_count(); index += kPagesPerLoad) {
-    std::string prefix = make_page_key(header.generation(), index);
-    prefix.pop_back();
-    CO_ASSIGN_OR_RETURN(auto pages, co_await store_.load<stored::RangeBatch>(prefix));
-    pages.resize(std::min<size_t>(pages.size(), header.page_count() - index));
-    for (const stored::RangeBatch& page : pages) CO_RETURN_IF_ERROR(co_await apply_batch(page));
-  }
+  map_ = std::move(map);
   CO_ASSIGN_OR_RETURN(const auto log, co_await store_.load<stored::RangeBatch>(std::string(kLogPrefix)));
   for (const stored::RangeBatch& entry : log) {
-    CO_RETURN_IF_ERROR(co_await apply_batch(entry));
     if (!entry.ranges().empty()) log_versions_.push_back(entry.ranges(0).version());
     log_range_count_ += entry.ranges_size();
   }
-  if (!map_.is_complete()) {
-    co_return make_error(ErrorCode::kCorrupt, "the {} pages of placement map generation {} do not cover the ring",
-                         header.page_count(), header.generation());
-  }
   co_await visit_ranges(map_, [&](const Range& range) { count_references(range, 1); });
-  header_ = header;
-  runtime_.get_logger().info("placement_map_loaded range_count={} seconds={:.2f}", map_.get_range_count(),
-                             to_seconds(runtime_.now() - start_time));
-  co_return {};
-}
-
-Task<Result<>> PlacementStore::apply_batch(const stored::RangeBatch& batch) {
-  for (const wire::Range& message : batch.ranges()) {
-    const Result<Range> range = from_wire(message);
-    if (!range) co_return make_error(ErrorCode::kCorrupt, "stored placement map: {}", range.error().message);
-    map_.apply(*range);
-  }
-  co_await yield_to_io();
+  header_ = headers.front();
   co_return {};
 }
 
@@ -127,8 +141,7 @@ Task<Result<>> PlacementStore::write_checkpoint(InitialMapBuilder* builder) {
 }
 
 bool PlacementStore::is_disk_referenced(DiskId disk) const {
-  const auto found = reference_counts_.find(disk);
-  return found != reference_counts_.end() && found->second > 0;
+  return std::to_underlying(disk) < reference_counts_.size() && reference_counts_[std::to_underlying(disk)] > 0;
 }
 
 void PlacementStore::update_range(Range& range) {
@@ -153,8 +166,13 @@ void PlacementStore::flush() {
 }
 
 void PlacementStore::count_references(const Range& range, int64_t increment) {
-  for (const DiskId disk : range.layout) reference_counts_[disk] += increment;
-  for (const FormerHome& home : range.former_homes) reference_counts_[home.disk] += increment;
+  const auto count_reference = [&](DiskId disk) {
+    const size_t index = std::to_underlying(disk);
+    if (index >= reference_counts_.size()) reference_counts_.resize(index + 1);
+    reference_counts_[index] += increment;
+  };
+  for (const DiskId disk : range.layout) count_reference(disk);
+  for (const FormerHome& home : range.former_homes) count_reference(home.disk);
 }
 
 }  // namespace strew

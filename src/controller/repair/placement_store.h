@@ -6,8 +6,6 @@
 // - Memory is ahead of the metadata store. flush() and then LeaderStore::sync() precede any use outside the process.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <vector>
 
 #include "controller/repair/placement_settings.h"
@@ -19,11 +17,17 @@
 
 namespace strew {
 
+// Returns an empty map if the image has none.
+Task<Result<PlacementMap>> decode_placement_map(const StateImage& image);
+// Applies the new value of any key of that image. Returns false if the map must be decoded again instead.
+bool update_placement_map(PlacementMap& map, std::string_view key, std::string_view value);
+
 class PlacementStore {
  public:
   PlacementStore(Runtime& runtime, LeaderStore& store, const PlacementSettings& settings);
 
-  Task<Result<>> load();
+  // Takes the decoded map of the store's image.
+  Task<Result<>> load(PlacementMap map);
   // Builds and stores the first map. ring has disks on at least 12 machines.
   Task<Result<>> create_map(const Ring& ring);
   // Rewrites the pages whenever the log is long. Returns when the term has ended.
@@ -41,7 +45,6 @@ class PlacementStore {
   bool has_unstaged_updates() const { return !unstaged_.ranges().empty(); }
 
  private:
-  Task<Result<>> apply_batch(const stored::RangeBatch& batch);
   Task<> build_page(InitialMapBuilder& builder);
   // With a builder, each page is first added to the map.
   Task<Result<>> write_checkpoint(InitialMapBuilder* builder = nullptr);
@@ -55,7 +58,7 @@ class PlacementStore {
   stored::RangeBatch unstaged_;
   std::vector<uint64_t> log_versions_;  // The first version of each log entry, which is its key.
   uint64_t log_range_count_ = 0;
-  absl::flat_hash_map<DiskId, int64_t> reference_counts_;
+  std::vector<int64_t> reference_counts_;  // By disk ID.
   Condition log_grown_;
 };
 

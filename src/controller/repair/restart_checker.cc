@@ -13,7 +13,10 @@ constexpr Duration kSecondPassDelay = 30s;
 constexpr Duration kRequestTimeout = 5s;
 // The attempts span about two minutes, in which a restarted cluster loads its catalogs. Repair then takes the ranges.
 constexpr uint32_t kMaxAttemptCount = 30;
-constexpr size_t kRangesPerBatch = 16'384;
+constexpr size_t kRangesPerBatch = 131'072;
+constexpr size_t kRangesPerYield = 2048;
+// After a power loss all disks are checked, while the gateways need the leader's time.
+constexpr size_t kMaxRequestsInFlight = 256;
 
 }  // namespace
 
@@ -45,13 +48,20 @@ Task<> RestartChecker::run() {
     co_await yield_to_io();
     disk_added_.reset();
     if (!start_due_checks()) continue;
+    std::vector<bool> is_checked(context_.disks.get_id_limit());
+    for (const auto& [disk, check] : checks_) is_checked[std::to_underlying(disk)] = check.is_running;
     std::vector<Range> ranges;
-    co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
-      const auto is_checked = [this](DiskId disk) { return find_running_check(disk) != nullptr; };
-      if (std::ranges::any_of(range.layout, is_checked)) ranges.push_back(range);
-    });
-    for (size_t start = 0; start < ranges.size(); start += kRangesPerBatch) {
-      co_await check_ranges(std::span(ranges).subspan(start, std::min(kRangesPerBatch, ranges.size() - start)));
+    for (uint64_t position = 0; position < kRingPositionCount; co_await yield_to_io()) {
+      for (Range& range : context_.placement.get_map().list_ranges(position, kRangesPerYield)) {
+        position = uint64_t{range.last} + 1;
+        const auto has_check = [&](DiskId disk) {
+          return std::to_underlying(disk) < is_checked.size() && is_checked[std::to_underlying(disk)];
+        };
+        if (std::ranges::any_of(range.layout, has_check)) ranges.push_back(std::move(range));
+      }
+      if (ranges.size() < kRangesPerBatch && position < kRingPositionCount) continue;
+      co_await check_ranges(ranges);
+      ranges.clear();
     }
     finish_checks();
   }
@@ -82,26 +92,38 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
     std::vector<IntervalUsage> usages;  // Empty unless the disk has answered.
     size_t next_index = 0;
   };
-  std::map<DiskId, Measurement> measurements;
+  std::vector<Measurement> measurements(context_.disks.get_id_limit());  // By disk ID.
+  size_t visited_count = 0;
   for (const Range& range : ranges) {
-    for (const DiskId disk : range.layout) measurements[disk].intervals.push_back({range.first, range.last});
+    if (++visited_count % kRangesPerYield == 0) co_await yield_to_io();
+    for (const DiskId disk : range.layout) {
+      measurements[std::to_underlying(disk)].intervals.push_back({range.first, range.last});
+    }
   }
   TaskScope requests(context_.runtime);
-  for (auto& entry : measurements) {
-    if (!is_reachable(context_.disks.get_disk(entry.first))) continue;
-    requests.spawn([this, &entry]() -> Task<> {
-      auto usages = co_await measure_intervals(context_, entry.first, entry.second.intervals, false, kRequestTimeout);
-      if (usages) entry.second.usages = std::move(*usages);
+  for (uint32_t id = 0; id < measurements.size(); ++id) {
+    Measurement& measurement = measurements[id];
+    if (measurement.intervals.empty() || !is_reachable(context_.disks.get_disk(DiskId{id}))) continue;
+    requests.spawn([this, id, &measurement]() -> Task<> {
+      auto usages = co_await measure_intervals(context_, DiskId{id}, measurement.intervals, false, kRequestTimeout);
+      if (usages) measurement.usages = std::move(*usages);
     });
+    co_await requests.join(kMaxRequestsInFlight - 1);
   }
   co_await requests.join();
 
   for (const Range& range : ranges) {
+    if (++visited_count % kRangesPerYield == 0) co_await yield_to_io();
     MemberUsages usages{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      Measurement& measurement = measurements.at(range.layout[index]);
+      Measurement& measurement = measurements[std::to_underlying(range.layout[index])];
       if (!measurement.usages.empty()) usages[index] = &measurement.usages[measurement.next_index++];
     }
+    const auto equals_first = [&](const IntervalUsage* usage) {
+      return usage != nullptr && usage->stored_bytes == usages[0]->stored_bytes &&
+             usage->chunk_digest == usages[0]->chunk_digest;
+    };
+    if (range.former_homes.empty() && std::ranges::all_of(usages, equals_first)) continue;
     const RangeDamage damage = compare_members(range, usages);
     if (damage.is_empty()) continue;
     context_.runtime.count_event("repair.restarted_range_queued");

@@ -4,22 +4,19 @@
 #include "protocol/control_log.h"
 
 namespace strew {
-namespace {
 
-constexpr uint64_t kStoredEntryCount = 128;
-constexpr size_t kMaxEntryCount = 4096;
-
-}  // namespace
+std::string make_history_key(uint64_t version) {
+  return fmt::format("{}{:03x}", kHistoryKeyPrefix, version % kHistoryEntryCount);
+}
 
 MetadataTransaction::Change make_history_change(const stored::HistoryEntry& entry) {
-  return {fmt::format("{}{:02x}", kHistoryKeyPrefix, entry.position().version() % kStoredEntryCount),
-          encode_stored_value(entry)};
+  return {make_history_key(entry.position().version()), encode_stored_value(entry)};
 }
 
 void ChangeHistory::add_entry(stored::HistoryEntry entry) {
   const uint64_t version = entry.position().version();
   entries_[version] = std::move(entry);
-  if (entries_.size() > kMaxEntryCount) entries_.erase(entries_.begin());
+  if (entries_.size() > kHistoryEntryCount) entries_.erase(entries_.begin());
 }
 
 std::optional<std::set<std::string>> ChangeHistory::list_changed_keys(const wire::ControlPosition& first,

@@ -1,5 +1,5 @@
 // The keys that the latest versions of the control state changed, so that a holder that is behind needs only those.
-// etcd keeps the newest entries in a ring of keys, for the next leader.
+// etcd keeps the newest entries in a ring of keys, for the standbys and the next leader.
 #pragma once
 
 #include <map>
@@ -14,6 +14,10 @@ namespace strew {
 
 inline constexpr std::string_view kHistoryKeyPrefix = "strew/history/";
 
+// etcd and the leader keep this many versions. A standby that is further behind loads the whole state again.
+inline constexpr uint64_t kHistoryEntryCount = 4096;
+
+std::string make_history_key(uint64_t version);
 MetadataTransaction::Change make_history_change(const stored::HistoryEntry& entry);
 
 class ChangeHistory {

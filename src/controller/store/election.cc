@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kFailureLogInterval = 10s;
+constexpr uint64_t kLoadedBytesPerSecond = 32 * kMiB;
 
 }  // namespace
 
@@ -21,6 +22,10 @@ Task<Result<Leadership>> read_leadership(MetadataStore& metadata) {
   co_return leadership;
 }
 
+Duration estimate_load_time(const stored::Leader& record) {
+  return 1s * static_cast<int64_t>(record.state_bytes() / kLoadedBytesPerSecond);
+}
+
 MetadataTransaction make_leader_transaction(int64_t expected_revision, const stored::Leader& record) {
   return {.preconditions = {{std::string(kLeaderKey), expected_revision}},
           .changes = {{std::string(kLeaderKey), encode_stored_value(record)}}};
@@ -31,7 +36,7 @@ Election::Election(Runtime& runtime, MetadataStore& metadata, std::string name)
   runtime.fill_secure_random({reinterpret_cast<MutableBytes::value_type*>(&process_id_), sizeof(process_id_)});
 }
 
-Task<Result<Leadership>> Election::campaign() {
+Task<Result<Leadership>> Election::campaign(std::function<bool()> has_state) {
   int64_t observed_revision = 0;
   Duration unchanged_duration{};
   for (TimePoint polled_at = runtime_.now();; co_await sleep_for(kPollInterval)) {
@@ -47,7 +52,9 @@ Task<Result<Leadership>> Election::campaign() {
       log_failure(current.error());
       continue;
     }
-    if (revision != 0 && !is_own_record(current->record) && unchanged_duration < kLeaderTimeout) continue;
+    const Duration timeout = revision == 0 || is_own_record(current->record) ? 0s : kLeaderTimeout;
+    const Duration load_time = estimate_load_time(current->record);
+    if (unchanged_duration < timeout + (has_state() ? 0s : std::min(load_time, 2 * kLeaderTimeout))) continue;
     Result<Leadership> claimed = co_await claim(std::move(*current));
     if (claimed) co_return claimed;
     if (claimed.error().code != ErrorCode::kConflict) log_failure(claimed.error());
@@ -77,6 +84,7 @@ Task<Result<Leadership>> Election::claim(Leadership current) {
   current.record.set_name(name_);
   current.record.set_process_id(process_id_);
   current.record.set_term(current.record.term() + 1);
+  current.record.set_write_count(current.record.write_count() + 1);
   current.renewed_at = runtime_.now();
   CO_ASSIGN_OR_RETURN(current.revision,
                       co_await metadata_.commit(make_leader_transaction(current.revision, current.record)));

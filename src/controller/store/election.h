@@ -4,6 +4,7 @@
 // replaces it. Timing affects only availability: every write is conditional on the key's revision.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,8 @@ struct Leadership {
 };
 
 Task<Result<Leadership>> read_leadership(MetadataStore& metadata);
+// For a controller that has nothing of the state, in whole seconds.
+Duration estimate_load_time(const stored::Leader& record);
 MetadataTransaction make_leader_transaction(int64_t expected_revision, const stored::Leader& record);
 
 class Election {
@@ -32,7 +35,9 @@ class Election {
   Election(Runtime& runtime, MetadataStore& metadata, std::string name);
 
   // Returns when this controller has begun a new term, or with kCorrupt if the leader key is unreadable.
-  Task<Result<Leadership>> campaign();
+  // While has_state returns false, it waits longer by the time that it would take to load the state, up to twice
+  // kLeaderTimeout, so that a standby which can serve at once wins.
+  Task<Result<Leadership>> campaign(std::function<bool()> has_state = [] { return true; });
   // Returns why the metadata store failed a request in the last few seconds, or an empty string.
   std::string get_recent_failure() const;
 

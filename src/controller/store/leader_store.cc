@@ -36,7 +36,12 @@ LeaderStore::LeaderStore(Runtime& runtime, MetadataStore& metadata, Leadership l
 }
 
 Task<Result<>> LeaderStore::open() {
-  CO_ASSIGN_OR_RETURN(state_, co_await read_stored_state(metadata_));
+  CO_ASSIGN_OR_RETURN(StoredState state, co_await read_stored_state(metadata_));
+  co_return co_await open(std::move(state));
+}
+
+Task<Result<>> LeaderStore::open(StoredState state) {
+  state_ = std::move(state);
   holders_ = read_holders(state_.image);
   const Result<> integrity = check_state_integrity(leadership_.record, state_.image);
   is_intact_ = integrity.has_value();
@@ -84,6 +89,12 @@ void LeaderStore::stage(ChangeGroup group) {
 
 void LeaderStore::stage_put(std::string_view key, const google::protobuf::MessageLite& value) {
   stage(std::move(ChangeGroup().put(key, value)));
+}
+
+void LeaderStore::stage_merge(std::string_view key, const google::protobuf::MessageLite& value) {
+  ChangeGroup group;
+  group.put(key, value).is_merge_ = true;
+  stage(std::move(group));
 }
 
 Task<Result<>> LeaderStore::sync(std::optional<Duration> holder_timeout) { return wait_for_copies(0, holder_timeout); }
@@ -151,15 +162,25 @@ Result<> LeaderStore::check_term() const {
 
 bool LeaderStore::has_lease() const { return !has_ended_ && runtime_.now() < leadership_.renewed_at + kLeaderTimeout; }
 
-LeaderStore::Changes LeaderStore::take_batch(std::deque<ChangeGroup>& groups) {
+LeaderStore::Changes LeaderStore::take_batch(std::deque<ChangeGroup>& groups) const {
   std::map<std::string, std::optional<std::string>> values;
   size_t size_bytes = 0;
   for (; !groups.empty(); groups.pop_front()) {
     ChangeGroup& group = groups.front();
     if (values.size() + group.changes_.size() > ChangeGroup::kMaxChangeCount) break;
-    if (size_bytes + group.size_bytes_ > ChangeGroup::kMaxBytes) break;
-    size_bytes += group.size_bytes_;
-    for (MetadataTransaction::Change& change : group.changes_) values[change.key] = std::move(change.value);
+    const bool needs_base = group.is_merge_ && !values.contains(group.changes_.front().key);
+    const std::string* base = needs_base ? state_.image.find_value(group.changes_.front().key) : nullptr;
+    size_bytes += group.size_bytes_ + (base != nullptr ? base->size() : 0);
+    if (size_bytes > ChangeGroup::kMaxBytes) break;
+    for (MetadataTransaction::Change& change : group.changes_) {
+      std::optional<std::string>& value = values[change.key];
+      if (base != nullptr) value = *base;
+      if (group.is_merge_ && value) {
+        merge_stored_value(*value, *change.value);
+      } else {
+        value = std::move(change.value);
+      }
+    }
   }
   Changes changes;
   changes.reserve(values.size());
@@ -182,6 +203,7 @@ Task<Result<>> LeaderStore::commit_next_version() {
   entry.mutable_position()->set_digest(digest);
   stored::Leader record = leadership_.record;
   set_control_position(record, entry.position());
+  record.set_state_bytes(state_.image.get_size_bytes());
   Changes transaction_changes = changes;
   transaction_changes.push_back(make_history_change(entry));
   CO_RETURN_IF_ERROR(co_await commit_transaction(std::move(record), std::move(transaction_changes)));

@@ -50,6 +50,7 @@ class ChangeGroup {
 
   std::vector<MetadataTransaction::Change> changes_;
   size_t size_bytes_ = 0;
+  bool is_merge_ = false;  // It has one change, whose value is merged into the previous one.
 };
 
 // Returns prefix followed by 16 hexadecimal digits, so that keys sort by number.
@@ -63,25 +64,22 @@ class LeaderStore {
   Task<Error> run();
   // Reads the state, which precedes every use of it. A state that is not intact makes the store outdated.
   Task<Result<>> open();
+  // As open(), with the state that the metadata store has held since this term began.
+  Task<Result<>> open(StoredState state);
   // Commits the term's first version, and from then on what is staged.
   void start_commits();
 
   // Returns the committed values under the prefix, in key order. Precondition: none of them is being changed.
   template <typename Record>
   Task<Result<std::vector<Record>>> load(std::string prefix) {
-    prefix = make_state_key(prefix);
-    std::vector<Record> records;
-    const auto& values = state_.image.get_values();
-    for (auto entry = values.lower_bound(prefix); entry != values.end() && entry->first.starts_with(prefix); ++entry) {
-      CO_RETURN_IF_ERROR(decode_stored_value(entry->first, entry->second, records.emplace_back()));
-      if (records.size() % kRecordsPerYield == 0) co_await yield_to_io();
-    }
-    co_return records;
+    return decode_records<Record>(state_.image, std::move(prefix));
   }
 
   // Queues the group, which must be within ChangeGroup's limits. The last change to a key wins.
   void stage(ChangeGroup group);
   void stage_put(std::string_view key, const google::protobuf::MessageLite& value);
+  // Merges value into the key's message, as MergeFrom does. The result must stay far below ChangeGroup::kMaxBytes.
+  void stage_merge(std::string_view key, const google::protobuf::MessageLite& value);
   void stage_erase(std::string_view key) { stage(std::move(ChangeGroup().erase(key))); }
 
   // Waits until all that is staged now is committed and copied. Returns kNotLeader if the term ends first, and
@@ -122,9 +120,7 @@ class LeaderStore {
  private:
   using Changes = std::vector<MetadataTransaction::Change>;
 
-  static constexpr size_t kRecordsPerYield = 4096;
-
-  static Changes take_batch(std::deque<ChangeGroup>& groups);
+  Changes take_batch(std::deque<ChangeGroup>& groups) const;
   bool has_committable_group() const { return are_commits_started_ && currency_ && !queue_.empty(); }
   Result<> check_term() const;
   uint64_t request_round();

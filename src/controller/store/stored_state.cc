@@ -25,6 +25,9 @@ Task<Result<StoredState>> read_stored_state(MetadataStore& metadata) {
     if (entry.key.starts_with(kStateKeyPrefix)) {
       CO_RETURN_IF_ERROR(check_stored_format(entry.key, entry.value));
       state.image.set_value(entry.key, std::move(entry.value));
+    } else if (entry.key == kLeaderKey) {
+      CO_RETURN_IF_ERROR(decode_stored_value(entry.key, entry.value, state.source.record));
+      state.source.revision = entry.revision;
     } else if (stored::HistoryEntry history_entry;
                entry.key.starts_with(kHistoryKeyPrefix) && decode_stored_value(entry.key, entry.value, history_entry)) {
       state.history.add_entry(std::move(history_entry));

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "controller/store/change_history.h"
+#include "controller/store/election.h"
 #include "controller/store/state_image.h"
+#include "controller/store/stored_value.h"
 
 namespace strew {
 
@@ -14,6 +16,7 @@ inline constexpr std::string_view kHoldersKey = "holders";
 struct StoredState {
   StateImage image;
   ChangeHistory history;
+  Leadership source;  // The leader key of the revision that was read. A leader does not update it.
 };
 
 // Returns kCorrupt for a value of an unknown format version.
@@ -27,5 +30,19 @@ std::string make_state_key(std::string_view relative_key);
 // Both return an empty result if the key is absent or unreadable.
 wire::ControlHolders read_holders(const StateImage& image);
 std::string read_cluster_id(const StateImage& image);
+
+// Returns the values under the relative prefix, in key order. None of them may change meanwhile.
+template <typename Record>
+Task<Result<std::vector<Record>>> decode_records(const StateImage& image, std::string prefix) {
+  constexpr size_t kRecordsPerYield = 4096;
+  prefix = make_state_key(prefix);
+  std::vector<Record> records;
+  const auto& values = image.get_values();
+  for (auto entry = values.lower_bound(prefix); entry != values.end() && entry->first.starts_with(prefix); ++entry) {
+    CO_RETURN_IF_ERROR(decode_stored_value(entry->first, entry->second, records.emplace_back()));
+    if (records.size() % kRecordsPerYield == 0) co_await yield_to_io();
+  }
+  co_return records;
+}
 
 }  // namespace strew

@@ -27,4 +27,6 @@ Result<> decode_stored_value(std::string_view key, std::string_view value, googl
   return make_error(ErrorCode::kCorrupt, "the value of etcd key {} is not a {}", key, message.GetTypeName());
 }
 
+void merge_stored_value(std::string& value, std::string_view added_value) { value.append(added_value.substr(1)); }
+
 }  // namespace strew

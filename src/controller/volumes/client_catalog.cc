@@ -46,7 +46,7 @@ void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::V
   const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
   if (is_same_start ? found->sequence() >= client.sequence() : report.has_disconnected()) return;
   client.set_is_unreachable(report.is_unreachable());
-  catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
+  catalog_.change_clients(volume.get_id(), [&](stored::Volume& durable) {
     if (found != clients.end()) durable.mutable_clients()->erase(found);
     if (report.has_disconnected()) return;
     if (durable.clients_size() < kMaxClientCount) {

@@ -125,9 +125,8 @@ bool LossCatalog::accept_loss(const VolumeCatalog::Volume& volume) {
 }
 
 void LossCatalog::save_loss(const VolumeCatalog::Volume& volume, const wire::VolumeLoss& loss) {
-  catalog_.change_volume(volume.get_id(),
+  catalog_.change_record(volume.get_id(),
                          [&](stored::Volume& durable) { *durable.mutable_record()->mutable_loss() = loss; });
-  catalog_.record_change(volume);
   index_loss(volume.get_id(), loss);
 }
 

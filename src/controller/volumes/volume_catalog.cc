@@ -11,7 +11,6 @@
 namespace strew {
 namespace {
 
-constexpr char kVolumePrefix[] = "volume/";
 constexpr char kRetiredNamePrefix[] = "retired-name/";
 constexpr char kCounterKey[] = "counter/volume";
 constexpr int kMaxDeletionRequestCount = 256;
@@ -31,15 +30,17 @@ Result<> validate_size(uint64_t size_bytes) {
 
 }  // namespace
 
-Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
+Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string, stored::Volume> records) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
   CO_ASSIGN_OR_RETURN(const auto retired_names, co_await store_.load<stored::RetiredName>(kRetiredNamePrefix));
   for (const stored::RetiredName& retired : retired_names) retired_names_.insert(retired.name());
   CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(kCounterKey));
-  CO_ASSIGN_OR_RETURN(auto records, co_await store_.load<stored::Volume>(kVolumePrefix));
   if (!counters.empty()) counter_ = counters.front();
+  cursor_ = loaded_deletion_cursor_ = counter_.deletion_cursor();
+  std::vector<const Volume*> loaded_volumes;
+  volumes_.reserve(records.size());
   uint32_t previous_id = 0;
-  for (stored::Volume& record : records) {
+  for (auto& [key, record] : records) {
     const uint32_t id = record.record().id();
     if (id <= previous_id || id > counter_.last_volume()) {
       co_return make_error(ErrorCode::kCorrupt, "volume ID {} is not between {} and last_volume {}", id, previous_id,
@@ -47,7 +48,17 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
     }
     if (id > previous_id + 1) sweep_records_.add_deleted_volumes(previous_id + 1, id - 1);
     previous_id = id;
-    add_to_indexes(volumes_[VolumeId{id}] = {std::move(record)});
+    loaded_volumes.push_back(&volumes_.emplace(VolumeId{id}, Volume{std::move(record)}).first->second);
+  }
+  co_await yield_to_io();
+  CO_RETURN_IF_ERROR(co_await attachments_.load());
+  co_await yield_to_io();
+  for (const Volume* volume : loaded_volumes) {
+    add_to_indexes(*volume);
+    if (volume->durable.change_cursor() == 0) continue;
+    uint64_t& journal_cursor = change_cursors_[JournalId{volume->get_record().journal()}];
+    journal_cursor = std::max(journal_cursor, volume->durable.change_cursor());
+    cursor_ = std::max(cursor_, journal_cursor);
   }
   if (previous_id < counter_.last_volume()) sweep_records_.add_deleted_volumes(previous_id + 1, counter_.last_volume());
   co_return {};
@@ -56,6 +67,11 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id) {
 const VolumeCatalog::Volume* VolumeCatalog::find_volume(VolumeId id) const {
   const auto found = volumes_.find(id);
   return found == volumes_.end() ? nullptr : &found->second;
+}
+
+stored::Volume* VolumeCatalog::find_record(VolumeId id) {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second.durable;
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name) const {
@@ -121,7 +137,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   add_to_indexes(volume);
   // One group, because an allocated ID without a record counts as deleted.
   store_.stage(
-      std::move(ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumePrefix, id), volume.durable)));
+      std::move(ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumeKeyPrefix, id), volume.durable)));
   runtime_.get_logger().info("volume_created volume={} name={} size_bytes={}", id, name, size_bytes);
   return &volume;
 }
@@ -133,30 +149,27 @@ Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes
     return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
                       found->get_record().size_bytes(), size_bytes);
   }
-  change_volume(found->get_id(),
+  change_record(found->get_id(),
                 [&](stored::Volume& durable) { durable.mutable_record()->set_size_bytes(size_bytes); });
-  record_change(*found);
   return {};
 }
 
 Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLimits& limits) {
   ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
-  change_volume(found->get_id(),
+  change_record(found->get_id(),
                 [&](stored::Volume& durable) { *durable.mutable_record()->mutable_limits() = limits; });
-  record_change(*found);
   return {};
 }
 
 void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
   if (is_repeated_request(volume.durable.fence_request_ids(), request_id)) return;
   retire_name_if_in_use(volume);
-  change_volume(volume.get_id(), [&](stored::Volume& durable) {
+  change_record(volume.get_id(), [&](stored::Volume& durable) {
     set_fence_count(*durable.mutable_record(), durable.record().fence_count() + 1);
     durable.clear_clients();
     durable.clear_has_unlisted_clients();
     record_request(*durable.mutable_fence_request_ids(), request_id);
   });
-  record_change(volume);
   runtime_.count_event("controller.volume_fenced");
   runtime_.get_logger().info("volume_fenced volume={} fence_count={}", volume.get_id(),
                              volume.get_record().fence_count());
@@ -176,9 +189,10 @@ Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& n
   record_request(*durable.mutable_rename_request_ids(), request_id);
   counter_.set_rename_count(counter_.rename_count() + 1);
   add_to_indexes(volume);
-  record_change(volume);
-  store_.stage(std::move(
-      ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumePrefix, durable.record().id()), durable)));
+  record_change(volume.get_id());
+  store_.stage(std::move(ChangeGroup()
+                             .put(kCounterKey, counter_)
+                             .put(make_numbered_key(kVolumeKeyPrefix, durable.record().id()), durable)));
   return {};
 }
 
@@ -218,12 +232,16 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
     change_snapshots(parent, [](stored::Volume&) {});
   const uint32_t id = volume->get_record().id();
   runtime_.get_logger().info("volume_deleted volume={} name={}", id, volume->get_record().name());
-  record_change(*volume);
+  if (volume->get_record().journal() != 0) {
+    record_change(VolumeId{id});
+    counter_.set_deletion_cursor(cursor_);
+  }
+  attachments_.forget_volume(VolumeId{id});
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
   sweep_records_.add_deleted_volumes(id, id);
   record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
-  store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumePrefix, id))));
+  store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id))));
   return {};
 }
 
@@ -233,13 +251,24 @@ void VolumeCatalog::change_volume(VolumeId id, absl::FunctionRef<void(stored::Vo
   save_volume(volume);
 }
 
+void VolumeCatalog::change_clients(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  stored::Volume& durable = volumes_.at(id).durable;
+  change(durable);
+  attachments_.save_attachment(durable);
+}
+
+void VolumeCatalog::change_record(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
+  record_change(id);
+  change_volume(id, change);
+}
+
 void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
   Volume& volume = volumes_.at(id);
   remove_from_indexes(volume);
   change(volume.durable);
   volume.durable.mutable_record()->set_snapshot_revision(volume.get_record().snapshot_revision() + 1);
   add_to_indexes(volume);
-  record_change(volume);
+  record_change(volume.get_id());
   save_volume(volume);
 }
 
@@ -268,9 +297,11 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   if (move.has_root()) {
     record.set_root(move.root());
     record.set_has_unchecked_chunks(move.has_unchecked_chunks());
+    save_volume(volume);
+  } else {
+    attachments_.save_attachment(volume.durable);
   }
   add_to_indexes(volume);
-  save_volume(volume);
 }
 
 void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage) {
@@ -306,11 +337,13 @@ wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, 
 
 bool VolumeCatalog::has_changes(JournalId journal, uint64_t cursor) const {
   const auto found = change_cursors_.find(journal);
-  return found != change_cursors_.end() && found->second > cursor;
+  return cursor < loaded_deletion_cursor_ || (found != change_cursors_.end() && found->second > cursor);
 }
 
 void VolumeCatalog::transfer_changes(JournalId journal, JournalId recoverer) {
-  if (change_cursors_.erase(journal) > 0) change_cursors_[recoverer] = ++cursor_;
+  if (const auto entry = change_cursors_.extract(journal)) {
+    change_cursors_[recoverer] = std::max(change_cursors_[recoverer], entry.mapped());
+  }
 }
 
 void VolumeCatalog::add_to_indexes(const Volume& volume) {
@@ -340,12 +373,14 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
   if (siblings->second.empty()) ids_by_journal_.erase(siblings);
 }
 
-void VolumeCatalog::record_change(const Volume& volume) {
-  change_cursors_[JournalId{volume.get_record().journal()}] = ++cursor_;
+void VolumeCatalog::record_change(VolumeId id) {
+  stored::Volume& durable = volumes_.at(id).durable;
+  durable.set_change_cursor(change_cursors_[JournalId{durable.record().journal()}] = ++cursor_);
 }
 
 void VolumeCatalog::save_volume(const Volume& volume) {
-  store_.stage_put(make_numbered_key(kVolumePrefix, volume.get_record().id()), volume.durable);
+  store_.stage_put(make_numbered_key(kVolumeKeyPrefix, volume.get_record().id()), volume.durable);
+  attachments_.forget_volume(volume.get_id());
 }
 
 }  // namespace strew

@@ -6,6 +6,7 @@
 // - A clone's epochs are above those of all chunks that it inherits, so the serials in one index are distinct.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -15,11 +16,13 @@
 
 #include "controller/settings.h"
 #include "controller/store/leader_store.h"
+#include "controller/volumes/attachment_log.h"
 #include "controller/volumes/detached_volume_queue.h"
 #include "controller/volumes/sweep_record_table.h"
 
 namespace strew {
 
+inline constexpr std::string_view kVolumeKeyPrefix = "volume/";
 inline constexpr uint64_t kVolumeSectorBytes = 512;
 inline constexpr uint64_t kMaxVolumeBytes = 16 * kTiB;
 inline constexpr size_t kMaxVolumeCount = 1'000'000;
@@ -43,7 +46,8 @@ class VolumeCatalog {
         sweep_records_(sweep_records),
         detached_volumes_(settings.detached_volume_timeout) {}
 
-  Task<Result<>> load(std::string cluster_id);
+  // Takes the decoded volume records of the store, by key.
+  Task<Result<>> load(std::string cluster_id, std::map<std::string, stored::Volume> records);
 
   // The pointers are valid until the volume is deleted.
   const Volume* find_volume(VolumeId id) const;
@@ -69,6 +73,10 @@ class VolumeCatalog {
   Result<> delete_volume(const std::string& name, uint64_t request_id);
   // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
   void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // As change_volume, for a change to its clients alone.
+  void change_clients(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // As change_volume, and makes the volume's owner read its record again.
+  void change_record(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
   void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Returns the names of the snapshot's clones.
@@ -84,8 +92,7 @@ class VolumeCatalog {
 
   DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
 
-  // Makes the volume's owner read its record again.
-  void record_change(const Volume& volume);
+  // Advances with each change that an owner must learn of. It stays valid in later terms.
   uint64_t get_cursor() const { return cursor_; }
   // Whether a volume of the journal was deleted or changed after the cursor.
   bool has_changes(JournalId journal, uint64_t cursor) const;
@@ -94,6 +101,9 @@ class VolumeCatalog {
 
  private:
   Result<const Volume*> add_volume(stored::Volume durable);
+  // Precedes the staging of the volume, or of counter_ if the volume is deleted.
+  void record_change(VolumeId id);
+  stored::Volume* find_record(VolumeId id);
   void retire_name_if_in_use(const Volume& volume);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
@@ -104,7 +114,8 @@ class VolumeCatalog {
   SweepRecordTable& sweep_records_;
   std::string export_suffix_;
   stored::VolumeCounter counter_;
-  std::map<VolumeId, Volume> volumes_;
+  absl::node_hash_map<VolumeId, Volume> volumes_;  // Never iterated, because its order is not deterministic.
+  AttachmentLog attachments_{store_, std::bind_front(&VolumeCatalog::find_record, this)};
   std::map<std::string, VolumeId> ids_by_name_;
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
   std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
@@ -112,6 +123,7 @@ class VolumeCatalog {
   std::set<std::string> retired_names_;
   DetachedVolumeQueue detached_volumes_;
   uint64_t cursor_ = 0;
+  uint64_t loaded_deletion_cursor_ = 0;  // The journals of the volumes that earlier terms deleted are unknown.
   std::map<JournalId, uint64_t> change_cursors_;
 };
 

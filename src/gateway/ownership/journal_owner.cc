@@ -7,7 +7,6 @@
 namespace strew {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kMinHeartbeatInterval = 25ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kCatalogInterval = 500ms;
@@ -112,7 +111,7 @@ Task<> JournalOwner::attach_detached_volume(uint32_t id) {
 
 void JournalOwner::offer_handoff(const std::shared_ptr<OwnedVolume>& owned) {
   const TimePoint now = services_.runtime.now();
-  if (owned->is_handoff_allowed(now) && now - last_heartbeat_time_ < 2 * kHeartbeatInterval) {
+  if (owned->is_handoff_allowed(now) && now - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval()) {
     tasks_.spawn(hand_off_volume(owned));
   }
 }
@@ -183,7 +182,8 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_version(get_version());
   meter_.fill_heartbeat(request);
   // Traffic is sent once, so it waits here during an outage of the controllers.
-  if (services_.runtime.now() - last_heartbeat_time_ < 2 * kHeartbeatInterval) meter_.take_traffic(request);
+  if (services_.runtime.now() - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval())
+    meter_.take_traffic(request);
   // The volumes are reported round-robin, so that a heartbeat does not block the event loop.
   const VolumeMap& volumes = engine_.get_volumes();
   auto next = volumes.upper_bound(last_usage_volume_);
@@ -232,7 +232,7 @@ Task<> JournalOwner::send_heartbeats() {
       if (!response) reported_usages_.clear();
       if (has_error(response, ErrorCode::kFenced)) lanes.fence();
     }
-    const TimePoint next_time = services_.runtime.now() + kHeartbeatInterval;
+    const TimePoint next_time = services_.runtime.now() + services_.controller.get_poll_interval();
     co_await sleep_for(kMinHeartbeatInterval);
     co_await meter_.get_change_event().wait(next_time);
   }

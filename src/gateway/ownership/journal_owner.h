@@ -9,6 +9,7 @@
 
 #include "gateway/io_meter.h"
 #include "gateway/ownership/adoption_scheduler.h"
+#include "gateway/ownership/move_batcher.h"
 #include "gateway/ownership/owned_volume.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
@@ -87,6 +88,7 @@ class JournalOwner {
   std::set<VolumeId> handoffs_;
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;
+  MoveBatcher move_batcher_{services_.runtime, services_.controller, get_journal_id()};
   UndecidedResolver undecided_resolver_;
   VolumeFlattener flattener_{services_.runtime, engine_.get_snapshot_maintainer()};
   bool is_stopping_ = false;

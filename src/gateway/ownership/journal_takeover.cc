@@ -104,7 +104,7 @@ Task<> JournalOwner::adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, 
                                             bool has_records) {
   const Semaphore::Permit permit = co_await move_slots_.acquire();
   const Result<wire::VolumeRecord> adopted =
-      co_await adopt_volume(owned->get_volume(), record, has_records, adoption_scheduler_);
+      co_await adopt_volume(owned->get_volume(), record, has_records, adoption_scheduler_, move_batcher_);
   if (adopted) {
     owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
     owned->get_volume().apply_loss_record(*adopted);

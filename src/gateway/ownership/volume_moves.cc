@@ -26,17 +26,14 @@ Task<Result<wire::VolumeRecord>> request_move(ControllerClient& controller, Jour
   request.set_caller_journal(std::to_underlying(caller));
   *request.add_moves() = move;
   CO_ASSIGN_OR_RETURN(const wire::MoveVolumesResponse response, co_await controller.call(kMoveVolumes, request));
-  if (response.volumes_size() != 1 || response.volumes(0).id() != move.volume()) {
-    co_return make_error(ErrorCode::kNotFound, "volume {} was deleted", move.volume());
-  }
-  co_return response.volumes(0);
+  co_return get_moved_volume(request, response, 0);
 }
 
 // Repeats the move until its outcome is known. Returns kNotFound for a deleted volume.
-Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context, const Move& move) {
+Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context,
+                                               std::function<Task<Result<wire::VolumeRecord>>()> send_move) {
   while (true) {
-    Result<wire::VolumeRecord> record =
-        co_await request_move(context.services.controller, context.journal.get_id(), move);
+    Result<wire::VolumeRecord> record = co_await send_move();
     if (record || record.error().code == ErrorCode::kNotFound) co_return record;
     if (record.error().code == ErrorCode::kFenced) context.journal.get_lanes().fence();
     context.services.runtime.count_event("volume.move_retried");
@@ -109,13 +106,14 @@ Task<Result<>> release_volume(Volume& volume) {
                         volume.get_epoch(), JournalId{});
   move.set_root(std::string(to_string_view(root->span())));
   move.set_has_unchecked_chunks(volume.get_settled_serial() < volume.get_next_serial());
-  (void)co_await complete_move(context, move);
+  (void)co_await complete_move(
+      context, [&] { return request_move(context.services.controller, context.journal.get_id(), move); });
   context.services.runtime.count_event("volume.released");
   co_return {};
 }
 
 Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records,
-                                              AdoptionScheduler& scheduler) {
+                                              AdoptionScheduler& scheduler, MoveBatcher& batcher) {
   VolumeContext& context = volume.get_context();
   CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
   CO_RETURN_IF_ERROR(co_await report_undecided_blocks(volume));
@@ -125,9 +123,9 @@ Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::Volume
     CO_RETURN_IF_ERROR(co_await scheduler.carry_memtable(volume));
   }
   const JournalId journal = context.journal.get_id();
-  CO_ASSIGN_OR_RETURN(
-      const wire::VolumeRecord current,
-      co_await complete_move(context, make_move(record.id(), record.journal(), record.epoch(), journal)));
+  const Move move = make_move(record.id(), record.journal(), record.epoch(), journal);
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRecord current,
+                      co_await complete_move(context, [&] { return batcher.request_move(move); }));
   if (JournalId{current.journal()} != journal || current.epoch() != volume.get_epoch()) {
     co_return make_error(ErrorCode::kConflict, "volume {} is in journal {} at epoch {}", record.id(), current.journal(),
                          current.epoch());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/ownership/adoption_scheduler.h"
+#include "gateway/ownership/move_batcher.h"
 
 namespace strew {
 
@@ -19,6 +20,6 @@ Task<Result<>> release_volume(Volume& volume);
 // Carries a recovered volume into this journal and records that. The volume's epoch is one above the record's.
 // Returns the new record.
 Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::VolumeRecord& record, bool has_records,
-                                              AdoptionScheduler& scheduler);
+                                              AdoptionScheduler& scheduler, MoveBatcher& batcher);
 
 }  // namespace strew

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <atomic>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/scope_exit.h"
@@ -17,6 +18,9 @@ using Json = nlohmann::json;
 constexpr long kHttpOk = 200;
 constexpr long kHttpBadRequest = 400;
 constexpr size_t kMaxQuotedErrorBytes = 200;
+constexpr std::string_view kRangePath = "/v3/kv/range";
+constexpr size_t kKeysPerPage = 16'384;
+constexpr size_t kMaxListPartCount = 8;
 // An estimate of what etcd stores for a change besides its key and value.
 constexpr uint64_t kChangeOverheadBytes = 256;
 // The answer of a member without quorum, which it gives before it proposes anything.
@@ -57,6 +61,13 @@ Result<MetadataEntry> parse_entry(const Json& item) {
   return entry;
 }
 
+Result<> append_entries(const Json& range_response, std::vector<MetadataEntry>& entries) {
+  for (const Json& item : get_field(range_response, "kvs")) {
+    ASSIGN_OR_RETURN(entries.emplace_back(), parse_entry(item));
+  }
+  return {};
+}
+
 // Returns the smallest key above all keys with the prefix. For etcd, one zero byte means that there is no upper bound.
 std::string get_prefix_end(std::string prefix) {
   while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
@@ -88,33 +99,58 @@ class EtcdStore::Client {
  public:
   explicit Client(EtcdSettings settings) : settings_(std::move(settings)) {}
 
+  // etcd's gateway encodes a response on one core, so the keys after the first page are divided among several requests.
   Result<std::vector<MetadataEntry>> list(const std::string& prefix) {
     Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string(1, '\0') : prefix)},
-                    {"range_end", absl::Base64Escape(get_prefix_end(prefix))}};
+                    {"range_end", absl::Base64Escape(get_prefix_end(prefix))},
+                    {"limit", 1}};
+    ASSIGN_OR_RETURN(const Json first_page, call(kRangePath, request, Repetition::kSafe, settings_.request_timeout));
     std::vector<MetadataEntry> entries;
-    for (size_t entry_count = settings_.first_page_entry_count;;) {
-      request["limit"] = entry_count;
-      const bool is_first_page = entries.empty();
-      const Duration timeout = is_first_page ? settings_.request_timeout : settings_.page_timeout;
-      Result<Json> response = call("/v3/kv/range", request, Repetition::kSafe, timeout);
-      if (has_error(response, ErrorCode::kNoSpace) && entry_count > 1) {
-        entry_count = std::min(entry_count / 2, settings_.first_page_entry_count);
+    if (get_field(first_page, "more") != true) {
+      RETURN_IF_ERROR(parse_header_revision(first_page));
+      RETURN_IF_ERROR(append_entries(first_page, entries));
+      return entries;
+    }
+    ASSIGN_OR_RETURN(const int64_t revision, parse_header_revision(first_page));
+    request["revision"] = std::to_string(revision);
+    request["keys_only"] = true;
+    ASSIGN_OR_RETURN(const std::vector<MetadataEntry> keys, list_pages(request, kKeysPerPage));
+    request.erase("keys_only");
+    const size_t part_key_count =
+        std::max(settings_.page_entry_count, divide_rounding_up(keys.size(), kMaxListPartCount));
+    std::vector<std::future<Result<std::vector<MetadataEntry>>>> parts;
+    for (size_t index = 0; index < keys.size(); index += part_key_count) {
+      request["key"] = absl::Base64Escape(keys[index].key);
+      request["range_end"] = absl::Base64Escape(keys[std::min(index + part_key_count, keys.size()) - 1].key + '\0');
+      parts.push_back(std::async(std::launch::async, &Client::list_pages, this, request, settings_.page_entry_count));
+    }
+    for (auto& part : parts) {
+      ASSIGN_OR_RETURN(std::vector<MetadataEntry> part_entries, part.get());
+      std::ranges::move(part_entries, std::back_inserter(entries));
+    }
+    return entries;
+  }
+
+  Result<std::vector<MetadataEntry>> read(std::span<const std::string> keys) {
+    std::vector<MetadataEntry> entries;
+    for (size_t key_count = keys.size(); !keys.empty(); key_count = std::min(key_count, keys.size())) {
+      Json request;
+      for (const std::string& key : keys.first(key_count)) {
+        request["success"].push_back({{"request_range", {{"key", absl::Base64Escape(key)}}}});
+      }
+      const Result<Json> response = call("/v3/kv/txn", request, Repetition::kSafe, settings_.request_timeout);
+      if (has_error(response, ErrorCode::kNoSpace) && key_count > 1) {
+        key_count /= 2;
         continue;
       }
-      ASSIGN_OR_RETURN(const Json page, std::move(response));
-      ASSIGN_OR_RETURN(const int64_t revision, parse_header_revision(page));
-      const Json& items = get_field(page, "kvs");
-      size_t max_entry_bytes = 1;
-      for (const Json& item : items) {
-        ASSIGN_OR_RETURN(entries.emplace_back(), parse_entry(item));
-        max_entry_bytes = std::max(max_entry_bytes, entries.back().key.size() + entries.back().value.size());
+      if (!response) return std::unexpected(response.error());
+      RETURN_IF_ERROR(parse_header_revision(*response));
+      for (const Json& result : get_field(*response, "responses")) {
+        RETURN_IF_ERROR(append_entries(get_field(result, "response_range"), entries));
       }
-      if (items.empty() || get_field(page, "more") != true) return entries;
-      if (is_first_page) request["revision"] = std::to_string(revision);
-      request["key"] = absl::Base64Escape(entries.back().key + '\0');
-      entry_count = std::clamp<size_t>(settings_.page_bytes / max_entry_bytes, 1,
-                                       std::min(4 * entry_count, settings_.page_entry_count));
+      keys = keys.subspan(key_count);
     }
+    return entries;
   }
 
   Result<int64_t> commit(const MetadataTransaction& transaction) {
@@ -134,6 +170,31 @@ class EtcdStore::Client {
   }
 
  private:
+  // Requires a request with a revision.
+  Result<std::vector<MetadataEntry>> list_pages(Json request, size_t max_entry_count) {
+    std::vector<MetadataEntry> entries;
+    for (size_t entry_count = settings_.first_page_entry_count;;) {
+      request["limit"] = entry_count;
+      Result<Json> response = call(kRangePath, request, Repetition::kSafe, settings_.page_timeout);
+      if (has_error(response, ErrorCode::kNoSpace) && entry_count > 1) {
+        entry_count = std::min(entry_count / 2, settings_.first_page_entry_count);
+        continue;
+      }
+      ASSIGN_OR_RETURN(const Json page, std::move(response));
+      RETURN_IF_ERROR(parse_header_revision(page));
+      const size_t first_index = entries.size();
+      RETURN_IF_ERROR(append_entries(page, entries));
+      if (entries.size() == first_index || get_field(page, "more") != true) return entries;
+      size_t max_entry_bytes = 1;
+      for (const MetadataEntry& entry : std::span(entries).subspan(first_index)) {
+        max_entry_bytes = std::max(max_entry_bytes, entry.key.size() + entry.value.size());
+      }
+      request["key"] = absl::Base64Escape(entries.back().key + '\0');
+      entry_count =
+          std::clamp<size_t>(settings_.page_bytes / max_entry_bytes, 1, std::min(4 * entry_count, max_entry_count));
+    }
+  }
+
   // Tries each endpoint at most once, starting with the last one that answered.
   Result<Json> call(std::string_view path, const Json& body, Repetition repetition, Duration timeout) {
     // "Accept:" removes libcurl's default. With that header, etcd logs a warning for each request over TLS.
@@ -214,6 +275,12 @@ Task<std::vector<ProbeResult>> EtcdStore::probe_members() {
 Task<Result<std::vector<MetadataEntry>>> EtcdStore::list(std::string prefix) {
   const Semaphore::Permit permit = co_await thread_slots_.acquire();
   co_return co_await run_on_thread(runtime_.get_mailbox(), [client = client_, prefix] { return client->list(prefix); });
+}
+
+Task<Result<std::vector<MetadataEntry>>> EtcdStore::read(std::vector<std::string> keys) {
+  const Semaphore::Permit permit = co_await thread_slots_.acquire();
+  auto send = [client = client_, keys = std::move(keys)] { return client->read(keys); };
+  co_return co_await run_on_thread(runtime_.get_mailbox(), std::move(send));
 }
 
 Task<Result<int64_t>> EtcdStore::commit(MetadataTransaction transaction) {

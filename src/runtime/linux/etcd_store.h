@@ -21,8 +21,8 @@ namespace strew {
 struct EtcdSettings {
   std::vector<std::string> endpoints;  // Each is "http://host:port" or "https://host:port". There is at least one.
   TlsCredentials tls_credentials;
+  // A list first reads one entry within this time, which detects an endpoint that does not answer.
   Duration request_timeout = 2s;
-  // The first page of a list is small, so that a short timeout detects an endpoint that does not answer.
   size_t first_page_entry_count = 16;
   // etcd limits a page only by its count. That count follows the size of the latest entries, and a response above
   // max_response_bytes is abandoned and requested again with fewer entries.
@@ -39,6 +39,7 @@ class EtcdStore final : public MetadataStore {
   EtcdStore(LinuxRuntime& runtime, EtcdSettings settings);
 
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
+  Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
   Task<std::vector<ProbeResult>> probe_members() override;
 

@@ -58,6 +58,18 @@ Task<Result<std::vector<MetadataEntry>>> SimulatedMetadataStore::list(std::strin
   co_return entries;
 }
 
+Task<Result<std::vector<MetadataEntry>>> SimulatedMetadataStore::read(std::vector<std::string> keys) {
+  STREW_CHECK(keys.size() <= MetadataTransaction::kMaxOperationCount);
+  CO_RETURN_IF_ERROR(co_await send_request());
+  co_await sleep_for(generate_latency());
+  std::vector<MetadataEntry> entries;
+  for (const std::string& key : keys) {
+    if (const auto entry = state_->entries.find(key); entry != state_->entries.end()) entries.push_back(entry->second);
+  }
+  co_await sleep_for(generate_latency());
+  co_return entries;
+}
+
 Task<Result<int64_t>> SimulatedMetadataStore::commit(MetadataTransaction transaction) {
   struct Call {
     Result<int64_t> result;

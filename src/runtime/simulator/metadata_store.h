@@ -38,6 +38,7 @@ class SimulatedMetadataStore : public MetadataStore {
       : events_(events), latency_(latency) {}
 
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
+  Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
 
   void set_faults(const MetadataFaults& faults) { faults_ = faults; }

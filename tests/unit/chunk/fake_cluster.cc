@@ -140,14 +140,18 @@ void FakeCluster::start_controller() {
 wire::GetClusterViewResponse FakeCluster::make_view(uint64_t range_version) {
   constexpr int kPageSize = 100;
   wire::GetClusterViewResponse response;
+  wire::ClusterViewChanges changes;
   for (FakeNode& node : nodes) {
     node.info.set_used_bytes(node.used_bytes);
-    *response.add_disks() = node.info;
+    *changes.add_disks() = node.info;
   }
   for (const Range& range : ranges) {
-    if (range.version > range_version && response.ranges_size() < kPageSize) *response.add_ranges() = to_wire(range);
+    if (range.version <= range_version || changes.ranges_size() == kPageSize) continue;
+    *changes.add_ranges() = to_wire(range);
+    response.set_range_version(std::max(response.range_version(), range.version));
   }
-  response.set_has_more(response.ranges_size() == kPageSize);
+  response.set_has_more(changes.ranges_size() == kPageSize);
+  response.set_changes(changes.SerializeAsString());
   return response;
 }
 

@@ -67,7 +67,7 @@ class FakeCluster {
   SimulatedProcess& process = simulator.add_process("client");
   RpcClient rpc{process, {}};
   ControllerClient controller{rpc, {"controller:1"}};
-  ClusterView view{process, controller};
+  ClusterView view{process, rpc, controller};
   ChunkClient client;
 
  private:

@@ -1,1 +1,1 @@
-strew_add_test(controller strew_controller strew_simulator)
+strew_add_test(controller strew_controller strew_chunk strew_simulator)

@@ -223,21 +223,5 @@ TEST_F(MembershipTest, RepairCountersNeverDecreaseAcrossRestarts) {
   EXPECT_EQ(get_disk(id).at("repair_read_bytes"), 107);
 }
 
-TEST_F(MembershipTest, ClusterViewReturnsOnlyChangedDisksWithinATerm) {
-  start_cluster();
-  wire::GetClusterViewRequest request;
-  const wire::GetClusterViewResponse complete = call(kGetClusterView, request).value();
-  EXPECT_EQ(complete.disks_size(), 28);
-  request.set_term(complete.term());
-  request.set_disk_cursor(complete.disk_cursor());
-  nodes[1].get_disk().set_used_bytes(4096);
-  nodes[2].get_disk().set_used_bytes(kGiB / 2);
-  nodes[3].get_disk().set_is_slow(true);
-  simulator.run_for(1s);
-  EXPECT_EQ(call(kGetClusterView, request).value().disks_size(), 2);
-  restart_controllers();
-  EXPECT_EQ(call(kGetClusterView, request).value().disks_size(), 28);
-}
-
 }  // namespace
 }  // namespace strew

@@ -1,6 +1,7 @@
 #include "tests/unit/controller/test_cluster.h"
 
 #include "base/scope_exit.h"
+#include "chunk/map_relay.h"
 
 namespace strew {
 namespace {
@@ -103,7 +104,9 @@ void ControllerTest::restart_node(ScriptedNode& node) {
 Task<> ControllerTest::run_node(ScriptedNode& node) {
   RpcClient rpc(*node.process, {});
   ControllerClient client(rpc, controller_settings.controller_addresses);
+  MapRelay relay(*node.process, rpc, client);
   RpcServer server(*node.process, {});
+  server.add_handler(kGetMapPage, std::bind_front(&MapRelay::get_page, &relay));
   server.add_handler(kProbeNode, [&](auto request) { return answer_probe(node, rpc, request.body.address()); });
   add_holder_handlers(server, node);
   server.add_handler(kMeasureRanges, [](auto) { return respond(wire::MeasureRangesResponse()); });

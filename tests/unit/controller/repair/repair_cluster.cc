@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/scope_exit.h"
+#include "controller/repair/placement_store.h"
 #include "controller/repair/repair_assessment.h"
 #include "placement/ring.h"
 #include "protocol/conversions.h"
@@ -94,7 +95,8 @@ Task<> RepairCluster::run_leader() {
   TaskScope scope(leader_process_);
   scope.spawn(leader.store.run());
   STREW_CHECK((co_await leader.store.open()).has_value());
-  STREW_CHECK((co_await leader.service.load()).has_value());
+  PlacementMap map = (co_await decode_placement_map(leader.store.get_state().image)).value();
+  STREW_CHECK((co_await leader.service.load(std::move(map))).has_value());
   leader.store.start_commits();
   leader_ = &leader;
   co_await leader.service.run();
@@ -134,13 +136,10 @@ void RepairCluster::set_machine_silent(uint32_t machine, bool is_silent) {
 }
 
 const PlacementMap& RepairCluster::fetch_map() {
-  for (bool has_more = true; has_more;) {
-    wire::GetClusterViewResponse response;
-    leader_->service.fill_view(map_.get_version(), response);
-    STREW_CHECK(leader_process_.run(leader_->store.sync()).has_value());
-    for (const wire::Range& range : response.ranges()) map_.apply(*from_wire(range));
-    has_more = response.has_more();
-  }
+  if (!leader_->service.has_map()) return map_;
+  const std::vector<Range> ranges = leader_->service.stage_map().list_ranges_since(map_.get_version(), SIZE_MAX);
+  STREW_CHECK(leader_process_.run(leader_->store.sync()).has_value());
+  for (const Range& range : ranges) map_.apply(range);
   return map_;
 }
 

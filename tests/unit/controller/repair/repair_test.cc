@@ -361,13 +361,7 @@ TEST(RepairTest, RandomFaultsEndInFullRedundancyAndOneStoredMap) {
     EXPECT_GT(cluster.get_simulator().get_event_count("placement.checkpoint_written"), 0);
     const std::vector<Range> expected = cluster.fetch_map().list_ranges(0, SIZE_MAX);
     cluster.restart_leader();
-    PlacementMap loaded;
-    while (!loaded.is_complete()) {
-      wire::GetClusterViewResponse response;
-      cluster.get_service().fill_view(loaded.get_version(), response);
-      for (const wire::Range& range : response.ranges()) loaded.apply(*from_wire(range));
-    }
-    EXPECT_EQ(loaded.list_ranges(0, SIZE_MAX), expected);
+    EXPECT_EQ(cluster.get_service().stage_map().list_ranges(0, SIZE_MAX), expected);
   }
 }
 

@@ -124,6 +124,20 @@ TEST_F(EtcdStoreTest, LargeValuesAfterSmallOnesAreListedInResponsesOfBoundedSize
   EXPECT_TRUE(has_error(run(store->list("z")), ErrorCode::kNoSpace));
 }
 
+TEST_F(EtcdStoreTest, ReadSkipsAbsentKeysAndSplitsLargeResponses) {
+  settings.max_response_bytes = 256 * kKiB;
+  start_members(1);
+  MetadataTransaction transaction;
+  for (const char key : {'a', 'b', 'c', 'e', 'f'}) transaction.changes.push_back({{key}, std::string(100 * kKiB, key)});
+  ASSERT_TRUE(run(store->commit(transaction)));
+  std::string keys;
+  for (const MetadataEntry& entry : get_value(run(store->read({"f", "a", "c", "d", "e"})))) {
+    EXPECT_EQ(entry.value, std::string(100 * kKiB, entry.key.front()));
+    keys += entry.key;
+  }
+  EXPECT_EQ(keys, "face");
+}
+
 TEST_F(EtcdStoreTest, StoresAndListsTransactionsOfTheMaximumSize) {
   start_members(1);
   const std::string value(MetadataTransaction::kMaxBytes, 'v');

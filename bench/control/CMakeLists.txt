@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(strew_control_driver ${sources})
+target_include_directories(strew_control_driver PRIVATE ${PROJECT_SOURCE_DIR})
+if(NOT STREW_SANITIZERS)
+  target_link_libraries(strew_control_driver PRIVATE mimalloc strew_allocation)
+endif()
+target_link_libraries(strew_control_driver PRIVATE strew_cli)
