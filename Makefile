@@ -159,7 +159,7 @@ bench-index: build ## Measure fragmented volumes of up to 16 TiB, without payloa
 	cmake --build build --parallel $(JOBS) --target strew_index_bench
 	$(PYTHON) -m bench.large_volume $(BENCH_OPTIONS)
 
-CATALOG_DISKS ?= 3
+CATALOG_DISKS ?= 12
 bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fragments: memory, start, idle CPU, stalls
 	cmake --build build --parallel $(JOBS) --target strew_catalog_bench
 	directory=$$(mktemp --directory --tmpdir=/dev/shm) && trap 'rm -r "$$directory"' EXIT \
@@ -167,7 +167,7 @@ bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fr
 		&& build/bin/strew_catalog_bench measure "$$directory" $(CATALOG_DISKS)
 
 bench-node: build ## Measure one node's repair rate, CPU cost and client latency: BENCH_OPTIONS='--unthrottled --cores 8'
-	cmake --build build --parallel $(JOBS) --target strew_node_driver
+	cmake --build build --parallel $(JOBS) --target strew_node_driver strew_catalog_bench
 	$(PYTHON) -m bench.single_node $(BENCH_OPTIONS)
 
 bench: build ## Run the main job: make bench PROFILE=full-rate|small|latency|spread|literal|wide|... BENCH_OPTIONS=...

@@ -43,7 +43,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--append-rate", type=float, default=13_500, help="per second")
     parser.add_argument("--read-rate", type=float, default=400, help="per second")
     parser.add_argument("--disk-mib", type=int, default=320, help="the size of each disk, of which peers read 40%%")
-    parser.add_argument("--chunks-per-range", type=int, default=24, help="each takes 72 MiB in the driver")
+    parser.add_argument("--chunks-per-range", type=int, default=24, help="a full disk has 3,333")
+    parser.add_argument("--full-catalogs", type=int, choices=range(DISK_COUNT + 1), default=0, metavar="COUNT",
+                        help="this many disks also list 16 million fragments, for 2.5 GiB of memory each")
     options = parser.parse_args()
     for name in ("cores", "seconds", "baseline_seconds", "connections", "append_rate", "disk_mib", "chunks_per_range"):
         if getattr(options, name) <= 0:
@@ -128,10 +130,14 @@ def measure_node(options: argparse.Namespace, directory: Path, base_port: int) -
                  options.set)
     node_command = [options.strew, "node", "--config", config_path, "--name", "node", "--listen", node_address,
                     "--benchmark-iterations", *([] if options.unthrottled else ["--emulation-file", emulation_path])]
+    if options.full_catalogs > 0:
+        subprocess.run([options.driver.with_name("strew_catalog_bench"), "fill", directory, str(options.full_catalogs)],
+                       check=True)
     for path in (directory / f"disk{index}" for index in range(DISK_COUNT)):
-        path.touch()
-        os.truncate(path, options.disk_mib * MIB)
-        preallocate_file(path, options.disk_mib * MIB)
+        if not path.exists():
+            path.touch()
+            os.truncate(path, options.disk_mib * MIB)
+            preallocate_file(path, options.disk_mib * MIB)
         node_command += ["--disk", path]
     driver_options = vars(options) | {
         "key_file": key_path, "emulation_file": emulation_path, "node_address": node_address,

@@ -35,12 +35,21 @@ Chunk TargetLoad::get_chunk(uint32_t range_index, uint32_t sequence) const {
   return {{range_index, VolumeId{kFirstHelperId + range_index}, 1, sequence}, kChunkBlockCount, context_.code};
 }
 
+Buffer TargetLoad::get_fragment(uint32_t range_index, uint32_t sequence, uint32_t fragment_index) {
+  CachedChunk& cached = cached_chunks_.at(range_index)[sequence % kCachedChunksPerRange];
+  const std::scoped_lock lock(cached.mutex);
+  if (std::exchange(cached.sequence, sequence) != sequence) {
+    cached.fragments = get_codec(context_.code).encode_chunk(get_chunk(range_index, sequence), {cached.data});
+  }
+  return cached.fragments.at(fragment_index);
+}
+
 Task<> TargetLoad::encode_chunks() {
   return context_.run_in_parallel(kDiskCount, [this](uint32_t range_index) -> Task<> {
-    for (uint32_t sequence = 0; sequence < chunks_per_range_; ++sequence) {
-      const Buffer data = generate_random_bytes(kChunkBlockCount * kBlockBytes, context_.runtime.generate_random());
-      fragments_[range_index].push_back(
-          get_codec(context_.code).encode_chunk(get_chunk(range_index, sequence), {data}));
+    for (uint32_t sequence = 0; sequence < std::min(chunks_per_range_, kCachedChunksPerRange); ++sequence) {
+      cached_chunks_[range_index][sequence].data =
+          generate_random_bytes(kChunkBlockCount * kBlockBytes, context_.runtime.generate_random());
+      get_fragment(range_index, sequence, 0);
     }
     co_return;
   });
@@ -60,7 +69,7 @@ Task<Result<Message<wire::Empty>>> TargetLoad::read_fragments(Message<wire::Read
   const wire::ReadFragmentRequest& body = request.body;
   Message<wire::Empty> response;
   const auto append_runs = [&](const wire::ChunkId& id) {
-    const Buffer& fragment = fragments_.at(id.position()).at(id.sequence()).at(body.fragment_index());
+    const Buffer fragment = get_fragment(id.position(), id.sequence(), body.fragment_index());
     for (int index = 0; index < body.block_runs_size(); index += 2) {
       response.payload.push_back(slice_run(fragment, {body.block_runs(index), body.block_runs(index + 1)}));
     }
@@ -127,7 +136,8 @@ Task<> TargetLoad::compare_rebuilt_blocks(Chunk chunk, BlockRun run) {
       co_await rpc_.call(kReadFragment, context_.node_address,
                          make_read_request(DiskId{1 + index}, chunk.id, index, std::array{run}, wire::TRAFFIC_CLIENT),
                          {.timeout = kCallTimeout}));
-  STREW_CHECK(std::ranges::equal(flatten(reply.payload), slice_run(fragments_[index][chunk.id.sequence][index], run)));
+  STREW_CHECK(
+      std::ranges::equal(flatten(reply.payload), slice_run(get_fragment(index, chunk.id.sequence, index), run)));
 }
 
 }  // namespace strew::node_bench

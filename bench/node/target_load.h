@@ -4,6 +4,8 @@
 // the node is told to drop it and to rebuild it again.
 #pragma once
 
+#include <mutex>
+
 #include "bench/node/driver_context.h"
 #include "placement/range.h"
 #include "rpc/server.h"
@@ -21,6 +23,17 @@ class TargetLoad {
   bool has_rebuilt_each_range() const { return rebuilt_range_count_ == kDiskCount; }
 
  private:
+  // A longer range is encoded again as the repair advances.
+  static constexpr uint32_t kCachedChunksPerRange = 48;
+
+  struct CachedChunk {
+    std::mutex mutex;
+    Buffer data;
+    std::optional<uint32_t> sequence;
+    StoredFragments fragments;
+  };
+
+  Buffer get_fragment(uint32_t range_index, uint32_t sequence, uint32_t fragment_index);
   Chunk get_chunk(uint32_t range_index, uint32_t sequence) const;
   wire::ReconcileRequest make_reconcile_request(const Range& range) const;
   Task<> repair_repeatedly(uint32_t range_index);
@@ -31,7 +44,7 @@ class TargetLoad {
   DriverContext& context_;
   uint32_t chunks_per_range_;
   uint16_t first_port_;
-  std::array<std::vector<StoredFragments>, kDiskCount> fragments_;  // By range index and chunk sequence.
+  std::vector<std::array<CachedChunk, kCachedChunksPerRange>> cached_chunks_{kDiskCount};  // By range index.
   std::atomic<uint32_t> rebuilt_range_count_ = 0;
   RpcClient rpc_{context_.runtime, context_.key};
   RpcServer server_{context_.runtime, context_.key, context_.peer_settings};
