@@ -24,7 +24,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--iops", type=int, default=12_000, help="of the cloud load")
     parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
     parser.add_argument("--passes", type=float, default=0.3, help="the same for each measurement")
-    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--runs", type=int, default=3, help="of the writes")
+    parser.add_argument("--read-runs", type=int, default=3, help="of the sequential reads, before and after")
     parser.add_argument("--rebuild-iops", type=int, default=0,
                         help="at the end, fail a disk under the cloud load at this rate, and another after it")
     return parser.parse_args()
@@ -66,7 +67,7 @@ def measure_reads(cluster: LocalCluster, load: LoadGenerator, state: str,
     def read_all_volumes() -> LoadResult:
         return parse_report(load.verify_volumes("--depth", max(1, 64 // options.volumes), "--threads", 2))
 
-    return [row for _ in range(options.runs) for row in (
+    return [row for _ in range(options.read_runs) for row in (
         measure_load(cluster, f"read_{state}", read_all_volumes),
         measure_load(cluster, f"read_{state}_busiest", lambda: parse_report(load.run(
             "--preset", "verify", "--passes", 0, "--depth", 32, "--threads", 2, "--active-volumes", 2,

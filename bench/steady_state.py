@@ -55,6 +55,7 @@ def compute_amplification(counters: Counter[str], client_bytes: int) -> JsonObje
     stored_bytes = (counters["flush.blocks_written"] + counters["volume.blocks_written_directly"]) * BLOCK_BYTES
     ratios = {
         "write_amplification": 1 + gc_bytes / client_bytes,
+        "written_to_chunks": (stored_bytes + gc_bytes) / client_bytes,
         "per_flushed_byte": 1 + gc_bytes / max(stored_bytes, 1),
         "flushed": stored_bytes / client_bytes,
         "merged": counters["gc.blocks_merged"] * BLOCK_BYTES / client_bytes,

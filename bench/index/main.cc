@@ -25,8 +25,8 @@ using GatewayContext = GatewayThread::Context;
 constexpr size_t kQueueDepth = 32;
 constexpr uint64_t kMemtableWriteCount = 30'000;
 constexpr uint64_t kReadCount = 200'000;
-// Live data at 70% of the usable capacity, as a share of the space that is open to clients.
-constexpr double kLiveFraction = 0.7 * 0.95 / 0.975;
+// What GC keeps free at the utilization of the synthetic chunks.
+constexpr double kSteadyFreeFraction = 0.03;
 
 double read_process_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -79,6 +79,18 @@ Task<Result<>> take_ownership(GatewayContext& context) {
   co_return {};
 }
 
+Task<Result<>> wait_until_idle(GatewayContext& /*context*/) {
+  for (double start_seconds = 0; read_process_cpu_seconds() - start_seconds > 0.1; co_await sleep_for(1s)) {
+    start_seconds = read_process_cpu_seconds();
+  }
+  co_return {};
+}
+
+Task<Result<>> wait_for_compaction(GatewayContext& context) {
+  while (get_event_count(context, "snapshot.compacted") == 0) co_await sleep_for(100ms);
+  co_return {};
+}
+
 class IndexBenchmark {
  public:
   IndexBenchmark(LinuxRuntime& runtime, const json& options) : runtime_(runtime), options_(options) {
@@ -104,14 +116,18 @@ class IndexBenchmark {
     RETURN_IF_ERROR(run_phase("rollback", second, [&] { return call_api("POST", "/old/rollback", "{}"); }));
     RETURN_IF_ERROR(run_phase("attach again", second, [&] { return second.run(connect_client); }));
     if (shape_.extent_blocks > 1) return {};
-    RETURN_IF_ERROR(run_phase("first scans", second, [&] { return second.run(wait_for_sweep_record); }));
     RETURN_IF_ERROR(call_api("DELETE", "/old", ""));
+    RETURN_IF_ERROR(run_phase("first scans", second, [&] { return second.run(wait_until_idle); }));
+    ledger_.limit_capacity(kSteadyFreeFraction);
     for (const char* name : {"warm-up", "writes"}) {
       RETURN_IF_ERROR(
           run_phase(name, second, [&] { return second.run(std::bind_front(&IndexBenchmark::measure_writes, this)); }));
     }
-    return run_phase("reads", second,
-                     [&] { return second.run(std::bind_front(&IndexBenchmark::measure_reads, this)); });
+    RETURN_IF_ERROR(
+        run_phase("reads", second, [&] { return second.run(std::bind_front(&IndexBenchmark::measure_reads, this)); }));
+    RETURN_IF_ERROR(call_api("POST", "", R"({"name": "new"})"));
+    ledger_.limit_capacity(kSteadyFreeFraction);
+    return run_phase("compaction", second, [&] { return second.run(wait_for_compaction); });
   }
 
  private:
@@ -176,12 +192,6 @@ class IndexBenchmark {
     });
   }
 
-  static Task<Result<>> wait_for_sweep_record(GatewayContext& context) {
-    const double scan_count = get_event_count(context, "sweep.index_scanned");
-    while (get_event_count(context, "sweep.index_scanned") == scan_count) co_await sleep_for(100ms);
-    co_return {};
-  }
-
   // It ends with a merge, so the second call covers whole cycles of the index.
   Task<Result<>> measure_writes(GatewayContext& context) {
     const auto sample_counters = [&] {
@@ -222,7 +232,7 @@ class IndexBenchmark {
   const json& options_;
   Config config_ = load_config(options_.at("config").get<std::string>()).value();
   VolumeShape shape_{options_.at("volume_id"), options_.at("block_count"), options_.at("extent_blocks")};
-  DataChunkLedger ledger_{static_cast<double>(shape_.block_count) / kLiveFraction};
+  DataChunkLedger ledger_;
   RpcClient rpc_{runtime_, config_.cluster_key};
   ControllerClient controller_{rpc_, config_.controller_addresses};
 };

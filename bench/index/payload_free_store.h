@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -24,8 +25,6 @@ inline Buffer make_data_block() {
 // The data chunks of one volume, and its index traffic. It is thread-safe.
 class DataChunkLedger {
  public:
-  explicit DataChunkLedger(double capacity_blocks) : capacity_blocks_(capacity_blocks) {}
-
   Chunk add_chunk(ChunkId id, uint16_t block_count) {
     set_block_count(id, block_count);
     id.position = hash_pair(id.get_serial(), 1);
@@ -35,6 +34,10 @@ class DataChunkLedger {
   bool contains(const ChunkId& id) {
     const std::scoped_lock lock(mutex_);
     return find_block_count(id) > 0;
+  }
+  // Until this call the capacity has no limit.
+  void limit_capacity(double free_fraction) {
+    capacity_blocks_ = static_cast<double>(stored_blocks_) / (1 - free_fraction);
   }
   double get_free_fraction() const { return std::max(0.0, 1 - static_cast<double>(stored_blocks_) / capacity_blocks_); }
 
@@ -52,7 +55,7 @@ class DataChunkLedger {
     stored_blocks_ += block_count - std::exchange(find_block_count(id), block_count);
   }
 
-  double capacity_blocks_;
+  std::atomic<double> capacity_blocks_ = HUGE_VAL;
   std::atomic<int64_t> stored_blocks_ = 0;
   std::mutex mutex_;
   std::map<uint32_t, std::deque<uint16_t>> block_counts_;  // By epoch and sequence.
