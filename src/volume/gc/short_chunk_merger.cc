@@ -71,7 +71,7 @@ std::vector<ChunkUsage> select_merged_chunks(std::vector<ChunkUsage> candidates,
 
 bool ShortChunkMerger::update_round(Volume& volume) {
   const VolumeSettings& settings = context_.settings;
-  if (settings.merge_bytes_per_second == 0 || context_.services.chunks.get_code() == Code::kReedSolomon) return false;
+  if (settings.merge_bytes_per_second == 0) return false;
   const TimePoint now = context_.services.runtime.now();
   Round& round = rounds_[volume.get_id()];
   if (now >= round.end_time) {
