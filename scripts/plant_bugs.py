@@ -81,7 +81,7 @@ BUGS = (
     Bug("gc-overwrites-newer-write", "src/volume/gc/relocation.cc",
         "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
     Bug("sweep-ignores-snapshots", "src/volume/index/index_scan.cc",
-        "referenced.emplace(serial, (next++)->second.usage.chunk);", "++next;"),
+        "add_chunk(entry.usage.chunk);", "(void)entry;"),
     Bug("sweep-ignores-segments", "src/volume/index/index_scan.cc",
         "append_stream_chunks(base->get_segment(index).chunks(), chunks);", "", test_filter="IndexTest*"),
     Bug("listing-hides-capture", "src/controller/volumes/snapshot_catalog.cc",

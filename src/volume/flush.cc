@@ -1,6 +1,7 @@
 #include "volume/flush.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/scope_exit.h"
 
@@ -17,46 +18,45 @@ struct FlushedBlock {
   bool was_flushing;  // Another flush has it too, and clears the mark.
 };
 
-// Marks and returns the oldest blocks, as a whole number of chunks where there are enough, in address order.
-std::vector<FlushedBlock> select_blocks(Memtable& memtable, uint64_t target_sequence, uint32_t chunk_blocks) {
-  std::vector<uint64_t> sequences;
-  sequences.reserve(memtable.size());
-  size_t due_count = 0;
-  for (const auto& [address, entry] : memtable) {
-    if (entry.is_flushing) continue;
-    sequences.push_back(entry.sequence);
-    if (entry.sequence < target_sequence) ++due_count;
-  }
-  const size_t count = std::min<size_t>(sequences.size(), round_up(due_count, chunk_blocks));
-  if (count == 0) return {};
-  const auto last = sequences.begin() + static_cast<ptrdiff_t>(count) - 1;
-  std::ranges::nth_element(sequences, last);
-  const uint64_t last_sequence = *last;
-  ptrdiff_t last_batch_count = std::count(sequences.begin(), last + 1, last_sequence);
-  std::vector<FlushedBlock> blocks;
-  blocks.reserve(count);
-  for (auto& [address, entry] : memtable) {
-    if (entry.sequence > last_sequence || entry.is_flushing) continue;
-    if (entry.sequence == last_sequence && --last_batch_count < 0) continue;
-    blocks.push_back({address, entry.data, std::exchange(entry.is_flushing, true)});
-  }
-  return blocks;
-}
-
 // Returns the block's entry unless it has been replaced or removed since it was selected.
 MemtableEntry* find_unchanged_entry(Memtable& memtable, const FlushedBlock& block) {
   const auto entry = memtable.find(block.address);
   return entry != memtable.end() && entry->second.data.data() == block.data.data() ? &entry->second : nullptr;
 }
 
-Task<Result<>> flush_chunk(Volume& volume, std::span<const FlushedBlock> blocks,
-                           std::optional<ExtentObserver> on_written) {
-  const Semaphore::Permit permit = co_await volume.get_context().flush_slots.acquire();
+// The blocks of one chunk. Their memtable entries are marked as flushing for as long as it holds them.
+class FlushSelection {
+ public:
+  explicit FlushSelection(Volume& volume) : volume_(volume) {}
+  FlushSelection(FlushSelection&&) = default;
+  ~FlushSelection() {
+    for (const FlushedBlock& block : blocks_) {
+      MemtableEntry* entry = find_unchanged_entry(volume_.get_state().get_memtable(), block);
+      if (entry != nullptr && !block.was_flushing) entry->is_flushing = false;
+    }
+  }
+
+  // entry is null if the memtable no longer has data.
+  void add_block(uint64_t address, const Buffer& data, MemtableEntry* entry) {
+    blocks_.push_back({address, data, entry == nullptr || std::exchange(entry->is_flushing, true)});
+  }
+  std::vector<FlushedBlock>& get_blocks() { return blocks_; }
+
+ private:
+  Volume& volume_;
+  std::vector<FlushedBlock> blocks_;
+};
+
+// Requires blocks in address order.
+Task<Result<>> flush_chunk(Volume& volume, FlushSelection selection, std::optional<ExtentObserver> on_written) {
+  const ScopeExit notify([&] { volume.get_progress().notify_all(); });
+  std::vector<FlushedBlock>& blocks = selection.get_blocks();
   BufferChain data;
   data.reserve(blocks.size());
   for (const FlushedBlock& block : blocks) data.push_back(block.data);
   CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_FLUSH));
 
+  co_await volume.wait_for_commit_step(blocks.size());
   const BlockSet pending = volume.get_state().get_pending_memtable_changes();
   std::vector<Extent> all;
   std::vector<Extent> unchanged;
@@ -71,34 +71,13 @@ Task<Result<>> flush_chunk(Volume& volume, std::span<const FlushedBlock> blocks,
   }
   if (on_written) (*on_written)(all);
   volume.get_runtime().count_event("flush.blocks_written", blocks.size());
+  blocks.clear();  // This record or a pending one replaces each marked entry.
   co_return co_await volume.commit_chunk(RecordType::kMapping, std::move(written), std::move(unchanged));
 }
 
-// Requires marked blocks in address order.
-Task<Result<>> flush_blocks(Volume& volume, std::vector<FlushedBlock> blocks,
-                            std::optional<ExtentObserver> on_written) {
-  const ScopeExit unmark([&] {
-    for (const FlushedBlock& block : blocks) {
-      MemtableEntry* entry = find_unchanged_entry(volume.get_state().get_memtable(), block);
-      if (entry != nullptr && !block.was_flushing) entry->is_flushing = false;
-    }
-    volume.get_progress().notify_all();
-  });
-  const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
-  Result<> result;
-  TaskScope flushes(volume.get_runtime());
-  for (size_t first = 0; first < blocks.size(); first += chunk_blocks) {
-    if (on_written) co_await flushes.join(kMaxConcurrentCopiedChunks - 1);
-    if (on_written && !result) break;
-    flushes.spawn([&, first]() -> Task<> {
-      const size_t count = std::min(chunk_blocks, blocks.size() - first);
-      Result<> flushed = co_await flush_chunk(volume, std::span(blocks).subspan(first, count), on_written);
-      if (result) result = std::move(flushed);
-    });
-  }
-  co_await flushes.join();
-  volume.get_state().update_memtable_sequence();
-  co_return result;
+Task<> store_first_error(Task<Result<>> flush, Semaphore::Permit /*flush_slot*/, Result<>& result) {
+  Result<> flushed = co_await flush;
+  if (result) result = std::move(flushed);
 }
 
 // Waits until every record that has been submitted is applied, so that no block is left in an old batch.
@@ -113,19 +92,65 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
 
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
   VolumeContext& context = volume.get_context();
-  // Blocks that only fill up a chunk take space that the truncation does not return.
-  const bool is_full = has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
-  const uint32_t chunk_blocks = is_full ? 1 : context.settings.chunk_blocks;
-  co_return co_await flush_blocks(
-      volume, select_blocks(volume.get_state().get_memtable(), target_sequence, chunk_blocks), std::nullopt);
+  VolumeState& state = volume.get_state();
+  const uint64_t end_position = state.get_next_write_position();
+  uint64_t position = 0;
+  const auto is_due = [&](Memtable::iterator entry) {
+    return entry != state.get_memtable().end() && position < end_position && entry->second.sequence < target_sequence;
+  };
+  Result<> result;
+  TaskScope flushes(volume.get_runtime());
+  while (result && is_due(state.find_unflushed_block(position))) {
+    Semaphore::Permit slot = co_await context.flush_slots.acquire();
+    co_await volume.wait_for_step(2 * std::min<size_t>(state.get_memtable().size(), context.settings.chunk_blocks));
+    auto entry = state.find_unflushed_block(position);
+    if (!is_due(entry)) break;
+    // Blocks that only fill up a chunk take space that the truncation does not return.
+    const bool is_full = has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
+    FlushSelection selection(volume);
+    while (selection.get_blocks().size() < context.settings.chunk_blocks &&
+           (is_full ? is_due(entry) : entry != state.get_memtable().end())) {
+      selection.add_block(entry->first, entry->second.data, &entry->second);
+      entry = state.find_unflushed_block(++position);
+    }
+    std::ranges::sort(selection.get_blocks(), {}, &FlushedBlock::address);
+    flushes.spawn(store_first_error(flush_chunk(volume, std::move(selection), std::nullopt), std::move(slot), result));
+  }
+  co_await flushes.join();
+  co_await volume.wait_for_step(std::min<size_t>(state.get_memtable().size(), kMaxChunkBlocks));
+  state.update_memtable_sequence();
+  co_return result;
 }
 
 Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
-  std::vector<FlushedBlock> blocks;
-  for (auto& [address, entry] : volume.get_state().get_memtable()) {
-    blocks.push_back({address, entry.data, std::exchange(entry.is_flushing, true)});
+  VolumeState& state = volume.get_state();
+  const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
+  std::deque<FlushSelection> selections;
+  {
+    state.begin_memtable_snapshot();
+    const ScopeExit end_snapshot([&] { state.end_memtable_snapshot(); });
+    for (uint64_t cursor = 0;;) {
+      FlushSelection selection(volume);
+      state.visit_memtable_snapshot(cursor, [&](uint64_t address, const Buffer& data) {
+        selection.add_block(address, data, find_unchanged_entry(state.get_memtable(), {address, data}));
+        cursor = address + 1;
+        return selection.get_blocks().size() < chunk_blocks;
+      });
+      if (selection.get_blocks().empty()) break;
+      co_await volume.wait_for_step(selections.emplace_back(std::move(selection)).get_blocks().size());
+    }
   }
-  co_return co_await flush_blocks(volume, std::move(blocks), on_written);
+  Result<> result;
+  TaskScope flushes(volume.get_runtime());
+  for (; result && !selections.empty(); selections.pop_front()) {
+    Semaphore::Permit slot = co_await volume.get_context().flush_slots.acquire();
+    flushes.spawn(
+        store_first_error(flush_chunk(volume, std::move(selections.front()), on_written), std::move(slot), result));
+    co_await flushes.join(kMaxConcurrentCopiedChunks - 1);
+  }
+  co_await flushes.join();
+  state.update_memtable_sequence();
+  co_return result;
 }
 
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) {

@@ -8,6 +8,9 @@ namespace {
 // Leaves sequences for the attempts that are in progress when the limit is reached.
 constexpr uint32_t kMaxChunkSequence = UINT32_MAX - (1U << 20);
 constexpr size_t kVolumesPerYield = 256;
+constexpr size_t kMinLargeRecordExtents = 256;
+// However slow the journal is, large records take 2 GB/s.
+constexpr Duration kMaxCommitDelayPerExtent = 2us;
 
 }  // namespace
 
@@ -70,6 +73,16 @@ Result<uint64_t> Volume::submit(Record record, std::shared_ptr<const void> pin) 
 Task<Result<>> Volume::commit(Record record, std::shared_ptr<const void> pin, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const uint64_t sequence, submit(std::move(record), std::move(pin)));
   co_return co_await context_->journal.wait_until_acknowledged(sequence, deadline);
+}
+
+Task<> Volume::wait_for_commit_step(size_t extent_count) const {
+  Semaphore::Permit lock;
+  if (extent_count >= kMinLargeRecordExtents) {
+    lock = co_await context_->large_commit_lock.acquire();
+    const TimePoint deadline = get_runtime().now() + extent_count * kMaxCommitDelayPerExtent;
+    (void)co_await context_->journal.wait_until_acknowledged(context_->journal.get_last_sequence(), deadline);
+  }
+  co_await wait_for_step(2 * extent_count);
 }
 
 Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents) {

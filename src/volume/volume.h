@@ -38,6 +38,7 @@ struct VolumeContext {
   JournalBudget journal_budget;
   Condition journal_truncated;
   Semaphore flush_slots{16};
+  Semaphore large_commit_lock{1};
   Buffer zeros = Buffer::allocate_zeroed(256 * kKiB);
 };
 
@@ -116,6 +117,13 @@ class Volume {
   Result<uint64_t> submit(Record record, std::shared_ptr<const void> pin = nullptr);
   // Submits the record before its first suspension, and waits until it is applied.
   Task<Result<>> commit(Record record, std::shared_ptr<const void> pin = nullptr, TimePoint deadline = kNoDeadline);
+  // Called before a step of background work that takes about as long as lookup_count lookups.
+  Task<> wait_for_step(size_t lookup_count) const {
+    return context_->index_cache.get_steps().wait_for_turn(lookup_count * kLookupTime);
+  }
+  // As wait_for_step, before the extents of a record are chosen. It also keeps large records in separate batches,
+  // because all records of a batch are applied in one iteration.
+  Task<> wait_for_commit_step(size_t extent_count) const;
   // Commits a rewrite of the extents, all of which are in the chunk. With no extents, deletes the chunk instead.
   Task<Result<>> commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents);
   // Deletes a chunk that no record refers to.

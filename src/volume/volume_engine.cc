@@ -40,7 +40,9 @@ std::shared_ptr<Volume> VolumeEngine::add_volume(VolumeId id, uint32_t epoch) {
 void VolumeEngine::remove_volume(Volume& volume) {
   volume.set_phase(Volume::Phase::kClosed);
   const auto entry = volumes_.find(volume.get_id());
-  if (entry != volumes_.end() && entry->second.get() == &volume) volumes_.erase(entry);
+  if (entry == volumes_.end() || entry->second.get() != &volume) return;
+  snapshot_maintainer_.stop_watching(volume);
+  index_maintainer_.retire_volume(std::move(volumes_.extract(entry).mapped()));
 }
 
 }  // namespace strew

@@ -1,5 +1,6 @@
 #include "volume/volume_state.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace strew {
@@ -8,6 +9,12 @@ namespace {
 bool has_extents(RecordType type) { return type == RecordType::kMapping || type == RecordType::kRelocation; }
 
 }  // namespace
+
+BlockSet VolumeState::IndexChanges::merge_ranges() const {
+  BlockSet blocks;
+  for (const BlockRange range : ranges) blocks.add(range);
+  return blocks;
+}
 
 void VolumeState::add_pending(const Record& record, std::shared_ptr<const void> pin) {
   pending_.push_back({.record = record, .pin = std::move(pin)});
@@ -57,20 +64,25 @@ void VolumeState::remove_overwritten_undecided(const Record& record, std::span<c
 void VolumeState::erase_from_memtable(std::span<const Extent> extents) {
   for (const Extent& extent : extents) {
     const auto first = memtable_.lower_bound(extent.blocks.first);
-    const auto end = memtable_.lower_bound(extent.blocks.end);
-    new_block_count_ -= std::count_if(first, end, [](const auto& entry) { return entry.second.is_new; });
+    auto end = first;
+    for (; end != memtable_.end() && end->first < extent.blocks.end; ++end) {
+      new_block_count_ -= end->second.is_new ? 1 : 0;
+      if (replaced_blocks_) replaced_blocks_->try_emplace(end->first, end->second.data);
+    }
     memtable_.erase(first, end);
   }
 }
 
 void VolumeState::apply_data(const Record& record, uint64_t sequence) {
+  STREW_CHECK(writes_.empty() || writes_.back().sequence <= sequence);
   for (uint64_t index = 0; index < record.blocks.get_count(); ++index) {
     const uint64_t block = record.blocks.first + index;
     const auto [entry, is_inserted] = memtable_.try_emplace(block);
+    writes_.push_back({block, sequence});
+    if (replaced_blocks_) replaced_blocks_->try_emplace(block, entry->second.data);
     bool is_new = entry->second.is_new;
     if (is_inserted) {
-      is_new = index_.visit_extents({block, block + 1},
-                                    [](const Extent& extent) { return extent.kind == Extent::Kind::kZeros; });
+      is_new = index_.is_known_hole(block);
       new_block_count_ += is_new ? 1 : 0;
     }
     entry->second = {
@@ -81,17 +93,18 @@ void VolumeState::apply_data(const Record& record, uint64_t sequence) {
 
 std::vector<ChunkId> VolumeState::apply_extents(RecordType type, std::span<const Extent> extents, uint64_t sequence) {
   if (type == RecordType::kMapping) erase_from_memtable(extents);
-  for (const Extent& extent : extents) index_changes_.blocks.add(extent.blocks);
+  for (const Extent& extent : extents) index_changes_.ranges.push_back(extent.blocks);
   index_changes_.extent_count += extents.size();
   index_sequence_ = std::min(index_sequence_, sequence);
   return index_.assign(extents);
 }
 
 std::vector<ChunkId> VolumeState::apply_root(wire::VolumeRoot root, uint64_t sequence) {
-  const std::vector<Chunk> kept = list_root_chunks(root);
+  std::vector<Chunk> kept = list_root_chunks(root);
+  std::ranges::sort(kept, {}, &Chunk::id);
   std::vector<ChunkId> unreferenced;
   for (const Chunk& chunk : list_root_chunks(root_)) {
-    if (std::ranges::find(kept, chunk) == kept.end()) unreferenced.push_back(chunk.id);
+    if (!std::ranges::binary_search(kept, chunk.id, {}, &Chunk::id)) unreferenced.push_back(chunk.id);
   }
   root_ = std::move(root);
   index_sequence_ = std::min(index_sequence_, sequence);
@@ -150,8 +163,35 @@ BlockSet VolumeState::get_pending_changes(RecordType other_type) const {
 }
 
 void VolumeState::update_memtable_sequence() {
-  memtable_sequence_ = kNoSequence;
-  for (const auto& [block, entry] : memtable_) memtable_sequence_ = std::min(memtable_sequence_, entry.sequence);
+  for (; !writes_.empty(); writes_.pop_front(), ++first_write_position_) {
+    const auto entry = memtable_.find(writes_.front().address);
+    if (entry != memtable_.end() && entry->second.sequence == writes_.front().sequence) break;
+  }
+  memtable_sequence_ = writes_.empty() ? kNoSequence : writes_.front().sequence;
+}
+
+Memtable::iterator VolumeState::find_unflushed_block(uint64_t& write_position) {
+  write_position = std::max(write_position, first_write_position_);
+  for (; write_position < get_next_write_position(); ++write_position) {
+    const BlockWrite& write = writes_[write_position - first_write_position_];
+    const auto entry = memtable_.find(write.address);
+    if (entry != memtable_.end() && entry->second.sequence == write.sequence && !entry->second.is_flushing)
+      return entry;
+  }
+  return memtable_.end();
+}
+
+void VolumeState::visit_memtable_snapshot(uint64_t first_block,
+                                          absl::FunctionRef<bool(uint64_t, const Buffer&)> visit) const {
+  auto current = memtable_.lower_bound(first_block);
+  for (auto replaced = replaced_blocks_->lower_bound(first_block);; ++replaced) {
+    const uint64_t replaced_block = replaced != replaced_blocks_->end() ? replaced->first : kBlockAddressLimit;
+    for (; current != memtable_.end() && current->first <= replaced_block; ++current) {
+      if (current->first < replaced_block && !visit(current->first, current->second.data)) return;
+    }
+    if (replaced_block == kBlockAddressLimit) return;
+    if (!replaced->second.empty() && !visit(replaced_block, replaced->second)) return;
+  }
 }
 
 }  // namespace strew

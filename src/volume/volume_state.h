@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <variant>
 
 #include "journal/record.h"
@@ -59,6 +60,15 @@ class VolumeState {
 
   Memtable& get_memtable() { return memtable_; }
   const Memtable& get_memtable() const { return memtable_; }
+  // Each block that enters the memtable takes the next write position.
+  uint64_t get_next_write_position() const { return first_write_position_ + writes_.size(); }
+  // Returns the oldest entry from write_position on that is not being flushed, and advances write_position to it.
+  Memtable::iterator find_unflushed_block(uint64_t& write_position);
+  // Until end_memtable_snapshot, visit_memtable_snapshot shows the memtable as of this call, which takes constant time.
+  void begin_memtable_snapshot() { replaced_blocks_.emplace(); }
+  void end_memtable_snapshot() { replaced_blocks_.reset(); }
+  // Visits the blocks from first_block on in address order, until visit returns false.
+  void visit_memtable_snapshot(uint64_t first_block, absl::FunctionRef<bool(uint64_t, const Buffer&)> visit) const;
   uint64_t get_new_block_count() const { return new_block_count_; }
   VolumeIndex& get_index() { return index_; }
   const VolumeIndex& get_index() const { return index_; }
@@ -68,7 +78,9 @@ class VolumeState {
 
   // The blocks whose extents differ from the checkpoint, and an upper bound on the number of those extents.
   struct IndexChanges {
-    BlockSet blocks;
+    BlockSet merge_ranges() const;
+
+    std::deque<BlockRange> ranges;  // In no order, and perhaps overlapping.
     uint64_t extent_count = 0;
   };
   IndexChanges& get_index_changes() { return index_changes_; }
@@ -85,6 +97,10 @@ class VolumeState {
     std::vector<Extent> extents;
     std::shared_ptr<const void> pin;
   };
+  struct BlockWrite {
+    uint64_t address;
+    uint64_t sequence;
+  };
 
   void remove_overwritten_undecided(const Record& record, std::span<const Extent> extents, uint64_t sequence);
   void apply_data(const Record& record, uint64_t sequence);
@@ -94,6 +110,10 @@ class VolumeState {
   BlockSet get_pending_changes(RecordType other_type) const;
 
   Memtable memtable_;
+  std::deque<BlockWrite> writes_;  // In journal order: those of all memtable entries, and some that were replaced.
+  uint64_t first_write_position_ = 0;
+  // What the snapshot has at the addresses that have changed since. An empty buffer stands for no entry.
+  std::optional<absl::btree_map<uint64_t, Buffer>> replaced_blocks_;
   uint64_t new_block_count_ = 0;  // The memtable entries with is_new.
   VolumeIndex index_;
   wire::VolumeRoot root_;

@@ -60,7 +60,7 @@ Task<Result<>> store_in_chunks(Volume& volume) {
   // A checkpoint that is in progress has taken the changes, but has not committed them.
   // A merge does not commit once the volume is draining.
   (void)co_await volume.get_checkpoint_lock().acquire();
-  if (!state.get_index_changes().blocks.get_intervals().empty()) CO_RETURN_IF_ERROR(co_await write_checkpoint(volume));
+  if (!state.get_index_changes().ranges.empty()) CO_RETURN_IF_ERROR(co_await write_checkpoint(volume));
   co_return {};
 }
 

@@ -13,6 +13,7 @@ bool is_full_for(Volume& volume, wire::TrafficClass traffic_class) {
 
 // Writes one chunk, and moves to it the blocks that are still where they were read from.
 Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved, bool can_use_reserve) {
+  co_await volume.wait_for_step(moved.size());
   BufferChain data;
   data.reserve(volume.get_context().settings.chunk_blocks);
   for (LiveExtent& live : moved) std::ranges::move(live.data, std::back_inserter(data));
@@ -24,6 +25,7 @@ Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved, b
     co_return {};
   }
 
+  co_await volume.wait_for_step(moved.size() / 2);
   std::vector<Relocation> relocations;
   relocations.reserve(moved.size());
   uint32_t chunk_offset = 0;
@@ -50,6 +52,12 @@ std::vector<Extent> refresh_extents(Volume& volume, const ScannedVictim& victim)
   return unchanged;
 }
 
+uint64_t count_extent_blocks(std::span<const Extent> extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) block_count += extent.blocks.get_count();
+  return block_count;
+}
+
 }  // namespace
 
 Task<Result<CollectionPass>> CollectionPass::start(std::shared_ptr<LockedVolume> locked,
@@ -71,15 +79,25 @@ bool CollectionPass::is_finished() const {
          (has_stepped_ && volume.get_base_lock().has_waiters());
 }
 
+// Lists the live extents of enough victims for a step.
+Task<> CollectionPass::refresh_victims() {
+  Volume& volume = *locked_->volume;
+  const uint64_t step_blocks = kChunksPerStep * volume.get_context().settings.chunk_blocks;
+  for (uint64_t index = 0, live_blocks = 0; index < victims_.size() && live_blocks < step_blocks; ++index) {
+    if (index == live_extents_.size()) {
+      co_await volume.wait_for_step(victims_[index].references.size());
+      live_extents_.push_back(refresh_extents(volume, victims_[index]));
+    }
+    live_blocks += count_extent_blocks(live_extents_[index]);
+  }
+}
+
 // Half a chunk is the shortest that a rebuild reads no more for than for a full one.
 uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
   uint64_t live_blocks = 0;
-  for (size_t index = 0; index < victims_.size(); ++index) {
-    if (index == refreshed_count_)
-      victims_[index].extents = refresh_extents(*locked_->volume, victims_[refreshed_count_++]);
-    const uint64_t previous_blocks = live_blocks;
-    for (const Extent& extent : victims_[index].extents) live_blocks += extent.blocks.get_count();
+  for (const std::vector<Extent>& extents : live_extents_) {
+    const uint64_t previous_blocks = std::exchange(live_blocks, live_blocks + count_extent_blocks(extents));
     if (can_use_reserve && previous_blocks > 0 && live_blocks > chunk_blocks) return previous_blocks;
     if (live_blocks >= kChunksPerStep * chunk_blocks) return kChunksPerStep * chunk_blocks;
   }
@@ -89,39 +107,42 @@ uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   return should_round ? live_blocks - live_blocks % (chunk_blocks / 2) : live_blocks;
 }
 
-CollectionPass::Step CollectionPass::take_step() {
+Task<CollectionPass::Step> CollectionPass::take_step() {
+  co_await refresh_victims();
   const bool can_use_reserve = is_full_for(*locked_->volume, wire::TRAFFIC_CLIENT);
   const uint64_t moved_blocks = choose_step_blocks(can_use_reserve);
   has_stepped_ = true;
   std::vector<LiveExtent> live;
   std::vector<ChunkId> emptied_chunks;
   double saved_blocks = moved_blocks > 0 ? -static_cast<double>(get_footprint(moved_blocks)) : 0;
-  for (uint64_t missing_blocks = moved_blocks; refreshed_count_ > 0;) {
-    Victim& victim = victims_.front();
-    if (victim.extents.empty()) {
-      emptied_chunks.push_back(victim.chunk.id);
-      saved_blocks += static_cast<double>(get_footprint(victim.chunk.block_count));
+  for (uint64_t missing_blocks = moved_blocks; !live_extents_.empty();) {
+    std::vector<Extent>& extents = live_extents_.front();
+    if (extents.empty()) {
+      emptied_chunks.push_back(victims_.front().chunk.id);
+      saved_blocks += static_cast<double>(get_footprint(victims_.front().chunk.block_count));
       victims_.pop_front();
-      --refreshed_count_;
+      live_extents_.pop_front();
       continue;
     }
     if (missing_blocks == 0) break;
-    Extent& extent = victim.extents.back();
+    Extent& extent = extents.back();
     const uint64_t end_block = std::min(extent.blocks.end, extent.blocks.first + missing_blocks);
     missing_blocks -= end_block - extent.blocks.first;
     live.push_back({extent.slice({extent.blocks.first, end_block})});
     extent = extent.slice({end_block, extent.blocks.end});
-    if (extent.blocks.get_count() == 0) victim.extents.pop_back();
+    if (extent.blocks.get_count() == 0) extents.pop_back();
   }
   locked_->volume->get_runtime().count_event("gc.chunks_collected", emptied_chunks.size());
-  return {std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live), can_use_reserve)};
+  co_return Step{std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live), can_use_reserve)};
 }
 
 // A victim whose blocks cannot all be moved is selected again later.
 Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
                                     bool can_use_reserve) {
   Volume& volume = *locked->volume;
+  co_await volume.wait_for_step(live.size() / 2);
   co_await read_live_extents(volume, live);
+  co_await volume.wait_for_step(live.size());
   std::erase_if(live, [](const LiveExtent& entry) { return entry.data.empty(); });
   std::ranges::sort(live, {}, [](const LiveExtent& entry) { return entry.extent.blocks.first; });
   std::vector<Task<Result<>>> relocations;

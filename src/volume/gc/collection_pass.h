@@ -36,19 +36,17 @@ class CollectionPass {
 
   // Also true when the volume is needed for something else.
   bool is_finished() const;
-  Step take_step();
+  Task<Step> take_step();
 
  private:
-  struct Victim : ScannedVictim {
-    std::vector<Extent> extents;  // Those that are still to be moved, the lowest offset last.
-  };
-
   static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live, bool can_use_reserve);
+  Task<> refresh_victims();
   uint64_t choose_step_blocks(bool can_use_reserve);
 
   std::shared_ptr<LockedVolume> locked_;
-  std::deque<Victim> victims_;
-  size_t refreshed_count_ = 0;  // Of victims_, by choose_step_blocks.
+  std::deque<ScannedVictim> victims_;
+  // For each of the first victims, the extents that are still to be moved, the lowest offset last.
+  std::deque<std::vector<Extent>> live_extents_;
   bool can_leave_remainder_ = false;
   bool has_remainder_only_ = false;
   bool has_stepped_ = false;

@@ -87,10 +87,10 @@ Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score
       may_change = true;
     }
   };
-  for (uint64_t serial = 0; serial != UINT64_MAX;) {
+  for (uint64_t serial = 0; serial != kSerialLimit;) {
     may_change = may_change || !index.has_chunk_table();
     serial = index.visit_chunks(serial, examine_chunk);
-    if (serial != UINT64_MAX) co_await yield_to_io();
+    if (serial != kSerialLimit) co_await yield_to_io();
   }
   for (size_t count = 1; selector.select_next(); ++count) {
     if (count % kItemsPerYield == 0) co_await yield_to_io();
@@ -199,7 +199,7 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
     const double step_blocks = CollectionPass::kChunksPerStep * context_.settings.chunk_blocks;
     co_await steps.join(std::min(static_cast<size_t>(get_space_budget_blocks() / step_blocks), kMaxConcurrentSteps) -
                         1);
-    steps.spawn(run_step(pass->take_step()));
+    steps.spawn(run_step(co_await pass->take_step()));
   }
   volume->get_state().get_index().request_prompt_resolution();
 }
@@ -220,7 +220,7 @@ Task<> GarbageCollector::merge_short_chunks() {
       if (victims.empty()) continue;
       Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
       while (pass && !pass->is_finished()) {
-        CollectionPass::Step step = pass->take_step();
+        CollectionPass::Step step = co_await pass->take_step();
         for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
         co_await step.task;
       }

@@ -74,6 +74,7 @@ bool append_unchanged_parts(Volume& volume, const Extent& source, const Extent& 
 
 Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation> relocations,
                                       std::shared_ptr<const void> pin) {
+  co_await volume.wait_for_commit_step(relocations.size());
   // A handoff needs an index that no longer changes.
   if (volume.get_phase() != Volume::Phase::kServing) co_return false;
   const BlockSet pending = volume.get_state().get_pending_index_changes();

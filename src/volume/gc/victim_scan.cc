@@ -18,7 +18,7 @@ Task<Result<std::vector<ScannedVictim>>> scan_victims(const VolumeIndex& index, 
   CO_RETURN_IF_ERROR(co_await scan_index(index, [&](const Extent& extent) {
     const auto entry = indexes_by_serial.find(extent.chunk.id.get_serial());
     if (entry == indexes_by_serial.end()) return;
-    scanned[entry->second].references.push_back({extent.blocks.first, extent.blocks.get_count(), extent.chunk_offset});
+    scanned[entry->second].add_reference(extent, victims[entry->second].live_blocks);
   }));
   co_return scanned;
 }

@@ -24,6 +24,12 @@ struct ScannedVictim {
             static_cast<uint32_t>(reference.chunk_offset)};
   }
 
+  void add_reference(const Extent& extent, uint32_t live_blocks) {
+    // The victims fill at the same pace, so all would otherwise grow their vectors in the same few steps.
+    if (references.empty()) references.reserve(live_blocks / extent.blocks.get_count());
+    references.push_back({extent.blocks.first, extent.blocks.get_count(), extent.chunk_offset});
+  }
+
   Chunk chunk;
   std::vector<Reference> references;
 };

@@ -100,13 +100,6 @@ Selection VictimSelector::take_selection() {
   return std::move(selection_);
 }
 
-Selection select_victims(const std::vector<Candidate>& candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
-                         uint64_t extent_count) {
-  VictimSelector selector(min_chunk_count, chunk_blocks, extent_count);
-  for (const Candidate& candidate : candidates) selector.add_candidate(candidate);
-  return selector.take_selection();
-}
-
 void ChunkTimeline::add_sample(uint64_t next_serial, uint64_t time) {
   if (!samples_.empty() && samples_.back().next_serial == next_serial) {
     samples_.back().time = time;

@@ -46,12 +46,8 @@ struct Selection {
   bool has_more = false;  // Further candidates were left for a later pass.
 };
 
-// Returns the best candidates of a volume, which hold get_pass_blocks live blocks if there are enough. Returns none if
-// rewriting them would save too little for the scan of the index.
-Selection select_victims(const std::vector<Candidate>& candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
-                         uint64_t extent_count);
-
-// select_victims in steps of logarithmic time, between which the caller may suspend.
+// Selects the best candidates of a volume, which hold get_pass_blocks live blocks if there are enough, or none if
+// rewriting them would save too little for the scan of the index. Each call takes logarithmic time.
 class VictimSelector {
  public:
   VictimSelector(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count)

@@ -7,7 +7,11 @@ namespace strew {
 
 void BaseBuilder::add_extent(const Extent& extent) {
   if (extent.kind == Extent::Kind::kZeros) return;
-  append_extent(page_, extent);
+  if (page_.empty() || page_.back().chunk.id.sequence != extent.chunk.id.sequence) {
+    page_.push_back(extent);
+  } else {
+    append_extent(page_, extent);
+  }
   if (page_.size() <= settings_.index_page_extents) return;
   page_.pop_back();
   end_page();
@@ -61,16 +65,15 @@ Task<Result<>> BaseBuilder::keep_segment(const wire::IndexSegment& segment) {
 
 Task<Result<>> BaseBuilder::write_table(const ChunkTable& table, IndexStreamWriter& stream, wire::IndexBase& base) {
   const size_t page_chunk_count = size_t{2} * settings_.index_page_extents;
-  for (auto next = table.begin(); next != table.end();) {
+  for (uint64_t serial = 0; serial != kSerialLimit;) {
     wire::ChunkTable page;
-    for (size_t count = 0; count < page_chunk_count && next != table.end(); ++count, ++next) {
-      const ChunkUsage& usage = next->second;
-      if (usage.live_blocks == 0) continue;
+    serial = table.visit_values(serial, kSerialLimit, page_chunk_count, [&](const ChunkUsage& usage) {
+      if (usage.live_blocks == 0) return;
       *page.add_chunks() = to_wire(usage.chunk);
       page.add_live_blocks(usage.live_blocks);
       base.set_live_blocks(base.live_blocks() + usage.live_blocks);
       base.set_stored_blocks(base.stored_blocks() + usage.chunk.block_count);
-    }
+    });
     if (!page.chunks().empty()) {
       const Buffer encoded = serialize_message(page);
       list_.add_table_page_sizes(encoded.size());

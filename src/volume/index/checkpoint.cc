@@ -17,6 +17,7 @@ constexpr size_t kMaxShortRunCount = 16;
 constexpr uint64_t kMaxCapturedExtents = 1024;
 constexpr uint64_t kMaxCaptureRewriteRuns = 4;
 constexpr size_t kDeletesPerStep = 128;
+constexpr size_t kMergedRangesPerStep = 1024;
 
 std::span<const Extent> take_front(std::span<const Extent>& extents, size_t max_count) {
   const std::span<const Extent> front = extents.first(std::min(extents.size(), max_count));
@@ -59,14 +60,19 @@ Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
   VolumeState::IndexChanges changes = std::exchange(state.get_index_changes(), {});
   const ScopeExit restore_changes([&] {
-    for (const auto& [first, end] : changes.blocks.get_intervals()) state.get_index_changes().blocks.add({first, end});
+    std::ranges::copy(changes.ranges, std::back_inserter(state.get_index_changes().ranges));
     state.get_index_changes().extent_count += changes.extent_count;
   });
   if (is_rewrite) root.clear_runs();
+  BlockSet changed_blocks;
+  for (size_t index = 0; index < changes.ranges.size() && !is_rewrite; ++index) {
+    changed_blocks.add(changes.ranges[index]);
+    if ((index + 1) % kMergedRangesPerStep == 0) co_await volume.wait_for_step(kMergedRangesPerStep);
+  }
   ChunkPins pins;
   // The runs may show changes from after first_sequence. Those are index changes again, and replay repeats them.
   CO_RETURN_IF_ERROR(co_await append_runs(volume, state.get_index().get_overlay(),
-                                          is_rewrite ? nullptr : &changes.blocks, root, pins));
+                                          is_rewrite ? nullptr : &changed_blocks, root, pins));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, std::move(pins)));
   changes = {};
   state.set_index_sequence(root.first_sequence());
@@ -148,10 +154,12 @@ Task<Result<>> carry_index_forward(Volume& volume) {
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
   const BlockSet pending = state.get_pending_index_changes();
   BlockSet carried;
-  for (const auto& [first, end] : state.get_index_changes().blocks.get_intervals()) {
+  // Applying the records counts the extents again.
+  const BlockSet changed_blocks = std::exchange(state.get_index_changes(), {}).merge_ranges();
+  for (const auto& [first, end] : changed_blocks.get_intervals()) {
+    state.get_index_changes().ranges.push_back({first, end});
     pending.visit_gaps({first, end}, [&](BlockRange gap) { carried.add(gap); });
   }
-  state.get_index_changes().extent_count = 0;  // Applying the records counts the extents again.
   const std::vector<Extent> extents = state.get_index().get_overlay().list_extents(carried);
   for (std::span<const Extent> remaining = extents; !remaining.empty();) {
     Record record = make_extent_record(RecordType::kRelocation, take_front(remaining, kExtentsPerRecord));

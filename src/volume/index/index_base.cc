@@ -112,7 +112,7 @@ Task<Result<ChunkTable>> IndexBase::read_chunk_table(TableFilter filter) {
       if (filter == TableFilter::kAllChunks || page.live_blocks(index) != chunk.block_count ||
           !description_.is_segmented() || chunk.block_count < list_.full_chunk_blocks() ||
           chunk.format == ChunkFormat::kVersion1) {
-        table.emplace_hint(table.end(), chunk.id.get_serial(), ChunkUsage{chunk, page.live_blocks(index)});
+        table.find_or_insert(chunk.id.get_serial(), chunk, page.live_blocks(index));
       }
     }
   }
@@ -127,6 +127,11 @@ Task<> IndexBase::unload() {
   if (load_count_ > 0 || reader_.directory_bytes > 0) co_return;
   segments_.clear();
   boundaries_.clear();
+}
+
+Task<> wait_for_next_step(const IndexBase* base) {
+  if (base == nullptr) co_return co_await yield_to_io();
+  co_await base->get_steps().wait_for_turn();
 }
 
 }  // namespace strew

@@ -3,19 +3,17 @@
 // A base of format version 1 is read as one segment.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <deque>
 
 #include "volume/index/index_segment.h"
+#include "volume/index/serial_map.h"
 
 namespace strew {
 
 // The number of pages that a scan reads with one request.
 inline constexpr size_t kScanPageCount = 64;
 
-// By serial.
-using ChunkTable = absl::btree_map<uint64_t, ChunkUsage>;
+using ChunkTable = SerialMap<ChunkUsage>;
 
 // A caller that awaits one of its methods holds a shared pointer to it.
 class IndexBase {
@@ -26,6 +24,7 @@ class IndexBase {
       ReadErrorHandler handle_error = [](const ChunkId&, Error error) { return error; });
 
   const wire::IndexBase& get_description() const { return description_; }
+  StepScheduler& get_steps() const { return reader_.cache.get_steps(); }
   // False if the base is too large for background access to leave its pages in memory.
   bool is_cacheable() const { return reader_.is_cacheable; }
   // Whether a part has been read as lost. The chunk table may then count references that no page shows.
@@ -70,5 +69,8 @@ class IndexBase {
   std::vector<uint64_t> boundaries_;
   size_t load_count_ = 0;
 };
+
+// Ends a step of a pass over an index with this base, which may be null.
+Task<> wait_for_next_step(const IndexBase* base);
 
 }  // namespace strew

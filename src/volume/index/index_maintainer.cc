@@ -16,6 +16,14 @@ constexpr uint64_t kMaxIdleMergeRatio = 64;
 constexpr Duration kInterval = 100ms;
 constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
 constexpr Duration kFailureDelay = 1s;
+constexpr size_t kFreedBlocksPerStep = 1024;
+
+Task<> free_volume(std::shared_ptr<Volume> volume) {
+  VolumeState state = std::exchange(volume->get_state(), {});
+  co_await clear_gradually(state.get_memtable(), kFreedBlocksPerStep);
+  co_await state.get_index().replace_base(nullptr).free_memory();
+  co_await volume->get_shared_chunks().free_memory();
+}
 
 }  // namespace
 
@@ -80,6 +88,10 @@ Task<> IndexMaintainer::run() {
     co_await sleep_for(std::max<Duration>(kInterval, kIntervalPerVolume * volumes_.size()));
     std::erase_if(activities_,
                   [&](const auto& entry) { return !entry.second.is_busy && !volumes_.contains(entry.first); });
+    for (std::shared_ptr<Volume>& volume : retired_volumes_) {
+      if (volume.use_count() == 1) jobs.spawn(free_volume(std::move(volume)));
+    }
+    std::erase(retired_volumes_, nullptr);
     uint64_t overlay_bytes = 0;
     uint64_t unevictable_bytes = 0;
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {

@@ -12,6 +12,8 @@ class IndexMaintainer {
   IndexMaintainer(VolumeContext& context, const VolumeMap& volumes) : context_(context), volumes_(volumes) {}
 
   Task<> run();
+  // Frees the memory of a closed volume in steps, once nothing else holds it.
+  void retire_volume(std::shared_ptr<Volume> volume) { retired_volumes_.push_back(std::move(volume)); }
 
  private:
   struct Activity {
@@ -28,6 +30,7 @@ class IndexMaintainer {
   VolumeContext& context_;
   const VolumeMap& volumes_;
   std::map<VolumeId, Activity> activities_;
+  std::vector<std::shared_ptr<Volume>> retired_volumes_;
   size_t merge_count_ = 0;
 };
 

@@ -4,17 +4,16 @@
 
 #include "protocol/conversions.h"
 #include "volume/index/base_builder.h"
-#include "volume/index/gradual_clear.h"
 
 namespace strew {
 namespace {
 
 // At 8 bytes per extent, a merge writes a fifth of a block per change (journal/index-segments.md).
 constexpr uint64_t kMaxExtentsPerChange = 96;
-constexpr uint64_t kMaxSmallIndexChanges = 524288;
+constexpr uint64_t kMaxSmallIndexChanges = 1 << 20;
 // In units of the time to copy one extent.
-constexpr size_t kCostPerStep = 8192;
-constexpr size_t kTableLookupCost = 8;
+constexpr size_t kCostPerStep = 6144;
+constexpr size_t kTableLookupCost = 2;
 constexpr size_t kKeptSegmentCost = 32;
 
 class IndexMerge {
@@ -25,11 +24,10 @@ class IndexMerge {
   Task<Result<MergedBase>> run(bool must_rewrite_all) {
     CO_RETURN_IF_ERROR(co_await (base_ != nullptr ? merge_segments(must_rewrite_all) : merge_range(kAllBlocks)));
     CO_ASSIGN_OR_RETURN(result_.description, co_await builder_.finish_base(table_));
-    for (const auto& [serial, usage] : table_) {
+    co_await table_.visit_gradually([this](const ChunkUsage& usage) {
       if (usage.live_blocks == 0) result_.unreferenced.push_back(usage.chunk.id);
-      if (!add_cost(1)) CO_RETURN_IF_ERROR(co_await end_step());
-    }
-    co_await clear_gradually(table_);
+    });
+    co_await table_.free_memory();
     co_return std::move(result_);
   }
 
@@ -110,7 +108,7 @@ class IndexMerge {
 
   ChunkUsage& find_usage(const Chunk& chunk) {
     step_cost_ += kTableLookupCost;
-    return table_.try_emplace(chunk.id.get_serial(), ChunkUsage{chunk}).first->second;
+    return table_.find_or_insert(chunk.id.get_serial(), chunk);
   }
 
   // Returns whether the step may go on.
@@ -118,7 +116,7 @@ class IndexMerge {
 
   Task<Result<>> end_step() {
     step_cost_ = 0;
-    co_await yield_to_io();
+    co_await wait_for_next_step(base_);
     co_return co_await builder_.write_full_segments();
   }
 

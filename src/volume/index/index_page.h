@@ -7,6 +7,7 @@
 
 #include "runtime/executor.h"
 #include "volume/index/packed_extents.h"
+#include "volume/index/step_scheduler.h"
 
 namespace strew {
 
@@ -43,6 +44,9 @@ class IndexCache {
  public:
   explicit IndexCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
+  // The indexes that share memory also share the event loop.
+  StepScheduler& get_steps() { return steps_; }
+
   // The index memory that is not in pages. It reduces the memory for pages, down to a quarter of the budget.
   void set_unevictable_bytes(uint64_t size_bytes) { unevictable_bytes_ = size_bytes; }
   uint64_t get_page_bytes() const { return cached_bytes_ + scan_buffer_bytes_; }
@@ -67,6 +71,7 @@ class IndexCache {
   uint64_t scan_buffer_bytes_ = 0;
   IntrusiveList<IndexPage> cached_pages_;
   IntrusiveList<IndexPage> scan_buffer_;
+  StepScheduler steps_;
 };
 
 }  // namespace strew

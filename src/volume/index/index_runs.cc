@@ -1,6 +1,7 @@
 #include "volume/index/index_runs.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <optional>
 
 #include "protocol/conversions.h"
@@ -18,8 +19,8 @@ constexpr size_t kMaxConcurrentReads = 32;
 constexpr size_t kExtentsPerSample = 1024;
 constexpr size_t kSamplesPerSlice = 4;
 
-// A run may span all addresses, and nothing else tells which of them it changes. So each data fragment has a copy, and
-// the run survives the loss of any 7 fragments (journal/loss-containment.md).
+// A run may span all addresses, and nothing else tells which of them it changes. So each data fragment has a copy,
+// and the run survives the loss of any 7 fragments (journal/loss-containment.md).
 Task<Result<>> write_run(std::span<const Extent> extents, uint32_t chunk_blocks, const IndexChunkWriter& write_chunk,
                          wire::VolumeRoot& root) {
   const Buffer packed = pack_extents(extents);
@@ -86,7 +87,7 @@ std::vector<uint64_t> choose_slice_ends(std::span<const PackedExtents> runs) {
   return ends;
 }
 
-// Assigns in address order, because appending to the overlay needs no search. Extents that overlap keep their order.
+// Assigns in address order, because that only appends to the overlay. Extents that overlap keep their order.
 Task<> apply_slice(std::span<const Extent> extents, VolumeIndex& index) {
   struct Entry {
     uint64_t first_block;
@@ -95,7 +96,9 @@ Task<> apply_slice(std::span<const Extent> extents, VolumeIndex& index) {
   std::vector<Entry> entries;
   entries.reserve(extents.size());
   for (const Extent& extent : extents) entries.push_back({extent.blocks.first, &extent});
-  std::ranges::sort(entries, {}, &Entry::first_block);
+  boost::sort::pdqsort_branchless(entries.begin(), entries.end(), [](const Entry& left, const Entry& right) {
+    return left.first_block < right.first_block;
+  });
   size_t assigned_count = 0;
   for (auto next = entries.begin(); next != entries.end();) {
     auto group_end = next + 1;

@@ -1,15 +1,11 @@
 #include "volume/index/index_scan.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include "volume/index/gradual_clear.h"
 #include "volume/index/volume_loader.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kExtentsPerYield = 2048;
-constexpr size_t kChunksPerYield = 2048;
+constexpr size_t kExtentsPerStep = 2048;
 
 Result<> check_snapshots_known(Volume& volume) {
   if (volume.get_shared_chunks().is_known()) return {};
@@ -29,7 +25,7 @@ Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void
           if (needs_page) return false;
           visit(extent);
           cursor = extent.blocks.end;
-          return ++visited_count % kExtentsPerYield != 0;
+          return ++visited_count % kExtentsPerStep != 0;
         },
         IndexAccess::kBackground);
     if (needs_page) {
@@ -38,7 +34,7 @@ Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void
       const Result<> loaded = co_await index.load_pages(cursor, kScanPageCount, IndexAccess::kBackground);
       if (!loaded && base == index.get_base()) co_return loaded;
     } else if (!is_done) {
-      co_await yield_to_io();
+      co_await wait_for_next_step(index.get_base().get());
     }
   }
   co_return {};
@@ -52,15 +48,8 @@ Task<Result<>> scan_index(const VolumeIndex& index, absl::FunctionRef<void(const
 
 Task<Result<ChunkMap>> list_data_chunks(const VolumeIndex& index) {
   ChunkMap chunks;
-  // A bit per serial stays in the CPU's cache, where a lookup in chunks for each extent would not.
-  absl::flat_hash_map<uint64_t, uint64_t> listed_bits;
-  CO_RETURN_IF_ERROR(co_await scan_index(index, [&](const Extent& extent) {
-    const uint64_t serial = extent.chunk.id.get_serial();
-    const uint64_t bit = uint64_t{1} << (serial % 64);
-    uint64_t& bits = listed_bits[serial / 64];
-    if ((bits & bit) == 0) chunks.emplace(serial, extent.chunk);
-    bits |= bit;
-  }));
+  CO_RETURN_IF_ERROR(co_await scan_index(
+      index, [&](const Extent& extent) { chunks.find_or_insert(extent.chunk.id.get_serial(), extent.chunk); }));
   co_return chunks;
 }
 
@@ -93,25 +82,18 @@ Task<Result<std::vector<Chunk>>> list_chunks(Volume& volume) {
   CO_RETURN_IF_ERROR(check_snapshots_known(volume));
   CO_ASSIGN_OR_RETURN(ChunkMap referenced, co_await list_data_chunks(volume.get_state().get_index()));
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(volume));
-  for (const Chunk& chunk : index_chunks) referenced.emplace(chunk.id.get_serial(), chunk);
+  const auto add_chunk = [&](const Chunk& chunk) { referenced.find_or_insert(chunk.id.get_serial(), chunk); };
+  for (const Chunk& chunk : index_chunks) add_chunk(chunk);
   // The snapshots come last, because one that is taken during the scan keeps chunks that the scan may miss.
   CO_RETURN_IF_ERROR(check_snapshots_known(volume));
-  const auto& retained = volume.get_shared_chunks().get_retained().get_entries();
-  size_t visited_count = 0;
-  for (auto next = retained.begin(); next != retained.end();) {
-    const uint64_t serial = next->first;
-    referenced.emplace(serial, (next++)->second.usage.chunk);
-    if (++visited_count % kChunksPerYield != 0) continue;
-    co_await yield_to_io();
-    next = retained.upper_bound(serial);
-  }
+  co_await volume.get_shared_chunks().get_retained().get_entries().visit_gradually(
+      [&](const RetainedChunks::Entry& entry) { add_chunk(entry.usage.chunk); });
   std::vector<Chunk> owned;
   owned.reserve(referenced.size());
-  for (const auto& [serial, chunk] : referenced) {
+  co_await referenced.visit_gradually([&](const Chunk& chunk) {
     if (chunk.id.volume == volume.get_id()) owned.push_back(chunk);
-    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
-  }
-  co_await clear_gradually(referenced);
+  });
+  co_await referenced.free_memory();
   co_return owned;
 }
 

@@ -6,8 +6,7 @@
 
 namespace strew {
 
-// By serial.
-using ChunkMap = absl::btree_map<uint64_t, Chunk>;
+using ChunkMap = SerialMap<Chunk>;
 
 // Visits the extents of all kinds in address order.
 Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void(const Extent&)> visit);

@@ -6,8 +6,20 @@
 #include "journal/serialization.h"
 
 namespace strew {
+namespace {
 
+constexpr Duration kParseTime = 5us;  // Of a page.
+
+}  // namespace
+
+// Tries the interpolated page first, because each step of a binary search would miss the CPU's cache.
 size_t IndexSegment::find_page(uint64_t block) const {
+  const uint64_t first = description_.first_block();
+  const uint64_t last = pages_.back().first_block;
+  if (block >= first && block < last) {
+    const size_t index = (block - first) * (pages_.size() - 1) / (last - first);
+    if (pages_[index].first_block <= block && block < pages_[index + 1].first_block) return index;
+  }
   return std::ranges::upper_bound(pages_, block, {}, &PageSlot::first_block) - pages_.begin() - 1;
 }
 
@@ -88,6 +100,7 @@ Task<Result<>> IndexSegment::load_pages(uint64_t block, size_t page_count, Index
   }
   // The failure may be in one of the following pages.
   if (!bytes && end - first > 1) co_return co_await load_pages(block, 1, access);
+  if (access == IndexAccess::kBackground) co_await reader_.cache.get_steps().wait_for_turn((end - first) * kParseTime);
   reader_.cache.evict_excess(access);
   if (is_directory_lost_ || has_error(bytes, ErrorCode::kDataLoss)) {
     // visit_extents limits it to the addresses of the page.

@@ -1,13 +1,12 @@
 #include "volume/index/volume_index.h"
 
-#include "volume/index/gradual_clear.h"
-
 namespace strew {
 namespace {
 
-constexpr size_t kResolvedExtentsPerStep = 512;
-constexpr ptrdiff_t kVisitedChunksPerStep = 2048;
-constexpr uint64_t kTableEntryBytes = 48;
+constexpr size_t kResolvedExtentsPerStep = 256;
+constexpr size_t kFreedRangesPerStep = 8192;
+constexpr size_t kVisitedChunksPerStep = 2048;
+constexpr uint64_t kTableEntryBytes = 32;
 // Below the ratio at which a merge is due, so that small writes alone are resolved by merges.
 constexpr uint64_t kMinExtentsPerDeferredBlock = 64;
 
@@ -15,7 +14,8 @@ constexpr uint64_t kMinExtentsPerDeferredBlock = 64;
 
 Task<> RetiredIndex::free_memory() {
   for (ExtentMap& map : maps) co_await map.free_memory();
-  if (table) co_await clear_gradually(*table);
+  co_await clear_gradually(ranges, kFreedRangesPerStep);
+  if (table) co_await table->free_memory();
   if (base != nullptr) co_await base->unload();
 }
 
@@ -41,6 +41,18 @@ bool VolumeIndex::visit_extents(BlockRange range, ExtentVisitor visit, IndexAcce
     if (extent.kind != Extent::Kind::kUnknown) return visit(extent);
     return base_ != nullptr ? base_->visit_extents(extent.blocks, visit, access) : visit({.blocks = extent.blocks});
   });
+}
+
+bool VolumeIndex::is_known_hole(uint64_t block) const {
+  is_used_ = true;
+  const BlockRange range{block, block + 1};
+  const auto is_hole = [](const Extent& extent) { return extent.kind == Extent::Kind::kZeros; };
+  // An overlay that only stores blocks cannot make a hole, which saves its lookup.
+  if (base_ != nullptr && overlay_.get_covered_blocks() == overlay_.get_live_blocks() &&
+      !base_->visit_extents(range, is_hole, IndexAccess::kBackground)) {
+    return false;
+  }
+  return visit_extents(range, is_hole, IndexAccess::kBackground);
 }
 
 Task<Result<>> VolumeIndex::load_pages(uint64_t block, size_t page_count, IndexAccess access) const {
@@ -69,10 +81,11 @@ RetiredIndex VolumeIndex::replace_base(std::shared_ptr<IndexBase> base) {
 }
 
 RetiredIndex VolumeIndex::reset_resolution() {
-  unresolved_firsts_by_end_.clear();
   listed_end_ = resolved_blocks_ = 0;
   is_resolution_urgent_ = false;
-  return {.base = base_, .table = std::exchange(table_, std::nullopt)};
+  return {.base = base_,
+          .table = std::exchange(table_, std::nullopt),
+          .ranges = std::exchange(unresolved_firsts_by_end_, {})};
 }
 
 void VolumeIndex::reset_base_usage() {
@@ -81,12 +94,11 @@ void VolumeIndex::reset_base_usage() {
 }
 
 void VolumeIndex::release_base_extent(const Extent& extent, absl::FunctionRef<void(const ChunkId&)> on_unreferenced) {
-  const auto entry =
-      table_->try_emplace(extent.chunk.id.get_serial(), ChunkUsage{extent.chunk, extent.chunk.block_count}).first;
-  entry->second.live_blocks -= extent.blocks.get_count();
+  ChunkUsage& usage = table_->find_or_insert(extent.chunk.id.get_serial(), extent.chunk, extent.chunk.block_count);
+  usage.live_blocks -= extent.blocks.get_count();
   base_live_blocks_ -= extent.blocks.get_count();
-  if (entry->second.live_blocks > 0) return;
-  table_->erase(entry);
+  if (usage.live_blocks > 0) return;
+  table_->erase(extent.chunk.id.get_serial());
   base_stored_blocks_ -= extent.chunk.block_count;
   on_unreferenced(extent.chunk.id);
 }
@@ -143,7 +155,7 @@ Task<Result<>> VolumeIndex::resolve_changes(absl::FunctionRef<void(const ChunkId
     if (needs_page) {
       CO_RETURN_IF_ERROR(co_await base_->load_pages(cursor, page_count, IndexAccess::kBackground));
     } else if (!is_done) {
-      co_await yield_to_io();
+      co_await wait_for_next_step(base_.get());
     }
   }
   ++resolution_count_;
@@ -151,14 +163,10 @@ Task<Result<>> VolumeIndex::resolve_changes(absl::FunctionRef<void(const ChunkId
 }
 
 uint64_t VolumeIndex::visit_chunks(uint64_t first_serial, ChunkVisitor visit) const {
-  if (!table_) return overlay_.visit_chunks(first_serial, UINT64_MAX, kVisitedChunksPerStep, visit);
-  auto next = table_->lower_bound(first_serial);
-  auto end = next;
-  for (ptrdiff_t count = 0; count < kVisitedChunksPerStep && end != table_->end(); ++count) ++end;
-  const uint64_t end_serial =
-      overlay_.visit_chunks(first_serial, end != table_->end() ? end->first : UINT64_MAX, kVisitedChunksPerStep, visit);
-  for (; next != end && next->first < end_serial; ++next) visit(next->second);
-  return end_serial;
+  if (!table_) return overlay_.visit_chunks(first_serial, kSerialLimit, kVisitedChunksPerStep, visit);
+  uint64_t end_serial = table_->visit_values(first_serial, kSerialLimit, kVisitedChunksPerStep, [](const auto&) {});
+  end_serial = overlay_.visit_chunks(first_serial, end_serial, kVisitedChunksPerStep, visit);
+  return table_->visit_values(first_serial, end_serial, SIZE_MAX, visit);
 }
 
 Task<> VolumeIndex::unload() {

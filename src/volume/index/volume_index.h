@@ -7,6 +7,7 @@
 // and a merge takes the overlay as of one instant.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "volume/index/extent_map.h"
@@ -20,7 +21,8 @@ struct RetiredIndex {
 
   std::shared_ptr<IndexBase> base;
   std::optional<ChunkTable> table;
-  std::vector<ExtentMap> maps;
+  std::deque<ExtentMap> maps;
+  absl::btree_map<uint64_t, uint64_t> ranges;
 };
 
 class VolumeIndex {
@@ -31,6 +33,8 @@ class VolumeIndex {
   // Visits extents that cover the range exactly, with kUnknown where a page is not loaded. Returns false as soon as
   // visit does.
   bool visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access = IndexAccess::kClient) const;
+  // Whether the block is zeros, as far as the loaded pages show.
+  bool is_known_hole(uint64_t block) const;
   // As IndexBase::load_pages. It may fail because the base has been replaced; the caller repeats its lookup.
   Task<Result<>> load_pages(uint64_t block, size_t page_count, IndexAccess access = IndexAccess::kClient) const;
 
@@ -69,7 +73,7 @@ class VolumeIndex {
   uint64_t get_resolution_count() const { return resolution_count_; }
 
   // Visits a bounded number of the chunks that are candidates for GC: all from first_serial up to the serial that it
-  // returns, which is UINT64_MAX after the last. Those of the base are known only with its chunk table.
+  // returns, which is kSerialLimit after the last. Those of the base are known only with its chunk table.
   uint64_t visit_chunks(uint64_t first_serial, ChunkVisitor visit) const;
   size_t get_candidate_count() const { return overlay_.get_chunk_count() + (table_ ? table_->size() : 0); }
   bool has_chunk_table() const { return base_ == nullptr || table_.has_value(); }

@@ -1,33 +1,46 @@
 #include "volume/snapshot/shared_chunks.h"
 
-#include "volume/index/gradual_clear.h"
-
 namespace strew {
 namespace {
 
-constexpr size_t kChunksPerYield = 2048;
+constexpr size_t kChunksPerStep = 1024;
 
 }  // namespace
 
+void RetainedChunks::add_extents(std::span<const Extent> extents, bool is_cloned) {
+  for (const Extent& extent : extents) {
+    const Entry* entry = entries_.find(extent.chunk.id.get_serial());
+    if (entry == nullptr) continue;
+    __builtin_prefetch(entry);
+    __builtin_prefetch(entry + 1);
+  }
+  for (const Extent& extent : extents) {
+    const Entry* entry = entries_.find(extent.chunk.id.get_serial());
+    if (entry != nullptr && !entry->live_bits.empty()) __builtin_prefetch(&entry->live_bits[extent.chunk_offset / 8]);
+  }
+  for (const Extent& extent : extents) add_extent(extent, is_cloned);
+}
+
 void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
-  const auto [position, is_new] = entries_.try_emplace(extent.chunk.id.get_serial());
-  Entry& entry = position->second;
-  if (is_new) {
-    entry = {.usage = {extent.chunk}, .live_flags = std::vector<bool>(extent.chunk.block_count)};
+  Entry& entry = entries_.find_or_insert(extent.chunk.id.get_serial());
+  if (entry.usage.chunk.block_count == 0) {
+    entry = {.usage = {extent.chunk},
+             .live_bits = std::vector<uint8_t>(divide_rounding_up(extent.chunk.block_count, 8))};
     stored_blocks_ += extent.chunk.block_count;
   }
   entry.is_cloned = entry.is_cloned || is_cloned;
-  const uint64_t end_offset = std::min(extent.chunk_offset + extent.blocks.get_count(), entry.live_flags.size());
+  const uint64_t end_offset = std::min(extent.chunk_offset + extent.blocks.get_count(), 8 * entry.live_bits.size());
   for (uint64_t offset = extent.chunk_offset; offset < end_offset; ++offset) {
-    if (!entry.live_flags[offset]) ++entry.usage.live_blocks;
-    entry.live_flags[offset] = true;
+    uint8_t& bits = entry.live_bits[offset / 8];
+    entry.usage.live_blocks += 1 - (bits >> offset % 8 & 1);
+    bits |= 1 << offset % 8;
   }
-  if (entry.usage.live_blocks == entry.usage.chunk.block_count) entry.live_flags = std::vector<bool>();
+  if (entry.usage.live_blocks == entry.usage.chunk.block_count) entry.live_bits = std::vector<uint8_t>();
 }
 
 void RetainedChunks::add_chunk(const Chunk& chunk, bool is_index) {
-  const bool is_new = entries_.try_emplace(chunk.id.get_serial(), Entry{{chunk, chunk.block_count}, is_index}).second;
-  if (is_new && !is_index) stored_blocks_ += chunk.block_count;
+  if (!is_index && !contains(chunk.id)) stored_blocks_ += chunk.block_count;
+  entries_.find_or_insert(chunk.id.get_serial(), ChunkUsage{chunk, chunk.block_count}, is_index);
 }
 
 void SharedChunks::set_unknown(uint64_t end_serial) {
@@ -42,11 +55,10 @@ void SharedChunks::end_capture(uint64_t end_serial) {
 
 Task<> SharedChunks::replace_retained(RetainedChunks retained) {
   auto old_entries = std::exchange(retained_, std::move(retained)).take_entries();
-  size_t visited_count = 0;
-  for (auto next = old_entries.begin(); next != old_entries.end(); next = old_entries.erase(next)) {
-    if (!retained_.contains(next->second.usage.chunk.id)) add_deletion_candidate(next->second.usage.chunk.id);
-    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
-  }
+  co_await old_entries.visit_gradually([this](const RetainedChunks::Entry& entry) {
+    if (!retained_.contains(entry.usage.chunk.id)) add_deletion_candidate(entry.usage.chunk.id);
+  });
+  co_await old_entries.free_memory();
 }
 
 void SharedChunks::set_known(uint64_t generation) {
@@ -54,39 +66,48 @@ void SharedChunks::set_known(uint64_t generation) {
 }
 
 void SharedChunks::release_chunk(const ChunkId& id) {
-  if (const auto indexed = indexed_chunks_.extract(id.get_serial())) {
-    get_indexed_blocks(id) -= indexed.mapped().block_count;
+  if (const Chunk* indexed = indexed_chunks_.find(id.get_serial())) {
+    get_indexed_blocks(id) -= indexed->block_count;
+    indexed_chunks_.erase(id.get_serial());
   }
   // A retained chunk becomes a candidate when its last snapshot is gone.
   if (id.volume == volume_ && !retained_.contains(id)) add_deletion_candidate(id);
 }
 
-std::vector<ChunkId> SharedChunks::take_deletion_candidates(uint64_t end_serial) {
-  const auto end = deletion_candidates_.lower_bound(end_serial);
+Task<std::vector<ChunkId>> SharedChunks::take_deletion_candidates(uint64_t end_serial) {
   std::vector<ChunkId> ids;
-  for (auto entry = deletion_candidates_.begin(); entry != end; ++entry) ids.push_back(entry->second);
-  deletion_candidates_.erase(deletion_candidates_.begin(), end);
-  return ids;
+  ids.reserve(deletion_candidates_.size());
+  for (uint64_t serial = 0; serial < end_serial;) {
+    if (!ids.empty()) co_await yield_to_io();
+    const size_t old_count = ids.size();
+    serial = deletion_candidates_.visit_values(serial, end_serial, kChunksPerStep,
+                                               [&](const ChunkId& id) { ids.push_back(id); });
+    for (const ChunkId& id : std::span(ids).subspan(old_count)) deletion_candidates_.erase(id.get_serial());
+  }
+  co_return ids;
 }
 
-Task<> SharedChunks::set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks) {
+Task<> SharedChunks::free_memory() {
+  set_unknown(kSerialLimit);
+  co_await std::exchange(retained_, {}).take_entries().free_memory();
+  co_await deletion_candidates_.free_memory();
+  co_await indexed_chunks_.free_memory();
+}
+
+Task<> SharedChunks::set_indexed_chunks(SerialMap<Chunk> chunks) {
+  SerialMap<Chunk> shared;
   uint64_t indexed_blocks = 0;
   uint64_t inherited_blocks = 0;
-  size_t visited_count = 0;
-  for (auto next = chunks.begin(); next != chunks.end();) {
-    const Chunk& chunk = next->second;
-    if (chunk.id.volume == volume_ && !retained_.contains(chunk.id)) {
-      next = chunks.erase(next);
-    } else {
-      (chunk.id.volume == volume_ ? indexed_blocks : inherited_blocks) += chunk.block_count;
-      ++next;
-    }
-    if (++visited_count % kChunksPerYield == 0) co_await yield_to_io();
-  }
-  indexed_chunks_.swap(chunks);
+  co_await chunks.visit_gradually([&](const Chunk& chunk) {
+    if (chunk.id.volume == volume_ && !retained_.contains(chunk.id)) return;
+    shared.find_or_insert(chunk.id.get_serial(), chunk);
+    (chunk.id.volume == volume_ ? indexed_blocks : inherited_blocks) += chunk.block_count;
+  });
+  std::swap(indexed_chunks_, shared);
   indexed_blocks_ = indexed_blocks;
   inherited_blocks_ = inherited_blocks;
-  co_await clear_gradually(chunks);
+  co_await shared.free_memory();
+  co_await chunks.free_memory();
 }
 
 uint64_t SharedChunks::get_snapshot_blocks() const {

@@ -6,12 +6,10 @@
 // - A chunk of another volume is always shared: this volume is a clone, and only reads it.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <vector>
 
 #include "journal/extent.h"
-#include "runtime/task.h"
+#include "volume/index/serial_map.h"
 
 namespace strew {
 
@@ -21,23 +19,25 @@ class RetainedChunks {
   struct Entry {
     ChunkUsage usage;
     bool is_index = false;
-    bool is_cloned = false;        // Clones read it, so its blocks cannot move.
-    std::vector<bool> live_flags;  // By offset. Empty if all blocks are live.
+    bool is_cloned = false;          // Clones read it, so its blocks cannot move.
+    std::vector<uint8_t> live_bits;  // A bit per offset. Empty if all blocks are live.
   };
 
-  void add_extent(const Extent& extent, bool is_cloned);
+  // A batch of extents is faster than one at a time, because their cache misses overlap.
+  void add_extents(std::span<const Extent> extents, bool is_cloned);
   // For a chunk that is needed as a whole.
   void add_chunk(const Chunk& chunk, bool is_index);
 
   bool contains(const ChunkId& id) const { return entries_.contains(id.get_serial()); }
-  // By serial.
-  const absl::btree_map<uint64_t, Entry>& get_entries() const { return entries_; }
-  absl::btree_map<uint64_t, Entry> take_entries() && { return std::move(entries_); }
+  const SerialMap<Entry>& get_entries() const { return entries_; }
+  SerialMap<Entry> take_entries() && { return std::move(entries_); }
   // The blocks of all chunks that hold data.
   uint64_t get_stored_blocks() const { return stored_blocks_; }
 
  private:
-  absl::btree_map<uint64_t, Entry> entries_;
+  void add_extent(const Extent& extent, bool is_cloned);
+
+  SerialMap<Entry> entries_;
   uint64_t stored_blocks_ = 0;
 };
 
@@ -73,11 +73,13 @@ class SharedChunks {
   // Called for a shared chunk that the volume's index does not refer to, instead of deleting it.
   void release_chunk(const ChunkId& id);
   // A candidate is a chunk that may have lost its last reference.
-  void add_deletion_candidate(const ChunkId& id) { deletion_candidates_.emplace(id.get_serial(), id); }
-  std::vector<ChunkId> take_deletion_candidates(uint64_t end_serial);
+  void add_deletion_candidate(const ChunkId& id) { deletion_candidates_.find_or_insert(id.get_serial(), id); }
+  Task<std::vector<ChunkId>> take_deletion_candidates(uint64_t end_serial);
+  // For a closed volume. It does not hold the event loop, as the destructor would.
+  Task<> free_memory();
 
   // For the usage figures: the data chunks that the volume's index refers to.
-  Task<> set_indexed_chunks(absl::btree_map<uint64_t, Chunk> chunks);
+  Task<> set_indexed_chunks(SerialMap<Chunk> chunks);
   // The data blocks that only snapshots refer to, and those that belong to the parent.
   uint64_t get_snapshot_blocks() const;
   uint64_t get_inherited_blocks() const { return inherited_blocks_; }
@@ -90,8 +92,8 @@ class SharedChunks {
   bool is_capturing_ = false;
   uint64_t unknown_end_serial_ = 0;
   uint64_t generation_ = 0;
-  absl::btree_map<uint64_t, ChunkId> deletion_candidates_;
-  absl::btree_map<uint64_t, Chunk> indexed_chunks_;  // Only those that are retained or inherited.
+  SerialMap<ChunkId> deletion_candidates_;
+  SerialMap<Chunk> indexed_chunks_;  // Only those that are retained or inherited.
   uint64_t indexed_blocks_ = 0;
   uint64_t inherited_blocks_ = 0;
 };

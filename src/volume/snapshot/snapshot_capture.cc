@@ -27,7 +27,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   wire::VolumeRoot root = state.get_root();
   ExtentMap changes;
   const auto add_changes = [&](std::span<const Extent> extents) { changes.assign(extents); };
-  add_changes(state.get_index().get_overlay().list_extents(state.get_index_changes().blocks));
+  add_changes(state.get_index().get_overlay().list_extents(state.get_index_changes().merge_ranges()));
   lock = {};
   CO_RETURN_IF_ERROR(co_await copy_memtable(volume, add_changes));
 

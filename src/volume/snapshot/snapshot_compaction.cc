@@ -1,10 +1,12 @@
 #include "volume/snapshot/snapshot_compaction.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "volume/gc/relocation.h"
+#include "volume/gc/victim_scan.h"
 #include "volume/index/checkpoint.h"
 #include "volume/index/index_merge.h"
 #include "volume/index/index_scan.h"
@@ -15,28 +17,37 @@ namespace {
 
 constexpr size_t kMaxConcurrentChunks = 4;
 constexpr Duration kRetryDelay = 250ms;
+constexpr size_t kAssignedExtentsPerStep = 1024;
 
-// A chunk's serial and an offset in it.
-using ChunkPosition = std::pair<uint64_t, uint64_t>;
+using Reference = ScannedVictim::Reference;
 
-ChunkPosition get_start(const Extent& extent) { return {extent.chunk.id.get_serial(), extent.chunk_offset}; }
-ChunkPosition get_end(const Extent& extent) {
-  return {extent.chunk.id.get_serial(), extent.chunk_offset + extent.blocks.get_count()};
-}
+uint64_t get_end_offset(const Reference& reference) { return reference.chunk_offset + reference.block_count; }
 
-// Sorts by position, and cuts off what an earlier extent covers. A stored block has the same address in every index.
-void remove_overlaps(std::vector<LiveExtent>& live) {
-  std::ranges::stable_sort(live, {}, [](const LiveExtent& entry) { return get_start(entry.extent); });
-  std::vector<LiveExtent> disjoint;
-  ChunkPosition covered_end;
-  for (const auto& [extent, data] : live) {
-    if (get_end(extent) <= covered_end) continue;
-    const uint64_t covered_count = get_start(extent) < covered_end ? covered_end.second - extent.chunk_offset : 0;
-    disjoint.push_back({extent.slice({extent.blocks.first + covered_count, extent.blocks.end})});
-    covered_end = get_end(extent);
+// Sorts by offset, and cuts off what an earlier reference covers. A stored block has the same address in every index.
+void remove_overlaps(std::vector<Reference>& references) {
+  std::ranges::sort(references, {}, [](const Reference& reference) -> uint64_t { return reference.chunk_offset; });
+  size_t disjoint_count = 0;
+  uint64_t covered_end = 0;
+  for (const Reference reference : references) {
+    if (get_end_offset(reference) <= covered_end) continue;
+    const uint64_t offset = std::max<uint64_t>(reference.chunk_offset, covered_end);
+    covered_end = get_end_offset(reference);
+    references[disjoint_count++] = {reference.first_block + offset - reference.chunk_offset, covered_end - offset,
+                                    offset};
   }
-  live = std::move(disjoint);
+  references.resize(disjoint_count);
 }
+
+// Where some blocks of a victim go.
+struct Move {
+  Reference source;
+  uint32_t target_index;  // Into Compaction::targets_.
+  uint32_t target_offset;
+};
+
+struct CompactedVictim : ScannedVictim {
+  std::vector<Move> moves;  // By source offset.
+};
 
 class Compaction {
  public:
@@ -48,8 +59,8 @@ class Compaction {
         rewritten_indexes_(std::move(rewritten_indexes)) {}
 
   Task<Result<>> run(const std::vector<ChunkUsage>& victims) {
-    CO_ASSIGN_OR_RETURN(const std::vector<LiveExtent> live, co_await find_live_extents(victims));
-    CO_RETURN_IF_ERROR(co_await copy_extents(live));
+    CO_RETURN_IF_ERROR(co_await find_references(victims));
+    CO_RETURN_IF_ERROR(co_await copy_victims());
     wire::SyncSnapshotsRequest request;
     request.set_revision(listing_.revision());
     for (const int index : affected_indexes_) {
@@ -65,39 +76,67 @@ class Compaction {
  private:
   bool must_rewrite(int index) const { return std::ranges::binary_search(rewritten_indexes_, index); }
 
-  Task<Result<std::vector<LiveExtent>>> find_live_extents(const std::vector<ChunkUsage>& victims) {
-    absl::flat_hash_set<uint64_t> serials;
-    for (const ChunkUsage& victim : victims) serials.insert(victim.chunk.id.get_serial());
-    std::vector<LiveExtent> live;
+  Task<Result<>> find_references(std::vector<ChunkUsage> victims) {
+    std::ranges::sort(victims, {}, [](const ChunkUsage& victim) { return victim.chunk.id.get_serial(); });
+    for (const ChunkUsage& victim : victims) {
+      victim_indexes_[victim.chunk.id.get_serial()] = victims_.size();
+      victims_.push_back({{victim.chunk}});
+    }
     for (int index = 0; index < listing_.snapshots_size(); ++index) {
       if (listing_.snapshots(index).is_cloned()) continue;
-      const size_t old_count = live.size();
+      bool is_affected = must_rewrite(index);
+      const auto add_reference = [&](const Extent& extent) {
+        const auto entry = victim_indexes_.find(extent.chunk.id.get_serial());
+        if (entry == victim_indexes_.end()) return;
+        victims_[entry->second].add_reference(extent, victims[entry->second].live_blocks);
+        is_affected = true;
+      };
       VolumeIndex snapshot_index;
-      CO_RETURN_IF_ERROR(
-          co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, [&](const Extent& extent) {
-            if (serials.contains(extent.chunk.id.get_serial())) live.push_back({extent});
-          }));
-      if (live.size() > old_count || must_rewrite(index)) affected_indexes_.push_back(index);
-      remove_overlaps(live);
+      CO_RETURN_IF_ERROR(co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, add_reference));
+      co_await snapshot_index.replace_base(nullptr).free_memory();
+      if (is_affected) affected_indexes_.push_back(index);
+      for (CompactedVictim& victim : victims_) {
+        co_await volume_.wait_for_step(victim.references.size());
+        remove_overlaps(victim.references);
+      }
     }
-    co_return live;
+    co_return {};
   }
 
-  Task<Result<>> copy_extents(const std::vector<LiveExtent>& live) {
-    std::vector<std::vector<LiveExtent>> groups = split_into_groups(live, volume_.get_context().settings.chunk_blocks);
+  // Fills one chunk after another with the victims' blocks, the oldest victim first.
+  Task<Result<>> copy_victims() {
+    const uint32_t chunk_blocks = volume_.get_context().settings.chunk_blocks;
+    std::vector<LiveExtent> group;
+    uint32_t group_blocks = 0;
     Result<> result;
     TaskScope copies(volume_.get_runtime());
-    for (size_t index = 0; index < groups.size() && result; ++index) {
-      copies.spawn([&, index]() -> Task<> {
-        if (Result<> copied = co_await copy_to_chunk(std::move(groups[index])); !copied) result = std::move(copied);
-      });
-      co_await copies.join(kMaxConcurrentChunks - 1);
+    const auto copy_group = [&]() -> Task<> {
+      group_blocks = 0;
+      Result<> copied = co_await copy_to_chunk(std::exchange(group, {}), targets_.emplace_back());
+      if (!copied) result = std::move(copied);
+    };
+    for (CompactedVictim& victim : victims_) {
+      for (Reference rest : std::exchange(victim.references, {})) {
+        while (rest.block_count > 0 && result) {
+          const uint64_t count = std::min<uint64_t>(rest.block_count, chunk_blocks - group_blocks);
+          const Reference part{rest.first_block, count, rest.chunk_offset};
+          rest = {rest.first_block + count, rest.block_count - count, rest.chunk_offset + count};
+          victim.moves.push_back({part, static_cast<uint32_t>(targets_.size()), group_blocks});
+          group.push_back({victim.make_extent(part)});
+          group_blocks += count;
+          if (group_blocks < chunk_blocks) continue;
+          co_await copies.join(kMaxConcurrentChunks - 1);
+          co_await volume_.wait_for_step(group.size());
+          copies.spawn(copy_group);
+        }
+      }
     }
+    if (!group.empty() && result) copies.spawn(copy_group);
     co_await copies.join();
     co_return result;
   }
 
-  Task<Result<>> copy_to_chunk(std::vector<LiveExtent> group) {
+  Task<Result<>> copy_to_chunk(std::vector<LiveExtent> group, UncommittedChunk& target) {
     if (!can_use_reserve_)
       CO_RETURN_IF_ERROR(volume_.get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT));
     co_await read_live_extents(volume_, group);
@@ -108,45 +147,49 @@ class Compaction {
       }
       data.insert(data.end(), live.data.begin(), live.data.end());
     }
-    CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume_.write_chunk(std::move(data), wire::TRAFFIC_GC));
-    volume_.get_shared_chunks().retain_chunk(written.chunk, false);
-    volume_.get_runtime().count_event("snapshot.blocks_compacted", written.chunk.block_count);
-    pins_[written.chunk.id.get_serial()] = std::move(written.pin);
-    uint32_t chunk_offset = 0;
-    for (const LiveExtent& live : group) {
-      moves_[get_end(live.extent)] = {live.extent,
-                                      {live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset}};
-      chunk_offset += live.extent.blocks.get_count();
-    }
+    CO_ASSIGN_OR_RETURN(target, co_await volume_.write_chunk(std::move(data), wire::TRAFFIC_GC));
+    volume_.get_shared_chunks().retain_chunk(target.chunk, false);
+    volume_.get_runtime().count_event("snapshot.blocks_compacted", target.chunk.block_count);
     co_return {};
   }
 
-  // Visits the parts of a stored extent that have been copied, in ascending order.
-  void visit_moves(const Extent& extent, absl::FunctionRef<void(const Relocation&)> visit) const {
-    for (auto next = moves_.upper_bound(get_start(extent));
-         next != moves_.end() && get_start(next->second.source) < get_end(extent); ++next) {
-      const auto& [source, target] = next->second;
+  // Visits the parts of a stored extent that have been copied, in ascending order, each with its index in targets_.
+  void visit_moves(const Extent& extent, absl::FunctionRef<void(const Relocation&, size_t)> visit) const {
+    const auto entry = victim_indexes_.find(extent.chunk.id.get_serial());
+    if (entry == victim_indexes_.end()) return;
+    const CompactedVictim& victim = victims_[entry->second];
+    const uint64_t end_offset = extent.chunk_offset + extent.blocks.get_count();
+    auto next = std::ranges::upper_bound(victim.moves, extent.chunk_offset, {},
+                                         [](const Move& move) { return get_end_offset(move.source); });
+    for (; next != victim.moves.end() && next->source.chunk_offset < end_offset; ++next) {
+      const Extent source = victim.make_extent(next->source);
+      const Extent target{source.blocks, Extent::Kind::kStored, targets_[next->target_index].chunk,
+                          next->target_offset};
       const BlockRange blocks{std::max(source.blocks.first, extent.blocks.first),
                               std::min(source.blocks.end, extent.blocks.end)};
       if (blocks.first >= blocks.end || source.slice(blocks) != extent.slice(blocks)) continue;
-      visit({source.slice(blocks), target.slice(blocks)});
+      visit({source.slice(blocks), target.slice(blocks)}, next->target_index);
     }
   }
 
   // Returns the encoded root of an index with the same content that refers to the copies.
   Task<Result<std::string>> rewrite_index(const wire::SnapshotRoot& snapshot, bool must_rewrite_all) {
     VolumeIndex index;
-    std::vector<Extent> targets;
+    std::deque<Extent> targets;
     CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
                         co_await scan_snapshot(volume_, snapshot, index, [&](const Extent& extent) {
-                          visit_moves(extent, [&](const Relocation& move) { append_extent(targets, move.target); });
+                          visit_moves(extent, [&](const Relocation& move, size_t) { targets.push_back(move.target); });
                         }));
-    index.assign(targets);
+    for (; !targets.empty(); targets.pop_front()) {
+      if (targets.size() % kAssignedExtentsPerStep == 0) co_await volume_.wait_for_step(kAssignedExtentsPerStep);
+      index.assign({&targets.front(), 1});
+    }
     CO_ASSIGN_OR_RETURN(
         MergedBase merged,
         co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
                              volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this),
                              must_rewrite_all));
+    co_await index.replace_base(nullptr).free_memory();
     root.clear_runs();
     *root.mutable_base() = std::move(merged.description);
     co_return std::string(to_string_view(encode_root(std::move(root)).span()));
@@ -181,13 +224,14 @@ class Compaction {
   // If this does not happen, the volume keeps the old chunks, which then hold a second copy of some blocks.
   Task<Result<>> relocate_volume_extents() {
     const Semaphore::Permit lock = co_await volume_.get_base_lock().acquire();
-    std::map<uint64_t, std::vector<Relocation>> moves_by_target;
+    std::vector<std::deque<Relocation>> moves_by_target(targets_.size());
     CO_RETURN_IF_ERROR(co_await scan_index(volume_, [&](const Extent& extent) {
-      visit_moves(extent,
-                  [&](const Relocation& move) { moves_by_target[move.target.chunk.id.get_serial()].push_back(move); });
+      visit_moves(extent, [&](const Relocation& move, size_t index) { moves_by_target[index].push_back(move); });
     }));
-    for (const auto& [serial, moves] : moves_by_target) {
-      CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await commit_relocations(volume_, moves, pins_.at(serial)));
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      const std::vector moves(moves_by_target[index].begin(), moves_by_target[index].end());
+      moves_by_target[index].clear();
+      CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await commit_relocations(volume_, moves, targets_[index].pin));
       if (is_referenced) volume_.get_runtime().count_event("snapshot.volume_relocated");
     }
     co_return {};
@@ -197,9 +241,10 @@ class Compaction {
   const wire::SyncSnapshotsResponse& listing_;
   bool can_use_reserve_;
   std::vector<int> rewritten_indexes_;
-  std::vector<int> affected_indexes_;                     // Of the snapshots that refer to a victim.
-  absl::btree_map<ChunkPosition, Relocation> moves_;      // By the end of the source.
-  std::map<uint64_t, std::shared_ptr<const void>> pins_;  // By serial.
+  std::vector<int> affected_indexes_;  // Of the snapshots that refer to a victim.
+  std::vector<CompactedVictim> victims_;
+  absl::flat_hash_map<uint64_t, size_t> victim_indexes_;  // By serial.
+  std::deque<UncommittedChunk> targets_;
 };
 
 }  // namespace

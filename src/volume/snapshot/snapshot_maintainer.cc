@@ -14,6 +14,7 @@ constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCaptureDelay = 20ms;
 constexpr Duration kFailureDelay = 500ms;
 constexpr size_t kCandidatesPerYield = 128;
+constexpr size_t kExtentsPerBatch = 128;
 constexpr double kThresholdStep = 0.02;
 constexpr uint64_t kMinChunksPerCompaction = 4;
 // Each failure halves the next pass, down to this, so that it fits in less space and between more changes. It also
@@ -32,11 +33,15 @@ bool contains_snapshot(const wire::SyncSnapshotsResponse& listing, const wire::S
 Task<Result<uint64_t>> add_snapshot_chunks(Volume& volume, const wire::SnapshotRoot& snapshot,
                                            RetainedChunks& retained) {
   VolumeIndex index;
-  CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root,
-                      co_await scan_snapshot(volume, snapshot, index, [&](const Extent& extent) {
-                        if (extent.chunk.id.volume == volume.get_id())
-                          retained.add_extent(extent, snapshot.is_cloned());
-                      }));
+  std::vector<Extent> batch;
+  const auto add_to_batch = [&](const Extent& extent) {
+    if (extent.chunk.id.volume == volume.get_id()) batch.push_back(extent);
+    if (batch.size() < kExtentsPerBatch) return;
+    retained.add_extents(batch, snapshot.is_cloned());
+    batch.clear();
+  };
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, co_await scan_snapshot(volume, snapshot, index, add_to_batch));
+  retained.add_extents(batch, snapshot.is_cloned());
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(root, index.get_base()));
   for (const Chunk& chunk : index_chunks) {
     if (chunk.id.volume == volume.get_id()) retained.add_chunk(chunk, true);
@@ -71,7 +76,12 @@ Task<Result<>> SnapshotMaintainer::change_snapshots(Volume& volume, Task<Result<
   co_return co_await change;
 }
 
-Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
+void SnapshotMaintainer::stop_watching(const Volume& volume) {
+  const auto entry = watches_.find(volume.get_id());
+  if (entry != watches_.end() && entry->second->volume.get() == &volume) entry->second->is_stopped.set();
+}
+
+Task<> SnapshotMaintainer::maintain_repeatedly(std::shared_ptr<Watch> watch) {
   Volume& volume = *watch->volume;
   co_await yield_to_io();
   while (co_await volume.wait_until_writable(kNoDeadline)) {
@@ -88,7 +98,14 @@ Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
       co_await watch->is_notified.wait(volume.get_runtime().now() + kIdleInterval);
     }
   }
-  const auto entry = watches_.find(volume.get_id());
+  watch->is_stopped.set();
+}
+
+Task<> SnapshotMaintainer::run_watch(std::shared_ptr<Watch> watch) {
+  TaskScope maintenance(watch->volume->get_runtime());
+  maintenance.spawn(maintain_repeatedly(watch));
+  co_await watch->is_stopped.wait();
+  const auto entry = watches_.find(watch->volume->get_id());
   if (entry != watches_.end() && entry->second == watch) watches_.erase(entry);
 }
 
@@ -141,7 +158,7 @@ Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
 Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
   Volume& volume = *watch.volume;
   SharedChunks& shared = volume.get_shared_chunks();
-  const std::vector<ChunkId> candidates = shared.take_deletion_candidates(volume.get_sweep_watermark());
+  const std::vector<ChunkId> candidates = co_await shared.take_deletion_candidates(volume.get_sweep_watermark());
   if (candidates.empty() && !watch.needs_volume_scan) co_return {};
   const Semaphore::Permit permit = co_await scan_slots_.acquire();
   const Result<std::vector<Chunk>> index_chunks = co_await list_index_chunks(volume);
@@ -173,15 +190,18 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
       !context.services.chunks.check_writable(wire::TRAFFIC_GC)) {
     co_return {};
   }
-  std::vector<Candidate> candidates;
-  for (const auto& [serial, entry] : volume.get_shared_chunks().get_retained().get_entries()) {
+  const auto& entries = volume.get_shared_chunks().get_retained().get_entries();
+  VictimSelector selector(kMinChunksPerCompaction, context.settings.chunk_blocks, watch.max_extent_count);
+  selector.reserve_candidates(entries.size());
+  co_await entries.visit_gradually([&](const RetainedChunks::Entry& entry) {
     if (!entry.is_index && !entry.is_cloned && get_utilization(entry.usage) <= threshold) {
-      candidates.push_back({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
+      selector.add_candidate({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
     }
+  });
+  for (size_t count = 1; selector.select_next(); ++count) {
+    if (count % kCandidatesPerYield == 0) co_await yield_to_io();
   }
-  std::vector<ChunkUsage> victims =
-      select_victims(candidates, kMinChunksPerCompaction, context.settings.chunk_blocks, watch.max_extent_count)
-          .victims;
+  std::vector<ChunkUsage> victims = selector.take_selection().victims;
   if (victims.empty()) {
     watch.examined_threshold = threshold;
     co_return {};

@@ -22,11 +22,14 @@ class SnapshotMaintainer {
   void watch_volume(const std::shared_ptr<Volume>& volume, uint64_t revision);
   // Runs change between two steps of the volume's task. It may compact the snapshots. Requires a watched volume.
   Task<Result<>> change_snapshots(Volume& volume, Task<Result<>> change);
+  // Cancels the work for a closed volume, whose scans could take minutes.
+  void stop_watching(const Volume& volume);
 
  private:
   struct Watch {
     std::shared_ptr<Volume> volume;
     Event is_notified;
+    Event is_stopped;
     Semaphore lock{1};
     uint64_t announced_revision = 0;
     wire::SyncSnapshotsResponse listing;  // The snapshots that the retained chunks were found from.
@@ -38,6 +41,7 @@ class SnapshotMaintainer {
     TimePoint next_compaction_time = TimePoint::min();
   };
 
+  Task<> maintain_repeatedly(std::shared_ptr<Watch> watch);
   Task<> run_watch(std::shared_ptr<Watch> watch);
   Task<Result<>> maintain_volume(Watch& watch);
   Task<Result<>> update_retained_chunks(Watch& watch);

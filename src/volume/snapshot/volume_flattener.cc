@@ -133,7 +133,7 @@ Task<Result<>> take_snapshot_step(Volume& volume, Progress& progress) {
     bool has_inherited_data = false;
     CO_ASSIGN_OR_RETURN(const auto root, co_await scan_snapshot(volume, snapshot, index, [&](const Extent& extent) {
                           if (!is_inherited(volume, extent)) return;
-                          inherited.add_extent(extent, false);
+                          inherited.add_extents({&extent, 1}, false);
                           has_inherited_data = true;
                         }));
     CO_ASSIGN_OR_RETURN(const auto index_chunks, co_await list_index_chunks(root, index.get_base()));
@@ -146,9 +146,9 @@ Task<Result<>> take_snapshot_step(Volume& volume, Progress& progress) {
     }
   }
   std::vector<ChunkUsage> victims;
-  for (const auto& [serial, entry] : inherited.get_entries()) {
-    if (victims.size() < kChunksPerSnapshotStep) victims.push_back(entry.usage);
-  }
+  inherited.get_entries().visit_values(0, kSerialLimit, kChunksPerSnapshotStep,
+                                       [&](const RetainedChunks::Entry& entry) { victims.push_back(entry.usage); });
+  co_await std::move(inherited).take_entries().free_memory();
   if (victims.empty() && rewritten_indexes.empty()) {
     progress.set_snapshot_revision(listing.revision());
     co_return {};

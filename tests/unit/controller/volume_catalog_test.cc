@@ -167,6 +167,12 @@ TEST_F(VolumeCatalogTest, DeletedVolumeRunsSurviveFailover) {
   EXPECT_THAT(call(kGetSweepRecords, {}).value().deleted_volume_runs(), ElementsAre(2, 5));
 }
 
+TEST_F(VolumeCatalogTest, RotationPageHasTheTermByWhichNodesCheckTheEpoch) {
+  wire::GetSweepRecordsRequest request;
+  request.set_first_volume(1);
+  EXPECT_EQ(call(kGetSweepRecords, request).value().term(), call(kGetSweepRecords, {}).value().term());
+}
+
 TEST_F(VolumeCatalogTest, NewLeaderLoadsAndListsALargeCatalog) {
   constexpr uint32_t kVolumeCount = 20'000;
   TaskScope creators(client_process);

@@ -13,7 +13,7 @@ inline Task<Result<wire::IndexBase>> write_version_1_base(std::vector<Extent> ex
   wire::IndexBase base;
   wire::IndexDirectory directory;
   IndexStreamWriter stream;
-  ChunkTable usages;
+  absl::btree_map<uint64_t, ChunkUsage> usages;
   uint64_t previous_block = 0;
   for (const Extent& extent : extents) {
     const Buffer page = encode_extents({&extent, 1});

@@ -5,6 +5,13 @@
 namespace strew {
 namespace {
 
+Selection select_victims(const std::vector<Candidate>& candidates, uint64_t min_chunk_count, uint32_t chunk_blocks,
+                         uint64_t extent_count) {
+  VictimSelector selector(min_chunk_count, chunk_blocks, extent_count);
+  for (const Candidate& candidate : candidates) selector.add_candidate(candidate);
+  return selector.take_selection();
+}
+
 Chunk make_chunk(uint32_t sequence, uint16_t block_count) {
   return {.id = {.epoch = 1, .sequence = sequence}, .block_count = block_count};
 }

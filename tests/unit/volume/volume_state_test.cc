@@ -86,6 +86,35 @@ TEST(VolumeStateTest, RelocationLeavesANewerMemtableBlockButMappingReplacesIt) {
   EXPECT_EQ(std::get<Extent>(find_applied(state, 4)), extent);
 }
 
+TEST(VolumeStateTest, OverwrittenBlockMovesToTheEndOfTheFlushOrder) {
+  VolumeState state;
+  for (uint64_t sequence = 1; const uint64_t block : {9, 4, 9}) {
+    state.add_pending(make_data_record(block, 7), nullptr);
+    state.apply_pending(sequence++);
+  }
+  state.update_memtable_sequence();
+  EXPECT_EQ(state.get_memtable_sequence(), 2);
+  uint64_t position = 0;
+  EXPECT_EQ(state.find_unflushed_block(position)->first, 4);
+  EXPECT_EQ(state.find_unflushed_block(++position)->first, 9);
+  EXPECT_EQ(state.find_unflushed_block(++position), state.get_memtable().end());
+}
+
+TEST(VolumeStateTest, MemtableSnapshotIgnoresLaterWritesAndTrims) {
+  VolumeState state;
+  for (const uint64_t block : {1, 3, 5, 7}) ASSERT_TRUE(state.replay(make_data_record(block, 1)));
+  state.begin_memtable_snapshot();
+  for (const uint64_t block : {2, 3, 3, 8}) ASSERT_TRUE(state.replay(make_data_record(block, 2)));
+  ASSERT_TRUE(state.replay(make_record(RecordType::kMapping, {.blocks = {5, 6}})));
+  std::vector<uint64_t> blocks;
+  state.visit_memtable_snapshot(0, [&](uint64_t block, const Buffer& data) {
+    blocks.push_back(block);
+    EXPECT_EQ(data.data()[0], 1);
+    return true;
+  });
+  EXPECT_THAT(blocks, testing::ElementsAre(1, 3, 5, 7));
+}
+
 TEST(VolumeStateTest, NewRootReleasesOnlyTheRunsThatItDrops) {
   VolumeState state;
   wire::VolumeRoot root;
