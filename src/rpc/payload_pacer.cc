@@ -24,6 +24,18 @@ Task<> hold_permit(TrafficScheduler::Permit permit, const uint64_t& counter, uin
 
 }  // namespace
 
+void PayloadPacer::Schedule::start_transfer(Direction& direction, const FrameHeader& header, FlowId flow) {
+  const bool is_client = header.priority == Priority::kClient;
+  const size_t flow_index = is_client ? kPriorityCount + flow % kClientFlowCount : std::to_underlying(header.priority);
+  transfer = direction.scheduler.start_transfer(header.priority, direction.flows[flow_index]);
+  if (is_client) {
+    transfer.sequence = ticket.emplace(direction.order, flow, header.payload_bytes).get_tag();
+  } else if (header.type == FrameType::kResponse) {
+    // A caller receives its responses in the order of its calls, so that the reads of one chunk finish together.
+    transfer.sequence = kFirstResponseSequence + (direction.is_ingress ? header.call_id : transfer.sequence);
+  }
+}
+
 void PayloadPacer::append_header(FrameType type, uint32_t call_id, size_t size) {
   encode_frame_header({.type = type, .call_id = call_id, .payload_bytes = static_cast<uint32_t>(size)},
                       writer_.append_uninitialized(kFrameHeaderBytes));
@@ -37,13 +49,7 @@ Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payl
   transfer.payload = std::move(payload);
   transfer.on_sent = std::move(options.on_sent);
   transfer.size = header.payload_bytes;
-  auto& [scheduled, ticket] = transfer.schedule;
-  scheduled = link_.egress.start_transfer(header.priority, get_flow(egress_flows_, header.priority, options.flow));
-  if (header.priority == Priority::kClient) {
-    scheduled.sequence = ticket.emplace(link_.egress_order, options.flow, header.payload_bytes).get_tag();
-  } else if (header.type == FrameType::kResponse) {
-    scheduled.sequence += kFirstResponseSequence;
-  }
+  transfer.schedule.start_transfer(egress_, header, options.flow);
   return {};
 }
 
@@ -74,7 +80,7 @@ Result<> PayloadPacer::handle_grant(const FrameHeader& grant) {
 
 Task<> PayloadPacer::send_granted_bytes(uint32_t call_id, TrafficScheduler::Transfer scheduled, size_t size) {
   while (size > 0) {
-    TrafficScheduler::Permit permit = co_await link_.egress.acquire(scheduled, size);
+    TrafficScheduler::Permit permit = co_await egress_.scheduler.acquire(scheduled, size);
     const size_t piece_size = permit.get_size();
     OutgoingTransfer& transfer = outgoing_.at(call_id);
     append_header(FrameType::kPiece, call_id, piece_size);
@@ -107,14 +113,7 @@ Result<> PayloadPacer::accept_offer(const FrameHeader& header, FlowId flow) {
   IncomingTransfer& transfer = incoming_.try_emplace(header.call_id, executor_).first->second;
   transfer.message.header = header;
   expected_bytes_ += header.payload_bytes;
-  auto& [scheduled, ticket] = transfer.schedule;
-  scheduled = link_.ingress.start_transfer(header.priority, get_flow(ingress_flows_, header.priority, flow));
-  if (header.priority == Priority::kClient) {
-    scheduled.sequence = ticket.emplace(link_.ingress_order, flow, header.payload_bytes).get_tag();
-  } else if (header.type == FrameType::kResponse) {
-    // Responses are served in the order of their calls, so that the reads of one chunk finish together.
-    scheduled.sequence = kFirstResponseSequence + header.call_id;
-  }
+  transfer.schedule.start_transfer(ingress_, header, flow);
   transfer.tasks.spawn(grant_payload(transfer));
   return {};
 }
@@ -133,7 +132,7 @@ Task<> PayloadPacer::grant_payload(IncomingTransfer& transfer) {
   Schedule& schedule = transfer.schedule;
   while (transfer.granted_bytes < header.payload_bytes) {
     TrafficScheduler::Permit permit =
-        co_await link_.ingress.acquire(schedule.transfer, header.payload_bytes - transfer.granted_bytes);
+        co_await ingress_.scheduler.acquire(schedule.transfer, header.payload_bytes - transfer.granted_bytes);
     if (transfer.granted_bytes == 0) transfer.message.payload = Buffer::allocate_aligned(header.payload_bytes);
     append_header(FrameType::kGrant, header.call_id, permit.get_size());
     transfer.granted_bytes += permit.get_size();

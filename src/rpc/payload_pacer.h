@@ -36,7 +36,11 @@ class PayloadPacer {
   };
 
   PayloadPacer(Executor& executor, LinkScheduler& link, StreamWriter& writer)
-      : executor_(executor), link_(link), writer_(writer), scope_(executor) {}
+      : executor_(executor),
+        egress_{link.egress, link.egress_order, false},
+        ingress_{link.ingress, link.ingress_order, true},
+        writer_(writer),
+        scope_(executor) {}
 
   // Sending. The caller has appended the header and the body.
   Result<> offer_payload(const FrameHeader& header, BufferChain payload, OfferOptions options);
@@ -66,7 +70,18 @@ class PayloadPacer {
   bool has_transfers() const { return !outgoing_.empty() || !incoming_.empty(); }
 
  private:
+  static constexpr size_t kClientFlowCount = 31;
+
+  struct Direction {
+    TrafficScheduler& scheduler;
+    FairOrder& order;
+    bool is_ingress;
+    // Each background priority has one flow. The volumes are hashed to the others.
+    std::array<TrafficScheduler::Flow, kPriorityCount + kClientFlowCount> flows{};
+  };
   struct Schedule {
+    void start_transfer(Direction& direction, const FrameHeader& header, FlowId flow);
+
     TrafficScheduler::Transfer transfer{};
     std::optional<FairOrder::Ticket> ticket;  // Only for Priority::kClient.
   };
@@ -88,14 +103,7 @@ class PayloadPacer {
     std::deque<std::pair<size_t, TrafficScheduler::Permit>> grants;  // Those not received yet, by their end offsets.
     TaskScope tasks;
   };
-  // Each background priority has one flow. The volumes are hashed to the others.
-  static constexpr size_t kClientFlowCount = 31;
-  using Flows = std::array<TrafficScheduler::Flow, kPriorityCount + kClientFlowCount>;
 
-  static TrafficScheduler::Flow& get_flow(Flows& flows, Priority priority, FlowId flow) {
-    return flows[priority == Priority::kClient ? kPriorityCount + flow % kClientFlowCount
-                                               : std::to_underlying(priority)];
-  }
   Task<> send_granted_bytes(uint32_t call_id, TrafficScheduler::Transfer scheduled, size_t size);
   Task<> grant_payload(IncomingTransfer& transfer);
   static Task<> mark_overdue_grant(const IncomingTransfer& transfer, size_t end_offset,
@@ -103,7 +111,8 @@ class PayloadPacer {
   void append_header(FrameType type, uint32_t call_id, size_t size);
 
   Executor& executor_;
-  LinkScheduler& link_;
+  Direction egress_;
+  Direction ingress_;
   StreamWriter& writer_;
   std::map<uint32_t, OutgoingTransfer> outgoing_;
   std::map<uint32_t, IncomingTransfer> incoming_;
@@ -111,8 +120,6 @@ class PayloadPacer {
   uint64_t sent_piece_count_ = 0;
   uint64_t acknowledged_piece_count_ = 0;
   Condition acknowledged_;
-  Flows egress_flows_{};
-  Flows ingress_flows_{};
   TaskScope scope_;
 };
 

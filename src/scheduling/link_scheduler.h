@@ -10,8 +10,11 @@ namespace strew {
 struct LinkScheduler {
   // A piece is in flight for a round trip: from its grant to its arrival, or from its sending to its acknowledgement.
   // The delay is therefore shared by the queues of both links in both directions.
-  static constexpr WindowSettings kDefaultSettings{
-      .target_delay = 2500us, .pieces_per_window = 6, .min_piece_bytes = 32 * kKiB, .min_window_bytes = 448 * kKiB};
+  static constexpr WindowSettings kDefaultSettings{.target_delay = 2500us,
+                                                   .pieces_per_window = 6,
+                                                   .min_piece_bytes = 32 * kKiB,
+                                                   .min_window_bytes = 448 * kKiB,
+                                                   .max_jitter = 25ms};
 
   explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kDefaultSettings,
                          const WindowSettings& egress_settings = kDefaultSettings)

@@ -43,6 +43,14 @@ bool WindowEstimator::is_probe_due(TimePoint now) const {
   return now >= last_probe_time_ + std::max(settings_.probe_interval, kMinLatenciesPerProbe * mean_latency_);
 }
 
+void WindowEstimator::resume_sample(TimePoint now) {
+  const Duration idle_time = now - std::exchange(sample_.end_time, now);
+  sample_.start_time += idle_time;
+  if (idle_time < settings_.probe_interval || jitter_.get_latency() == 0s) return;
+  jitter_ = JitterAllowance(settings_.target_delay);
+  floor_bytes_ = 0;
+}
+
 void WindowEstimator::start_probe(TimePoint now) {
   last_probe_time_ = now;
   start_sample(now);
@@ -78,10 +86,13 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
 }
 
-size_t WindowEstimator::compute_floor_bytes(double rate) const {
+size_t WindowEstimator::compute_floor_bytes(double rate, Duration base_latency) const {
+  const auto get_served_bytes = [rate](Duration time) { return static_cast<size_t>(rate * to_seconds(time)); };
   const bool is_slow = get_min_estimate_bytes() > rate * to_seconds(2 * settings_.target_delay);
-  return is_slow ? std::min(settings_.min_window_bytes, static_cast<size_t>(rate * to_seconds(settings_.max_delay)))
-                 : 0;
+  const size_t floor_bytes = is_slow ? std::min(settings_.min_window_bytes, get_served_bytes(settings_.max_delay)) : 0;
+  const Duration latency = std::min(jitter_.get_latency(), base_latency + settings_.max_jitter);
+  if (latency == 0s) return floor_bytes;
+  return std::clamp(get_served_bytes(latency), floor_bytes, settings_.max_window_bytes);
 }
 
 void WindowEstimator::finish_sample(TimePoint now) {
@@ -102,7 +113,12 @@ void WindowEstimator::finish_sample(TimePoint now) {
       min_target_bytes = std::min(min_target_bytes, rate * to_seconds(base_latency + allowed_delay));
     }
     const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
-    floor_bytes_ = compute_floor_bytes(rate);
+    const bool has_min_window =
+        window_bytes_ < std::max(1.25 * get_min_estimate_bytes(), static_cast<double>(floor_bytes_));
+    jitter_.record_sample({.bytes_per_second = rate,
+                           .mean_latency = base_latency + queue_delay,
+                           .may_activate = has_min_window && queue_delay < settings_.max_jitter});
+    floor_bytes_ = compute_floor_bytes(rate, base_latency);
     queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;
     // A low rate together with a long queue means that the resource has become slower.
     const bool is_oversized = target_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;

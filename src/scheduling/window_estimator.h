@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "scheduling/jitter_allowance.h"
 
 namespace strew {
 
@@ -33,6 +34,7 @@ struct WindowSettings {
   // only as far as the resource serves it within max_delay, because handshakes and heartbeats wait in the same queue.
   size_t min_window_bytes = 0;
   Duration max_delay = 200ms;
+  Duration max_jitter{};  // The limit of the JitterAllowance.
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
 };
@@ -54,7 +56,7 @@ class WindowEstimator {
 
   // Called when scheduled work starts on a resource that had none. A sample covers only busy time, so it can span
   // bursts that are each too short for one.
-  void resume_sample(TimePoint now) { sample_.start_time += now - std::exchange(sample_.end_time, now); }
+  void resume_sample(TimePoint now);
   void record_full_window() { sample_.was_window_full = true; }
   void record_client_bytes(size_t size) { sample_.client_bytes += size; }
   void start_probe(TimePoint now);
@@ -83,11 +85,12 @@ class WindowEstimator {
   // One piece in flight keeps the resource busy only if its base latency is below the target delay.
   size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
   double get_min_estimate_bytes() const;
-  size_t compute_floor_bytes(double rate) const;
+  size_t compute_floor_bytes(double rate, Duration base_latency) const;
   void start_sample(TimePoint now) { sample_ = {.start_time = now, .end_time = now}; }
   void finish_sample(TimePoint now);
 
   WindowSettings settings_;
+  JitterAllowance jitter_{settings_.target_delay};
   double window_bytes_;
   size_t floor_bytes_ = 0;
   size_t piece_floor_bytes_ = 0;

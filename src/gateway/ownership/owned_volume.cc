@@ -10,6 +10,10 @@ constexpr Duration kHandoffIdlePeriod = 1s;
 // A token whose write has not arrived is revoked at the first age if an overlapping write waits, else at the second.
 constexpr Duration kContendedTokenLifetime = 500ms;
 constexpr Duration kTokenLifetime = 30s;
+// Each refusal doubles the first age for a while. Otherwise a write whose transfer takes longer would never be
+// accepted.
+constexpr Duration kMaxContendedTokenLifetime = 8s;
+constexpr Duration kExtensionPeriod = 20s;
 
 }  // namespace
 
@@ -88,13 +92,24 @@ bool OwnedVolume::has_abandoned_write(BlockRange blocks, uint64_t end_token) con
   return false;
 }
 
+Duration OwnedVolume::get_contended_token_lifetime(TimePoint now) const {
+  return now < extension_time_ + kExtensionPeriod ? extended_token_lifetime_ : kContendedTokenLifetime;
+}
+
+void OwnedVolume::extend_token_lifetime(TimePoint now) {
+  if (now < extension_time_ + extended_token_lifetime_) return;  // The token predates the last extension.
+  extended_token_lifetime_ = std::min(2 * get_contended_token_lifetime(now), kMaxContendedTokenLifetime);
+  extension_time_ = now;
+}
+
 std::optional<TimePoint> OwnedVolume::check_older_writes(BlockRange blocks, uint64_t end_token) {
   const TimePoint now = volume_->get_runtime().now();
   for (auto entry = forwarded_writes_.begin(); entry != forwarded_writes_.end() && entry->first < end_token;) {
     const ForwardedWrite& write = entry->second;
     const bool overlaps = write.blocks.overlaps(blocks);
     const TimePoint expiry_time =
-        write.has_arrived ? kNoDeadline : write.issue_time + (overlaps ? kContendedTokenLifetime : kTokenLifetime);
+        write.has_arrived ? kNoDeadline
+                          : write.issue_time + (overlaps ? get_contended_token_lifetime(now) : kTokenLifetime);
     if (overlaps && now < expiry_time) return expiry_time;
     entry = now < expiry_time ? std::next(entry) : forwarded_writes_.erase(entry);
   }
@@ -134,6 +149,7 @@ Task<Result<>> OwnedVolume::write_forwarded(WriteRequest request, uint64_t token
   const auto entry = forwarded_writes_.find(token);
   if (entry == forwarded_writes_.end() || std::exchange(entry->second.has_arrived, true)) {
     volume_->get_runtime().count_event("forward.stale_token_refused");
+    extend_token_lifetime(volume_->get_runtime().now());
     co_return make_error(ErrorCode::kConflict, "the token of a write to volume {} was revoked", volume_->get_id());
   }
   const ScopeExit end_write([&] {

@@ -67,6 +67,8 @@ class OwnedVolume {
 
   uint64_t take_token(uint64_t session);
   void revoke_unused_tokens();
+  Duration get_contended_token_lifetime(TimePoint now) const;
+  void extend_token_lifetime(TimePoint now);
   bool has_abandoned_write(BlockRange blocks, uint64_t end_token) const;
   // Revokes overdue tokens below end_token. Returns the time of the next check, or nothing if no older write overlaps
   // blocks.
@@ -82,6 +84,8 @@ class OwnedVolume {
   uint64_t last_writer_ = 0;                             // The session of the latest token.
   uint64_t previous_writer_token_ = next_token_ - 1;
   std::optional<uint64_t> fence_token_;  // While it is set, writes with lower tokens may be those of fenced sessions.
+  Duration extended_token_lifetime_{};
+  TimePoint extension_time_ = TimePoint::min();
   Condition older_write_ended_;
   TimePoint last_use_time_;
 };

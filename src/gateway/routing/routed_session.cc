@@ -273,7 +273,7 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
   message.set_token(token.body.token());
   // The owner's clock reaches this no later than this clock reaches the deadline, at rates within 5%.
   message.set_deadline_ns(token.body.clock_ns() + ((deadline - now) * 95 / 100).count());
-  CallOptions options{.timeout = deadline - now + kReplyAllowance, .flow = message.volume()};
+  CallOptions options{.timeout = deadline - now + kReplyAllowance, .channel = Channel::kBulk, .flow = message.volume()};
   if (!request.data.empty()) options.payload = {request.data};
   const auto reply = co_await router_.get_services().rpc.call(kForward, address, message, std::move(options));
   if (reply && reply->body.error_code() == 0) co_return {};

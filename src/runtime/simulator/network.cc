@@ -271,7 +271,11 @@ bool SimulatedNetwork::is_reachable(const SimulatedHost& source, const Simulated
 }
 
 Duration SimulatedNetwork::generate_latency(const SimulatedHost& source, const SimulatedHost& destination) {
-  return events_.get_random().generate_duration(settings_.latency) + get_link(source, destination).delay;
+  SeededRandom& random = events_.get_random();
+  const Duration latency = random.generate_duration(settings_.latency) + get_link(source, destination).delay;
+  const auto link = host_links_.find(source.index);
+  if (link == host_links_.end() || link->second.conditions.max_jitter == 0s) return latency;
+  return latency + Duration(random.generate_below(link->second.conditions.max_jitter.count()));
 }
 
 bool SimulatedNetwork::drops_packet(const Endpoint& receiver, size_t size_bytes) const {

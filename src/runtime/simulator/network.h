@@ -30,6 +30,7 @@ struct LinkConditions {
   uint64_t bytes_per_second = 0;  // All connections queue for this bandwidth. 0 is unlimited.
   double loss_probability = 0;    // For each packet. A loss delays its stream until the retransmission.
   size_t max_packet_bytes = 0;    // A larger send stalls its stream until this is reset to 0.
+  Duration max_jitter{};          // Each send of the host is delayed by a uniformly random part of it.
 };
 
 struct SimulatedHost {

@@ -32,7 +32,8 @@ struct Machine {
 class ThrottledCluster {
  public:
   // The gateway is the last machine.
-  ThrottledCluster(size_t machine_count, uint64_t bytes_per_second) : machine_count_(machine_count) {
+  ThrottledCluster(size_t machine_count, uint64_t bytes_per_second, NetworkSettings network = {})
+      : simulator_(1, {.network = network}), machine_count_(machine_count) {
     for (size_t index = 0; index <= machine_count; ++index) {
       machines_.emplace_back(simulator_, index, index < machine_count ? bytes_per_second : 0);
     }
@@ -45,13 +46,18 @@ class ThrottledCluster {
   void start_reading(size_t reader, size_t source_count, Priority priority) {
     Machine& machine = machines_[reader];
     for (size_t count = 0; count < kReadsPerMachine; ++count) {
-      machine.scope.spawn([=, &machine]() -> Task<> {
-        while (true) {
+      machine.scope.spawn([=, this, &machine, stop_count = stop_count_]() -> Task<> {
+        while (stop_count == stop_count_) {
           const size_t source = machine.process.generate_random() % source_count;
           if (source != reader) co_await call(machine, source, priority, true);
         }
       });
     }
+  }
+
+  void stop_reading(Duration idle_time) {
+    ++stop_count_;
+    simulator_.run_for(idle_time);
   }
 
   struct Measurement {
@@ -111,6 +117,12 @@ class ThrottledCluster {
     for (size_t index = 0; index < machine_count_; ++index) machines_[index].bandwidth = bytes_per_second;
   }
 
+  void set_jitter(Duration max_jitter) {
+    for (const Machine& machine : machines_) {
+      simulator_.get_network().set_link_conditions(machine.process, {.max_jitter = max_jitter});
+    }
+  }
+
  private:
   void connect(Machine& client, Machine& server) {
     const std::string address = server.process.name + ":1";
@@ -159,6 +171,7 @@ class ThrottledCluster {
 
   Simulator simulator_;
   size_t machine_count_;
+  size_t stop_count_ = 0;
   Buffer fragment_ = Buffer::allocate_zeroed(kFragmentBytes);
   std::deque<Machine> machines_;
 };
@@ -171,6 +184,21 @@ TEST(LinkPacingTest, AllToAllRepairUsesOver70PercentOfTheLinksWithClientP99Under
   const auto result = cluster.measure(300ms);
   EXPECT_GT(result.bytes_per_second, 0.7 * 8 * kLinkRate);
   EXPECT_LT(result.client_p99_ms, 6);
+}
+
+TEST(LinkPacingTest, AllToAllRepairUnderJitterUsesOver70PercentOfTheLinks) {
+  ThrottledCluster cluster(6, kLinkRate, {.buffer_bytes = 4 * kMiB});
+  cluster.set_jitter(6ms);
+  const double idle_p99_ms = cluster.measure(100ms).client_p99_ms;
+  for (size_t reader = 0; reader < 6; ++reader) cluster.start_reading(reader, 6, Priority::kRepair1Lost);
+  const auto result = cluster.measure(3s);
+  EXPECT_GT(result.bytes_per_second, 0.7 * 6 * kLinkRate);
+  EXPECT_LT(result.client_p99_ms, 2 * idle_p99_ms);
+
+  cluster.set_jitter(0s);
+  cluster.stop_reading(3s);
+  for (size_t reader = 0; reader < 6; ++reader) cluster.start_reading(reader, 6, Priority::kRepair1Lost);
+  EXPECT_LT(cluster.measure(300ms).client_p99_ms, 6);
 }
 
 TEST(LinkPacingTest, ManyReadersOfOneSourceDoNotQueueInItsLink) {
