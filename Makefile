@@ -5,7 +5,7 @@ PYTHON := /usr/bin/python3
 # A test cluster keeps up to four cores busy, and waits for much of its time. loadgroup assigns one test at a time,
 # whereas the default batches leave one process with minutes of work at the end.
 PYTEST := $(PYTHON) -m pytest --dist loadgroup --numprocesses $(shell echo $$(( $(JOBS) < 8 ? 2 : ($(JOBS) + 3) / 4 )))
-CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
+CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800 $(CTEST_OPTIONS)
 SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
 LONGEST_TESTS := ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
@@ -27,22 +27,28 @@ TIDY_STRIDE := 1
 SANITIZED_TARGETS := all
 SANITIZED_TEST_DIRECTORIES := .
 CLUSTER_TEST_MARKS := not long
+TEST_STEPS := test-concurrently test-real-time
 else ifeq ($(SUITE),reduced)
 TIDY_STRIDE := 8
 SANITIZED_TARGETS := simulation_test fuzzers
 SANITIZED_TEST_DIRECTORIES := tests/simulation tests/fuzz
 SANITIZED_TEST_OPTIONS := --exclude-regex '$(LONGEST_TESTS)'
 CLUSTER_TEST_MARKS := not long and not slow
+TEST_STEPS := lint test-model test-unit test-seeds test-sanitize test-threads test-cluster
 else
 $(error SUITE must be full or reduced, not '$(SUITE)')
 endif
 # Successive commits lint different files.
 TIDY_OFFSET = $(shell git rev-list --count HEAD 2>/dev/null || echo 0)
 
+# Each recipe uses all cores by itself.
+ifneq ($(MAKECMDGOALS),test-groups)
 .NOTPARALLEL:
+endif
 .PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
 .PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs control-driver
+.PHONY: test-concurrently test-groups test-low-priority test-idle-priority test-real-time threads-build
 
 build: ## Build the optimized build/bin/strew
 	scripts/install_dependencies.sh build
@@ -59,7 +65,25 @@ help: ## List the targets
 demo: build ## Start a local cluster, fail a disk under load, show the rebuild, verify and stop
 	$(PYTHON) -m bench.demo
 
-test: lint test-model test-unit test-seeds test-sanitize test-threads test-cluster ## Run the linters and all tests except the long ones
+test: $(TEST_STEPS) ## Run the linters and all tests except the long ones
+
+# The cluster tests leave most cores idle, and so do the longest sanitized tests. Work that no clock can fail therefore
+# runs beside them at lower priorities. The other tests that use real time run afterwards.
+SUBMAKE_OPTIONS := --no-print-directory --assume-old=test-dependencies
+test-concurrently: test-dependencies
+	$(MAKE) $(SUBMAKE_OPTIONS) --jobs --output-sync=target test-groups
+
+test-groups: test-cluster test-low-priority test-idle-priority
+
+test-low-priority:
+	nice -n 19 $(MAKE) $(SUBMAKE_OPTIONS) CTEST_OPTIONS='--label-exclude real_time' test-sanitize threads-build
+
+test-idle-priority:
+	chrt --idle 0 $(MAKE) $(SUBMAKE_OPTIONS) CTEST_OPTIONS='--label-exclude real_time' \
+		lint-quick test-model test-unit test-seeds lint
+
+test-real-time: test-dependencies
+	$(MAKE) $(SUBMAKE_OPTIONS) CTEST_OPTIONS='--label-regex real_time' test-unit test-sanitize test-threads
 
 check: lint-quick ## Run the quick checks for one change: CHECK_BASE=HEAD~3 lints what changed since that commit
 	git diff --name-only --diff-filter=d $(CHECK_BASE) -- $(SOURCE_DIRECTORIES:%='%/*.cc') | $(TIDY)
@@ -103,9 +127,11 @@ test-sanitize: test-dependencies ## Run the unit and simulation tests, and each 
 	for directory in $(SANITIZED_TEST_DIRECTORIES); do \
 		$(CTEST) --test-dir build-sanitize/$$directory $(SANITIZED_TEST_OPTIONS) || exit; done
 
-test-threads: test-dependencies ## Run the thread tests, and a cluster through faults and shutdowns, under TSan
+threads-build: test-dependencies
 	cmake --preset threads
 	cmake --build build-threads --parallel $(JOBS) --target strew thread_test
+
+test-threads: threads-build ## Run the thread tests, and a cluster through faults and shutdowns, under TSan
 	build-threads/bin/thread_test
 	STREW_BINARY=$(CURDIR)/build-threads/bin/strew $(PYTHON) -m pytest tests/system/test_threads.py
 

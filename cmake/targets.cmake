@@ -19,7 +19,12 @@ function(strew_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  # `make test` runs the tests that can wait on the real clock without other load.
+  set(label simulated_time)
+  if(ARGN MATCHES "strew_(linux|cli|vhost)" OR name STREQUAL "emulation")
+    set(label real_time)
+  endif()
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${label})
 endfunction()
 
 # Generates code for .proto files below the current directory into the library strew_<name>_messages.
