@@ -46,9 +46,10 @@ Buffer TargetLoad::get_fragment(uint32_t range_index, uint32_t sequence, uint32_
 
 Task<> TargetLoad::encode_chunks() {
   return context_.run_in_parallel(kDiskCount, [this](uint32_t range_index) -> Task<> {
+    const Buffer data = generate_random_bytes((kChunkBlockCount + kCachedChunksPerRange) * kBlockBytes,
+                                              context_.runtime.generate_random());
     for (uint32_t sequence = 0; sequence < std::min(chunks_per_range_, kCachedChunksPerRange); ++sequence) {
-      cached_chunks_[range_index][sequence].data =
-          generate_random_bytes(kChunkBlockCount * kBlockBytes, context_.runtime.generate_random());
+      cached_chunks_[range_index][sequence].data = data.slice(sequence * kBlockBytes, kChunkBlockCount * kBlockBytes);
       get_fragment(range_index, sequence, 0);
     }
     co_return;
