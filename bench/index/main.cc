@@ -142,7 +142,7 @@ class IndexBenchmark {
 
   // Stores the root as a gateway does that releases the volume.
   Task<Result<>> install_index() {
-    ClusterView view(runtime_, controller_);
+    ClusterView view(runtime_, rpc_, controller_);
     CO_RETURN_IF_ERROR(co_await view.refresh());
     ChunkClient chunks(runtime_, rpc_, controller_, view);
     CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root,
