@@ -7,6 +7,7 @@
 #include "controller/http/api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
+#include "runtime/loop_delay.h"
 
 namespace strew {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kRegistrationProbeTimeout = 1s;
 // Both are below the callers' timeouts, so that waiting requests do not accumulate.
 constexpr Duration kAdmissionTimeout = 750ms;
 constexpr Duration kQueryQuorumTimeout = 250ms;
+// No request starts later in an iteration of the event loop, so that a burst of them cannot delay the lease's renewal.
+constexpr Duration kMaxLoopDelay = 50ms;
 constexpr Duration kMapPollInterval = 20ms;
 // An outdated state is read again after this time, in case the operator has repaired etcd.
 constexpr Duration kOutdatedReloadInterval = 10s;
@@ -121,6 +124,13 @@ Task<> LeaderTerm::verify_and_lead() {
 
 Task<Result<>> LeaderTerm::admit_request(RequestKind kind) {
   if (kind == RequestKind::kStatus) co_return {};
+  for (const TimePoint deadline = runtime_.now() + kAdmissionTimeout; get_loop_delay(runtime_.now()) > kMaxLoopDelay;) {
+    if (runtime_.now() > deadline) {
+      runtime_.count_event("controller.request_shed");
+      co_return make_error(ErrorCode::kUnavailable, "the leader is overloaded");
+    }
+    co_await yield_to_io();
+  }
   CO_RETURN_IF_ERROR(state_.store.check_current());
   if (kind != RequestKind::kNeedsMap || has_map()) co_return {};
   if (co_await map_created_.wait(runtime_.now() + kAdmissionTimeout)) co_return {};

@@ -10,6 +10,8 @@ namespace {
 constexpr std::string_view kHeaderKey = "placement/header";
 constexpr std::string_view kLogPrefix = "placement/log/";
 constexpr std::string_view kPagePrefix = "placement/page/";
+// While a leader loads, each yield only refuses the requests of thousands of gateways again.
+constexpr size_t kCountedRangesPerYield = 65'536;
 constexpr uint32_t kBuiltRangesPerYield = 1024;
 
 // Generations alternate between two sets of keys, so an interrupted checkpoint leaves nothing that grows.
@@ -71,7 +73,7 @@ Task<Result<>> PlacementStore::load(PlacementMap map) {
     if (!entry.ranges().empty()) log_versions_.push_back(entry.ranges(0).version());
     log_range_count_ += entry.ranges_size();
   }
-  co_await visit_ranges(map_, [&](const Range& range) { count_references(range, 1); });
+  co_await visit_ranges(map_, [&](const Range& range) { count_references(range, 1); }, kCountedRangesPerYield);
   header_ = headers.front();
   co_return {};
 }
