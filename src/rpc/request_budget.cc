@@ -25,6 +25,7 @@ RequestBudget::Reservation::~Reservation() {
 }
 
 void RequestBudget::Reservation::deactivate_credit() {
+  if (credit_bytes_ == 0) return;
   queue_->active_bytes -= std::exchange(active_bytes_, 0);
   if (!queue_->has_waiters && !budget_.is_any_release_awaited_) return;
   const std::scoped_lock lock(budget_.mutex_);

@@ -62,7 +62,6 @@ class RequestBudget {
     void charge_unchecked_bytes(size_t size_bytes);
     bool try_take_credit(size_t size_bytes);
     Task<> wait_for_credit(size_t size_bytes, FlowId flow);
-    // Requires credit.
     void deactivate_credit();
 
    private:

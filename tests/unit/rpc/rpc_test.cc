@@ -359,6 +359,7 @@ TEST_F(RpcTest, UnreadResponseBodiesCountTowardTheMemoryBound) {
     ASSERT_TRUE(client_process.run(socket->send({header, body})));
   }
   EXPECT_GT(simulator.get_event_count("rpc.server_busy"), 192);
+  simulator.run_for(1s);  // The unsent responses, which hold no credit, become inactive.
   EXPECT_TRUE(call(kEcho));
 }
 
