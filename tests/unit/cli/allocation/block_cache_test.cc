@@ -23,6 +23,28 @@ TEST(BlockCache, FreedBlockIsReusedFirst) {
   ::operator delete(next_block, kAllocationBytes);
 }
 
+TEST(BlockCache, ManyFreedBlocksDoNotDisplaceAnotherSize) {
+  is_block_cache_enabled = true;
+  std::vector<void*> payloads(4096);
+  for (void*& payload : payloads) payload = ::operator new(4096);
+  void* const block = ::operator new(kAllocationBytes);
+  const auto address = reinterpret_cast<uintptr_t>(block);
+  for (void* payload : payloads) ::operator delete(payload, 4096);
+  ::operator delete(block, kAllocationBytes);
+  void* const next_block = ::operator new(kAllocationBytes);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(next_block), address);
+  ::operator delete(next_block, kAllocationBytes);
+}
+
+TEST(BlockCache, ReusedBlockIsLargeEnoughForEverySize) {
+  is_block_cache_enabled = true;
+  for (size_t size = 0; size < 40'000; ++size) {
+    void* const block = ::operator new(size);
+    ASSERT_GE(mi_usable_size(block), size);
+    ::operator delete(block, size);
+  }
+}
+
 TEST(BlockCache, ThreadExitDoesNotLeakCachedBlocks) {
   is_block_cache_enabled = true;
   constexpr size_t kBlockCount = 2000;
