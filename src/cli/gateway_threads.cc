@@ -1,6 +1,7 @@
 #include "cli/gateway_threads.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 
 #include <algorithm>
 
@@ -49,12 +50,24 @@ GatewayThreads::GatewayThreads(std::vector<GatewaySettings> settings)
 }
 
 bool GatewayThreads::join(size_t thread_index, LinuxRuntime* runtime, Gateway* gateway) {
-  if (runtime != nullptr) members_[thread_index] = {runtime->get_mailbox(), runtime, gateway};
+  clockid_t cpu_clock{};
+  ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
+  if (runtime != nullptr) members_[thread_index] = {runtime->get_mailbox(), cpu_clock, runtime, gateway};
   joined_.arrive_and_wait();
   return std::ranges::all_of(members_, [](const Member& member) { return member.mailbox != nullptr; });
 }
 
-// A volume that a thread already serves, as after a takeover, stays there. The others are assigned round-robin.
+std::vector<Duration> GatewayThreads::read_cpu_times() const {
+  std::vector<Duration> cpu_times;
+  for (const Member& member : members_) {
+    timespec time{};
+    ::clock_gettime(member.cpu_clock, &time);
+    cpu_times.push_back(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  }
+  return cpu_times;
+}
+
+// A volume that a thread already serves, as after a takeover, stays there.
 Task<size_t> GatewayThreads::choose_thread(size_t thread_index, std::string export_name) {
   const size_t key = std::hash<std::string>()(strip_export_suffix(export_name));
   {
@@ -65,8 +78,11 @@ Task<size_t> GatewayThreads::choose_thread(size_t thread_index, std::string expo
   const std::string address = co_await members_[thread_index].gateway->find_serving_address(std::move(export_name));
   const auto owner = std::ranges::find(settings_, address, &GatewaySettings::advertised_address);
   const std::scoped_lock lock(mutex_);
-  const size_t index = owner != settings_.end() ? owner - settings_.begin() : thread_indexes_.size() % settings_.size();
-  co_return thread_indexes_.try_emplace(key, index).first->second;
+  const auto [entry, is_new] = thread_indexes_.try_emplace(key, owner - settings_.begin());
+  if (is_new && owner == settings_.end()) {
+    entry->second = balancer_.assign_volume(members_[thread_index].runtime->now(), read_cpu_times());
+  }
+  co_return entry->second;
 }
 
 Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string export_name, Socket& socket,

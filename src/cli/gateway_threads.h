@@ -6,10 +6,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <ctime>
 #include <latch>
 #include <mutex>
 #include <vector>
 
+#include "cli/thread_balancer.h"
 #include "gateway/gateway.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -36,11 +38,13 @@ class GatewayThreads {
  private:
   struct Member {
     std::shared_ptr<Mailbox> mailbox;
+    clockid_t cpu_clock{};
     LinuxRuntime* runtime = nullptr;  // Only its own thread follows these pointers.
     Gateway* gateway = nullptr;
     TaskScope* vhost_connections = nullptr;
   };
 
+  std::vector<Duration> read_cpu_times() const;
   Task<size_t> choose_thread(size_t thread_index, std::string export_name);
   Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, NbdNegotiation negotiation);
   Task<> assign_vhost_connection(std::string export_name, std::unique_ptr<Socket> socket);
@@ -49,6 +53,7 @@ class GatewayThreads {
   std::vector<Member> members_;
   std::latch joined_;
   std::mutex mutex_;
+  ThreadBalancer balancer_{settings_.size()};           // Guarded by mutex_.
   absl::flat_hash_map<size_t, size_t> thread_indexes_;  // By the hash of a volume's name. Guarded by mutex_.
 };
 
