@@ -1,5 +1,5 @@
-"""Serves the cloud load from 24 machines with 12 disks each, at the reference bandwidth and in GC's steady state, also
-through the death of a machine."""
+"""Serves the cloud load from machines with 12 disks each, encrypted, at the reference bandwidth and in GC's steady
+state, also through the death of a machine."""
 
 import argparse
 import time
@@ -8,26 +8,27 @@ from bench.benchmark_cluster import create_client_parser, create_load, create_vo
 from bench.client_measurement import measure_load, parse_report
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
+from bench.process_metrics import sum_cpu_seconds
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
-MACHINE_COUNT = 24
 DISKS_PER_MACHINE = 12
 WARMUP_SECONDS = 3
 
 
 def parse_options() -> argparse.Namespace:
-    parser = create_client_parser(__doc__, gateway_count=8)
+    parser = create_client_parser(__doc__, gateway_count=14)
     parser.set_defaults(disk_mib=1024, seconds=10)
+    parser.add_argument("--machines", type=int, default=14)
     parser.add_argument("--open-percent", type=int, default=8,
                         help="the share of each sparse disk that GC treats as its capacity, which saves memory")
     parser.add_argument("--iops-per-machine", type=int, nargs="+", default=[1500], help="several are run in turn")
     parser.add_argument("--burst-factors", type=int, nargs="+", default=[100], help="0 is for no bursts")
-    parser.add_argument("--volumes", type=int, default=480)
+    parser.add_argument("--volumes", type=int, default=2800)
     parser.add_argument("--volume-skew", type=float, default=0.5, help="the Zipf exponent of the volumes' rates")
     parser.add_argument("--live-percent", type=float, default=70, help="of the usable capacity")
     parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
-    parser.add_argument("--load-threads", type=int, default=6)
+    parser.add_argument("--load-threads", type=int, default=3)
     parser.add_argument("--runs", type=int, default=3, help="before the machine dies")
     return parser.parse_args()
 
@@ -38,15 +39,18 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
     report: JsonObject = {}
 
     def run_load() -> JsonObject:
-        with load.start("--preset", "cloud", "--rate", iops_per_machine * MACHINE_COUNT, "--threads",
+        with load.start("--preset", "cloud", "--rate", iops_per_machine * options.machines, "--threads",
                         options.load_threads, "--volume-skew", options.volume_skew,
                         "--burst-factor", burst_factor) as run:
             time.sleep(WARMUP_SECONDS)
+            pids = [run.pid, *(pid for name, pid in cluster.get_pids().items() if name != victim)]
+            cpu_seconds = sum_cpu_seconds(pids)
             with run.mark_interval():
                 start_time = time.monotonic()
                 if victim:
                     cluster.kill_processes([victim])
                 time.sleep(start_time + options.seconds - time.monotonic())
+            report["cores"] = round((sum_cpu_seconds(pids) - cpu_seconds) / options.seconds, 1)
             report.update(run.stop())
         return report
 
@@ -54,8 +58,9 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
     row = measure_load(cluster, "machine_death" if victim else "healthy",
                        lambda: parse_report(run_load(), "marked", options.seconds), victim)
     counters = read_increase(cluster, counters)
-    figures = {"burst_factor": burst_factor} | {f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3
-                                                for kind in ("reads", "writes")} | {
+    figures = {
+        "burst_factor": burst_factor, "cores": report["cores"],
+        **{f"{kind}_p99_ms": report["marked"][kind]["p99_us"] / 1e3 for kind in ("reads", "writes")},
         "write_amplification": compute_amplification(counters,
                                                      report["total"]["writes"]["bytes"])["write_amplification"],
         "paced_writes": counters["volume.write_paced"], "blocked_writes": counters["volume.write_delayed"]}
@@ -65,15 +70,15 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
 
 def main() -> None:
     options = parse_options()
-    options.set.append(f"gateway.spare_capacity_percent={100 - options.open_percent}")
-    with run_client_cluster(options, MACHINE_COUNT, DISKS_PER_MACHINE, is_sparse=True) as cluster:
+    options.set[:0] = ["cluster.encryption=always", f"gateway.spare_capacity_percent={100 - options.open_percent}"]
+    with run_client_cluster(options, options.machines, DISKS_PER_MACHINE, is_sparse=True) as cluster:
         volume_bytes = get_volume_bytes(cluster, options.live_percent * options.open_percent / 100, options.volumes)
         load = create_load(cluster, options, create_volumes(cluster, options.volumes, volume_bytes))
         threads = ("--threads", options.load_threads)
         load.fill_volumes("--sizes", "4M", "--depth", 1, *threads)
         measure_load(cluster, "aging", lambda: parse_report(run_cloud_load(
-            load, max(options.iops_per_machine) * MACHINE_COUNT, options.aging_passes * volume_bytes * options.volumes,
-            "--volume-skew", options.volume_skew, *threads)))
+            load, max(options.iops_per_machine) * options.machines,
+            options.aging_passes * volume_bytes * options.volumes, "--volume-skew", options.volume_skew, *threads)))
         cluster.set_throttle(REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)
         rows = [measure_run(cluster, load, options, rate, burst_factor)
                 for rate in options.iops_per_machine for burst_factor in options.burst_factors

@@ -27,6 +27,10 @@ class LoadRun:
             self._process = subprocess.Popen([*map(str, command), "--report", self._report_path],
                                              stdout=progress_file, stderr=log_file)
 
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
     def get_count(self, counter: str) -> int:
         """Returns the latest `read_count`, `write_count` or `error_count`. They are updated once a second."""
         lines = self._progress_path.read_text().split("\n")[:-1]
