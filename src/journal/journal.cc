@@ -15,6 +15,8 @@ constexpr Duration kMaxResendDelay = 500ms;
 constexpr Duration kStragglerThreshold = 250ms;
 constexpr Duration kStallThreshold = 1s;
 constexpr Duration kIdleCheckInterval = 100ms;
+// This many unused commit intervals are saved, so that a lightly loaded journal defers nothing.
+constexpr int kBurstBatchCount = 4;
 
 }  // namespace
 
@@ -49,14 +51,16 @@ void Journal::open_batch() {
 
 uint64_t Journal::append(Record record) {
   const uint64_t size_bytes = get_coded_bytes(record) + kRecordOverheadBytes;
+  const TimePoint previous_seal_time = get_seal_time();
   if (batches_.size() == sealed_count_ || batches_.back()->size_bytes + size_bytes > settings_.max_batch_bytes) {
     open_batch();
   }
   Batch& batch = *batches_.back();
+  batch.is_deferrable &= record.is_deferrable;
   batch.records.push_back(std::move(record));
   batch.size_bytes += size_bytes;
   end_offset_ += size_bytes;
-  if (can_seal_batch()) can_seal_.notify_all();
+  if (get_seal_time() < previous_seal_time) seal_time_changed_.notify_all();
   return batch.sequence;
 }
 
@@ -77,15 +81,19 @@ bool Journal::is_stalled() const {
   return sealed_count_ > 0 && services_.runtime.now() - batches_.front()->seal_time > kStallThreshold;
 }
 
-bool Journal::can_seal_batch() const {
-  if (sealed_count_ >= std::min(batches_.size(), settings_.max_batches_in_flight)) return false;
-  return sealed_count_ == 0 || !last_batch_has_records_ || sealed_count_ + 1 < batches_.size() ||
-         batches_.back()->size_bytes >= settings_.min_pipelined_batch_bytes;
+TimePoint Journal::get_seal_time() const {
+  if (sealed_count_ >= std::min(batches_.size(), settings_.max_batches_in_flight)) return kNoDeadline;
+  const Batch& batch = *batches_.back();
+  if (sealed_count_ + 1 < batches_.size() || batch.size_bytes >= settings_.min_pipelined_batch_bytes) {
+    return TimePoint::min();
+  }
+  if (sealed_count_ > 0 && last_batch_has_records_) return kNoDeadline;
+  return batch.is_deferrable ? deferred_seal_time_ : TimePoint::min();
 }
 
 Task<> Journal::seal_batches() {
   while (true) {
-    while (!can_seal_batch()) co_await can_seal_.wait();
+    while (services_.runtime.now() < get_seal_time()) co_await seal_time_changed_.wait(get_seal_time());
     co_await defer_until_idle();
     const std::shared_ptr<Batch> batch = batches_[sealed_count_++];
     seal_batch(*batch);
@@ -101,7 +109,7 @@ Task<> Journal::store_commit_watermark() {
     co_await sleep_for(kIdleCheckInterval);
     if (first_unacknowledged_ != observed_sequence || !batches_.empty() || !last_batch_has_records_) continue;
     open_batch();
-    can_seal_.notify_all();
+    seal_time_changed_.notify_all();
   }
 }
 
@@ -109,6 +117,9 @@ void Journal::seal_batch(Batch& batch) {
   last_batch_has_records_ = !batch.records.empty();
   batch.slices = encode_batch({id_, batch.sequence, first_unacknowledged_, lanes_.get_truncation()}, batch.records);
   batch.seal_time = services_.runtime.now();
+  const Duration interval = settings_.get_commit_interval();
+  deferred_seal_time_ =
+      std::clamp(deferred_seal_time_, batch.seal_time - kBurstBatchCount * interval, batch.seal_time) + interval;
   const uint64_t padded_bytes = round_up(batch.size_bytes, kDataFragmentCount * kBlockBytes);
   end_offset_ += padded_bytes - batch.size_bytes;
   offsets_.push_back(offsets_.back() + padded_bytes);
@@ -221,18 +232,19 @@ void Journal::acknowledge_batches() {
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
-    can_seal_.notify_all();
+    seal_time_changed_.notify_all();
   }
   confirm_degraded_batch();
 }
 
 // A batch that stays below 12 slices survives fewer faults, so its proof does not wait for store_commit_watermark.
 void Journal::confirm_degraded_batch() {
-  if (!batches_.empty() || !last_batch_has_records_) return;
+  if (sealed_count_ > 0 || !last_batch_has_records_) return;
   const auto last = incomplete_batches_.find(first_unacknowledged_ - 1);
   if (last == incomplete_batches_.end() || lanes_.count_healthy(*last->second.lane) == kFragmentCount) return;
-  open_batch();
-  can_seal_.notify_all();
+  if (batches_.empty()) open_batch();
+  batches_.front()->is_deferrable = false;
+  seal_time_changed_.notify_all();
 }
 
 uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {

@@ -70,6 +70,7 @@ class Journal {
     std::vector<Attempt> attempts;
     TimePoint seal_time;
     std::optional<TimePoint> quorum_time;
+    bool is_deferrable = true;
     bool is_complete = false;
     Condition attempt_ended;
     Condition acknowledged;
@@ -81,13 +82,15 @@ class Journal {
     FragmentSet durable;
   };
 
-  bool can_seal_batch() const;
+  // When the first unsealed batch is due, or kNoDeadline if there is none or it waits for an acknowledgement.
+  TimePoint get_seal_time() const;
   void open_batch();
   Task<> seal_batches();
   Task<> store_commit_watermark();
   void seal_batch(Batch& batch);
   Task<> replicate_batch(std::shared_ptr<Batch> batch);
   size_t send_missing_slices(const std::shared_ptr<Batch>& batch);
+  void coalesce_replies(const Batch& batch, const Attempt& attempt);
   Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
   void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
   void acknowledge_batches();
@@ -103,7 +106,8 @@ class Journal {
   std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The first sealed_count_ are sealed.
   size_t sealed_count_ = 0;
   bool last_batch_has_records_ = false;
-  Condition can_seal_;
+  TimePoint deferred_seal_time_ = TimePoint::min();
+  Condition seal_time_changed_;
   // The cumulative length before each batch from the truncation watermark to the first unsealed one.
   std::deque<uint64_t> offsets_{0};
   uint64_t end_offset_ = 0;                                        // Also counts the records that are not sealed.

@@ -26,7 +26,8 @@ struct Record {
   uint32_t epoch = 0;
   BlockRange blocks;  // Contains every address whose content depends on this record.
   Buffer payload;
-  bool is_rewrite = false;  // It stores the current content of its blocks again: a flush or a carry-forward.
+  bool is_deferrable = true;  // It may wait up to the commit interval for further records. Not stored.
+  bool is_rewrite = false;    // It stores the current content of its blocks again: a flush or a carry-forward.
   // Only recovery sets the rest.
   uint64_t sequence = 0;      // Of its batch.
   bool is_lost = false;       // Its payload cannot be restored, and is empty.

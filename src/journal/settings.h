@@ -6,12 +6,16 @@
 namespace strew {
 
 struct JournalSettings {
+  Duration get_commit_interval() const { return std::chrono::microseconds(commit_interval_us); }
+
   // Bounds the memtables' memory and the time of a takeover. Small disks lower it.
   uint64_t max_length_bytes = 256 * kMiB;
   uint64_t max_batch_bytes = kMiB;
   size_t max_batches_in_flight = 4;
   // A smaller batch waits until no other is in flight, because the cost of a batch is mostly fixed.
   uint64_t min_pipelined_batch_bytes = 128 * kKiB;
+  // Such batches are also this far apart on average, if all their records are deferrable.
+  uint32_t commit_interval_us = 2000;
   // How long a batch may lack slices before its records are rewritten.
   Duration incomplete_batch_timeout = 10s;
 };

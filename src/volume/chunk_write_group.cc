@@ -58,7 +58,9 @@ void submit_members(Volume& volume, ChunkWriteGroup& group, UncommittedChunk wri
     chunk_offset += member.blocks.get_count();
   }
   if (extents.empty()) return volume.abandon_chunk(written.chunk);
-  group.sequence = volume.submit(make_extent_record(RecordType::kMapping, extents), std::move(written.pin));
+  Record record = make_extent_record(RecordType::kMapping, extents);
+  record.is_deferrable = false;
+  group.sequence = volume.submit(std::move(record), std::move(written.pin));
 }
 
 // Runs in the task of the first member. If that is cancelled, the attempts of the others fail.

@@ -12,6 +12,7 @@
 #include "base/scope_exit.h"
 #include "journal/journal.h"
 #include "volume/chunk_write_group.h"
+#include "volume/closed_loop_detector.h"
 #include "volume/journal_budget.h"
 #include "volume/loss/loss_state.h"
 #include "volume/read_ahead.h"
@@ -77,6 +78,7 @@ class Volume {
     return shared_chunks_.contains(id) || id.get_serial() < loss_.get_recorded().retained_serial();
   }
   SequentialStream& get_read_stream() { return read_stream_; }
+  ClosedLoopDetector& get_closed_loop_detector() { return closed_loop_detector_; }
   // Held while the checkpoint is rewritten or carried forward.
   Semaphore& get_checkpoint_lock() { return checkpoint_lock_; }
   // Held by a GC pass, and to replace the base of the index, which a pass relies on.
@@ -165,6 +167,7 @@ class Volume {
   LossState loss_;
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;
+  ClosedLoopDetector closed_loop_detector_;
   std::optional<BlockSet> tentative_blocks_;
   Semaphore checkpoint_lock_{1};
   Semaphore base_lock_{1};

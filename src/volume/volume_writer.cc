@@ -55,6 +55,18 @@ Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadli
   }
 }
 
+// Submits the record before its first suspension.
+Task<Result<>> commit_client_write(Volume& volume, Record record, TimePoint deadline) {
+  ClosedLoopDetector& detector = volume.get_closed_loop_detector();
+  const TimePoint submit_time = volume.get_runtime().now();
+  detector.record_write(submit_time);
+  record.is_deferrable = !detector.is_closed_loop(submit_time);
+  CO_ASSIGN_OR_RETURN(const uint64_t sequence, volume.submit(std::move(record)));
+  CO_RETURN_IF_ERROR(co_await volume.get_context().journal.wait_until_acknowledged(sequence, deadline));
+  detector.record_acknowledgement(sequence, volume.get_runtime().now());
+  co_return {};
+}
+
 Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadline) {
   const bool is_trim = record.type != RecordType::kData;
   Semaphore::Permit permit;
@@ -62,8 +74,7 @@ Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadlin
   if (volume.get_runtime().now() >= deadline || !check_admission(volume.get_context(), is_trim)) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, is_trim, deadline));
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t sequence, volume.submit(std::move(record)));
-  co_return co_await volume.get_context().journal.wait_until_acknowledged(sequence, deadline);
+  co_return co_await commit_client_write(volume, std::move(record), deadline);
 }
 
 Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
@@ -106,7 +117,7 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     const Extent& extent = std::get<Extent>(source);
     if (extent.kind == Extent::Kind::kZeros && request.data.empty()) {
       // The block stays a hole. The record orders this write after a pending trim.
-      co_return co_await volume.commit(make_extent_record(RecordType::kMapping, {&extent, 1}), nullptr, deadline);
+      co_return co_await commit_client_write(volume, make_extent_record(RecordType::kMapping, {&extent, 1}), deadline);
     }
     if (extent == fetched_extent) break;
     const Result<BufferChain> fetched = co_await read_extent(volume, extent);
@@ -129,7 +140,7 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
   uint8_t* target = merged.data() + request.offset % kBlockBytes;
   if (request.data.empty()) std::fill_n(target, request.size_bytes, 0);
   std::copy_n(request.data.data(), request.data.size(), target);
-  co_return co_await volume.commit({.blocks = {block, block + 1}, .payload = merged}, nullptr, deadline);
+  co_return co_await commit_client_write(volume, {.blocks = {block, block + 1}, .payload = merged}, deadline);
 }
 
 // Requires a request within one block, or of whole blocks and at most one chunk of data.
