@@ -80,7 +80,7 @@ Result<> FrameStream::route_frame(Frame& frame, const FrameHandler& handle_frame
     case FrameType::kGrant:
       return pacer_.handle_grant(frame.header);
     case FrameType::kAcknowledgement:
-      return pacer_.handle_acknowledgement();
+      return pacer_.handle_acknowledgement(frame.header);
     default:
       return handle_frame(frame);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/loop_delay.h"
+
 namespace strew {
 namespace {
 
@@ -11,16 +13,8 @@ constexpr size_t kMaxExpectedBytes = 2 * kGiB;
 // Above the sequence of any request's payload. A write completes work whose reads are done, so it goes first.
 constexpr uint64_t kFirstResponseSequence = uint64_t{1} << 63;
 
-// Holds the permit until counter reaches target.
-Task<> hold_permit(TrafficScheduler::Permit permit, const uint64_t& counter, uint64_t target, Condition& changed) {
-  TimePoint deadline = permit.get_deadline();
-  while (counter < target) {
-    if (co_await changed.wait(deadline)) continue;
-    permit.mark_overdue();
-    deadline = kNoDeadline;
-  }
-  permit.complete();
-}
+// A piece waits for about three loop iterations at each end, and a loop delay is half of one.
+constexpr int kLoopDelaysPerEnd = 6;
 
 }  // namespace
 
@@ -37,8 +31,15 @@ void PayloadPacer::Schedule::start_transfer(Direction& direction, const FrameHea
 }
 
 void PayloadPacer::append_header(FrameType type, uint32_t call_id, size_t size) {
-  encode_frame_header({.type = type, .call_id = call_id, .payload_bytes = static_cast<uint32_t>(size)},
-                      writer_.append_uninitialized(kFrameHeaderBytes));
+  const auto loop_delay_us =
+      static_cast<uint16_t>(std::min<int64_t>(get_loop_delay(executor_.now()) / 1us, UINT16_MAX));
+  encode_frame_header(
+      {.type = type, .code = loop_delay_us, .call_id = call_id, .payload_bytes = static_cast<uint32_t>(size)},
+      writer_.append_uninitialized(kFrameHeaderBytes));
+}
+
+Duration PayloadPacer::estimate_thread_delay() const {
+  return kLoopDelaysPerEnd * (get_loop_delay(executor_.now()) + peer_loop_delay_);
 }
 
 Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payload, OfferOptions options) {
@@ -92,11 +93,21 @@ Task<> PayloadPacer::send_granted_bytes(uint32_t call_id, TrafficScheduler::Tran
       if (transfer.on_sent) transfer.on_sent();
       outgoing_.erase(call_id);
     }
-    scope_.spawn(hold_permit(std::move(permit), acknowledged_piece_count_, ++sent_piece_count_, acknowledged_));
+    scope_.spawn(hold_until_acknowledged(std::move(permit), ++sent_piece_count_));
   }
 }
 
-Result<> PayloadPacer::handle_acknowledgement() {
+Task<> PayloadPacer::hold_until_acknowledged(TrafficScheduler::Permit permit, uint64_t piece_count) {
+  for (TimePoint deadline = permit.get_deadline(); acknowledged_piece_count_ < piece_count;) {
+    if (co_await acknowledged_.wait(deadline)) continue;
+    permit.mark_overdue();
+    deadline = kNoDeadline;
+  }
+  permit.complete(estimate_thread_delay());
+}
+
+Result<> PayloadPacer::handle_acknowledgement(const FrameHeader& acknowledgement) {
+  peer_loop_delay_ = acknowledgement.code * 1us;
   if (acknowledged_piece_count_ == sent_piece_count_) {
     return make_error(ErrorCode::kInvalidArgument, "the peer acknowledged a piece that was not sent");
   }
@@ -160,11 +171,12 @@ Result<Buffer> PayloadPacer::start_piece(const FrameHeader& piece) {
 
 std::optional<PayloadPacer::ReceivedMessage> PayloadPacer::finish_piece(const FrameHeader& piece) {
   append_header(FrameType::kAcknowledgement, piece.call_id, 0);
+  peer_loop_delay_ = piece.code * 1us;
   IncomingTransfer& transfer = incoming_.at(piece.call_id);
   transfer.received_bytes += piece.payload_bytes;
   for (; !transfer.grants.empty() && transfer.grants.front().first <= transfer.received_bytes;
        transfer.grants.pop_front()) {
-    transfer.grants.front().second.complete();
+    transfer.grants.front().second.complete(estimate_thread_delay());
   }
   if (transfer.received_bytes < transfer.message.header.payload_bytes) return std::nullopt;
   ReceivedMessage message{transfer.message.header, std::move(transfer.message.payload)};

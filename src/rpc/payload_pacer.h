@@ -51,7 +51,7 @@ class PayloadPacer {
   void drop_offer(uint32_t call_id);
   bool has_offer(uint32_t call_id) const { return outgoing_.contains(call_id); }
   Result<> handle_grant(const FrameHeader& grant);
-  Result<> handle_acknowledgement();
+  Result<> handle_acknowledgement(const FrameHeader& acknowledgement);
 
   // Receiving.
   Result<> accept_offer(const FrameHeader& header, FlowId flow);
@@ -105,10 +105,12 @@ class PayloadPacer {
   };
 
   Task<> send_granted_bytes(uint32_t call_id, TrafficScheduler::Transfer scheduled, size_t size);
+  Task<> hold_until_acknowledged(TrafficScheduler::Permit permit, uint64_t piece_count);
   Task<> grant_payload(IncomingTransfer& transfer);
   static Task<> mark_overdue_grant(const IncomingTransfer& transfer, size_t end_offset,
                                    TrafficScheduler::Permit& permit);
   void append_header(FrameType type, uint32_t call_id, size_t size);
+  Duration estimate_thread_delay() const;
 
   Executor& executor_;
   Direction egress_;
@@ -120,6 +122,7 @@ class PayloadPacer {
   uint64_t sent_piece_count_ = 0;
   uint64_t acknowledged_piece_count_ = 0;
   Condition acknowledged_;
+  Duration peer_loop_delay_{};  // From its last piece or acknowledgement.
   TaskScope scope_;
 };
 

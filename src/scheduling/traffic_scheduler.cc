@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
-#include "runtime/loop_delay.h"
 
 namespace strew {
 namespace {
@@ -40,8 +39,8 @@ void TrafficScheduler::Permit::mark_overdue() {
   scheduler_->dispatch();
 }
 
-void TrafficScheduler::Permit::release(bool is_complete) {
-  if (scheduler_ != nullptr) std::exchange(scheduler_, nullptr)->finish_piece(piece_, is_complete);
+void TrafficScheduler::Permit::release(std::optional<Duration> thread_delay) {
+  if (scheduler_ != nullptr) std::exchange(scheduler_, nullptr)->finish_piece(piece_, thread_delay);
 }
 
 Task<TrafficScheduler::Permit> TrafficScheduler::acquire(Transfer transfer, size_t max_bytes) {
@@ -149,8 +148,10 @@ bool TrafficScheduler::is_class_waiting(size_t class_index) const {
                      [](const auto& queue) { return !queue.empty(); });
 }
 
-// Divides the work evenly, so that no tiny piece remains at its end.
+// Divides the work evenly, so that no tiny piece remains at its end. Each piece costs processor time, so work is not
+// divided while the resource is mostly idle.
 size_t TrafficScheduler::get_piece_size(const Request& request) const {
+  if (in_flight_bytes_ + request.max_bytes <= estimator_.get_window_bytes() / 2) return request.max_bytes;
   const size_t piece_count = std::max<size_t>(divide_rounding_up(request.max_bytes, estimator_.get_piece_bytes()), 1);
   return std::min(round_up(divide_rounding_up(request.max_bytes, piece_count), kBlockBytes), request.max_bytes);
 }
@@ -193,7 +194,7 @@ void TrafficScheduler::charge_class(Priority priority, size_t size) {
   }
 }
 
-void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete) {
+void TrafficScheduler::finish_piece(const Permit::Piece& piece, std::optional<Duration> thread_delay) {
   const std::scoped_lock lock(mutex_);
   account_client_bytes();
   piece.flow->in_flight_bytes -= piece.size;
@@ -203,10 +204,9 @@ void TrafficScheduler::finish_piece(const Permit::Piece& piece, bool is_complete
     in_flight_bytes_ -= piece.size;
   }
   if (piece.is_probe) is_probing_ = false;
-  if (is_complete) {
+  if (thread_delay) {
     const TimePoint now = executor_.now();
-    estimator_.record_piece(now, piece.operation, piece.size, now - piece.start_time, get_loop_delay(now),
-                            piece.is_probe);
+    estimator_.record_piece(now, piece.operation, piece.size, now - piece.start_time, *thread_delay, piece.is_probe);
   }
   dispatch();
 }

@@ -5,8 +5,7 @@
 //
 // Order of admission:
 // 1. The traffic classes share the resource by weight. The repair priorities are one class, in which the most urgent
-// goes
-//    first. Rebalancing and scrub get only what is left.
+//    goes first. Rebalancing and scrub get only what is left.
 // 2. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers
 //    round-robin would finish them all at once, and leave the next stage of their pipeline idle until then.
 //
@@ -17,6 +16,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "runtime/sync.h"
 #include "scheduling/priority.h"
@@ -51,14 +51,15 @@ class TrafficScheduler {
       std::swap(piece_, other.piece_);
       return *this;
     }
-    ~Permit() { release(false); }
+    ~Permit() { release(std::nullopt); }
 
     size_t get_size() const { return piece_.size; }
     // When a piece that waits for a peer counts as overdue.
     TimePoint get_deadline() const { return piece_.deadline; }
     // Returns the piece's share of the window, so that a stalled peer does not stall the others.
     void mark_overdue();
-    void complete() { release(true); }
+    // thread_delay estimates how long a piece waits for threads rather than in the resource.
+    void complete(Duration thread_delay = {}) { release(thread_delay); }
 
    private:
     friend class TrafficScheduler;
@@ -74,7 +75,7 @@ class TrafficScheduler {
       bool is_overdue = false;
     };
 
-    void release(bool is_complete);
+    void release(std::optional<Duration> thread_delay);
 
     TrafficScheduler* scheduler_ = nullptr;
     Piece piece_;
@@ -113,7 +114,8 @@ class TrafficScheduler {
   size_t get_piece_size(const Request& request) const;
   void grant(Request& request, size_t size, bool is_probe);
   void charge_class(Priority priority, size_t size);
-  void finish_piece(const Permit::Piece& piece, bool is_complete);
+  // A piece without thread_delay was abandoned.
+  void finish_piece(const Permit::Piece& piece, std::optional<Duration> thread_delay);
   void account_client_bytes();
 
   Executor& executor_;  // Only its clock is used.

@@ -1,6 +1,7 @@
 #include "scheduling/window_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace strew {
@@ -12,10 +13,10 @@ constexpr size_t kWindowsPerSample = 4;
 constexpr double kFastGain = 0.5;
 constexpr double kShrinkGain = 0.0625;
 constexpr double kGrowthWithoutQueue = 1.5;
-// A piece waits for a loop iteration about three times, and a loop delay is half of one.
-constexpr int kLoopDelaysPerPiece = 6;
+// The window halves for each such time without a complete sample.
+constexpr Duration kWindowHalfLife = 5s;
 // Beyond this many target delays, a larger window would only take the processor from clients.
-constexpr int kMaxDelayFactor = 8;
+constexpr int kMaxThreadDelayFactor = 7;
 // A probe idles the resource for about two latencies, which this keeps to 1% of the time on a slow one.
 constexpr int kMinLatenciesPerProbe = 200;
 // Probes are not repeated from this timeout on, because more urgent pieces wait for them too.
@@ -46,6 +47,10 @@ bool WindowEstimator::is_probe_due(TimePoint now) const {
 void WindowEstimator::resume_sample(TimePoint now) {
   const Duration idle_time = now - std::exchange(sample_.end_time, now);
   sample_.start_time += idle_time;
+  if (const int64_t period_count = (now - confirmation_time_) / kWindowHalfLife; period_count > 0) {
+    confirmation_time_ = now;
+    set_window_bytes(window_bytes_ * std::exp2(-period_count));
+  }
   if (idle_time < settings_.probe_interval || jitter_.get_latency() == 0s) return;
   jitter_ = JitterAllowance(settings_.target_delay);
   floor_bytes_ = 0;
@@ -65,7 +70,7 @@ void WindowEstimator::record_overdue_probe() {
 }
 
 void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t size, Duration latency,
-                                   Duration loop_delay, bool is_probe) {
+                                   Duration thread_delay, bool is_probe) {
   LatencyHistory& history = min_latencies_[std::to_underlying(operation)];
   // A probe that queued behind client work says nothing about the base latency.
   if (is_probe && sample_.client_bytes <= size) {
@@ -80,10 +85,21 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   sample_.background_bytes += size;
   ++sample_.piece_count;
   sample_.total_latency += latency;
-  sample_.total_loop_delay += loop_delay;
+  sample_.total_thread_delay += thread_delay;
   sample_.min_latency = std::min(sample_.min_latency, latency);
   if (has_base_latency) sample_.total_base_latency += std::ranges::min(history);
-  if (sample_.background_bytes >= kWindowsPerSample * get_window_bytes()) finish_sample(now);
+  if (is_sample_complete()) finish_sample(now);
+}
+
+Duration WindowEstimator::get_thread_delay() const {
+  return std::min(sample_.total_thread_delay / sample_.piece_count, kMaxThreadDelayFactor * settings_.target_delay);
+}
+
+// A window that is far too large would take that much longer to show it.
+bool WindowEstimator::is_sample_complete() const {
+  const bool has_long_queue = sample_.get_queue_delay() > 4 * (settings_.target_delay + get_thread_delay());
+  const bool may_shrink = window_bytes_ > 2 * std::max(get_min_estimate_bytes(), static_cast<double>(floor_bytes_));
+  return sample_.background_bytes >= (has_long_queue && may_shrink ? 1 : kWindowsPerSample) * get_window_bytes();
 }
 
 size_t WindowEstimator::compute_floor_bytes(double rate, Duration base_latency) const {
@@ -96,23 +112,24 @@ size_t WindowEstimator::compute_floor_bytes(double rate, Duration base_latency) 
 }
 
 void WindowEstimator::finish_sample(TimePoint now) {
+  const double seconds = to_seconds(std::max(now - sample_.start_time, Duration(1)));
+  const double rate = static_cast<double>(sample_.background_bytes + sample_.client_bytes) / seconds;
+  const Duration base_latency = sample_.get_base_latency();
+  const Duration queue_delay = sample_.get_queue_delay();
+  const Duration thread_delay = get_thread_delay();
+  const double target_seconds = to_seconds(base_latency + settings_.target_delay);
+  double target_bytes = rate * target_seconds;
+  // Even the fastest piece takes its threads some time.
+  const Duration max_unqueued_delay = (settings_.target_delay + std::min(thread_delay, settings_.target_delay)) / 2;
+  if (sample_.min_latency - base_latency < max_unqueued_delay) {
+    target_bytes += std::min(rate * to_seconds(thread_delay), static_cast<double>(settings_.max_thread_delay_bytes));
+  }
+  // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
+  if (queue_delay < settings_.target_delay / 2) {
+    target_bytes = std::max(target_bytes, kGrowthWithoutQueue * window_bytes_);
+  }
+  const bool is_oversized = target_bytes < window_bytes_ / 2;
   if (sample_.was_window_full) {
-    const double seconds = to_seconds(std::max(now - sample_.start_time, Duration(1)));
-    const double rate = static_cast<double>(sample_.background_bytes + sample_.client_bytes) / seconds;
-    const Duration base_latency = sample_.total_base_latency / sample_.piece_count;
-    const Duration queue_delay = sample_.total_latency / sample_.piece_count - base_latency;
-    const double target_seconds = to_seconds(base_latency + settings_.target_delay);
-    const Duration allowed_delay =
-        std::min(settings_.target_delay + kLoopDelaysPerPiece * sample_.total_loop_delay / sample_.piece_count,
-                 kMaxDelayFactor * settings_.target_delay);
-    // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
-    double min_target_bytes = kGrowthWithoutQueue * window_bytes_;
-    if (sample_.min_latency - base_latency >= settings_.target_delay / 2) {
-      min_target_bytes = 0;
-    } else if (queue_delay >= settings_.target_delay / 2) {
-      min_target_bytes = std::min(min_target_bytes, rate * to_seconds(base_latency + allowed_delay));
-    }
-    const double target_bytes = std::clamp(rate * target_seconds, min_target_bytes, 2 * window_bytes_);
     const bool has_min_window =
         window_bytes_ < std::max(1.25 * get_min_estimate_bytes(), static_cast<double>(floor_bytes_));
     jitter_.record_sample({.bytes_per_second = rate,
@@ -120,14 +137,17 @@ void WindowEstimator::finish_sample(TimePoint now) {
                            .may_activate = has_min_window && queue_delay < settings_.max_jitter});
     floor_bytes_ = compute_floor_bytes(rate, base_latency);
     queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;
-    // A low rate together with a long queue means that the resource has become slower.
-    const bool is_oversized = target_bytes < window_bytes_ / 2 && queue_delay > 2 * settings_.target_delay;
-    const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
-    window_bytes_ += (target_bytes - window_bytes_) * gain;
-    window_bytes_ =
-        std::clamp(window_bytes_, get_min_estimate_bytes(), static_cast<double>(settings_.max_window_bytes));
   }
+  if (sample_.was_window_full || is_oversized) {
+    const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
+    set_window_bytes(std::lerp(window_bytes_, std::min(target_bytes, 2 * window_bytes_), gain));
+  }
+  confirmation_time_ = now;
   start_sample(now);
+}
+
+void WindowEstimator::set_window_bytes(double size_bytes) {
+  window_bytes_ = std::clamp(size_bytes, get_min_estimate_bytes(), static_cast<double>(settings_.max_window_bytes));
 }
 
 }  // namespace strew

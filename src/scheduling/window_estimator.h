@@ -6,8 +6,10 @@
 // is the minimum over the last few probes. A probe is one small piece sent after the others have drained; without it
 // the minimum would include the queue that the window itself keeps, and both would grow without bound.
 //
-// A piece also waits for busy threads, which is no queue in the resource. So while the fastest pieces meet no queue,
-// the window also covers that wait.
+// A piece also waits for busy threads at both ends, which is no queue in the resource. So while the fastest pieces meet
+// no queue, the window also covers that wait.
+//
+// A window that recent work has not confirmed shrinks, because the next burst may meet a slower resource.
 #pragma once
 
 #include <algorithm>
@@ -35,6 +37,8 @@ struct WindowSettings {
   size_t min_window_bytes = 0;
   Duration max_delay = 200ms;
   Duration max_jitter{};  // The limit of the JitterAllowance.
+  // Bounds the part of the window that covers busy threads, all of which can queue in the resource at once.
+  size_t max_thread_delay_bytes = SIZE_MAX;
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
 };
@@ -63,7 +67,7 @@ class WindowEstimator {
   // The resource may be far slower than the window and the piece timeout assume. Restarts the window from its minimum,
   // doubles the timeout, and makes another probe due. Does nothing once the timeout is long.
   void record_overdue_probe();
-  void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, Duration loop_delay,
+  void record_piece(TimePoint now, Operation operation, size_t size, Duration latency, Duration thread_delay,
                     bool is_probe);
 
  private:
@@ -75,9 +79,12 @@ class WindowEstimator {
     int64_t piece_count = 0;
     Duration total_latency{};
     Duration total_base_latency{};
-    Duration total_loop_delay{};
+    Duration total_thread_delay{};
     Duration min_latency = Duration::max();
     bool was_window_full = false;
+
+    Duration get_base_latency() const { return total_base_latency / piece_count; }
+    Duration get_queue_delay() const { return (total_latency - total_base_latency) / piece_count; }
   };
   // The minimum latency since each of the last probes, the latest first. Duration::max() until a probe counts.
   using LatencyHistory = std::array<Duration, 4>;
@@ -85,9 +92,12 @@ class WindowEstimator {
   // One piece in flight keeps the resource busy only if its base latency is below the target delay.
   size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
   double get_min_estimate_bytes() const;
+  Duration get_thread_delay() const;
   size_t compute_floor_bytes(double rate, Duration base_latency) const;
   void start_sample(TimePoint now) { sample_ = {.start_time = now, .end_time = now}; }
+  bool is_sample_complete() const;
   void finish_sample(TimePoint now);
+  void set_window_bytes(double size_bytes);
 
   WindowSettings settings_;
   JitterAllowance jitter_{settings_.target_delay};
@@ -99,6 +109,7 @@ class WindowEstimator {
   std::array<LatencyHistory, 2> min_latencies_{};
   Duration mean_latency_{};
   TimePoint last_probe_time_ = TimePoint::min();
+  TimePoint confirmation_time_{};  // The end of the last sample or decay.
 };
 
 }  // namespace strew

@@ -34,16 +34,16 @@ inline uint64_t count_sectors(const DiskExtents& extents) {
   return sector_count;
 }
 
-// Returns the object's sectors from first_sector on, at most max_sector_count of them.
-inline DiskExtents slice_extents(const DiskExtents& extents, uint64_t first_sector,
-                                 uint64_t max_sector_count = UINT64_MAX) {
-  DiskExtents result;
-  for (const DiskExtent& extent : extents) {
-    const uint64_t skipped_count = std::min(first_sector, extent.sector_count);
-    const uint64_t taken_count = std::min(max_sector_count, extent.sector_count - skipped_count);
-    if (taken_count > 0) result.push_back({extent.first_sector + skipped_count, taken_count});
-    first_sector -= skipped_count;
-    max_sector_count -= taken_count;
+// Returns at most max_length units of an object from offset on. Each of its runs has a start and a length.
+template <typename Runs = DiskExtents>
+Runs slice_extents(const Runs& runs, uint64_t offset, uint64_t max_length = UINT64_MAX) {
+  Runs result;
+  for (const auto& [start, length] : runs) {
+    const uint64_t skipped_length = std::min(offset, length);
+    const uint64_t taken_length = std::min(max_length, length - skipped_length);
+    if (taken_length > 0) result.push_back({start + skipped_length, taken_length});
+    offset -= skipped_length;
+    max_length -= taken_length;
   }
   return result;
 }

@@ -3,27 +3,19 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "node/disk/extent.h"
+#include "runtime/loop_delay.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
 namespace {
 
-DeviceSpans slice_spans(const DeviceSpans& spans, size_t begin, size_t size) {
-  DeviceSpans slice;
-  for (const DeviceSpan& span : spans) {
-    const size_t skipped = std::min(begin, span.size_bytes);
-    const size_t taken = std::min(size, span.size_bytes - skipped);
-    if (taken > 0) slice.push_back({span.offset + skipped, taken});
-    begin -= skipped;
-    size -= taken;
-  }
-  return slice;
-}
+// A piece waits for a loop iteration at its grant and at its completion, and a loop delay is half of one.
+constexpr int kLoopDelaysPerPiece = 4;
 
-// A write has one span. Without any, it is a sync.
-Task<Result<>> start_operation(Device& device, Operation operation, DeviceSpans spans, BufferChain data,
-                               WriteMode mode) {
-  if (operation == Operation::kWrite && spans.empty()) return device.sync();
+// A write has one span.
+Task<Result<>> start_transfer(Device& device, Operation operation, DeviceSpans spans, BufferChain data,
+                              WriteMode mode) {
   if (mode == WriteMode::kUnsynced) return device.write_unsynced(spans.front().offset, std::move(data));
   if (operation == Operation::kWrite) return device.write(spans.front().offset, std::move(data));
   if (spans.size() == 1) return device.read(spans.front().offset, std::move(data.front()));
@@ -49,7 +41,9 @@ Task<Result<>> DiskScheduler::write(uint64_t offset, BufferChain data, IoOwner o
   return transfer(Operation::kWrite, {span}, std::move(data), owner, mode);
 }
 
-Task<Result<>> DiskScheduler::sync() { return submit(Operation::kWrite, {}, {}, {}, WriteMode::kDurable); }
+Task<Result<>> DiskScheduler::sync() {
+  return time_operation(device_.sync(), Operation::kWrite, 0, {}, WriteMode::kDurable);
+}
 
 Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
                                        WriteMode mode) {
@@ -74,8 +68,8 @@ Task<Result<>> DiskScheduler::transfer_small_request(Operation operation, Device
 Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpans spans, BufferChain data,
                                                  IoOwner owner, WriteMode mode) {
   const size_t size = get_total_size(data);
-  scheduler_.set_piece_floor(runtime_.now() < journal_idle_start_time_.load() ? 0
-                                                                              : settings_.piece_bytes_without_journal);
+  const bool has_journal = runtime_.now() < journal_idle_start_time_.load();
+  scheduler_.set_piece_floor(has_journal ? piece_floor_.get_bytes() : settings_.piece_bytes_without_journal);
   TrafficScheduler::Transfer scheduled = scheduler_.start_transfer(owner.priority, flow_, operation);
   std::optional<FairOrder::Ticket> ticket;
   if (owner.priority == Priority::kClient)
@@ -90,8 +84,8 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
     if (!result) break;
     const size_t piece_size = permit.get_size();
     pieces.spawn(
-        [&result, task = submit(operation, slice_spans(spans, begin, piece_size), slice_chain(data, begin, piece_size),
-                                std::move(permit), mode)]() mutable -> Task<> {
+        [&result, task = submit(operation, slice_extents(spans, begin, piece_size),
+                                slice_chain(data, begin, piece_size), std::move(permit), mode)]() mutable -> Task<> {
           if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
         });
     begin += piece_size;
@@ -101,17 +95,28 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
   co_return result;
 }
 
-// The permit of I/O that bypasses the queue is empty.
 Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, BufferChain data,
                                      TrafficScheduler::Permit permit, WriteMode mode) {
-  const TimePoint start_time = runtime_.now();
   const size_t size_bytes = get_total_size(data);
+  return time_operation(start_transfer(device_, operation, std::move(spans), std::move(data), mode), operation,
+                        size_bytes, std::move(permit), mode);
+}
+
+// The permit of I/O that bypasses the queue is empty.
+Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation operation, size_t size_bytes,
+                                             TrafficScheduler::Permit permit, WriteMode mode) {
+  const TimePoint start_time = runtime_.now();
   const bool was_idle = operation_count_ == 0;
   if (was_idle) last_progress_time_ = start_time;
   if (was_idle || size_bytes > max_operation_bytes_) max_operation_bytes_ = size_bytes;
+  const size_t piece_count = permit.get_size() > 0 ? 1 : 0;
+  const bool is_behind_piece = piece_count_.fetch_add(piece_count) > 0;
   ++operation_count_;
-  const ScopeExit end_operation([this] { --operation_count_; });
-  Result<> result = co_await start_operation(device_, operation, std::move(spans), std::move(data), mode);
+  const ScopeExit end_operation([&] {
+    --operation_count_;
+    piece_count_ -= piece_count;
+  });
+  Result<> result = co_await task;
   const TimePoint end_time = runtime_.now();
   const Duration busy_time = end_time - last_progress_time_.exchange(end_time);
   get_timer(operation).record_operation(size_bytes, busy_time, end_time - start_time);
@@ -119,8 +124,17 @@ Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, Buf
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
   if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", size_bytes);
   if (operation == Operation::kWrite && mode == WriteMode::kDurable) runtime_.count_event("disk.synced");
-  if (permit.get_size() == 0) scheduler_.record_client_bytes(size_bytes);
-  permit.complete();
+  // The time since this thread's last poll was not spent in the device.
+  const Duration loop_delay = get_loop_delay(end_time);
+  const Duration device_time = std::max(end_time - start_time - loop_delay, Duration::zero());
+  if (piece_count > 0) {
+    piece_floor_.record_piece(device_time);
+    permit.complete(kLoopDelaysPerPiece * loop_delay);
+  } else {
+    if (!is_behind_piece && size_bytes > 0 && size_bytes <= settings_.max_bypass_bytes)
+      piece_floor_.record_small_operation(device_time);
+    scheduler_.record_client_bytes(size_bytes);
+  }
   co_return result;
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "node/disk/device_timer.h"
+#include "node/disk/piece_floor.h"
 #include "protocol/common.pb.h"
 #include "runtime/runtime.h"
 #include "scheduling/fair_order.h"
@@ -16,7 +17,7 @@ namespace strew {
 struct DiskSchedulerSettings {
   // A journal append can wait for two writes in turn, each behind the whole window. With one piece in flight, the
   // disks of a journal lane would be the last to finish a rebuild.
-  WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB};
+  WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB, .max_thread_delay_bytes = 192 * kKiB};
   // Pieces are at least this large once the disk has had no journal append for journal_idle_time. On a slow disk that
   // halves the operations of a Clay repair.
   size_t piece_bytes_without_journal = 36 * kKiB;
@@ -75,6 +76,8 @@ class DiskScheduler {
                                         WriteMode mode);
   Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit,
                         WriteMode mode);
+  Task<Result<>> time_operation(Task<Result<>> task, Operation operation, size_t size_bytes,
+                                TrafficScheduler::Permit permit, WriteMode mode);
   Duration get_transfer_allowance(size_t size_bytes) const;
 
   Runtime& runtime_;
@@ -83,8 +86,10 @@ class DiskScheduler {
   TrafficScheduler::Flow flow_;
   FairOrder client_order_;
   TrafficScheduler scheduler_;
+  PieceFloor piece_floor_{settings_.window.target_delay};
   std::array<DeviceTimer, 2> timers_;
   std::atomic<size_t> operation_count_ = 0;
+  std::atomic<size_t> piece_count_ = 0;          // The operations that have a permit.
   std::atomic<size_t> max_operation_bytes_ = 0;  // Since the device was idle.
   // The last completion, or the start of an operation on an idle device.
   std::atomic<TimePoint> last_progress_time_{};

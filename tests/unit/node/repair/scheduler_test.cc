@@ -19,6 +19,7 @@ struct ModelDevice final : Device {
   Task<Result<>> check_presence() override { co_return {}; }
 
   Task<Result<>> serve(size_t size) {
+    max_operation_bytes = std::max(max_operation_bytes, size);
     co_await throttle.wait_until_served(throttle.enqueue((co_await get_executor()).now(), size));
     co_await sleep_for(latency);
     co_return {};
@@ -27,6 +28,7 @@ struct ModelDevice final : Device {
   std::atomic<uint64_t> bandwidth = kDiskRate;
   Throttle throttle{bandwidth};
   Duration latency = 100us;
+  size_t max_operation_bytes = 0;
 };
 
 class SchedulerTest : public ::testing::Test {
@@ -112,6 +114,46 @@ TEST_F(SchedulerTest, WindowShrinksWithinTwoSecondsWhenTheDeviceBecomes80TimesSl
   model_device.bandwidth = kDiskRate;
   simulator.run_for(2s);
   EXPECT_LT(measure_max_client_latency_ms(10), 2.5);
+}
+
+TEST_F(SchedulerTest, WindowFromBeforeAnIdleMinuteIsNotReused) {
+  model_device.bandwidth = 80 * kDiskRate;
+  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
+  simulator.run_for(100ms);
+  load.cancel_all();
+  model_device.bandwidth = kDiskRate;
+  simulator.run_for(60s);
+  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
+  EXPECT_LT(measure_max_client_latency_ms(10), 2.5);
+}
+
+TEST_F(SchedulerTest, PiecesAreLargeWhereJournalAppendsTakeAsLongAsThey) {
+  model_device.bandwidth = 80 * kDiskRate;
+  model_device.latency = 3ms;
+  start_load(wire::TRAFFIC_CLIENT, 16 * kKiB, 4);
+  disk_scheduler.record_journal_append();
+  simulator.run_for(200ms);
+  model_device.latency = 2ms;
+  start_load(wire::TRAFFIC_FLUSH, kFragmentBytes, 1);
+  simulator.run_for(200ms);
+  EXPECT_GE(model_device.max_operation_bytes, 128 * kKiB);
+}
+
+// Threads limit the rate to 400 MB/s, and one piece in 8 finds them idle.
+TEST(WindowEstimatorTest, WindowCoversBusyThreadsOnlyWhileSomePiecesMeetNoQueue) {
+  const auto measure_window_ms = [](Duration min_latency) {
+    WindowEstimator estimator({.target_delay = 2ms, .pieces_per_window = 6});
+    TimePoint now{};
+    for (int count = 0; count < 5000; ++count) {
+      const size_t size_bytes = estimator.get_piece_bytes();
+      now += Duration(size_bytes * 5 / 2);
+      estimator.record_full_window();
+      estimator.record_piece(now, Operation::kRead, size_bytes, count % 8 == 0 ? min_latency : 8ms, 6ms, false);
+    }
+    return static_cast<double>(estimator.get_window_bytes()) / 400e3;
+  };
+  EXPECT_NEAR(measure_window_ms(1500us), 8, 0.1);
+  EXPECT_NEAR(measure_window_ms(3ms), 2, 0.1);
 }
 
 TEST_F(SchedulerTest, WindowGrowsWhenTheBaseLatencyRises) {
