@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kAvoidedSourceLoad = 3;
 // Abandoning one source of a Clay repair triples its bytes, so it waits this many times longer.
 constexpr int kPartialReadHedgeFactor = 3;
+// A read that is this many times later than its hedge delay is abandoned without budget.
+constexpr int kStallFactor = 8;
 // How often a read in progress is compared with the controller's view of its disk.
 constexpr Duration kImpairmentPollInterval = 250ms;
 
@@ -41,7 +43,10 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
       traffic_class_(scope.traffic_class),
       chunk_(inventory.chunk),
       writable_(writable),
-      start_time_(context.get_runtime().now()) {
+      start_time_(context.get_runtime().now()),
+      extra_decode_bytes_(kDataFragmentCount * get_stored_fragment_bytes(chunk_) -
+                          std::min(estimate_read_bytes(chunk_, get_targets()),
+                                   kDataFragmentCount * get_stored_fragment_bytes(chunk_))) {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Source& source = sources_[index];
     for (const auto& [disk, fragments] : inventory.holders) {
@@ -55,7 +60,8 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
     // A draining disk is always busy. Decoding in its place would multiply the reads of work that is not urgent.
     const bool must_copy =
         traffic_class_ == wire::TRAFFIC_REBALANCE && source.copies.front()->state() == wire::DISK_DRAINING;
-    source.is_avoided = !must_copy && context.is_avoided(*source.copies.front());
+    source.is_avoided = !must_copy && context.try_avoid_disk(*source.copies.front(), extra_decode_bytes_);
+    if (source.is_avoided) extra_decode_bytes_ = 0;
     const uint64_t load =
         context.get_load(*source.copies.front()) + (scope.avoided_sources[index] ? kAvoidedSourceLoad : 0);
     // The random low bits break ties, so that equal loads do not favor low indexes.
@@ -79,22 +85,32 @@ TimePoint ChunkRebuilder::get_next_late_time() {
   const bool is_partial_read = done_count + pending_count > kDataFragmentCount;
   if (hedge_time_ == kNoDeadline && done_count >= (is_partial_read ? kDataFragmentCount : pending_count)) {
     const int factor = is_partial_read ? kPartialReadHedgeFactor : 1;
-    hedge_time_ = now + factor * (2 * (now - start_time_) + context_.get_settings().hedge_delay);
+    const Duration delay = factor * (2 * (now - start_time_) + context_.get_settings().hedge_delay);
+    hedge_time_ = now + delay;
+    stall_time_ = now + kStallFactor * delay;
   }
-  return std::min(hedge_time_, now + kImpairmentPollInterval);
+  return std::min(hedge_time_ > now ? hedge_time_ : stall_time_, now + kImpairmentPollInterval);
 }
 
 void ChunkRebuilder::mark_late_fetches() {
-  const bool is_hedge_due = context_.get_runtime().now() >= hedge_time_;
-  if (is_hedge_due) hedge_time_ = kNoDeadline;
+  const TimePoint now = context_.get_runtime().now();
+  bool has_hedged = false;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (get_state(index) != State::kPending) continue;
-    const wire::DiskInfo& disk = *sources_[index].copies.front();
-    if (!is_hedge_due && (sources_[index].is_avoided || !context_.is_impaired(disk))) continue;
+    Source& source = sources_[index];
+    const wire::DiskInfo& disk = *source.copies.front();
+    const bool is_impaired = !source.is_avoided && context_.is_impaired(disk);
+    if (now < hedge_time_ && !is_impaired) continue;
+    source.was_late = true;
+    context_.record_late_disk(disk);
+    const size_t extra_bytes = std::max(extra_decode_bytes_, get_stored_fragment_bytes(chunk_));
+    if (!is_impaired && now < stall_time_ && !context_.try_spend_hedge_budget(extra_bytes)) continue;
+    extra_decode_bytes_ = 0;
+    has_hedged = true;
     context_.get_runtime().count_event("repair.read_hedged");
-    context_.avoid_disk(disk);
     mark_late(index);
   }
+  if (has_hedged) hedge_time_ = kNoDeadline;
 }
 
 Task<> ChunkRebuilder::fetch_fragment(size_t index, BlockRuns runs) {
@@ -103,7 +119,7 @@ Task<> ChunkRebuilder::fetch_fragment(size_t index, BlockRuns runs) {
     Result<Buffer> data = co_await reads_.read_fragment(*source.copies.front(), chunk_, index, runs, traffic_class_);
     if (data) {
       on_read_(data->size());
-      if (!source.is_avoided && get_state(index) != State::kLate) context_.clear_avoidance(*source.copies.front());
+      if (!source.is_avoided && !source.was_late) context_.clear_avoidance(*source.copies.front());
       co_return finish_fetch(index, std::move(runs), std::move(*data));
     }
     record_read_failure(index, data.error().code);
@@ -117,7 +133,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
   source.copies.erase(source.copies.begin());
   if (code != ErrorCode::kCorrupt && code != ErrorCode::kNotFound) {
     context_.get_runtime().count_event("repair.source_unreachable");
-    context_.avoid_disk(disk);
+    context_.record_unreachable_disk(disk);
     source.has_unreachable_copy = true;
     result_.unreachable_disks.insert(DiskId{disk.id()});
     return;

@@ -41,6 +41,7 @@ class ChunkRebuilder final : private Reconstruction {
     std::vector<const wire::DiskInfo*> copies;  // Those that have not failed. The first is read next.
     bool has_unreachable_copy = false;
     bool is_avoided = false;
+    bool was_late = false;
     uint64_t load = 0;
   };
 
@@ -62,7 +63,9 @@ class ChunkRebuilder final : private Reconstruction {
   FragmentSet writable_;
   std::array<Source, kFragmentCount> sources_;
   TimePoint start_time_;
+  size_t extra_decode_bytes_;  // What decoding from 8 whole fragments would read beyond the current plan.
   TimePoint hedge_time_ = kNoDeadline;
+  TimePoint stall_time_ = kNoDeadline;
   RebuiltChunk result_;
 };
 

@@ -7,6 +7,8 @@ namespace strew {
 namespace {
 
 constexpr Duration kIdlePeriod = 10s;
+// A Clay repair then reads at most 2.75 / (1 - 1 / 16) = 2.93 bytes per byte.
+constexpr size_t kReadBytesPerHedgedByte = 16;
 
 }  // namespace
 
@@ -39,6 +41,9 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
                                                                            make_options(request.traffic_class(), {})));
   unreported_received_bytes_ += get_total_size(reply.payload);
   runtime_.count_event("repair.read_bytes", get_total_size(reply.payload));
+  const std::scoped_lock lock(mutex_);
+  hedge_budget_bytes_ = std::min(hedge_budget_bytes_ + get_total_size(reply.payload) / kReadBytesPerHedgedByte,
+                                 settings_.max_hedge_budget_bytes);
   co_return flatten(reply.payload);
 }
 
@@ -77,22 +82,36 @@ void RepairContext::move_observations_to(wire::TransferReport& report) {
   for (const uint32_t disk : std::exchange(unreported_late_disks_, {})) report.add_late_disks(disk);
 }
 
-bool RepairContext::is_avoided(const wire::DiskInfo& disk) {
-  if (is_impaired(disk)) return true;
-  const std::scoped_lock lock(mutex_);
-  const auto avoidance = avoidances_.find(disk.id());
-  return avoidance != avoidances_.end() && avoidance->second.is_active(runtime_.now());
+bool RepairContext::try_avoid_disk(const wire::DiskInfo& disk, size_t extra_bytes) {
+  const auto is_in = [&](const absl::flat_hash_map<uint32_t, Avoidance>& disks) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = disks.find(disk.id());
+    return entry != disks.end() && entry->second.is_active(runtime_.now());
+  };
+  return is_impaired(disk) || is_in(unreachable_disks_) || (is_in(late_disks_) && try_spend_hedge_budget(extra_bytes));
 }
 
-void RepairContext::avoid_disk(const wire::DiskInfo& disk) {
+void RepairContext::record_unreachable_disk(const wire::DiskInfo& disk) { start_avoidance(unreachable_disks_, disk); }
+
+void RepairContext::record_late_disk(const wire::DiskInfo& disk) { start_avoidance(late_disks_, disk); }
+
+void RepairContext::start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk) {
   const std::scoped_lock lock(mutex_);
   unreported_late_disks_.insert(disk.id());
-  avoidances_[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
+  disks[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
+}
+
+bool RepairContext::try_spend_hedge_budget(size_t extra_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (hedge_budget_bytes_ < extra_bytes) return false;
+  hedge_budget_bytes_ -= extra_bytes;
+  return true;
 }
 
 void RepairContext::clear_avoidance(const wire::DiskInfo& disk) {
   const std::scoped_lock lock(mutex_);
-  avoidances_.erase(disk.id());
+  unreachable_disks_.erase(disk.id());
+  late_disks_.erase(disk.id());
 }
 
 }  // namespace strew

@@ -33,9 +33,13 @@ class RepairContext {
   void update_disk(const wire::DiskInfo& disk);
   // True if the controller reports the disk as slow, suspect or failed.
   bool is_impaired(const wire::DiskInfo& disk);
-  // Also true if this node has recently found it slow or unreachable.
-  bool is_avoided(const wire::DiskInfo& disk);
-  void avoid_disk(const wire::DiskInfo& disk);
+  // Also true if this node has recently found it unreachable, or late and the budget has extra_bytes for reading around
+  // it.
+  bool try_avoid_disk(const wire::DiskInfo& disk, size_t extra_bytes = 0);
+  void record_unreachable_disk(const wire::DiskInfo& disk);
+  void record_late_disk(const wire::DiskInfo& disk);
+  // Reading around late sources makes others late, so it gets a fixed share of all bytes read.
+  bool try_spend_hedge_budget(size_t extra_bytes);
   void clear_avoidance(const wire::DiskInfo& disk);
   void move_observations_to(wire::TransferReport& report);
 
@@ -46,6 +50,7 @@ class RepairContext {
 
  private:
   void count_reads(uint32_t machine, uint32_t disk_id, int increment);
+  void start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk);
   CallOptions make_options(wire::TrafficClass traffic_class, BufferChain payload) const;
 
   Runtime& runtime_;
@@ -55,10 +60,12 @@ class RepairContext {
   RepairBudget budget_{settings_.memory_bytes};
   std::atomic<TimePoint> idle_start_time_ = TimePoint::min();  // A later read is logged as the start of a repair.
   std::atomic<uint64_t> unreported_received_bytes_ = 0;
-  std::mutex mutex_;  // Guards the containers.
+  std::mutex mutex_;  // Guards the members below.
   absl::flat_hash_map<uint32_t, size_t> reads_by_machine_;
   absl::flat_hash_map<uint32_t, size_t> reads_by_disk_;
-  absl::flat_hash_map<uint32_t, Avoidance> avoidances_;  // By disk ID.
+  absl::flat_hash_map<uint32_t, Avoidance> unreachable_disks_;
+  absl::flat_hash_map<uint32_t, Avoidance> late_disks_;
+  size_t hedge_budget_bytes_ = settings_.max_hedge_budget_bytes;
   absl::btree_set<uint32_t> impaired_disks_;
   absl::btree_set<uint32_t> unreported_late_disks_;
 };

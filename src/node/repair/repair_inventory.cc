@@ -36,7 +36,7 @@ Result<> append_page(const wire::FenceRangeResponse& page, const Range& range, D
 
 Task<Result<DiskListing>> fence_and_list_disk(RepairContext& context, const Range& range, const wire::DiskInfo& disk) {
   const RepairSettings& settings = context.get_settings();
-  const Duration timeout = context.is_avoided(disk) ? settings.suspect_fence_timeout : settings.fence_timeout;
+  const Duration timeout = context.try_avoid_disk(disk) ? settings.suspect_fence_timeout : settings.fence_timeout;
   DiskListing listing{.disk = DiskId{disk.id()}};
   wire::FenceRangeRequest request;
   request.set_disk(disk.id());
@@ -115,7 +115,7 @@ Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range&
   }
   for (const DiskId disk : pending | std::views::keys) {
     context.get_runtime().count_event("repair.listing_abandoned");
-    context.avoid_disk(disks.at(disk));
+    context.record_unreachable_disk(disks.at(disk));
   }
 
   RangeInventory inventory{.fenced_disks = std::move(fenced_disks)};

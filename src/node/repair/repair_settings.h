@@ -24,6 +24,8 @@ struct RepairSettings {
   Duration transfer_timeout = 180s;
   // Once half of a chunk's reads have finished, the others get twice that time plus this before they are hedged.
   Duration hedge_delay = 200ms;
+  // The bytes that hedges may read at once. The budget refills in proportion to all bytes read.
+  size_t max_hedge_budget_bytes = 12 * kMiB;
   // A disk whose read failed or was hedged is avoided for this long, doubling until a read is in time. The first period
   // is short, because a Clay repair without one survivor reads 2.9 times as much.
   Duration min_source_avoidance = 100ms;

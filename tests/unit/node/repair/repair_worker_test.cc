@@ -255,6 +255,16 @@ TEST_F(RepairWorkerTest, OneStallOfASurvivorDoesNotEndClayRepairs) {
   EXPECT_GE(simulator.get_event_count("repair.clay_repaired"), 6);
 }
 
+TEST_F(RepairWorkerTest, BusySurvivorIsReadAroundOnlyWithinTheHedgeBudget) {
+  for (int count = 0; count < 12; ++count) add_clay_chunk();
+  replace_failed_member(0, 13);
+  get_member(6).read_latency = 2s;
+  reconcile();
+  EXPECT_TRUE(is_fully_stored());
+  EXPECT_GE(simulator.get_event_count("repair.clay_decoded_from_8"), 1);
+  EXPECT_LE(simulator.get_event_count("repair.clay_decoded_from_8"), 5);
+}
+
 TEST_F(RepairWorkerTest, ClayRepairReplacesACorruptSurvivorToo) {
   corrupt_fragment(add_clay_chunk(), 5);
   replace_failed_member(0, 13);
