@@ -14,6 +14,9 @@ constexpr Duration kTrustPollInterval = 250ms;
 // Running tasks report their progress this often, but all together at most 2,000 times per second.
 constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kReportIntervalPerTask = 500us;
+// A write to etcd costs milliseconds of processor time, so they are spaced while enough tasks keep the nodes busy.
+constexpr int64_t kMinTasksForSpacedDispatch = 64;
+constexpr Duration kDispatchSpacing = 25ms;
 // The size of a repair in place is unknown, so each degraded range also counts as this much work.
 constexpr int64_t kWorkBytesPerRange = 4 * kKiB;
 
@@ -63,6 +66,9 @@ Task<Result<>> RepairCoordinator::run() {
     context_.placement.flush();
     CO_RETURN_IF_ERROR(co_await context_.store.sync());
     for (RepairDispatch& task : tasks) scope.spawn(run_task(std::move(task)));
+    if (count_phase(queue_.get_totals(), RepairPhase::kRunning) >= kMinTasksForSpacedDispatch) {
+      co_await sleep_for(kDispatchSpacing);
+    }
   }
 }
 

@@ -125,8 +125,14 @@ class LinuxDevice final : public Device {
   }
   Task<Result<>> read_spans(DeviceSpans spans, Buffer destination) override {
     if (!file_->is_in_memory) co_return co_await Device::read_spans(std::move(spans), std::move(destination));
+    FileUser& user = get_user(co_await get_executor());
+    if (user.has_used_inline_budget()) co_await yield_to_io();
+    user.record_inline_bytes(destination.size());
     for (size_t offset = 0; const DeviceSpan& span : spans) {
-      CO_RETURN_IF_ERROR(co_await read(span.offset, destination.slice(offset, span.size_bytes)));
+      const iovec vector{destination.data() + offset, span.size_bytes};
+      if (std::cmp_not_equal(transfer_inline(IORING_OP_READV, span.offset, {&vector, 1}), span.size_bytes)) {
+        CO_RETURN_IF_ERROR(co_await read(span.offset, destination.slice(offset, span.size_bytes)));
+      }
       offset += span.size_bytes;
     }
     co_return {};
