@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import statistics
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -100,6 +101,11 @@ class LoadGenerator:
     def run(self, *options: object, allow_errors: bool = False) -> JsonObject:
         with self.start(*options, allow_errors=allow_errors) as run:
             return run.wait()
+
+    def measure_peak_iops(self, *options: object) -> int:
+        """Returns the median rate of a closed loop, after it has filled the journals."""
+        seconds = self.run(*options, "--depth", max(1, 1024 // len(self.uris)), "--duration", 10)["seconds"][4:10]
+        return int(statistics.median(second["reads"]["count"] + second["writes"]["count"] for second in seconds))
 
     def fill_volumes(self, *options: object) -> JsonObject:
         return self.run("--preset", "fill", *options)

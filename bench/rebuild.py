@@ -18,7 +18,7 @@ from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
 from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, sum_cpu_seconds
 from bench.rebuild_measurement import compute_shares, find_first_read_seconds, read_settled_disks, time_recovery
-from bench.rebuild_profiles import PROFILES, Profile
+from bench.rebuild_profiles import PROFILES, SMALL_REQUEST_OPTIONS, Profile, draw_profile
 from bench.rebuild_report import Rebuild, format_rebuild, format_summary, make_results
 from bench.reference_cluster import DATA_FRAGMENT_COUNT, STORAGE_OVERHEAD
 from bench.tc_links import ShapedLinks, create_bridge, move_nodes_behind_links
@@ -57,7 +57,11 @@ class MainJob:
         self.set_throttle(True)
         pids = cluster.get_pids() | (self.links.node_pids if self.links else {})
         leader_pid = pids[cluster.api.get("/v1/status")["leader"]]
-        with load.start(*self.profile.load_options, "--timeout", 120) as run:
+        load_options = self.profile.load_options
+        if self.profile.peak_percent:
+            load_options = (*SMALL_REQUEST_OPTIONS, "--threads", 4)
+            load_options += ("--rate", load.measure_peak_iops(*load_options) * self.profile.peak_percent // 100)
+        with load.start(*load_options, "--timeout", 120) as run:
             load_start_time = time.time()
             time.sleep(self.profile.warmup_seconds)
             disks_before = cluster.get_disks()
@@ -143,7 +147,8 @@ def create_double_size_disks(directory: Path, shape: ClusterShape) -> None:
 def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path) -> list[Rebuild]:
     shape = ClusterShape(profile.machines, profile.disks_per_machine, profile.disk_mib * MIB, profile.gateways,
                          ("cluster.encryption=always", *options.set))
-    print(f"Starting {profile.machines} machines x {profile.disks_per_machine} disks in {directory}", flush=True)
+    print(f"Starting {profile.machines} machines x {profile.disks_per_machine} disks at "
+          f"1/{profile.bandwidth_divisor or 1} of the bandwidth in {directory}", flush=True)
     if options.mixed_weights:
         create_double_size_disks(directory / "cluster", shape)
     if options.tc:
@@ -161,12 +166,13 @@ def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path)
 
 def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
     parser = create_parser(__doc__)
-    parser.add_argument("--profile", choices=PROFILES, default="full-rate")
+    parser.add_argument("--profile", choices=[*PROFILES, "random"], default="full-rate")
     parser.add_argument("--fault", choices=("fail", "pause", "kill"), default="fail",
                         help="a disk returns errors, a disk goes silent, or a whole machine dies")
     parser.add_argument("--mixed-weights", action="store_true", help="double the size of every second disk")
     parser.add_argument("--tc", action="store_true", help="shape the links with tc; run it under `unshare --net`")
-    parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="selects the disks that fail")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 32),
+                        help="selects the disks that fail, and the random profile")
     field_names = [field.name for field in dataclasses.fields(Profile)]
     for name in field_names:
         parser.add_argument("--" + name.replace("_", "-"), type=int, metavar="N", help="overrides the profile")
@@ -176,7 +182,8 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
         minimum = 0 if name in ("lost_mib", "iops", "bandwidth_divisor", "small_lost_mib", "quiet_seconds") else 1
         if value < minimum:
             parser.error(f"--{name.replace('_', '-')} must be at least {minimum}, not {value}")
-    return dataclasses.replace(PROFILES[options.profile], **overrides), options
+    profile = draw_profile(random.Random(options.seed)) if options.profile == "random" else PROFILES[options.profile]
+    return dataclasses.replace(profile, **overrides), options
 
 
 def main(arguments: list[str]) -> None:

@@ -1,6 +1,7 @@
 """The configurations of the main job, and their rooflines. docs/benchmarks.md explains them."""
 
 import dataclasses
+import random
 from dataclasses import dataclass
 
 from bench.reference_cluster import (REFERENCE_DISK_BYTES, REFERENCE_DISK_BYTES_PER_SECOND,
@@ -33,6 +34,7 @@ class Profile:
     # If set, half of the failures lose this much, and the projection scales the slope between the two sizes.
     small_lost_mib: int = 0
     quiet_seconds: int = 0  # The least time without repair traffic before a failure.
+    peak_percent: int = 0  # If set, replaces iops by this share of the highest rate that the cluster serves.
 
     @property
     def load_options(self) -> tuple[object, ...]:
@@ -64,12 +66,14 @@ class Profile:
 
 # The warm-up lasts until the journals are full and flushes have begun.
 LATENCY = Profile(24, 12, 10, iops=14400, failures=5, fill_mib_per_disk=128, warmup_seconds=8)
+FULL_RATE = dataclasses.replace(LATENCY, machines=14, bandwidth_divisor=1, iops=21000, failures=10,
+                                small_lost_mib=960, quiet_seconds=60)
 
 PROFILES = {
     "small": Profile(24, 4, 10, iops=4800, failures=2, lost_mib=0, fill_mib_per_disk=96, disk_mib=256,
                      warmup_seconds=5),
-    "full-rate": dataclasses.replace(LATENCY, machines=14, bandwidth_divisor=1, iops=21000, failures=10,
-                                     small_lost_mib=960, quiet_seconds=60),
+    "full-rate": FULL_RATE,
+    "peak": dataclasses.replace(FULL_RATE, peak_percent=80, failures=4, quiet_seconds=0),
     "latency": LATENCY,
     "doubled": dataclasses.replace(LATENCY, bandwidth_divisor=5),
     "disk-bound": dataclasses.replace(LATENCY, disks_per_machine=4, iops=4800),
@@ -80,3 +84,15 @@ PROFILES = {
     "literal": Profile(200, 12, 2000, iops=10, failures=1, quiet_seconds=110),
     "wide": Profile(1000, 12, 1000, iops=20, failures=1, fill_mib_per_disk=4),
 }
+
+
+def draw_profile(generator: random.Random) -> Profile:
+    """Returns an evenly filled shape with links of 20 to 125 MB/s, whose clients use 10% of their journals' disks."""
+    machine_count, disks_per_machine = generator.randint(13, 40), generator.randint(1, 12)
+    disk_count = machine_count * disks_per_machine
+    profile = Profile(machine_count, disks_per_machine, generator.randint(10, 62), iops=0, failures=1, lost_mib=0,
+                      fill_mib_per_disk=min(1024, 32768 // disk_count), warmup_seconds=12)
+    journal_disk_count = min(disk_count, 12 * profile.gateways)
+    disk_bytes_per_request = 0.75 * 12 * 8192  # A write takes two sectors on each disk of a lane.
+    return dataclasses.replace(
+        profile, iops=round(0.1 * journal_disk_count * profile.disk_bytes_per_second / disk_bytes_per_request))

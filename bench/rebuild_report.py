@@ -49,6 +49,11 @@ class Rebuild:
         windows = self.load["seconds"][first_index:int(end_seconds) + 1]
         return float(max((window[kind]["p99_us"] for window in windows), default=0)) / 1000
 
+    def compute_steady_p99_ms(self, kind: str) -> float:
+        """Returns the median p99 of the 1 s windows before the fault."""
+        windows = self.load["seconds"][:max(1, int(self.fault_offset_seconds - MAX_LOAD_START_SECONDS))]
+        return float(statistics.median(window[kind]["p99_us"] for window in windows)) / 1000
+
 
 def fit_projected_seconds(rebuilds: list[Rebuild], profile: Profile) -> float | None:
     """Fits a line through the sizes of loss and their transfer times, and scales only its slope."""
@@ -116,7 +121,9 @@ def format_rebuild(rebuild: Rebuild, profile: Profile) -> str:
             f"{' (the processor was the limit)' * (idle_cores < 0.1 * (os.cpu_count() or 1))}\n"
             f"  clients {(reads['count'] + writes['count']) / seconds:.0f} IOPS, "
             f"{(reads['bytes'] + writes['bytes']) / seconds / 1e6:.0f} MB/s; "
-            f"p50: reads {reads['p50_us'] / 1000:.1f} ms, writes {writes['p50_us'] / 1000:.1f} ms\n"
+            f"p50: reads {reads['p50_us'] / 1000:.1f} ms, writes {writes['p50_us'] / 1000:.1f} ms; "
+            f"longest {max(reads['max_us'], writes['max_us']) / 1000:.0f} ms; p99 before the fault: "
+            f"{rebuild.compute_steady_p99_ms('reads'):.1f} ms, {rebuild.compute_steady_p99_ms('writes'):.1f} ms\n"
             f"{format_summary(summarize_rebuilds([rebuild], profile))}")
 
 

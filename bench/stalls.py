@@ -69,8 +69,10 @@ def measure_stall(cluster: LocalCluster, load: LoadGenerator, options: argparse.
                 delay_seconds = measure_wakeup_delay(options.fault_seconds)
             delay_seconds = max(delay_seconds, measure_wakeup_delay(RECOVERY_SECONDS))
         report = run.stop()
+    worst_p99_us = max(second[kind]["p99_us"] for second in report["seconds"][1:] for kind in ("reads", "writes"))
     return {f"{kind}_{statistic}_ms": round(report["marked"][f"{kind}s"][f"{statistic}_us"] / 1000, 1)
-            for kind in ("read", "write") for statistic in ("p99", "max")} | {"host_max_ms": int(delay_seconds * 1000)}
+            for kind in ("read", "write") for statistic in ("p99", "max")} | {
+                "worst_second_p99_ms": round(worst_p99_us / 1000, 1), "host_max_ms": int(delay_seconds * 1000)}
 
 
 def measure_failover(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, fault: Fault,
@@ -102,6 +104,9 @@ def run_cases(cluster: LocalCluster, options: argparse.Namespace) -> list[JsonOb
     load = create_load(cluster, options, create_volumes(cluster, VOLUME_COUNT, VOLUME_BYTES))
     load.fill_volumes()
     cluster.set_throttle(options.disk_mib_per_second * MIB, options.link_mib_per_second * MIB)
+    if options.peak_percent:
+        options.rate = load.measure_peak_iops(*MIXED_LOAD) * options.peak_percent // 100
+        print(f"rate={options.rate}", flush=True)
     measurements = {name: functools.partial(measure_stall, fault=fault) for name, fault in FAULTS.items()}
     measurements |= {name: functools.partial(measure_failover, fault=fault, next_gateway=gateway)
                      for name, (fault, gateway) in FAILOVERS.items()}
@@ -125,6 +130,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, in rotation")
     parser.add_argument("--fault-seconds", type=float, default=20, help="the duration of each fault")
     parser.add_argument("--rate", type=int, default=1000, help="client requests per second")
+    parser.add_argument("--peak-percent", type=int, help="replaces --rate by this share of the highest rate")
     parser.add_argument("--machines", type=int, default=12, help="with 12, every lane and chunk is on every machine")
     parser.add_argument("--disks-per-machine", type=int, default=1, help="with 1, every lane is on every disk")
     parser.add_argument("--disk-mib-per-second", type=int, default=REFERENCE_DISK_BYTES_PER_SECOND // MIB,

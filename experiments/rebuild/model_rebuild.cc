@@ -148,7 +148,13 @@ class Model {
 
     latencies_ = {};
     if (options_.get("drain", 0) != 0) return measure_drain(variant);
-    hardware_.faults.at(call_api("GET", "/v1/disks").at(kVictimId - 1).at("path")) = DiskFault::kFail;
+    const nlohmann::json disks = call_api("GET", "/v1/disks");
+    const char* const key = options_.get("whole_machine", 0) != 0 ? "machine" : "path";
+    for (const nlohmann::json& disk : disks) {
+      if (disk.at(key) != disks.at(kVictimId - 1).at(key)) continue;
+      hardware_.faults.at(disk.at("path")) = DiskFault::kFail;
+      lost_bytes_ += disk.at("used_bytes").get<double>();
+    }
     STREW_CHECK(simulator_.run_until([this] { return simulator_.get_event_count("controller.disk_failed") > 0; }));
     const Duration start_time = simulator_.get_time();
     admin_.spawn(trace_utilization());
@@ -339,7 +345,7 @@ class Model {
 
   // Returns the time at which repair has read the fraction of its bytes.
   double wait_for_read_fraction(double fraction) {
-    const double total_bytes = volume_bytes_ * kVolumeCount * (options_.get("clay", 0) != 0 ? 2.75 / 8 : 1);
+    const double total_bytes = lost_bytes_ * (options_.get("clay", 0) != 0 ? 2.75 : 8);
     while (simulator_.get_event_count("repair.read_bytes") < fraction * total_bytes)
       simulator_.run_for(get_poll_interval());
     return to_seconds(simulator_.get_time());
@@ -363,6 +369,7 @@ class Model {
   std::vector<SimulatedProcess*> gateways_;
   std::vector<std::string> export_names_;
   uint64_t volume_bytes_ = 0;
+  double lost_bytes_ = 0;
   size_t ready_volume_count_ = 0;
   Buffer data_ = Buffer::allocate_zeroed(kChunkBytes);
   Event is_loading_;
