@@ -180,8 +180,11 @@ Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t 
   const BlockRange blocks = get_touched_blocks(offset, size_bytes);
   if (!volume.is_readable(blocks)) CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(blocks, deadline));
   continue_read_ahead(volume, blocks);
+  const TimePoint start_time = volume.get_runtime().now();
   CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_sources(volume, find_sources(volume, blocks), deadline));
   if (!volume.get_context().journal.get_lanes().has_lease()) {
+    // A long queue must not use up the time for the renewal.
+    deadline += std::min(volume.get_runtime().now() - start_time, kNoDeadline - deadline);
     CO_RETURN_IF_ERROR(co_await confirm_ownership(volume, deadline));
   }
   const uint64_t head_bytes = offset % kBlockBytes;
