@@ -36,7 +36,7 @@ double WindowEstimator::get_min_estimate_bytes() const {
 // Only the part of the window that queues is divided. The part that covers the base latency adds more pieces.
 size_t WindowEstimator::get_piece_bytes() const {
   const size_t size = static_cast<size_t>(window_bytes_ * queued_fraction_) / settings_.pieces_per_window;
-  return std::max(get_piece_floor_bytes(),
+  return std::max(piece_floor_bytes_,
                   std::clamp(size / kBlockBytes * kBlockBytes, settings_.min_piece_bytes, settings_.max_piece_bytes));
 }
 
@@ -128,6 +128,8 @@ void WindowEstimator::finish_sample(TimePoint now) {
   if (queue_delay < settings_.target_delay / 2) {
     target_bytes = std::max(target_bytes, kGrowthWithoutQueue * window_bytes_);
   }
+  // One piece in flight keeps the resource busy only if its base latency is below the target delay.
+  if (base_latency > settings_.target_delay) target_bytes += static_cast<double>(piece_floor_bytes_);
   const bool is_oversized = target_bytes < window_bytes_ / 2;
   if (sample_.was_window_full) {
     const bool has_min_window =

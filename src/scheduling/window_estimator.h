@@ -48,7 +48,7 @@ class WindowEstimator {
   explicit WindowEstimator(const WindowSettings& settings);
 
   size_t get_window_bytes() const {
-    return std::max({static_cast<size_t>(window_bytes_), floor_bytes_, get_piece_floor_bytes()});
+    return std::max({static_cast<size_t>(window_bytes_), floor_bytes_, piece_floor_bytes_});
   }
   // Raises the piece size to at least size, a multiple of kBlockBytes, and the window to one such piece.
   void set_piece_floor(size_t size) { piece_floor_bytes_ = size; }
@@ -89,8 +89,6 @@ class WindowEstimator {
   // The minimum latency since each of the last probes, the latest first. Duration::max() until a probe counts.
   using LatencyHistory = std::array<Duration, 4>;
 
-  // One piece in flight keeps the resource busy only if its base latency is below the target delay.
-  size_t get_piece_floor_bytes() const { return queued_fraction_ > 0.5 ? piece_floor_bytes_ : 0; }
   double get_min_estimate_bytes() const;
   Duration get_thread_delay() const;
   size_t compute_floor_bytes(double rate, Duration base_latency) const;

@@ -19,17 +19,20 @@ class PieceFloor {
 
   size_t get_bytes() const { return size_bytes_; }
 
-  void record_small_operation(Duration latency) { update_mean(small_operation_latency_, latency); }
+  // An operation behind a piece gives only an upper bound.
+  void record_small_operation(Duration latency, bool is_behind_piece) {
+    if (!is_behind_piece || latency < small_operation_latency_.load()) update_mean(small_operation_latency_, latency);
+  }
 
   void record_piece(Duration latency) {
     const Duration limit = small_operation_latency_;
     const bool may_grow = update_mean(piece_latency_, latency) <= limit && limit > target_delay_;
-    size_bytes_ =
-        may_grow ? std::min(size_bytes_ + kStepBytes, kMaxBytes) : std::max(get_bytes(), kBlockBytes) - kBlockBytes;
+    const size_t block_count = size_bytes_ / kBlockBytes;
+    size_bytes_ = std::min((may_grow ? block_count + kStepBlocks : block_count * 3 / 4) * kBlockBytes, kMaxBytes);
   }
 
  private:
-  static constexpr size_t kStepBytes = 2 * kBlockBytes;
+  static constexpr size_t kStepBlocks = 4;
   static constexpr size_t kMaxBytes = 132 * kKiB;  // What a Clay repair reads from a helper for one chunk.
   static constexpr int kAveragedCount = 8;
 

@@ -131,8 +131,8 @@ Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation oper
     piece_floor_.record_piece(device_time);
     permit.complete(kLoopDelaysPerPiece * loop_delay);
   } else {
-    if (!is_behind_piece && size_bytes > 0 && size_bytes <= settings_.max_bypass_bytes)
-      piece_floor_.record_small_operation(device_time);
+    if (size_bytes > 0 && size_bytes <= settings_.max_bypass_bytes)
+      piece_floor_.record_small_operation(device_time, is_behind_piece);
     scheduler_.record_client_bytes(size_bytes);
   }
   co_return result;
