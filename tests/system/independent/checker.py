@@ -3,16 +3,18 @@
 import argparse
 import collections
 import concurrent.futures
+import json
 import sys
 
 import numpy
 
+from tests.system.acceptance.availability_rules import find_documented_cause
+from tests.system.acceptance.record import Fault, Record, Request
 from tests.system.independent.history import (
     ABANDONED, CORRUPT_ID, DISCONNECTED, READ_KINDS, SECTOR_SIZE, ZERO_ID, expand_runs, load_history)
 from tests.system.independent.linearizability import check_linearizability
 
 MAX_PRINTED_VIOLATIONS = 10
-ERRORS = ("ENOSPC", "EIO", DISCONNECTED, ABANDONED)
 
 
 def count_sectors(operation):
@@ -43,7 +45,16 @@ def check_write_stalls(operations, windows, max_seconds):
             and not any(window.permitted_errors for window in list_overlapping_windows(operation, windows))]
 
 
-def check_errors(operations, windows, permitted_errors=()):
+def has_documented_cause(operation, faults):
+    """Whether the external `faults` allow the error. A URI names no gateway, so any gateway counts as its own."""
+    record = Record([("history", {"name": operation.volume, "origin": None})], faults)
+    start, end = operation.start + operation.unix_time_offset, operation.end + operation.unix_time_offset
+    result = "closed" if operation.error == DISCONNECTED else operation.error
+    return any(find_documented_cause(record, Request(operation.volume, target, operation.kind, start, end, result))
+               for target in {fault.target for fault in faults})
+
+
+def check_errors(operations, windows, faults=()):
     """A read fails only with EIO and a write only with ENOSPC, and only during a fault that permits it."""
     violations = []
     for operation in operations:
@@ -51,8 +62,9 @@ def check_errors(operations, windows, permitted_errors=()):
             continue
         promise, documented_error = ("P4", "EIO") if operation.kind == "read" else ("P5", "ENOSPC")
         overlapping = list_overlapping_windows(operation, windows)
-        permitted = set(permitted_errors).union(*(window.permitted_errors for window in overlapping))
-        if operation.error not in permitted & {documented_error, DISCONNECTED, ABANDONED}:
+        is_permitted = (any(operation.error in window.permitted_errors for window in overlapping)
+                        or has_documented_cause(operation, faults))
+        if not is_permitted or operation.error not in (documented_error, DISCONNECTED, ABANDONED):
             violations.append(f"{promise}: error {operation.error} in the {describe_operation(operation)}, during "
                               f"{[window.name for window in overlapping]}")
     return violations
@@ -108,7 +120,7 @@ def check_volume(volume, operations):
             + check_coverage(volume, operations))
 
 
-def check_history(operations, windows, permitted_errors=()):
+def check_history(operations, windows, faults=()):
     """Returns the messages of all violations."""
     if not operations:
         return ["coverage: the history has no operations"]
@@ -118,7 +130,7 @@ def check_history(operations, windows, permitted_errors=()):
     with concurrent.futures.ProcessPoolExecutor(min(4, len(operations_by_volume))) as executor:
         results = executor.map(check_volume, operations_by_volume.keys(), operations_by_volume.values())
         violations = [violation for result in results for violation in result]
-    return violations + check_refusals(operations, windows) + check_errors(operations, windows, permitted_errors)
+    return violations + check_refusals(operations, windows) + check_errors(operations, windows, faults)
 
 
 def print_report(operations, violations):
@@ -139,11 +151,11 @@ def print_report(operations, violations):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory")
-    parser.add_argument("--permit", nargs="+", default=[], choices=ERRORS,
-                        help="errors that externally injected faults may cause at any time; EIO applies to reads only")
+    parser.add_argument("--faults", type=argparse.FileType(), default=[],
+                        help="the log of externally injected faults, in the format of the acceptance check")
     arguments = parser.parse_args()
     operations, windows = load_history(arguments.history_directory)
-    violations = check_history(operations, windows, arguments.permit)
+    violations = check_history(operations, windows, [Fault(**json.loads(line)) for line in arguments.faults])
     print_report(operations, violations)
     return 1 if violations else 0
 

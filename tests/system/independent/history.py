@@ -7,6 +7,7 @@ run on one machine.
 import dataclasses
 import json
 import os
+import time
 import uuid
 from pathlib import Path
 
@@ -44,6 +45,7 @@ class Operation:
     end: float = 0.0
     error: str | None = None
     uri: str = ""
+    unix_time_offset: float = dataclasses.field(default_factory=lambda: time.time() - time.monotonic())
 
 
 @dataclasses.dataclass(slots=True)

@@ -1,7 +1,9 @@
 """Feeds the checker histories with known violations, and valid histories that resemble them."""
 
 import itertools
+import json
 import random
+import time
 
 import pytest
 
@@ -187,8 +189,25 @@ def test_only_eligible_disks_count_for_the_fair_share():
     ([], 1),
 ], ids=["valid", "stale_read", "no_final_read", "no_acknowledged_write", "empty"])
 def test_exit_status_of_stored_history(operations, expected_status, tmp_path, monkeypatch):
-    writer = history.HistoryWriter(tmp_path)
+    assert run_checker(operations, [(0, 1)] * 3, tmp_path, monkeypatch) == expected_status
+
+
+@pytest.mark.parametrize("node_outages, expected_status", [
+    ([(20, 30)] * 3, 0), ([(20, 30)] * 2, 1), ([(0, 10)] * 3, 1), ([], 1)])
+def test_refused_write_needs_a_lost_write_quorum(node_outages, expected_status, tmp_path, monkeypatch):
+    operations = [make_write(1, 0, 1), make_write(2, 22, 23, error="ENOSPC"), make_read(1, 40, 41)]
+    assert run_checker(operations, node_outages, tmp_path, monkeypatch) == expected_status
+
+
+def run_checker(operations, node_outages, directory, monkeypatch):
+    """`node_outages` has one interval per machine, in the time of the operations."""
+    writer = history.HistoryWriter(directory)
     for operation in operations:
         writer.append(operation)
-    monkeypatch.setattr("sys.argv", ["checker", str(tmp_path), "--permit", "ENOSPC"])
-    assert checker.main() == expected_status
+    offset = time.time() - time.monotonic()
+    fault_log = directory / "faults.log"
+    fault_log.write_text("".join(
+        json.dumps({"kind": "kill", "role": "node", "target": f"store{index}", "start": start + offset,
+                    "end": end + offset}) + "\n" for index, (start, end) in enumerate(node_outages)))
+    monkeypatch.setattr("sys.argv", ["checker", str(directory), "--faults", str(fault_log)])
+    return checker.main()
