@@ -7,10 +7,12 @@ namespace {
 
 constexpr Duration kEchoTimeout = 1s;
 constexpr Duration kMaxProbeDelay = 100ms;
+constexpr Duration kMaxRepeatTime = 250ms;
+constexpr Duration kMinRetransmissionDelay = 120ms;
 constexpr size_t kMaxEchoBytes = kMiB;
-// After this many failures in a row, only one probe in kBackoffFactor is sent, and the others repeat its outcome.
-constexpr uint64_t kFailuresBeforeBackoff = 8;
-constexpr uint64_t kBackoffFactor = 3;
+// The probes of an unreachable peer are skipped for this long, and repeat the last outcome.
+constexpr Duration kMinProbeBackoff = 100ms;
+constexpr Duration kMaxProbeBackoff = 10s;
 
 }  // namespace
 
@@ -35,10 +37,12 @@ Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
   wire::LinkProbeResult result;
   result.set_machine(probe.machine());
   result.set_outcome(wire::LinkProbeResult::UNREACHABLE);
-  const uint64_t failure_count = unreachable_counts_[probe.machine()]++;
-  const bool is_due = failure_count < kFailuresBeforeBackoff || failure_count % kBackoffFactor == 0;
-  if (is_due && co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
-    unreachable_counts_.erase(probe.machine());
+  if (backoffs_[probe.machine()].is_active(runtime_.now())) {
+    runtime_.count_event("node.probe_skipped");
+  } else if (!co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
+    backoffs_[probe.machine()].try_start(runtime_.now(), kMinProbeBackoff, kMaxProbeBackoff);
+  } else {
+    backoffs_.erase(probe.machine());
     const TimePoint planned_time = runtime_.now() + Duration(runtime_.generate_random() % kMaxProbeDelay.count());
     co_await sleep_until(planned_time);
     const TimePoint start_time = runtime_.now();
@@ -46,9 +50,23 @@ Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
     const size_t size_bytes = std::min<size_t>(probe.size_bytes(), kMaxEchoBytes);
     const Result<> answer = co_await send_echo(0, probe.address(), size_bytes, 2 * kEchoTimeout);
     result.set_outcome(answer ? wire::LinkProbeResult::ANSWERED : wire::LinkProbeResult::PAYLOAD_LOST);
-    result.set_latency_us((runtime_.now() - start_time) / 1us);
+    Duration latency = runtime_.now() - start_time;
+    if (answer && probe.repeat_count() > 0) latency = co_await find_retransmission(probe, latency);
+    result.set_latency_us(latency / 1us);
   }
   *report_.add_probes() = std::move(result);
+}
+
+// Returns the latency of the first request that seems to have been retransmitted, or else probe_latency.
+Task<Duration> PeerMonitor::find_retransmission(const wire::LinkProbe& probe, Duration probe_latency) {
+  const TimePoint end_time = runtime_.now() + kMaxRepeatTime;
+  for (uint32_t count = 0; count < probe.repeat_count() && runtime_.now() < end_time; ++count) {
+    const TimePoint start_time = runtime_.now();
+    (void)co_await send_echo(0, probe.address(), 0, kEchoTimeout);
+    const Duration latency = runtime_.now() - start_time;
+    if (latency > 3 * probe_latency + kMinRetransmissionDelay) co_return latency;
+  }
+  co_return probe_latency;
 }
 
 // A peer that does not answer is dropped until the controller names it again.

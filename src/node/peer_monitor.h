@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "chunk/avoidance.h"
 #include "node/node_settings.h"
 #include "node/repair/repair_worker.h"
 
@@ -21,6 +22,7 @@ class PeerMonitor {
 
  private:
   Task<> run_probe(wire::LinkProbe probe);
+  Task<Duration> find_retransmission(const wire::LinkProbe& probe, Duration probe_latency);
   Task<> keep_connected(std::string address);
   Task<Result<>> send_echo(size_t thread_rank, std::string address, size_t size_bytes, Duration timeout);
   size_t count_repair_threads() const { return std::max<size_t>(1, runtime_.get_bulk_thread_count()); }
@@ -32,7 +34,7 @@ class PeerMonitor {
   wire::TransferReport report_;
   Duration scheduling_delay_{};
   std::set<std::string> connected_addresses_;
-  std::map<uint32_t, uint64_t> unreachable_counts_;  // Consecutive probes, by machine ID.
+  std::map<uint32_t, Avoidance> backoffs_;  // By machine ID.
   TaskScope tasks_;
 };
 

@@ -22,10 +22,20 @@ constexpr uint64_t kLostFragmentCount = 420;
 constexpr uint64_t kRebuildLinkBytesPerSecond = 300'000;
 constexpr uint64_t kClientLinkBytesPerSecond = 50'000'000;
 
-enum class SlowPart : uint8_t { kNone, kLink, kLoss, kLargePackets, kProcessor, kDisk, kFrozen, kPartition };
+enum class SlowPart : uint8_t {
+  kNone,
+  kLink,
+  kLoss,
+  kLargePackets,
+  kProcessor,
+  kDisk,
+  kFrozen,
+  kPartition,
+  kLightLoss
+};
 
 std::string get_part_name(const testing::TestParamInfo<SlowPart>& info) {
-  return std::array{"None", "Link", "Loss", "LargePackets", "Processor", "Disk", "Frozen", "Partition"}.at(
+  return std::array{"None", "Link", "Loss", "LargePackets", "Processor", "Disk", "Frozen", "Partition", "LightLoss"}.at(
       std::to_underlying(info.param));
 }
 
@@ -73,13 +83,17 @@ class SlowCluster {
     return holders.size();
   }
 
-  // Of random reads of 16 KiB.
-  Duration measure_read_p99() {
+  // Of random requests of 16 KiB. Writes go to the first chunk, so that nearly all reads need a disk.
+  Duration measure_p99(bool is_write) {
+    const Buffer data = Buffer::allocate(4 * kBlockBytes);
+    gateway_.fill_secure_random(data.span());
     std::vector<Duration> latencies;
     while (latencies.size() < 1000) {
       const Duration start_time = simulator.get_time();
-      const uint64_t offset = simulator.get_random().generate_below(chunk_count_ * kChunkBlocks / 4) * 4 * kBlockBytes;
-      EXPECT_TRUE(gateway_.run(session_->read(offset, 4 * kBlockBytes)));
+      const uint64_t span_bytes = (is_write ? 1 : chunk_count_) * kChunkBytes;
+      const uint64_t offset = simulator.get_random().generate_below(span_bytes / data.size()) * data.size();
+      EXPECT_TRUE(is_write ? gateway_.run(session_->write(offset, data)).has_value()
+                           : gateway_.run(session_->read(offset, data.size())).has_value());
       latencies.push_back(simulator.get_time() - start_time);
     }
     std::ranges::sort(latencies);
@@ -97,10 +111,10 @@ class SlowCluster {
   void start_fault(SlowPart part) {
     ClusterMember& node = get_node(kSlowNode);
     SimulatedNetwork& network = simulator.get_network();
-    network.set_link_conditions(node.process,
-                                {.bytes_per_second = link_bytes_per_second_ / (part == SlowPart::kLink ? 13 : 1),
-                                 .loss_probability = part == SlowPart::kLoss ? 0.2 : 0,
-                                 .max_packet_bytes = part == SlowPart::kLargePackets ? 1500U : 0});
+    network.set_link_conditions(
+        node.process, {.bytes_per_second = link_bytes_per_second_ / (part == SlowPart::kLink ? 13 : 1),
+                       .loss_probability = part == SlowPart::kLoss ? 0.2 : (part == SlowPart::kLightLoss ? 0.04 : 0),
+                       .max_packet_bytes = part == SlowPart::kLargePackets ? 1500U : 0});
     if (part == SlowPart::kProcessor) node.process.set_processor_percent(2);
     if (part == SlowPart::kDisk) {
       SimulatedCluster::get_disk(node, 0).set_faults({.bytes_per_second = link_bytes_per_second_ / 30});
@@ -211,17 +225,21 @@ TEST_P(SlowRebuildTest, FaultDuringTheRebuildDoesNotSetItsPace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SlowRebuildTest,
-                         testing::Values(SlowPart::kLink, SlowPart::kLargePackets, SlowPart::kDisk, SlowPart::kFrozen,
+                         testing::Values(SlowPart::kLink, SlowPart::kLoss, SlowPart::kProcessor,
+                                         SlowPart::kLargePackets, SlowPart::kDisk, SlowPart::kFrozen,
                                          SlowPart::kPartition),
                          get_part_name);
 
 class SlowMachineTest : public testing::TestWithParam<SlowPart> {
  protected:
   static std::string get_expected_remedy() {
-    const std::map<SlowPart, std::string> remedies{
-        {SlowPart::kLink, "speed"},       {SlowPart::kLoss, "packet loss"},
-        {SlowPart::kLargePackets, "MTU"}, {SlowPart::kProcessor, "processor"},
-        {SlowPart::kDisk, "device"},      {SlowPart::kPartition, "cannot reach it"}};
+    const std::map<SlowPart, std::string> remedies{{SlowPart::kLink, "speed"},
+                                                   {SlowPart::kLoss, "packet loss"},
+                                                   {SlowPart::kLightLoss, "packet loss"},
+                                                   {SlowPart::kLargePackets, "MTU"},
+                                                   {SlowPart::kProcessor, "processor"},
+                                                   {SlowPart::kDisk, "device"},
+                                                   {SlowPart::kPartition, "cannot reach it"}};
     return remedies.at(GetParam());
   }
 };
@@ -256,8 +274,9 @@ TEST_P(SlowMachineTest, IsNamedAndAvoidedUntilItRecoversAndFlappingMovesNothing)
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineTest,
-                         testing::Values(SlowPart::kLink, SlowPart::kLoss, SlowPart::kLargePackets,
-                                         SlowPart::kProcessor, SlowPart::kDisk, SlowPart::kPartition),
+                         testing::Values(SlowPart::kLink, SlowPart::kLoss, SlowPart::kLightLoss,
+                                         SlowPart::kLargePackets, SlowPart::kProcessor, SlowPart::kDisk,
+                                         SlowPart::kPartition),
                          get_part_name);
 
 TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
@@ -265,15 +284,58 @@ TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
   test.append_chunks(50);
   test.simulator.run_for(10s);
   ASSERT_THAT(test.list_disks().at(kSlowNode).at("lane_indexes"), testing::Contains(0));
-  const Duration healthy_p99 = test.measure_read_p99();
+  const Duration healthy_p99 = test.measure_p99(false);
   test.start_fault(SlowPart::kProcessor);
   test.simulator.run_for(10s);
-  EXPECT_LE(to_seconds(test.measure_read_p99()), 1.5 * to_seconds(healthy_p99));
+  EXPECT_LE(to_seconds(test.measure_p99(false)), 1.5 * to_seconds(healthy_p99));
 
   SimulatedProcess& node = test.get_node(kSlowNode).process;
   const uint64_t written_bytes = node.get_event_count("disk.written_bytes");
   test.append_chunks(100);  // Each also appends a slice to every disk of the active lane.
   EXPECT_LT(node.get_event_count("disk.written_bytes") - written_bytes, 10 * kBlockBytes);
+}
+
+class SlowMachineLatencyTest : public testing::TestWithParam<SlowPart> {};
+
+TEST_P(SlowMachineLatencyTest, ClientP99RisesByAtMostHalf) {
+  SlowCluster test;
+  test.limit_links(kClientLinkBytesPerSecond);
+  test.append_chunks(50);
+  test.simulator.run_for(10s);
+  const std::array healthy_p99s{test.measure_p99(false), test.measure_p99(true)};
+  test.start_fault(GetParam());
+  for (const Duration end_time = test.simulator.get_time() + 10s; test.simulator.get_time() < end_time;) {
+    test.append_chunks(1);
+    test.simulator.run_for(200ms);
+  }
+  for (const bool is_write : {false, true}) {
+    const double ratio = to_seconds(test.measure_p99(is_write)) / to_seconds(healthy_p99s.at(is_write));
+    fmt::print("is_write={} p99_ratio={:.2f}\n", is_write, ratio);
+    EXPECT_LE(ratio, 1.5);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineLatencyTest,
+                         testing::Values(SlowPart::kLink, SlowPart::kLoss, SlowPart::kLightLoss,
+                                         SlowPart::kLargePackets, SlowPart::kProcessor, SlowPart::kDisk,
+                                         SlowPart::kFrozen),
+                         get_part_name);
+
+// Synchronous writes on 24 virtual machines took between 0.4 and 6.5 ms, with periods of seconds at the upper end.
+TEST(UnevenDiskTest, VariationAmongHealthyDisksMarksNone) {
+  SlowCluster test;
+  for (int period = 0; period < 12; ++period) {
+    for (size_t index = 0; index < kMachineCount; ++index) {
+      constexpr std::array<Duration, 8> kLatencies{200us, 6000us, 300us, 500us, 2000us, 600us, 1500us, 700us};
+      SimulatedCluster::get_disk(test.get_node(index), 0)
+          .set_faults({.extra_latency = kLatencies.at((index + period) % kLatencies.size())});
+    }
+    for (int count = 0; count < 25; ++count) {
+      test.append_chunks(1);
+      test.simulator.run_for(200ms);
+    }
+  }
+  EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 0);
 }
 
 TEST(StandbyConnectionTest, RebuildAfterAnIdlePeriodOpensNoConnectionToANode) {

@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-// A slow member takes this many times as long as the median, and at least the excess longer.
+// A slow member takes this many times as long as its peers, and at least the excess longer.
 constexpr double kSlowFactor = 3;
 constexpr double kMinProbeExcessSeconds = 0.010;
 constexpr double kMinDeviceExcessSeconds = 0.001;
@@ -14,9 +14,14 @@ constexpr double kSevereProbeExcessSeconds = 0.1;
 // A machine is fast again when its peers move at most this many times as much.
 constexpr double kRecoveredFactor = 2;
 constexpr size_t kMinReporterCount = 3;
+// Most probes of this length meet a loss if 3% of the packets are lost.
+constexpr uint32_t kSuspectRepeatCount = 32;
 constexpr double kFailedProbeSeconds = 4;
 constexpr size_t kMinReferenceCount = 7;
 constexpr uint32_t kConsecutiveTimingCount = 4;
+// Below this factor a disk must be slow in more timings, because a busy host causes such periods too.
+constexpr double kSevereDeviceFactor = 10;
+constexpr uint32_t kModerateTimingCount = 14;
 constexpr uint64_t kMaxKindRatio = 4;
 // Less time in all can be the effect of a few preemptions of the node.
 constexpr double kMinSlowTimingSeconds = 0.1;
@@ -25,6 +30,7 @@ constexpr size_t kProbedPeerCount = 8;
 constexpr uint32_t kMinProbeBytes = 4 * kKiB;
 constexpr Duration kProbeLifetime = 5s;
 constexpr Duration kLateReportLifetime = 2s;
+constexpr Duration kDeviceReferenceLifetime = 2s;
 constexpr Duration kMaxHeartbeatAge = 1s;
 // Per heartbeat. The queue of such a device explains a late read, even if its machine's link is idle.
 constexpr Duration kMinBusyDeviceTime = 250ms;
@@ -39,11 +45,13 @@ double compute_quantile(std::vector<double> values, double fraction) {
   return *selected;
 }
 
-double compute_median(const auto& samples, auto projection) {
+double compute_quantile(const auto& samples, auto projection, double fraction) {
   std::vector<double> values;
   std::ranges::transform(samples, std::back_inserter(values), projection);
-  return compute_quantile(std::move(values), 0.5);
+  return compute_quantile(std::move(values), fraction);
 }
+
+double compute_median(const auto& samples, auto projection) { return compute_quantile(samples, projection, 0.5); }
 
 bool is_slower(double seconds, double reference_seconds, double min_excess_seconds) {
   return seconds > std::max(kSlowFactor * reference_seconds, reference_seconds + min_excess_seconds);
@@ -138,22 +146,26 @@ void SlownessDetector::record_timing(DiskState& disk, bool is_write, const wire:
                           .latency = static_cast<double>(timing.latency_ns()) * 1e-9 / operation_count};
   DeviceReference& reference = device_references_[is_write ? 1 : 0];
   if (!disk.period.is_active()) reference.samples.push_back(speed);
-  if (!reference.median) return;
-  const DeviceSpeed& median = *reference.median;
-  const bool has_slow_operations = is_slower(speed.per_operation, median.per_operation, kMinDeviceExcessSeconds) &&
-                                   speed.latency > 2 * median.latency;
+  if (!reference.upper_quartile) return;
+  const DeviceSpeed& usual = *reference.upper_quartile;
+  const bool has_slow_operations =
+      is_slower(speed.per_operation, usual.per_operation, kMinDeviceExcessSeconds) && speed.latency > 2 * usual.latency;
   SlowTimings& slow = disk.slow_timings[is_write ? 1 : 0];
-  if (!is_slower(speed.per_byte, median.per_byte, 0) || !(has_slow_operations || is_awaited(disk.late_reports))) {
+  if (!is_slower(speed.per_byte, usual.per_byte, 0) || !(has_slow_operations || is_awaited(disk.late_reports))) {
     slow = {};
     ++disk.fast_count;
     return;
   }
   disk.fast_count = 0;
   slow.busy_seconds += busy_seconds;
-  if (++slow.count < kConsecutiveTimingCount || slow.busy_seconds < kMinSlowTimingSeconds) return;
+  const bool is_urgent = disk.period.is_active() || is_awaited(disk.late_reports) ||
+                         speed.per_operation > kSevereDeviceFactor * usual.per_operation;
+  if (++slow.count < (is_urgent ? kConsecutiveTimingCount : kModerateTimingCount) ||
+      slow.busy_seconds < kMinSlowTimingSeconds)
+    return;
   disk.period.record_evidence(runtime_.now(),
                               fmt::format("its {} take {:.0f} times as long as those of other disks: check the device",
-                                          is_write ? "writes" : "reads", speed.per_byte / median.per_byte));
+                                          is_write ? "writes" : "reads", speed.per_byte / usual.per_byte));
 }
 
 void SlownessDetector::assign_peers(MachineId id, wire::NodeHeartbeatResponse& response) {
@@ -173,6 +185,15 @@ void SlownessDetector::assign_peers(MachineId id, wire::NodeHeartbeatResponse& r
   response.mutable_probe()->set_machine(probed.id());
   response.mutable_probe()->set_address(probed.address());
   response.mutable_probe()->set_size_bytes(probe_bytes_);
+  const auto is_severely_late = [](const auto& probe) {
+    return is_slower(probe.second.seconds, probe.second.peer_seconds, kSevereProbeExcessSeconds);
+  };
+  const MachineState& state = machines_[MachineId{probed.id()}];
+  // A burst of repair traffic delays a request just as a retransmission does.
+  const bool is_repairing = state.repair_bytes_per_second > kMinProbeBytes;
+  if (state.period.is_active() || (!is_repairing && std::ranges::any_of(state.probes, is_severely_late))) {
+    response.mutable_probe()->set_repeat_count(kSuspectRepeatCount);
+  }
 }
 
 bool SlownessDetector::is_reporter_trusted(MachineId id) const { return !machines_.at(id).period.is_active(); }
@@ -314,10 +335,16 @@ void SlownessDetector::adjust_probe_size(double probe_seconds) {
 }
 
 void SlownessDetector::update_device_references() {
-  for (auto& [samples, median] : device_references_) {
-    if (samples.size() < std::max(kMinReferenceCount, members_.size())) continue;
-    median = {compute_median(samples, &DeviceSpeed::per_operation), compute_median(samples, &DeviceSpeed::per_byte),
-              compute_median(samples, &DeviceSpeed::latency)};
+  for (auto& [samples, upper_quartile, update_time] : device_references_) {
+    const bool has_expired = runtime_.now() > update_time + kDeviceReferenceLifetime;
+    if (!has_expired && samples.size() < std::max(kMinReferenceCount, members_.size())) continue;
+    const auto compute_quartile = [&](auto member) { return compute_quantile(samples, member, 0.75); };
+    upper_quartile.reset();
+    if (samples.size() >= kMinReferenceCount) {
+      upper_quartile = {compute_quartile(&DeviceSpeed::per_operation), compute_quartile(&DeviceSpeed::per_byte),
+                        compute_quartile(&DeviceSpeed::latency)};
+    }
+    update_time = runtime_.now();
     samples.clear();
   }
 }

@@ -85,8 +85,9 @@ class SlownessDetector {
     double latency = 0;
   };
   struct DeviceReference {
-    std::vector<DeviceSpeed> samples;  // Since median was computed.
-    std::optional<DeviceSpeed> median;
+    std::vector<DeviceSpeed> samples;           // Since upper_quartile was computed.
+    std::optional<DeviceSpeed> upper_quartile;  // Unlike the median, it rises with the variation among healthy disks.
+    TimePoint update_time = TimePoint::min();
   };
   // Consecutive ones.
   struct SlowTimings {

@@ -22,6 +22,9 @@ Task<Result<>> start_transfer(Device& device, Operation operation, DeviceSpans s
   return device.read_spans(std::move(spans), std::move(data.front()));
 }
 
+// The bytes that the device completes while an operation waits also extend its allowance, by this much less.
+constexpr size_t kQueuedBytesDivisor = 8;
+
 }  // namespace
 
 DiskScheduler::DiskScheduler(Runtime& runtime, Device& device, DiskSchedulerSettings settings)
@@ -106,6 +109,7 @@ Task<Result<>> DiskScheduler::submit(Operation operation, DeviceSpans spans, Buf
 Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation operation, size_t size_bytes,
                                              TrafficScheduler::Permit permit, WriteMode mode) {
   const TimePoint start_time = runtime_.now();
+  const size_t initial_completed_bytes = completed_bytes_;
   const bool was_idle = operation_count_ == 0;
   if (was_idle) last_progress_time_ = start_time;
   if (was_idle || size_bytes > max_operation_bytes_) max_operation_bytes_ = size_bytes;
@@ -120,7 +124,9 @@ Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation oper
   const TimePoint end_time = runtime_.now();
   const Duration busy_time = end_time - last_progress_time_.exchange(end_time);
   get_timer(operation).record_operation(size_bytes, busy_time, end_time - start_time);
-  const bool was_slow = end_time - start_time > settings_.slow_latency + get_transfer_allowance(size_bytes);
+  const size_t queued_bytes = completed_bytes_.fetch_add(size_bytes) - initial_completed_bytes;
+  const Duration allowance = get_transfer_allowance(size_bytes + queued_bytes / kQueuedBytesDivisor);
+  const bool was_slow = end_time - start_time > settings_.slow_latency + allowance;
   consecutive_slow_count_ = was_slow ? consecutive_slow_count_ + 1 : 0;
   if (operation == Operation::kWrite) runtime_.count_event("disk.written_bytes", size_bytes);
   if (operation == Operation::kWrite && mode == WriteMode::kDurable) runtime_.count_event("disk.synced");

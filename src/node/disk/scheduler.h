@@ -94,6 +94,7 @@ class DiskScheduler {
   // The last completion, or the start of an operation on an idle device.
   std::atomic<TimePoint> last_progress_time_{};
   std::atomic<TimePoint> journal_idle_start_time_ = TimePoint::min();
+  std::atomic<size_t> completed_bytes_ = 0;
   std::atomic<uint32_t> consecutive_slow_count_ = 0;
   std::atomic<size_t> small_request_bytes_ = 0;
 };
