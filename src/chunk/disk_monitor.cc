@@ -6,6 +6,8 @@ namespace {
 constexpr uint32_t kLateReadsPerStall = 3;
 // About the age of the controller's figure: a node heartbeat plus a poll.
 constexpr Duration kUsedBytesLifetime = 1s;
+constexpr uint64_t kMinReadWindowBytes = 4 * kKiB;
+constexpr uint64_t kInitialReadWindowBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -51,6 +53,10 @@ void DiskMonitor::record_used_bytes(DiskId disk, uint64_t used_bytes) {
   Observation& observation = observations_[disk];
   observation.used_bytes = used_bytes;
   observation.used_bytes_expiry = runtime_.now() + kUsedBytesLifetime;
+}
+
+RequestWindow& DiskMonitor::get_read_window(DiskId disk) {
+  return read_windows_.try_emplace(disk, kMinReadWindowBytes, kInitialReadWindowBytes).first->second;
 }
 
 }  // namespace strew

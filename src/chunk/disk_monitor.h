@@ -3,10 +3,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "chunk/avoidance.h"
 #include "chunk/chunk_client_settings.h"
 #include "chunk/cluster_view.h"
+#include "scheduling/request_window.h"
 
 namespace strew {
 
@@ -39,6 +41,8 @@ class DiskMonitor {
   void record_error(DiskId disk, const Error& error);
   void record_used_bytes(DiskId disk, uint64_t used_bytes);
   void add_pending_bytes(DiskId disk, int64_t delta_bytes) { observations_[disk].pending_bytes += delta_bytes; }
+  // For client reads on the foreground channel.
+  RequestWindow& get_read_window(DiskId disk);
 
  private:
   struct Observation {
@@ -53,6 +57,7 @@ class DiskMonitor {
   const ClusterView& view_;
   const ChunkClientSettings& settings_;
   absl::flat_hash_map<DiskId, Observation> observations_;
+  absl::node_hash_map<DiskId, RequestWindow> read_windows_;
 };
 
 }  // namespace strew

@@ -9,7 +9,7 @@
 //   that were admitted before the disk became full leave space for GC.
 #pragma once
 
-#include "runtime/sync.h"
+#include "scheduling/request_window.h"
 
 namespace strew {
 
@@ -21,22 +21,18 @@ class JournalBudget {
     double journals_per_disk = 1;
     uint64_t min_length_bytes = 0;
     uint64_t max_length_bytes = 0;  // It takes precedence over min_length_bytes.
+    uint64_t max_window_bytes = UINT32_MAX;
+    uint64_t length_bytes = 0;
   };
 
   void update_limits(const Inputs& inputs);
   uint64_t get_length_limit() const { return length_limit_; }
-  // The bytes of client writes that may be submitted and not yet acknowledged. One write may always be.
-  uint64_t get_window_bytes() const { return window_bytes_; }
-  // A write holds the permit from before its admission until its acknowledgement.
-  Semaphore::Awaiter acquire_window(uint64_t size_bytes);
+  // A client write holds a permit from before its admission until its acknowledgement.
+  RequestWindow& get_window() { return window_; }
 
  private:
-  // The window's size changes, so a permit is a fraction of it.
-  static constexpr uint64_t kWindowUnitCount = 1U << 30U;
-
   uint64_t length_limit_ = UINT32_MAX;
-  uint64_t window_bytes_ = 1;
-  Semaphore window_{kWindowUnitCount};
+  RequestWindow window_{/*min_bytes=*/32 * kKiB, /*initial_bytes=*/512 * kKiB};
 };
 
 }  // namespace strew

@@ -32,7 +32,10 @@ void JournalTruncator::update_budget() {
        .journals_per_disk = context_.services.view.get_journals_per_disk(),
        // The roots of the volumes cannot be flushed.
        .min_length_bytes = context_.settings.journal.max_batch_bytes + volumes_.size() * kBlockBytes,
-       .max_length_bytes = context_.journal.get_length_limit()});
+       .max_length_bytes = context_.journal.get_length_limit(),
+       // More would wait in the journal, whose order is not fair among volumes.
+       .max_window_bytes = context_.settings.journal.max_batches_in_flight * context_.settings.journal.max_batch_bytes,
+       .length_bytes = context_.journal.get_length_bytes()});
 }
 
 uint64_t JournalTruncator::truncate() {

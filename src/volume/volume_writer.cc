@@ -56,25 +56,45 @@ Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadli
 }
 
 // Submits the record before its first suspension.
-Task<Result<>> commit_client_write(Volume& volume, Record record, TimePoint deadline) {
+Task<Result<>> commit_client_write(Volume& volume, Record record, RequestWindow::Permit permit, TimePoint deadline) {
   ClosedLoopDetector& detector = volume.get_closed_loop_detector();
   const TimePoint submit_time = volume.get_runtime().now();
   detector.record_write(submit_time);
   record.is_deferrable = !detector.is_closed_loop(submit_time);
   CO_ASSIGN_OR_RETURN(const uint64_t sequence, volume.submit(std::move(record)));
   CO_RETURN_IF_ERROR(co_await volume.get_context().journal.wait_until_acknowledged(sequence, deadline));
-  detector.record_acknowledgement(sequence, volume.get_runtime().now());
+  const TimePoint now = volume.get_runtime().now();
+  detector.record_acknowledgement(sequence, now);
+  permit.complete(submit_time, now);
   co_return {};
 }
 
-Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadline) {
+// Returns an empty permit only after the deadline. Waiting behind writes that succeed extends the deadline.
+Task<RequestWindow::Permit> wait_for_window(Volume& volume, uint64_t size_bytes, bool may_extend_deadline,
+                                            TimePoint& deadline) {
+  RequestWindow& window = volume.get_context().journal_budget.get_window();
+  const TimePoint start_time = volume.get_runtime().now();
+  RequestWindow::Permit permit =
+      co_await window.acquire(std::to_underlying(volume.get_id()), size_bytes, deadline - start_time,
+                              may_extend_deadline ? kNoDeadline : deadline);
+  if (permit && may_extend_deadline) {
+    deadline += std::min(std::max(window.get_last_success_time(), start_time) - start_time, kNoDeadline - deadline);
+  }
+  co_return permit;
+}
+
+Task<Result<>> write_to_journal(Volume& volume, Record record, bool may_extend_deadline, TimePoint deadline) {
+  VolumeContext& context = volume.get_context();
   const bool is_trim = record.type != RecordType::kData;
-  Semaphore::Permit permit;
-  if (!is_trim) permit = co_await volume.get_context().journal_budget.acquire_window(record.payload.size());
-  if (volume.get_runtime().now() >= deadline || !check_admission(volume.get_context(), is_trim)) {
+  RequestWindow::Permit permit;
+  if (!is_trim) {
+    permit = context.journal_budget.get_window().try_acquire(record.payload.size());
+    if (!permit) permit = co_await wait_for_window(volume, record.payload.size(), may_extend_deadline, deadline);
+  }
+  if (volume.get_runtime().now() >= deadline || !check_admission(context, is_trim)) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, is_trim, deadline));
   }
-  co_return co_await commit_client_write(volume, std::move(record), deadline);
+  co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline);
 }
 
 Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
@@ -103,11 +123,13 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
       co_return make_error(ErrorCode::kTooFewHomes, "block {} of volume {} is undecided", block, volume.get_id());
     }
   }
-  Semaphore::Permit permit;
-  if (!request.data.empty()) permit = co_await volume.get_context().journal_budget.acquire_window(kBlockBytes);
+  RequestWindow::Permit permit;
   Extent fetched_extent;
   Buffer content;
   while (true) {
+    if (!request.data.empty()) {
+      permit = co_await wait_for_window(volume, kBlockBytes, request.may_extend_deadline, deadline);
+    }
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, request.data.empty(), deadline));
     const BlockSource source = volume.get_state().find_latest(block);
     if (const Buffer* data = std::get_if<Buffer>(&source)) {
@@ -117,9 +139,11 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     const Extent& extent = std::get<Extent>(source);
     if (extent.kind == Extent::Kind::kZeros && request.data.empty()) {
       // The block stays a hole. The record orders this write after a pending trim.
-      co_return co_await commit_client_write(volume, make_extent_record(RecordType::kMapping, {&extent, 1}), deadline);
+      co_return co_await commit_client_write(volume, make_extent_record(RecordType::kMapping, {&extent, 1}), {},
+                                             deadline);
     }
     if (extent == fetched_extent) break;
+    permit = {};  // An unreadable block must not delay other writes.
     const Result<BufferChain> fetched = co_await read_extent(volume, extent);
     if (fetched) {
       fetched_extent = extent;
@@ -140,7 +164,8 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
   uint8_t* target = merged.data() + request.offset % kBlockBytes;
   if (request.data.empty()) std::fill_n(target, request.size_bytes, 0);
   std::copy_n(request.data.data(), request.data.size(), target);
-  co_return co_await commit_client_write(volume, {.blocks = {block, block + 1}, .payload = merged}, deadline);
+  co_return co_await commit_client_write(volume, {.blocks = {block, block + 1}, .payload = merged}, std::move(permit),
+                                         deadline);
 }
 
 // Requires a request within one block, or of whole blocks and at most one chunk of data.
@@ -149,12 +174,13 @@ Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadli
   const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
   if (request.data.empty()) {
     const Extent zeros{.blocks = blocks};
-    return write_to_journal(volume, make_extent_record(RecordType::kMapping, {&zeros, 1}), deadline);
+    return write_to_journal(volume, make_extent_record(RecordType::kMapping, {&zeros, 1}), false, deadline);
   }
   if (request.size_bytes >= volume.get_context().settings.direct_write_bytes) {
     return write_to_chunk(volume, blocks, std::move(request), deadline);
   }
-  return write_to_journal(volume, {.blocks = blocks, .payload = std::move(request.data)}, deadline);
+  return write_to_journal(volume, {.blocks = blocks, .payload = std::move(request.data)}, request.may_extend_deadline,
+                          deadline);
 }
 
 uint64_t get_first_part_bytes(const VolumeSettings& settings, uint64_t offset, uint64_t size_bytes, bool has_data) {
@@ -192,7 +218,7 @@ Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint dead
         get_first_part_bytes(volume.get_context().settings, offset, request.size_bytes - done_bytes, has_data);
     if (size_bytes == request.size_bytes) co_return co_await write_part(volume, std::move(request), deadline);
     const Buffer data = has_data ? request.data.slice(done_bytes, size_bytes) : Buffer();
-    parts.push_back(write_part(volume, {offset, size_bytes, data}, deadline));
+    parts.push_back(write_part(volume, {offset, size_bytes, data, request.may_extend_deadline}, deadline));
     done_bytes += size_bytes;
   }
   const std::vector<Result<>> results = co_await await_all(std::move(parts));

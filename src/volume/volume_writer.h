@@ -9,7 +9,7 @@ struct WriteRequest {
   uint64_t offset = 0;
   uint64_t size_bytes = 0;
   Buffer data;  // Empty to write zeros.
-  // Postpones the deadline by the duration of a chunk write that succeeds, so that long queues fail no write.
+  // Postpones the deadline by the time spent in queues that advance, so that long queues fail no write.
   bool may_extend_deadline = false;
 };
 

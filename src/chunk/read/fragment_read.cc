@@ -65,7 +65,7 @@ Duration FragmentRead::get_stall_delay() const {
 
 TimePoint FragmentRead::get_late_time(const Fetch& fetch) const {
   const bool may_hedge = is_client() && !fetch.was_hedge_denied;
-  return fetch.start_time +
+  return fetch.get_progress_time() +
          (may_hedge ? policy_.get_hedge_delay(context_.settings.min_hedge_delay) : get_stall_delay());
 }
 
@@ -83,12 +83,21 @@ bool FragmentRead::is_cheap_to_replace(size_t index) {
   return !plan || plan->count_source_blocks() <= kMaxHedgeReadAmplification * run_.block_count;
 }
 
+// A reconstruction would then wait as long as the read that it replaces, and add to the backlog.
+bool FragmentRead::is_stripe_congested() const {
+  const auto is_congested = [&](DiskId disk) { return context_.monitor.get_read_window(disk).is_congested(); };
+  return is_client() && std::cmp_greater(std::ranges::count_if(range_.layout, is_congested), kParityFragmentCount);
+}
+
 void FragmentRead::mark_late_fetches() {
   now_ = context_.runtime.now();
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Fetch& fetch = fetches_[index];
     if (get_state(index) != State::kPending || now_ < get_late_time(fetch)) continue;
-    if (now_ - fetch.start_time >= get_stall_delay()) {
+    if (is_stripe_congested()) {
+      context_.runtime.count_event("chunk.reconstruction_postponed");
+      fetch.postponement_time = now_;
+    } else if (now_ - fetch.get_progress_time() >= get_stall_delay()) {
       context_.runtime.count_event("chunk.read_stalled");
       mark_late(index);
     } else if (is_cheap_to_replace(index) &&
@@ -150,16 +159,7 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     }
     fetch.disk = disk;
     const bool is_removed = info->is_removed();
-    const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
-    auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
-    // The node has no memory even to queue the request. Reconstruction would send 8 more, and prolong the overload.
-    for (Duration backoff = kMinBusyBackoff; has_error(reply, ErrorCode::kBusy) && backoff <= kMaxBusyBackoff;
-         backoff *= 2) {
-      context_.runtime.count_event("chunk.busy_read_retried");
-      co_await sleep_for(backoff + Duration(context_.runtime.generate_random() % backoff.count()));
-      reply = co_await context_.rpc.call(kReadFragment, info->address(), request, get_call_options());
-    }
-    Result<Buffer> stored = check_reply(index, runs, disk, std::move(reply));
+    Result<Buffer> stored = check_reply(index, runs, disk, co_await send_read(disk, index, runs));
     if (stored) {
       co_return finish_fetch(index, std::move(runs), std::move(*stored));
     }
@@ -169,6 +169,39 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
   absent_[index] = absent_count == homes.size();
   if (absent_.any() && context_.deleter.was_deleted(chunk_.id)) stop();
   fail_source(index);
+}
+
+Task<Result<Message<wire::Empty>>> FragmentRead::send_read(DiskId disk, size_t index, const BlockRuns& runs) {
+  const CallOptions options = get_call_options();
+  RequestWindow::Permit permit;
+  if (options.channel == Channel::kForeground) {
+    RequestWindow& window = context_.monitor.get_read_window(disk);
+    uint64_t size_bytes = 0;
+    for (const BlockRun& run : runs) size_bytes += run.block_count * kBlockBytes;
+    permit = window.try_acquire(size_bytes);
+    if (!permit) {
+      Fetch& fetch = fetches_[index];
+      fetch.awaited_window = &window;
+      permit = co_await window.acquire(options.flow, size_bytes, options.timeout);
+      fetch.awaited_window = nullptr;
+      fetch.start_time = context_.runtime.now();
+    }
+    if (!permit) {
+      co_return make_error(ErrorCode::kTimeout, "no read succeeded within {} s", to_seconds(options.timeout));
+    }
+  }
+  const TimePoint send_time = context_.runtime.now();
+  const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
+  for (Duration backoff = kMinBusyBackoff;; backoff *= 2) {
+    const wire::DiskInfo* info = context_.view.find_disk(disk);
+    if (info == nullptr) co_return make_error(ErrorCode::kUnavailable, "the controller no longer lists it");
+    auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, options);
+    if (reply) permit.complete(send_time, context_.runtime.now());
+    if (!has_error(reply, ErrorCode::kBusy) || backoff > kMaxBusyBackoff) co_return reply;
+    // The node has no memory even to queue the request. Reconstruction would send 8 more, and prolong the overload.
+    context_.runtime.count_event("chunk.busy_read_retried");
+    co_await sleep_for(backoff + Duration(context_.runtime.generate_random() % backoff.count()));
+  }
 }
 
 Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, DiskId disk,

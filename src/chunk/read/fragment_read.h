@@ -22,7 +22,15 @@ class FragmentRead final : public Reconstruction {
 
  private:
   struct Fetch {
+    // Waiting behind reads that succeed is no reason for a reconstruction.
+    TimePoint get_progress_time() const {
+      const TimePoint time = std::max(start_time, postponement_time);
+      return awaited_window == nullptr ? time : std::max(time, awaited_window->get_last_success_time());
+    }
+
     bool was_hedge_denied = false;
+    TimePoint postponement_time = TimePoint::min();
+    const RequestWindow* awaited_window = nullptr;
     DiskId disk{};  // The home being read.
     TimePoint start_time;
   };
@@ -35,9 +43,11 @@ class FragmentRead final : public Reconstruction {
 
   Error describe_failure() const;
   TimePoint get_late_time(const Fetch& fetch) const;
+  bool is_stripe_congested() const;
   bool is_cheap_to_replace(size_t index);
   void record_abandoned_fetches();
   absl::InlinedVector<DiskId, 2> list_homes(size_t index) const;
+  Task<Result<Message<wire::Empty>>> send_read(DiskId disk, size_t index, const BlockRuns& runs);
   Result<Buffer> check_reply(size_t index, const BlockRuns& runs, DiskId disk, Result<Message<wire::Empty>> reply);
   CallOptions get_call_options() const;
   bool is_client() const { return traffic_class_ == wire::TRAFFIC_CLIENT; }

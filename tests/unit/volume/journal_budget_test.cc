@@ -21,7 +21,7 @@ TEST(JournalBudgetTest, JournalsOfADiskLeaveSpaceForFlushesAndGc) {
                             .journals_per_disk = static_cast<double>(journal_count),
                             .max_length_bytes = kMaxLengthBytes});
       EXPECT_LE(budget.get_length_limit() * journal_count * 2 / kDataFragmentCount, client_reserve - flush_reserve);
-      EXPECT_LE(budget.get_window_bytes() * journal_count * 3 / kDataFragmentCount + kFragmentSpaceBytes,
+      EXPECT_LE(budget.get_window().get_max_bytes() * journal_count * 3 / kDataFragmentCount + kFragmentSpaceBytes,
                 flush_reserve - gc_reserve);
     }
   }
@@ -32,7 +32,7 @@ TEST(JournalBudgetTest, FullClusterOfRealDisksKeepsTheConfiguredLimit) {
   budget.update_limits(
       {.disk_capacity_bytes = 8000 * kGiB, .journals_per_disk = 10, .max_length_bytes = kMaxLengthBytes});
   EXPECT_EQ(budget.get_length_limit(), kMaxLengthBytes);
-  EXPECT_EQ(budget.get_window_bytes(), kMaxLengthBytes);
+  EXPECT_EQ(budget.get_window().get_max_bytes(), kMaxLengthBytes);
 }
 
 }  // namespace
