@@ -1,6 +1,7 @@
 #include "journal/lane_set.h"
 
 #include <algorithm>
+#include <map>
 
 namespace strew {
 namespace {
@@ -228,8 +229,10 @@ Task<> LaneSet::renew_periodically() {
 
 wire::UpdateLanesRequest LaneSet::plan_update() {
   const TimePoint now = services_.runtime.now();
-  std::ranges::stable_sort(lanes_, std::greater(),
-                           [&](const auto& lane) { return std::pair(count_healthy(*lane), count_fast(*lane)); });
+  // Health depends on the clock, and a sort whose keys change reads out of bounds.
+  std::map<LaneId, std::pair<size_t, size_t>> ranks;
+  for (const std::shared_ptr<Lane>& lane : lanes_) ranks[lane->id] = {count_healthy(*lane), count_fast(*lane)};
+  std::ranges::stable_sort(lanes_, std::greater(), [&](const auto& lane) { return ranks.at(lane->id); });
   for (size_t index = lanes_.size(); index-- > kPreferredLaneCount;) {
     if (lanes_[index] == active_ || lanes_[index]->end_sequence > truncation_) continue;
     retiring_.insert(lanes_[index]->id);
