@@ -5,8 +5,7 @@
 namespace strew {
 
 const DiskEntry* DiskTable::find_disk(DiskId id) const {
-  const auto found = disks_.find(id);
-  return found == disks_.end() ? nullptr : &found->second;
+  return std::to_underlying(id) < disks_by_id_.size() ? disks_by_id_[std::to_underlying(id)] : nullptr;
 }
 
 wire::DiskInfo DiskTable::get_disk_info(DiskId id) const {
@@ -29,6 +28,8 @@ void DiskTable::set_disk(const DiskEntry& disk) {
   const auto [entry, is_new] = disks_.try_emplace(disk.id, disk);
   DiskEntry& current = entry->second;
   if (!is_new && current == disk) return;
+  disks_by_id_.resize(std::max<size_t>(disks_by_id_.size(), std::to_underlying(disk.id) + 1));
+  disks_by_id_[std::to_underlying(disk.id)] = &current;
   std::optional<DiskEntry> previous;
   if (!is_new) previous = std::exchange(current, disk);
   feed_.publish_disk(get_disk_info(disk.id));

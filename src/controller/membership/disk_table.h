@@ -79,6 +79,7 @@ class DiskTable {
 
  private:
   std::map<DiskId, DiskEntry> disks_;
+  std::vector<const DiskEntry*> disks_by_id_;
   std::map<MachineId, MachineEntry> machines_;
   std::vector<Observer> observers_;
   uint64_t change_count_ = 0;
