@@ -141,7 +141,10 @@ Task<Result<std::unique_ptr<Socket>>> LinuxRuntime::connect(std::string address)
   CO_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
   auto candidates = resolve_address(parsed, NameLookup::kDisabled);
   if (!candidates) {
-    candidates = co_await run_on_thread(mailbox_, [parsed] { return resolve_address(parsed, NameLookup::kBlocking); });
+    auto& loop = static_cast<LinuxRuntime&>(co_await get_executor());  // That of a bulk thread is not this object.
+    const Semaphore::Permit permit = co_await loop.lookup_slots_.acquire();
+    candidates =
+        co_await run_on_thread(loop.mailbox_, [parsed] { return resolve_address(parsed, NameLookup::kBlocking); });
   }
   CO_RETURN_IF_ERROR(candidates);
   Result<std::unique_ptr<Socket>> socket;

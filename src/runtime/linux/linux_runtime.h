@@ -78,6 +78,7 @@ class LinuxRuntime : public Runtime {
   spdlog::logger logger_;
   PollPolicy poll_policy_;
   Function iteration_observer_;
+  Semaphore lookup_slots_{4};  // Each thread that resolves a host name takes its own 32 MiB segment of the heap.
   TaskScope scope_{*this};
   std::vector<std::unique_ptr<BulkLoop>> bulk_loops_;
 };

@@ -45,6 +45,18 @@ TEST_F(ThreadTest, NestedCallsRunOnTheirThreadsAndReturnToTheCaller) {
   });
 }
 
+TEST_F(ThreadTest, BulkThreadResolvesAHostNameWithoutTheMainThread) {
+  const ReservedPort port;
+  const std::unique_ptr<Listener> listener = get_value(runtime->listen(port.get_address()));
+  std::promise<bool> is_connected;
+  bulk_thread.spawn([&]() -> Task<> {
+    is_connected.set_value((co_await runtime->connect(port.get_address("localhost"))).has_value());
+  });
+  std::future<bool> result = is_connected.get_future();
+  EXPECT_TRUE(result.wait_for(30s) == std::future_status::ready && result.get());
+  threads.reset();
+}
+
 TEST_F(ThreadTest, SpawnedFunctionsStartInOrder) {
   std::vector<int> expected(1000);
   std::iota(expected.begin(), expected.end(), 0);
