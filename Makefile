@@ -47,7 +47,7 @@ ifneq ($(MAKECMDGOALS),test-groups)
 endif
 .PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
-.PHONY: test-faults test-soak test-reed-solomon test-independent test-acceptance planted-bugs control-driver
+.PHONY: test-faults test-soak test-reed-solomon test-vhost test-independent test-acceptance planted-bugs control-driver
 .PHONY: test-concurrently test-groups test-low-priority test-idle-priority test-real-time threads-build
 
 build: ## Build the optimized build/bin/strew
@@ -167,6 +167,14 @@ test-soak: test-dependencies ## Check that memory, descriptors and space stay fl
 test-reed-solomon: test-dependencies ## Run the cluster fault tests with Reed-Solomon instead of the default code
 	STREW_TEST_SETTINGS=gateway.code=reed-solomon $(PYTEST) -m 'not long' $(PYTEST_OPTIONS) \
 		$(patsubst %,tests/system/test_%.py,crash control_outage disk_faults full_cluster gateway_failover machine_loss partitions rebuild)
+
+# The excluded tests await a refused write, or are about NBD itself. --basetemp keeps socket paths within 107 bytes.
+test-vhost: test-dependencies ## Run the cluster fault tests and the short acceptance check over vhost-user instead of NBD
+	STREW_TEST_FRONTEND=vhost $(PYTEST) -m 'not long' --basetemp=/tmp/vhost-test $(PYTEST_OPTIONS) \
+		-k 'not (refuse or retryable or full_file_system or short_of_space or qemu or new_name_replaces)' \
+		tests/system/acceptance/test_acceptance_run.py \
+		$(patsubst %,tests/system/test_%.py,control_outage crash data_loss devices disk_faults disk_rollback fencing \
+			gateway_failover gateways machine_loss membership partitions random_faults rebuild recover slow_machine)
 
 test-independent: test-dependencies ## Check the promises from outside, under random faults: SEED=1 DURATION=750
 	$(PYTHON) -m tests.system.independent.driver --seed $(SEED) --duration $(DURATION)

@@ -58,7 +58,8 @@ def run_cluster(options: argparse.Namespace, shape: ClusterShape) -> Iterator[Lo
         yield cluster
 
 
-def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0) -> list[str]:
+def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0,
+                   uses_vhost: bool = False) -> list[str]:
     """Returns the URIs of volume0, volume1, ... Each is on the least loaded gateway, for that Zipf exponent."""
     loads = [0.0] * cluster.shape.gateway_count
     gateway_indexes = []
@@ -67,7 +68,9 @@ def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, vo
         loads[gateway_indexes[-1]] += (index + 1) ** -volume_skew
 
     def create_volume(index: int) -> str:
-        return cluster.create_volume(f"volume{index}", size_bytes, f"gateway{gateway_indexes[index]}")
+        name, gateway = f"volume{index}", f"gateway{gateway_indexes[index]}"
+        nbd_uri = cluster.create_volume(name, size_bytes, gateway)
+        return cluster.get_vhost_uri(name, gateway) if uses_vhost else nbd_uri
 
     with ThreadPoolExecutor(8) as pool:
         return list(pool.map(create_volume, range(volume_count)))

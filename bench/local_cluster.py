@@ -226,6 +226,12 @@ class LocalCluster:
             options += ["--credentials", self.write_credentials(volume_name)]
         return self.run_command("volume", "uri", volume_name, *options).strip()
 
+    def get_vhost_uri(self, volume_name: str, gateway: str = "gateway0") -> str:
+        return f"vhost:{self.query_object('volume', 'socket', volume_name, '--gateway', gateway)['path']}"
+
+    def get_nbd_addresses(self) -> dict[str, str]:
+        return {entry["name"]: entry["nbd_address"] for entry in self.api.get("/v1/gateways")}
+
     def write_credentials(self, volume_name: str) -> Path:
         """Returns the directory of the volume's newest TLS credentials."""
         output_directory = self.directory / "credentials" / volume_name

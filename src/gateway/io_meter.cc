@@ -37,7 +37,10 @@ class IoMeter::MeteredSession final : public Session {
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
   void record_disconnect_request() override { session_->record_disconnect_request(); }
-  void remove_write_timeout() override { session_->remove_write_timeout(); }
+  void remove_write_timeout() override {
+    retries_refused_writes_ = true;
+    session_->remove_write_timeout();
+  }
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
 
@@ -81,7 +84,8 @@ class IoMeter::MeteredSession final : public Session {
   }
 
   void count_error(ErrorCode code, wire::IoTotals& totals, Requests& requests) const {
-    if (code == ErrorCode::kSessionEnded) return;
+    const bool is_refusal = code == ErrorCode::kNoSpace || code == ErrorCode::kTooFewHomes;
+    if (code == ErrorCode::kSessionEnded || (is_refusal && retries_refused_writes_)) return;
     ++requests.recent_failure_count;
     requests.last_failure_time = meter_.runtime_.now();
     if (code == ErrorCode::kNoSpace) {
@@ -97,6 +101,7 @@ class IoMeter::MeteredSession final : public Session {
   VolumeId volume_;
   VolumeClients& clients_;
   std::unique_ptr<Session> session_;
+  bool retries_refused_writes_ = false;  // The client then sees only a delay.
 };
 
 IoMeter::IoMeter(Runtime& runtime) : runtime_(runtime), window_start_(runtime.now()) {

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.local_cluster import BINARY_DIRECTORY, GIB, ClusterShape, run_local_cluster
+from tests.system.vhost_bridge import apply_test_frontend
 
 pytest.register_assert_rewrite("support")
 
@@ -45,7 +46,8 @@ def start_cluster(request, strew_binary, data_directory):
             directory = Path(tempfile.mkdtemp(dir=parent_directory))
             stack.callback(shutil.rmtree, directory)
             stack.callback(save_logs, directory, LOG_DIRECTORY / request.node.name)
-            return stack.enter_context(run_local_cluster(strew_binary, directory / "cluster", ClusterShape(**shape)))
+            cluster = stack.enter_context(run_local_cluster(strew_binary, directory / "cluster", ClusterShape(**shape)))
+            return stack.enter_context(apply_test_frontend(cluster))
 
         yield start
 

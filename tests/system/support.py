@@ -33,10 +33,6 @@ def connect_nbd(uri):
     return handle
 
 
-def get_vhost_uri(cluster, volume_name, gateway="gateway0"):
-    return "vhost:" + cluster.query_object("volume", "socket", volume_name, "--gateway", gateway)["path"]
-
-
 def wait_for_command(handle, cookie):
     while not handle.aio_command_completed(cookie):
         handle.poll(-1)

@@ -20,7 +20,7 @@ import pytest
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, REPOSITORY_ROOT, wait_until
 from bench.rebuild_measurement import time_rebuild
-from support import assert_fully_redundant, connect_nbd, get_vhost_uri, run_in_background, run_tool
+from support import assert_fully_redundant, connect_nbd, run_in_background, run_tool
 from tcp_proxy import TcpProxy
 
 KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
@@ -256,7 +256,7 @@ def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_
 
 def start_vhost_guest(cluster, start_guest):
     cluster.create_volume("guest", 128 * MIB)
-    guest = start_guest(get_vhost_uri(cluster, "guest"), *FEW_FILES_OPTIONS)
+    guest = start_guest(cluster.get_vhost_uri("guest"), *FEW_FILES_OPTIONS)
     guest.read_console_until("filling")
     return guest
 
@@ -278,16 +278,20 @@ def hash_appended_data(guest, options=""):
 
 
 def test_vhost_guest_sees_a_resize_and_no_error_when_its_gateway_restarts(start_cluster, start_guest):
-    cluster = start_cluster()
+    cluster = start_cluster(gateway_count=2)
     guest = start_vhost_guest(cluster, start_guest)
     assert guest.run_shell("ls /sys/block/vda/mq | wc -l") == "2"
-    assert get_vhost_uri(cluster, "guest").endswith(f"/{guest.run_shell('cat /sys/block/vda/serial')}.sock")
+    assert cluster.get_vhost_uri("guest").endswith(f"/{guest.run_shell('cat /sys/block/vda/serial')}.sock")
     with pause_processes(cluster, list(cluster.get_pids("node"))[:3]):
         guest.wait_for_blocked_write()
         cluster.kill_processes(["gateway0"])
     cluster.start_processes(["gateway0"])
     guest.wait_for_completed_writes()
     cluster.restart_processes(["gateway0"], signal.SIGTERM)
+    guest.wait_for_completed_writes()
+    with pause_processes(cluster, ["gateway0"]):
+        wait_until(lambda: cluster.query_list("volume", "list")[0]["gateway"] == "gateway1", "gateway1 takes over")
+    wait_until(lambda: "the session has ended" in cluster.get_log_path("gateway0").read_text(), "the connection closes")
     guest.wait_for_completed_writes()
 
     assert append_random_data(cluster, guest, 8 * MIB) == hash_appended_data(guest, "iflag=direct")
@@ -299,7 +303,7 @@ def test_vhost_guest_sees_a_resize_and_no_error_when_its_gateway_restarts(start_
 
 def start_vhost_migration(cluster, start_guest, source, parameters):
     channel = f"unix:{cluster.directory.parent / 'migration'}"
-    destination = start_guest(get_vhost_uri(cluster, "guest", "gateway1"), "-incoming", channel, *FEW_FILES_OPTIONS)
+    destination = start_guest(cluster.get_vhost_uri("guest", "gateway1"), "-incoming", channel, *FEW_FILES_OPTIONS)
     source.run_command("migrate-set-parameters", parameters)
     source.run_command("migrate", {"uri": channel})
     return destination

@@ -7,12 +7,12 @@ import pytest
 from bench.fault_injection import kill_and_restart
 from bench.load_generator import MIXED_LOAD, LoadGenerator
 from bench.local_cluster import MIB, CommandError, wait_until
-from support import assert_fully_redundant, assert_refused, get_vhost_uri
+from support import assert_fully_redundant, assert_refused
 
 
 def create_load(cluster, *gateways):
     cluster.create_volume("disk", 64 * MIB)
-    uris = ",".join(get_vhost_uri(cluster, "disk", gateway) for gateway in gateways)
+    uris = ",".join(cluster.get_vhost_uri("disk", gateway) for gateway in gateways)
     return LoadGenerator([uris], cluster.directory.parent / "load")
 
 
@@ -21,13 +21,13 @@ def test_blocks_are_linearizable_across_both_frontends_and_a_gateway_crash(start
     load = create_load(cluster, "gateway0", "gateway1")
     load.uris[0] += "," + cluster.get_uri("disk", "gateway0")
     cluster.create_volume("second-thread", 32 * MIB)
-    load.uris.append(get_vhost_uri(cluster, "second-thread"))
+    load.uris.append(cluster.get_vhost_uri("second-thread"))
     load.fill_volumes("--sizes", "16M", "--depth", 2)
     with load.start("--reconnect", *MIXED_LOAD, allow_errors=True) as run:
         run.wait_for_increase("write_count", 1000)
-        # Both, since a surviving gateway would repeat its forwarded writes.
-        cluster.restart_processes(["gateway0", "gateway1"])
-        run.wait_for_increase("write_count")
+        for gateways in (["gateway0", "gateway1"], ["gateway0"]):
+            cluster.restart_processes(gateways)
+            run.wait_for_increase("write_count")
         run.stop()
     load.verify_volumes("--sizes", "16M")
     assert_fully_redundant(cluster)
@@ -57,7 +57,7 @@ def test_fence_ends_the_connection_and_changes_the_socket(cluster):
     with pytest.raises(CommandError, match="cannot connect"):
         load.fill_volumes()
 
-    load.uris = [get_vhost_uri(cluster, "disk")]
+    load.uris = [cluster.get_vhost_uri("disk")]
     load.verify_volumes()
     wait_until(lambda: not old_path.exists(), "the fenced socket is removed")
     cluster.run_command("volume", "delete", "disk")

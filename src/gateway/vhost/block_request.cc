@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <bit>
 
+#include "gateway/vhost/bulk_copy.h"
+
 namespace strew::vhost {
 namespace {
 
 // A larger request runs in consecutive pieces.
 constexpr uint64_t kMaxPieceBytes = 4 * kMiB;
+// Copying this much takes about as long as waking a thread twice.
+constexpr uint64_t kMinBulkCopyBytes = 256 * kKiB;
 constexpr uint32_t kMaxZeroSectorCount = kGiB / kVirtioSectorBytes;
 constexpr uint32_t kSectorsPerBlock = kBlockBytes / kVirtioSectorBytes;
 // With the header and the status, it fills QEMU's default queue.
@@ -73,10 +77,10 @@ uint64_t BlockRequest::get_buffer_bytes() const {
   return get_piece_bytes(0, is_read() ? chain_.writable : chain_.readable);
 }
 
-Task<Result<>> BlockRequest::execute(Session& session, std::string_view serial_number) {
+Task<Result<>> BlockRequest::execute(Runtime& runtime, Session& session, std::string_view serial_number) {
   switch (header_.type) {
     case VIRTIO_BLK_T_IN:
-      return read_data(session);
+      return read_data(runtime, session);
     case VIRTIO_BLK_T_OUT:
       return write_data(session);
     case VIRTIO_BLK_T_DISCARD:
@@ -87,7 +91,7 @@ Task<Result<>> BlockRequest::execute(Session& session, std::string_view serial_n
   }
 }
 
-Task<Result<>> BlockRequest::read_data(Session& session) {
+Task<Result<>> BlockRequest::read_data(Runtime& runtime, Session& session) {
   CO_ASSIGN_OR_RETURN(uint64_t offset, check_range(session, header_.sector, chain_.writable.get_size_bytes()));
   while (const uint64_t size_bytes = get_piece_bytes(offset, chain_.writable)) {
     CO_ASSIGN_OR_RETURN(const BufferChain data, co_await session.read(offset, size_bytes));
@@ -95,9 +99,10 @@ Task<Result<>> BlockRequest::read_data(Session& session) {
       co_return make_error(ErrorCode::kIo, "the volume returned {} bytes for a read of {}", get_total_size(data),
                            size_bytes);
     }
-    for (const Buffer& buffer : data) {
-      if (!chain_.writable.write(*memory_, buffer.span())) co_return make_buffer_error();
-    }
+    const bool is_written = size_bytes < kMinBulkCopyBytes
+                                ? chain_.writable.write(*memory_, data)
+                                : co_await write_on_bulk_thread(runtime, *memory_, chain_.writable, data);
+    if (!is_written) co_return make_buffer_error();
     offset += size_bytes;
     // A read of a hole does not suspend.
     if (chain_.writable.get_size_bytes() > 0) co_await yield_to_io();

@@ -9,6 +9,7 @@
 
 #include "gateway/session.h"
 #include "gateway/vhost/virtqueue.h"
+#include "runtime/runtime.h"
 
 namespace strew::vhost {
 
@@ -30,14 +31,14 @@ class BlockRequest {
   // The most payload that execute holds at a time.
   uint64_t get_buffer_bytes() const;
 
-  Task<Result<>> execute(Session& session, std::string_view serial_number);
+  Task<Result<>> execute(Runtime& runtime, Session& session, std::string_view serial_number);
   // Stores the status for the result of execute. Returns the length for the used ring.
   uint32_t write_status(const Result<>& result) const;
 
  private:
   BlockRequest(const GuestMemory& memory, DescriptorChain chain) : memory_(&memory), chain_(std::move(chain)) {}
 
-  Task<Result<>> read_data(Session& session);
+  Task<Result<>> read_data(Runtime& runtime, Session& session);
   Task<Result<>> write_data(Session& session);
   Task<Result<>> write_zeros(Session& session);
   Task<Result<>> answer_query(std::string_view serial_number);

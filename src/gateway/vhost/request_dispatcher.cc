@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include "base/scope_exit.h"
+
 namespace strew::vhost {
 namespace {
 
@@ -33,6 +35,17 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, DeviceState& device, Sess
   loops_.spawn(dispatch_requests());
 }
 
+Task<Result<>> RequestDispatcher::drain_requests() {
+  is_draining_ = true;
+  const ScopeExit resume([&] {
+    is_draining_ = false;
+    device_.has_work.set();
+  });
+  co_await requests_.join();
+  loops_.cancel_all();
+  co_return {};
+}
+
 Task<> RequestDispatcher::dispatch_requests() {
   size_t started_count = 0;
   while (true) {
@@ -50,7 +63,7 @@ Task<> RequestDispatcher::dispatch_requests() {
 
 std::optional<uint16_t> RequestDispatcher::take_request(DeviceQueue& queue) const {
   // When QEMU reconnects during a migration, it sends the log after it has started the queues.
-  if (!queue.ring || (device_.requires_log && !device_.memory.has_log())) return std::nullopt;
+  if (is_draining_ || !queue.ring || (device_.requires_log && !device_.memory.has_log())) return std::nullopt;
   if (const std::optional<uint16_t> head = queue.ring->take_interrupted()) return head;
   if (queue.is_stopping || (device_.requires_enabling && !queue.is_enabled)) return std::nullopt;
   return queue.ring->take_available();
@@ -86,7 +99,7 @@ Task<> RequestDispatcher::execute_request(Virtqueue* ring, uint16_t head, BlockR
   Event& has_ended = session_.get_end_event();
   if (has_ended.is_set()) co_return;
   const uint64_t size_bytes = request.get_buffer_bytes();
-  const Result<> result = co_await request.execute(session_, device_.serial_number);
+  const Result<> result = co_await request.execute(runtime_, session_, device_.serial_number);
   memory_.finish_request(size_bytes, 0);
   if (has_error(result, ErrorCode::kSessionEnded)) has_ended.set();
   if (!result && has_ended.is_set()) co_return;

@@ -39,6 +39,9 @@ class RequestDispatcher {
  public:
   RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session, nbd::RequestAdmission& admission);
 
+  // Takes no more requests, and returns when none is running. Its cancellation resumes the dispatcher.
+  Task<Result<>> drain_requests();
+
  private:
   Task<> dispatch_requests();
   std::optional<uint16_t> take_request(DeviceQueue& queue) const;
@@ -55,6 +58,7 @@ class RequestDispatcher {
   nbd::RequestAdmission& admission_;
   nbd::RequestMemory::Account memory_;
   TimePoint next_log_time_ = TimePoint::min();
+  bool is_draining_ = false;
   TaskScope requests_;
   TaskScope loops_;
 };

@@ -48,8 +48,8 @@ SocketDirectory::SocketDirectory(Runtime& runtime, std::filesystem::path path, C
 Task<> SocketDirectory::watch_registrations() {
   std::filesystem::file_time_type scanned_time;
   TimePoint rescan_time = TimePoint::min();
-  while (true) {
-    co_await sleep_for(kPollInterval);
+  for (bool is_first = true;; is_first = false) {
+    if (!is_first) co_await sleep_for(kPollInterval);
     std::error_code ignored_error;
     const auto modification_time = std::filesystem::last_write_time(path_, ignored_error);
     const bool has_changed = std::exchange(scanned_time, modification_time) != modification_time;

@@ -20,6 +20,7 @@ constexpr uint32_t kEventQueueIndexMask = 0xff;
 constexpr Duration kConfigTimeout = 60s;
 constexpr Duration kReopenDelay = 100ms;
 constexpr Duration kPeerCheckInterval = 200ms;
+constexpr Duration kMaxExchangeGap = 500ms;  // Between two messages of one handshake.
 constexpr Duration kSizeCheckInterval = 1s;
 constexpr Duration kRemoteSizeCheckInterval = 30s;
 
@@ -247,12 +248,19 @@ class DeviceConnection {
         CO_RETURN_IF_ERROR(co_await (*session)->attach_client(socket_));
         runtime_.count_event("vhost.session_opened");
         co_await serve_session(**session);
+        if ((*session)->get_end_event().is_set()) break;
+      } else {
+        co_await sleep_for(kReopenDelay);
       }
-      co_await sleep_for(kReopenDelay);
     }
+    // QEMU 7.2 does not reconnect after a close within its handshake. Only a drain can be waiting for its reply.
+    while (last_message_time_ != kNoDeadline && !is_control_idle()) co_await sleep_for(kReopenDelay);
+    co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
   }
 
-  // Returns when the session has ended, or when the volume has outgrown it.
+  bool is_control_idle() const { return last_message_time_ < runtime_.now() - kMaxExchangeGap; }
+
+  // Returns when the session has ended, or when the volume has outgrown it and no request is running.
   Task<> serve_session(Session& session) {
     session.remove_write_timeout();
     volume_bytes_ = session.get_size_bytes();
@@ -263,13 +271,14 @@ class DeviceConnection {
       announce_size();
       const bool may_call_controller = runtime_.now() >= remote_check_time;
       if (may_call_controller) remote_check_time = runtime_.now() + kRemoteSizeCheckInterval;
-      if (co_await services_.find_volume_size(export_name_, may_call_controller) > volume_bytes_) break;
+      if (co_await services_.find_volume_size(export_name_, may_call_controller) <= volume_bytes_) continue;
+      if (co_await await_with_deadline(dispatcher->drain_requests(), runtime_.now() + kSizeCheckInterval)) break;
     }
   }
 
   // QEMU does not read the size when it reconnects. It answers with GET_CONFIG, which must not fall into an exchange.
   void announce_size() {
-    const bool is_idle = !kick_readers_.empty() && last_message_time_ < runtime_.now() - kSizeCheckInterval / 2;
+    const bool is_idle = !kick_readers_.empty() && is_control_idle();
     if (announced_bytes_ == volume_bytes_ || !is_idle || !backend_channel_.is_open()) return;
     if (send_message(backend_channel_.get(), kConfigChangeMessage, 0, {})) announced_bytes_ = volume_bytes_;
   }

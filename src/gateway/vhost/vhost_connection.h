@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - QEMU blocks while it awaits a reply, so only GET_CONFIG and GET_VRING_BASE wait for the cluster.
-// - A session that ends is replaced within the connection, like an NBD client's reconnect. Only a refusal closes it.
+// - The end of a session closes the connection, as over NBD. Only a client that reconnects has its requests repeated.
 // - GET_VRING_BASE is answered when the queue has no pending request, so no write follows a guest's migration.
 #pragma once
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <numeric>
+#include <vector>
 
 namespace strew::vhost {
 namespace {
@@ -11,11 +13,18 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr uint64_t kMaxChainBytes = INT32_MAX;
 constexpr uint16_t kNoInterruptFlag = 1;
-// VIRTQ_USED_F_NO_NOTIFY. It is set while the entry at the used index gets its length, and so loses its tag.
+// VIRTQ_USED_F_NO_NOTIFY. It is set while the entry at the used index is being completed, and so has no tag.
 constexpr uint32_t kCompletingFlag = 1;
+// Set in the length of every pending entry. No completed request has it, since it exceeds kMaxChainBytes.
+constexpr uint32_t kPendingFlag = 1U << 31;
+// An ID leaves kPendingFlag free. All invalid heads are stored as kMaxQueueSize.
+constexpr int kHeadBitCount = std::bit_width(kMaxQueueSize);
+constexpr uint32_t kSequenceLimit = kPendingFlag >> kHeadBitCount;
 
-// The length in a pending request's entry. No completed request has it, since it exceeds kMaxChainBytes.
-uint32_t make_pending_tag(uint16_t ring_index) { return 0xd5a7'0000 | ring_index; }
+uint16_t get_head(uint32_t request_id) { return request_id % (1U << kHeadBitCount); }
+
+// The length in a pending request's entry.
+uint32_t make_pending_tag(uint16_t ring_index) { return kPendingFlag | 0x55a7'0000 | ring_index; }
 
 uint32_t join_halves(uint32_t low, uint32_t high) { return low | high << 16; }
 
@@ -54,6 +63,10 @@ bool GuestBuffers::write(const GuestMemory& memory, Bytes source) {
   return consume_prefix(source, std::bind_front(&GuestMemory::write, &memory));
 }
 
+bool GuestBuffers::write(const GuestMemory& memory, const BufferChain& source) {
+  return std::ranges::all_of(source, [&](const Buffer& buffer) { return write(memory, buffer.span()); });
+}
+
 Result<Virtqueue> Virtqueue::open(const GuestMemory& memory, const RingAddresses& addresses, uint32_t size) {
   if (!std::has_single_bit(size) || size > kMaxQueueSize) {
     return make_error(ErrorCode::kInvalidArgument, "queue size {} is not a power of 2 up to {}", size, kMaxQueueSize);
@@ -90,34 +103,56 @@ void Virtqueue::recover_pending() {
   for (uint16_t index = used_index_; pending_.size() < std::min(outstanding_count, size_); ++index) {
     const bool is_completing = index == used_index_ && (header & kCompletingFlag) != 0;
     if (!is_completing && load_used_word(get_entry_word(index) + 1) != make_pending_tag(index)) break;
-    pending_.push_back(load_used_word(get_entry_word(index)));
+    pending_.push_back(load_used_word(get_entry_word(index)) & ~kPendingFlag);
   }
-  if (!pending_.empty()) {
-    const size_t first_word = get_entry_word(used_index_);
+  const size_t first_word = get_entry_word(used_index_);
+  const uint32_t first_length = load_used_word(first_word + 1);
+  if (!pending_.empty() && (first_length & kPendingFlag) == 0) {
+    publish_completion(get_head(pending_.front()));
+  } else if (!pending_.empty()) {
     // A duplicate shows that a swap was interrupted after its second store.
-    if (std::ranges::count(pending_, pending_.front()) > 1) pending_.front() = load_used_word(first_word) >> 16;
+    if (std::ranges::count(pending_, pending_.front()) > 1) pending_.front() = first_length & ~kPendingFlag;
     store_used_word(first_word, pending_.front());
     store_used_word(first_word + 1, make_pending_tag(used_index_));
   }
   store_used_word(0, join_halves(0, used_index_));
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  renumber_pending();
   interrupt_pending();
+}
+
+// No ID rises, and the oldest is changed first, so each store keeps the order.
+void Virtqueue::renumber_pending() {
+  std::vector<size_t> offsets(pending_.size());
+  std::iota(offsets.begin(), offsets.end(), 0);
+  std::ranges::sort(offsets, {}, [&](size_t offset) { return pending_[offset]; });
+  next_sequence_ = 0;
+  for (const size_t offset : offsets) {
+    pending_[offset] = next_sequence_++ << kHeadBitCount | get_head(pending_[offset]);
+    store_used_word(get_entry_word(used_index_ + offset), pending_[offset]);
+  }
+}
+
+void Virtqueue::interrupt_pending() {
+  interrupted_ = pending_;
+  std::ranges::sort(interrupted_);
 }
 
 std::optional<uint16_t> Virtqueue::take_available() {
   const uint16_t outstanding_count = load_available_word(1) - used_index_;
   if (outstanding_count <= pending_.size() || outstanding_count > size_) return std::nullopt;
+  if (next_sequence_ == kSequenceLimit) renumber_pending();
   const uint16_t index = used_index_ + pending_.size();
-  const uint16_t head = load_available_word(2 + index % size_);
-  store_used_word(get_entry_word(index), head);
+  const uint16_t head = std::min<uint16_t>(load_available_word(2 + index % size_), kMaxQueueSize);
+  pending_.push_back(next_sequence_++ << kHeadBitCount | head);
+  store_used_word(get_entry_word(index), pending_.back());
   store_used_word(get_entry_word(index) + 1, make_pending_tag(index));
-  pending_.push_back(head);
   return head;
 }
 
 std::optional<uint16_t> Virtqueue::take_interrupted() {
   if (interrupted_.empty()) return std::nullopt;
-  const uint16_t head = interrupted_.front();
+  const uint16_t head = get_head(interrupted_.front());
   interrupted_.pop_front();
   return head;
 }
@@ -151,19 +186,25 @@ Result<DescriptorChain> Virtqueue::read_chain(uint16_t head) const {
 
 // The order of the stores is the argument for the invariant.
 void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
-  const auto entry = std::ranges::find(pending_, head);
+  const auto entry = std::ranges::find(pending_, head, get_head);
   STREW_CHECK(entry != pending_.end());
   const size_t first_word = get_entry_word(used_index_);
-  if (entry != pending_.begin()) {
-    // Swaps the two entries. The first one holds both heads meanwhile.
-    *entry = pending_.front();
-    store_used_word(first_word, join_halves(*entry, head));
-    store_used_word(get_entry_word(used_index_ + (entry - pending_.begin())), *entry);
-    store_used_word(first_word, head);
-  }
-  pending_.pop_front();
   store_used_word(0, join_halves(kCompletingFlag, used_index_));
-  store_used_word(first_word + 1, written_bytes);
+  if (entry != pending_.begin()) {
+    // Swaps the two entries. The first one holds both IDs meanwhile.
+    std::swap(*entry, pending_.front());
+    store_used_word(first_word + 1, kPendingFlag | pending_.front());
+    store_used_word(get_entry_word(used_index_ + (entry - pending_.begin())), *entry);
+    store_used_word(first_word, pending_.front());
+  }
+  store_used_word(first_word + 1, written_bytes);  // From here on, a successor only publishes the completion.
+  publish_completion(head);
+}
+
+// For the first pending entry, which has its length.
+void Virtqueue::publish_completion(uint16_t head) {
+  pending_.pop_front();
+  store_used_word(get_entry_word(used_index_), head);
   store_used_word(0, join_halves(0, ++used_index_));
   // The driver stores its index or flags and then loads this word, so each side must order the two.
   std::atomic_thread_fence(std::memory_order_seq_cst);

@@ -3,8 +3,9 @@
 // A request is pending from when it is taken until it is completed, in any order. The pending ones are recorded in the
 // entries of the used ring that follow its index, which the driver does not read yet (journal/vhost-user.md).
 //
-// Invariant: after each single store, the used ring alone identifies the pending requests and the next available one.
-// So a successor continues after a crash at any instruction, also if the guest has migrated meanwhile.
+// Invariant: after each single store, the used ring alone identifies the pending requests, their order of submission,
+// and the next available one. So a successor continues after a crash at any instruction, also if the guest has migrated
+// meanwhile.
 #pragma once
 
 #include <deque>
@@ -46,6 +47,7 @@ class GuestBuffers {
   // They return false if too few bytes remain, or if one is outside the memory.
   [[nodiscard]] bool read(const GuestMemory& memory, MutableBytes destination);
   [[nodiscard]] bool write(const GuestMemory& memory, Bytes source);
+  [[nodiscard]] bool write(const GuestMemory& memory, const BufferChain& source);
 
  private:
   struct Piece {
@@ -72,9 +74,9 @@ class Virtqueue {
 
   // Returns the head of the next available request, which becomes pending. An invalid ring yields none.
   std::optional<uint16_t> take_available();
-  // Returns the head of a pending request that has to be started again.
+  // Returns the head of a pending request that has to be started again, in the order of submission.
   std::optional<uint16_t> take_interrupted();
-  void interrupt_pending() { interrupted_ = pending_; }
+  void interrupt_pending();
   // The chain has less than 2 GiB.
   Result<DescriptorChain> read_chain(uint16_t head) const;
   // The driver may omit a kick during this call, so take_available must be called afterwards.
@@ -91,10 +93,12 @@ class Virtqueue {
   Virtqueue(const GuestMemory& memory, uint16_t size) : memory_(&memory), size_(size) {}
 
   void recover_pending();
+  void renumber_pending();
+  void publish_completion(uint16_t head);
   uint16_t load_available_word(size_t word_index) const;
   uint32_t load_used_word(size_t word_index) const;
   void store_used_word(size_t word_index, uint32_t value);
-  // An entry of the used ring is this word, with the head, and the next, with the length.
+  // An entry of the used ring is this word, with the head or ID, and the next, with the length.
   size_t get_entry_word(uint16_t ring_index) const { return 1 + size_t{2} * (ring_index % size_); }
 
   const GuestMemory* memory_;
@@ -103,8 +107,10 @@ class Virtqueue {
   MappedArea available_;
   MappedArea used_;
   uint16_t used_index_ = 0;
-  std::deque<uint16_t> pending_;  // A copy of the entries from used_index_ on.
-  std::deque<uint16_t> interrupted_;
+  // A request's ID is its head, below a sequence number. So IDs are in the order of submission.
+  std::deque<uint32_t> pending_;  // A copy of the IDs in the entries from used_index_ on.
+  std::deque<uint32_t> interrupted_;
+  uint32_t next_sequence_ = 0;
   bool has_new_completion_ = false;
   std::function<void()> store_observer_;
 };

@@ -15,6 +15,8 @@ DETECTION_SECONDS = 4
 def check_write_quorum(record, report):
     for start, end, stopped_count, running_count in record.list_stopped_intervals():
         for request in record.requests:
+            if request.command == "write" and request.result == "ok" and running_count < WRITE_QUORUM:
+                report.figures["writes that waited for 10 machines"] += request.start < end < request.end
             if not start < request.start <= request.end < end:
                 continue
             if request.command == "write" and request.result == "ok" and running_count < WRITE_QUORUM:

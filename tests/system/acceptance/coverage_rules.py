@@ -2,6 +2,8 @@
 
 import collections
 
+from tests.system.vhost_bridge import USES_VHOST
+
 # A write of this size is stored in a chunk at once, and that chunk is freed only whole or by GC.
 DIRECT_WRITE_BYTES = 512 << 10
 BASIC_FIGURES = (
@@ -14,6 +16,9 @@ FULL_FIGURES = (
     *BASIC_FIGURES, "acknowledged snapshot delete", "drained disks", "two or more single disk rebuilds",
     "double disk failures", "isolated pauses", "rebuilds that read less than Reed-Solomon",
     "writes without any controller")
+
+# vhost-user refuses no write.
+VHOST_FIGURES = {"writes refused with ENOSPC": "writes that waited for 10 machines"}
 
 
 def count_requests(record, report):
@@ -65,6 +70,6 @@ def count_background_work(record, report):
 def check_coverage(record, report, required_figures):
     count_requests(record, report)
     count_background_work(record, report)
-    for name in required_figures:
+    for name in (VHOST_FIGURES.get(name, name) if USES_VHOST else name for name in required_figures):
         if not report.figures[name]:
             report.add_violation("not exercised", name)

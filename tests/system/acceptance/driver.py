@@ -15,16 +15,16 @@ from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, CommandErro
 from tests.system.acceptance import checker, schedule
 from tests.system.acceptance.local_faults import FaultInjector
 from tests.system.acceptance.monitors import record_monitors
+from tests.system.vhost_bridge import apply_test_frontend
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
 PORT_COUNT = 40
 
 
 def build_recorder_command(cluster, record_path, scale_mib):
-    gateways = cluster.api.get("/v1/gateways")
     return [sys.executable, "-m", "tests.system.acceptance.recorder", record_path, f"--binary={cluster.binary}",
             f"--config={cluster.config_path}", f"--scale={scale_mib}",
-            *(f"--gateway={entry['name']}={entry['nbd_address']}" for entry in gateways)]
+            *(f"--gateway={name}={address}" for name, address in cluster.get_nbd_addresses().items())]
 
 
 def record_schedule(injector, recorder_command, run_schedule):
@@ -59,6 +59,7 @@ def record_local_run(binary, output_directory, scale_mib, seed, run_schedule, se
         stack.callback(shutil.copytree, cluster.directory / "logs", output_directory / "logs", dirs_exist_ok=True)
         stack.callback(cluster.try_command, "local", "down", cluster.directory)
         cluster.start()
+        cluster = stack.enter_context(apply_test_frontend(cluster))
         injector = FaultInjector(cluster, stack.enter_context(fault_log_path.open("w")), seed)
         try:
             with record_monitors(cluster, record_path):

@@ -7,6 +7,7 @@ import pytest
 
 from bench.local_cluster import BINARY_DIRECTORY
 from tests.system.acceptance import checker, coverage_rules, driver, schedule
+from tests.system.vhost_bridge import USES_VHOST
 
 WRITE_TIMEOUT_SECONDS = 8
 
@@ -21,4 +22,5 @@ def test_promises_hold_under_the_short_schedule(request):
     report = checker.check_record(record, checker.UNTIMED_RULES + checker.MONITOR_RULES, coverage_rules.BASIC_FIGURES)
     print(checker.format_report(report))
     assert not report.violations
-    assert report.figures["failures shown by the page and an alert"] > 0
+    # No request fails over vhost-user.
+    assert (report.figures["failures shown by the page and an alert"] == 0) == USES_VHOST

@@ -1,9 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <random>
-#include <set>
 
+#include "gateway/vhost/bulk_copy.h"
 #include "runtime/simulator/simulator.h"
+#include "runtime/thread.h"
 #include "tests/unit/gateway/memory_session.h"
 #include "tests/unit/gateway/vhost/test_driver.h"
 
@@ -16,30 +17,32 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-TEST(VirtqueueTest, EachRequestCompletesOnceWithCrashesAfterAnyStore) {
+TEST(VirtqueueTest, EachRequestCompletesOnceAndRestartsInOrderWithCrashesAfterAnyStore) {
   using UsedRing = std::array<uint32_t, 1 + 2 * TestDriver::kQueueSize>;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   GuestMemory memory;
   TestDriver driver(memory, UINT16_MAX - 1000);
-  std::set<uint32_t> outstanding_heads;
+  std::vector<uint16_t> outstanding_heads;  // In the order of submission.
   size_t completed_count = 0;
   const auto run_driver = [&] {
     for (const auto [head, length] : driver.take_completions()) {
-      ASSERT_EQ(outstanding_heads.erase(head), 1);
+      ASSERT_EQ(std::erase(outstanding_heads, head), 1);
       ASSERT_EQ(length, head + 100);
       ++completed_count;
     }
     const uint16_t head = random() % TestDriver::kQueueSize;
-    if (random() % 2 == 0 && outstanding_heads.insert(head).second) driver.submit_request(head, VIRTIO_BLK_T_FLUSH);
+    if (random() % 2 != 0 || std::ranges::count(outstanding_heads, head) != 0) return;
+    driver.submit_request(outstanding_heads.emplace_back(head), VIRTIO_BLK_T_FLUSH);
   };
   for (int crash_count = 0; crash_count < 20'000 && !HasFailure(); ++crash_count) {
     run_driver();
     Virtqueue queue = driver.open_queue();
+    run_driver();  // The recovery may have published a completion.
     std::vector<uint16_t> started_heads;
     while (const auto head = queue.take_interrupted()) started_heads.push_back(*head);
     if (crash_count % 4 == 0) {
       while (const auto head = queue.take_available()) started_heads.push_back(*head);
-      ASSERT_THAT(started_heads, testing::UnorderedElementsAreArray(outstanding_heads));
+      ASSERT_EQ(started_heads, outstanding_heads);
     }
     // The stores after the crash are undone, and the driver does not see them.
     std::optional<UsedRing> ring_at_crash;
@@ -59,6 +62,22 @@ TEST(VirtqueueTest, EachRequestCompletesOnceWithCrashesAfterAnyStore) {
     if (ring_at_crash) driver.store_value(TestDriver::kAddresses.used, *ring_at_crash);
   }
   EXPECT_GT(completed_count, 10'000);
+}
+
+TEST(VirtqueueTest, RequestsKeepTheirOrderWhenTheSequenceNumbersRunOut) {
+  GuestMemory memory;
+  const TestDriver driver(memory);
+  Virtqueue queue = driver.open_queue();
+  for (const uint16_t blocked_head : {3, 1, 2}) {
+    for (int count = 0; count < 400'000; ++count) {
+      driver.submit_request(0, VIRTIO_BLK_T_FLUSH);
+      queue.complete_request(queue.take_available().value_or(UINT16_MAX), 1);
+    }
+    driver.submit_request(blocked_head, VIRTIO_BLK_T_OUT);
+    ASSERT_EQ(queue.take_available(), blocked_head);
+  }
+  queue = driver.open_queue();
+  for (const uint16_t expected_head : {3, 1, 2}) EXPECT_EQ(queue.take_interrupted(), expected_head);
 }
 
 TEST(GuestMemoryTest, RefusesMemoryThatCouldFaultAndRingsOutsideIt) {
@@ -111,6 +130,35 @@ TEST_F(BlockDeviceTest, ReadAcrossRegionsMarksExactlyItsPagesDirty) {
   EXPECT_EQ(dirty_pages, 0b11001);
 }
 
+class BulkCopyTest : public BlockDeviceTest {
+ protected:
+  BulkCopyTest() {
+    destination.append(TestDriver::kRegionBytes, 1);
+    copy.spawn(write_on_bulk_thread(gateway, device.memory, destination, source));
+  }
+
+  BulkThreads threads{gateway, 1};
+  GuestBuffers destination;
+  BufferChain source{Buffer::copy_from(to_bytes("a"))};
+  TaskScope copy{gateway};
+};
+
+TEST_F(BulkCopyTest, CancelledCopyWritesNothing) {
+  copy.cancel_all();
+  simulator.run_for(1s);
+  EXPECT_EQ(driver.load_value<char>(TestDriver::kRegionBytes), 0);
+}
+
+TEST_F(BulkCopyTest, LogThatStartsDuringTheCopyGetsItsPages) {
+  const FileDescriptor log = create_memory_file(1);
+  ASSERT_TRUE(device.memory.set_log(log.get(), 0, 1));
+  simulator.run_for(1s);
+  EXPECT_EQ(driver.load_value<char>(TestDriver::kRegionBytes), 'a');
+  uint8_t dirty_pages = 0;
+  ASSERT_EQ(::pread(log.get(), &dirty_pages, 1, 0), 1);
+  EXPECT_EQ(dirty_pages, 0b10000);
+}
+
 TEST_F(BlockDeviceTest, RefusedWriteIsRetriedWithoutLimitFromItsFirstCopy) {
   driver.store_value(TestDriver::kDataAddress, uint8_t{1});
   driver.submit_request(0, VIRTIO_BLK_T_OUT, 1);
@@ -135,6 +183,18 @@ TEST_F(BlockDeviceTest, RequestsOfAnEndedSessionCompleteOnTheNext) {
   volume.end_event.reset();
   replace_dispatcher();
   EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1), ElementsAre(1, 513)));
+}
+
+TEST_F(BlockDeviceTest, NoRequestOfADrainedDispatcherIsRepeated) {
+  volume.service_time = 10ms;
+  driver.submit_request(0, VIRTIO_BLK_T_OUT);
+  EXPECT_THAT(run_requests(1ms), IsEmpty());
+  driver.submit_request(1, VIRTIO_BLK_T_OUT);
+  ASSERT_TRUE(gateway.run(dispatcher->drain_requests()));  // NOLINT(bugprone-unchecked-optional-access)
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1)));
+  replace_dispatcher();
+  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(1, 1)));
+  EXPECT_EQ(volume.started_count, 2);
 }
 
 TEST_F(BlockDeviceTest, DiscardAndWriteZeroesClearExactlyTheirRange) {
