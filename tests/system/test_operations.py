@@ -78,6 +78,15 @@ def test_renamed_volume_keeps_its_uri_across_a_crash(cluster):
         connect_nbd(plain_uri)
 
 
+def test_name_that_no_client_used_is_retired_by_a_rename(cluster):
+    """A gateway without a controller would open the first volume for a client of the second."""
+    plain_uri = cluster.create_volume("name", MIB).split("~")[0]
+    cluster.run_command("volume", "rename", "name", "other")
+    connect_nbd(cluster.create_volume("name", MIB)).shutdown()
+    with pytest.raises(nbd.Error, match="no export named"):
+        connect_nbd(plain_uri)
+
+
 def test_read_only_token_changes_nothing_and_changes_are_logged(cluster):
     cluster.create_volume("volume", MIB)
     headers = {"Authorization": "Bearer " + cluster.run_command("api-token", "--read-only").strip()}

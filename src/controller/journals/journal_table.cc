@@ -285,7 +285,6 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   wire::GatewayHeartbeatResponse response;
   response.set_term(store_.get_term());
   response.set_catalog_cursor(catalog_.get_cursor());
-  response.set_rename_count(catalog_.get_rename_count());
   bool has_changes = request.term() == 0 || get_control_epoch(request.term()) != get_control_epoch(store_.get_term()) ||
                      catalog_.has_changes(journal->get_id(), request.catalog_cursor());
   for (const JournalId id : closed_journals_) {

@@ -181,18 +181,16 @@ Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& n
     return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
   runtime_.get_logger().info("volume_renamed volume={} name={} previous_name={}", volume.get_id(), new_name,
                              volume.get_record().name());
-  retire_name_if_in_use(volume);
+  // A gateway that reaches no controller still opens this volume by its previous name.
+  retire_name(volume.get_record().name());
   remove_from_indexes(volume);
   stored::Volume& durable = volumes_.at(volume.get_id()).durable;
   durable.mutable_record()->set_name(new_name);
   durable.mutable_record()->set_requires_export_name(retired_names_.contains(new_name));
   record_request(*durable.mutable_rename_request_ids(), request_id);
-  counter_.set_rename_count(counter_.rename_count() + 1);
   add_to_indexes(volume);
   record_change(volume.get_id());
-  store_.stage(std::move(ChangeGroup()
-                             .put(kCounterKey, counter_)
-                             .put(make_numbered_key(kVolumeKeyPrefix, durable.record().id()), durable)));
+  store_.stage_put(make_numbered_key(kVolumeKeyPrefix, durable.record().id()), durable);
   return {};
 }
 
@@ -212,9 +210,13 @@ void VolumeCatalog::remove_parent(const Volume& clone) {
 void VolumeCatalog::retire_name_if_in_use(const Volume& volume) {
   const bool is_in_use = volume.durable.has_unlisted_clients() ||
                          std::ranges::any_of(volume.durable.clients(), &stored::VolumeClient::uses_volume_name);
-  if (!is_in_use || !retired_names_.insert(volume.get_record().name()).second) return;
+  if (is_in_use) retire_name(volume.get_record().name());
+}
+
+void VolumeCatalog::retire_name(const std::string& name) {
+  if (!retired_names_.insert(name).second) return;
   stored::RetiredName retired;
-  retired.set_name(volume.get_record().name());
+  retired.set_name(name);
   store_.stage_put(kRetiredNamePrefix + retired.name(), retired);
 }
 

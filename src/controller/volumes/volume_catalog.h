@@ -65,7 +65,6 @@ class VolumeCatalog {
   void fence_volume(const Volume& volume, uint64_t request_id);
   // The export name stays, so that clients can reconnect.
   Result<> rename_volume(const Volume& volume, const std::string& new_name, uint64_t request_id);
-  uint64_t get_rename_count() const { return counter_.rename_count(); }
   // Requires a clone that needs no chunk of another volume.
   void remove_parent(const Volume& clone);
   // Deletes its snapshots too.
@@ -105,6 +104,7 @@ class VolumeCatalog {
   void record_change(VolumeId id);
   stored::Volume* find_record(VolumeId id);
   void retire_name_if_in_use(const Volume& volume);
+  void retire_name(const std::string& name);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void save_volume(const Volume& volume);

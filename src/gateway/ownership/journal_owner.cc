@@ -211,7 +211,6 @@ void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& respons
     engine_.get_sweep_publisher().republish_all();
   }
   catalog_cursor_ = response.catalog_cursor();
-  rename_count_ = response.rename_count();
   if (response.needs_all_clients()) meter_.request_all_clients();
   if (response.has_catalog_changes()) catalog_changed_.set();
   if (is_stopping_) return;

@@ -48,7 +48,6 @@ class JournalOwner {
   }
   std::shared_ptr<Volume> make_unattached_volume(VolumeId id) { return engine_.make_unattached_volume(id); }
   // As of the latest heartbeat.
-  uint64_t get_rename_count() const { return rename_count_; }
   // Starts to release every volume. is_empty tells when that is done.
   void release_all();
   bool is_empty() const { return volumes_.empty(); }
@@ -95,7 +94,6 @@ class JournalOwner {
 
   uint64_t term_ = 0;
   uint64_t catalog_cursor_ = 0;
-  uint64_t rename_count_ = 0;
   TimePoint last_heartbeat_time_;
   std::map<VolumeId, VolumeUsage> reported_usages_;
   VolumeId last_usage_volume_{};

@@ -36,11 +36,8 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
 }
 
 void VolumeRouter::expire_routes(TimePoint now) {
-  const bool has_renames = owner_ != nullptr && owner_->get_rename_count() > rename_count_;
-  if (has_renames) rename_count_ = owner_->get_rename_count();
   for (auto entry = routes_.begin(); entry != routes_.end();) {
     Route& route = *entry->second;
-    if (has_renames) route.is_name_current = false;
     const bool is_in_use = entry->second.use_count() > 1;
     if (is_in_use) route.last_use_time = now;
     const bool is_kept = is_in_use || (!route.remote_address.empty() && now - route.last_use_time < kRouteRetention);
@@ -84,19 +81,13 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
   while (true) {
     const Result<wire::LocateVolumeResponse> location =
         co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
-    if (location) {
-      const auto route = routes_.find(VolumeId{location->volume().id()});
-      if (route != routes_.end())
-        route->second->is_name_current = route->second->record.name() == location->volume().name();
-      co_return location->volume();
-    }
+    if (location) co_return location->volume();
     if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
     // An attached volume accepts connections while no controller answers.
     if (const auto owned = owner_ == nullptr ? nullptr : owner_->find_volume(name)) co_return owned->get_record();
     // The newest comes first, because a deleted volume of the same name may still have a route.
     for (const auto& [id, route] : std::views::reverse(routes_)) {
-      if (route->is_name_current ? has_name(route->record, name) : route->record.export_name() == name)
-        co_return route->record;
+      if (has_name(route->record, name)) co_return route->record;
     }
     if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
     co_await sleep_for(4 * kLookupInterval);

@@ -24,7 +24,6 @@ struct Route {
   std::string remote_address;          // The last known one.
   TimePoint locate_time;               // When the last lookup ended.
   bool needs_lookup = true;
-  bool is_name_current = true;  // False once any volume has been renamed since record was read.
   Semaphore lookup_lock{1};
   bool has_limits = false;           // As last known. It is not used while local is set.
   bool waits_without_limit = false;  // As last known.
@@ -77,7 +76,6 @@ class VolumeRouter final : public SessionProvider {
   IoMeter& meter_;
   ClientRegistry clients_;
   SnapshotExports snapshots_{services_, settings_, owner_};
-  uint64_t rename_count_ = 0;
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
   TimePoint last_running_time_;
   TaskScope tasks_;
