@@ -20,13 +20,15 @@ LONG_EXTENT_BLOCKS = 256
 
 def measure_volume(options: argparse.Namespace, size_gib: int) -> None:
     extent_blocks = 1 if size_gib <= MAX_FRAGMENTED_GIB else LONG_EXTENT_BLOCKS
+    block_count = size_gib * GIB // BLOCK_BYTES
+    min_writes = max(options.min_writes, block_count // 128)  # GC scans in one merge cycle, and moves in the next.
     print(f"{size_gib} GiB in extents of {4 * extent_blocks} KiB", flush=True)
     with run_cluster(options, ClusterShape(disk_size_bytes=8 * GIB, settings=tuple(options.set))) as cluster:
         cluster.end_processes(["gateway0"], signal.SIGTERM)
         volume = cluster.query_object("volume", "create", "volume", "--size", size_gib * GIB)
         subprocess.run([options.driver, json.dumps({
             "config": str(cluster.config_path), "volume_id": volume["id"], "extent_blocks": extent_blocks,
-            "block_count": size_gib * GIB // BLOCK_BYTES, "min_writes": options.min_writes})], check=True)
+            "block_count": block_count, "min_writes": min_writes})], check=True)
 
 
 def main() -> None:

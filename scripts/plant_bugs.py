@@ -80,6 +80,8 @@ BUGS = (
         "id.get_serial() < loss_.get_retained_serial()", "false", test_filter="LossTest*"),
     Bug("gc-overwrites-newer-write", "src/volume/gc/relocation.cc",
         "current.kind == Extent::Kind::kUnknown || current == source.slice(current.blocks)", "true"),
+    Bug("gc-resumes-with-stale-references", "src/volume/gc/collection_pass.cc",
+        "victim.references.clear();", "continue;", test_filter="GcDuringMergeTest*"),
     Bug("sweep-ignores-snapshots", "src/volume/index/index_scan.cc",
         "add_chunk(entry.usage.chunk);", "(void)entry;"),
     Bug("sweep-ignores-segments", "src/volume/index/index_scan.cc",

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cstdio>
 #include <ctime>
 #include <fstream>
 #include <future>
@@ -25,6 +26,7 @@ namespace {
 constexpr uint32_t kBulkThreadCount = 8;  // The default from 9 cores on.
 constexpr uint32_t kRangesPerDisk = 4800;
 constexpr uint32_t kSampledRangeCount = 600;
+constexpr uint32_t kDroppedRangeCount = 60;
 constexpr uint32_t kMissedDeleteCount = 500 * 3600;  // An hour of a disk that replaces 500 fragments per second.
 constexpr uint32_t kDeletesPerRequest = 512;
 constexpr uint32_t kChunksPerVolume = 16'000;
@@ -68,8 +70,7 @@ class CatalogBenchmark {
     co_await sleep_for(kIdleTime);  // The last checkpoints finish, and freed memory is returned.
     const double start_cpu_seconds = read_cpu_seconds();
     co_await sleep_for(kIdleTime);
-    fmt::print("{}disks={} resident_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", report_,
-               settings_.disk_paths.size(),
+    fmt::print("disks={} resident_bytes_per_fragment={:.1f} idle_cpu_percent={:.2f}\n", settings_.disk_paths.size(),
                static_cast<double>(read_resident_bytes()) / kFragmentsPerDisk / settings_.disk_paths.size(),
                100 * (read_cpu_seconds() - start_cpu_seconds) / to_seconds(kIdleTime));
     co_return {};
@@ -84,9 +85,9 @@ class CatalogBenchmark {
     for (uint32_t disk = 1; disk <= settings_.disk_paths.size(); ++disk) tasks.push_back((this->*function)(disk));
     for (const Result<>& result : co_await await_all(std::move(tasks))) CO_RETURN_IF_ERROR(result);
     const double seconds = to_seconds(runtime_.now() - start_time);
-    report_ += fmt::format("{:<14} seconds={:.2f} cpu_seconds={:.2f} resident_mib={} iterations: {}\n", name, seconds,
-                           read_cpu_seconds() - start_cpu_seconds, read_resident_bytes() / kMiB,
-                           node_->take_iteration_summary());
+    fmt::print("{:<14} seconds={:.2f} cpu_seconds={:.2f} resident_mib={} iterations: {}\n", name, seconds,
+               read_cpu_seconds() - start_cpu_seconds, read_resident_bytes() / kMiB, node_->take_iteration_summary());
+    (void)std::fflush(stdout);
     co_return {};
   }
 
@@ -94,7 +95,7 @@ class CatalogBenchmark {
   Task<Result<Message<Response>>> call_disk(Method<Request, Response> method, uint32_t disk, Request request) {
     request.set_disk(disk);
     co_return co_await client_.call(method, settings_.listen_address, request,
-                                    {.timeout = 60s, .channel = Channel::kBackground});
+                                    {.timeout = 600s, .channel = Channel::kBackground});
   }
 
   Task<Result<>> wait_for_registration(uint32_t disk) {
@@ -143,7 +144,7 @@ class CatalogBenchmark {
 
   Task<Result<>> drop_ranges(uint32_t disk) {
     wire::DropFragmentsRequest request;
-    for (uint32_t index = 0; index < kSampledRangeCount; ++index) *request.add_ranges() = to_wire(make_range(index));
+    for (uint32_t index = 0; index < kDroppedRangeCount; ++index) *request.add_ranges() = to_wire(make_range(index));
     CO_RETURN_IF_ERROR(co_await call_disk(kDropFragments, disk, request));
     co_return {};
   }
@@ -190,7 +191,6 @@ class CatalogBenchmark {
   Runtime& runtime_;
   NodeSettings settings_;
   uint32_t published_volume_count_ = 0;
-  std::string report_;
   RpcServer server_{runtime_, settings_.cluster_key};
   RpcClient client_{runtime_, settings_.cluster_key};
   std::optional<NodeThread> node_;

@@ -125,6 +125,8 @@ class IndexBenchmark {
     }
     RETURN_IF_ERROR(
         run_phase("reads", second, [&] { return second.run(std::bind_front(&IndexBenchmark::measure_reads, this)); }));
+    // The leader has closed the idle connection by now, and only a query is repeated on a new one.
+    RETURN_IF_ERROR(call_api("GET", "", ""));
     RETURN_IF_ERROR(call_api("POST", "", R"({"name": "new"})"));
     ledger_.limit_capacity(kSteadyFreeFraction);
     return run_phase("compaction", second, [&] { return second.run(wait_for_compaction); });

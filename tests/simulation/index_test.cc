@@ -94,6 +94,57 @@ TEST_F(IndexTest, RunsDoNotAccumulateOverGenerationsOfClones) {
   EXPECT_LE(simulator.get_event_count("checkpoint.runs_loaded") - loaded_count, 16);
 }
 
+// A nearly full cluster, so that GC is running whenever a merge ends.
+class GcDuringMergeTest : public SessionFixture {
+ protected:
+  static constexpr uint64_t kBlockCount = 32768;
+
+  GcDuringMergeTest() : SessionFixture(make_settings()) {}
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings{.machine_count = 12,
+                             .disk_bytes = 26 * kMiB,
+                             .gateway_count = 1,
+                             .volume_count = 1,
+                             .volume_bytes = kBlockCount * kBlockBytes};
+    settings.gateway.volume.index_page_extents = 512;
+    settings.gateway.volume.index_segment_extents = 8192;
+    return settings;
+  }
+};
+
+TEST_F(GcDuringMergeTest, ResumedPassMovesNoOverwrittenBlock) {
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  std::string expected(kBlockCount, 'a');
+  for (uint64_t block = 0; block < kBlockCount; block += 1024) {
+    ASSERT_TRUE(gateway.run(session->write(block * kBlockBytes, make_block('a', 1024))));
+  }
+  constexpr uint64_t kWriterCount = 32;
+  TaskScope writers(gateway);
+  for (uint64_t writer = 0; writer < kWriterCount; ++writer) {
+    writers.spawn([&, writer]() -> Task<> {
+      for (size_t count = 0; count < kBlockCount / kWriterCount / 4; ++count) {
+        const uint64_t block = gateway.generate_random() % kBlockCount / kWriterCount * kWriterCount + writer;
+        co_await sleep_for(10ms);  // GC follows the writes, so a pass can then outlast a whole merge.
+        // A trim changes the index at once, and a write only with its flush.
+        expected[block] = count % 3 == 0 ? 0 : 'b';
+        EXPECT_TRUE(co_await (count % 3 == 0 ? session->write_zeros(block * kBlockBytes, kBlockBytes)
+                                             : session->write(block * kBlockBytes, make_block('b'))));
+      }
+    });
+  }
+  gateway.run(writers.join());
+  EXPECT_GT(simulator.get_event_count("gc.pass_resumed"), 2);
+  EXPECT_GT(simulator.get_event_count("gc.victim_deleted_early"), 5);
+  for (uint64_t first = 0; first < kBlockCount; first += 1024) {
+    const Buffer data = flatten(gateway.run(session->read(first * kBlockBytes, 1024 * kBlockBytes)).value());
+    for (uint64_t offset = 0; offset < 1024; ++offset) {
+      ASSERT_EQ(data.data()[offset * kBlockBytes], expected[first + offset]) << "block=" << first + offset;
+    }
+  }
+}
+
 // The parameter is the time from the start of the migration to a crash.
 class IndexMigrationTest : public IndexTest, public testing::WithParamInterface<int> {
  protected:

@@ -52,6 +52,19 @@ std::vector<Extent> refresh_extents(Volume& volume, const ScannedVictim& victim)
   return unchanged;
 }
 
+// The index finds the dead chunks of its base only much later if the base is large, or is being merged.
+Task<> delete_dead_victims(Volume& volume, std::span<const ScannedVictim> victims) {
+  const VolumeIndex& index = volume.get_state().get_index();
+  if (index.get_base() == nullptr || (index.get_base()->is_cacheable() && !index.is_merging())) co_return;
+  if (index.get_base()->has_lost_part()) co_return;  // The scan may have missed references.
+  for (const ScannedVictim& victim : victims) {
+    co_await volume.wait_for_step(victim.references.size());
+    if (volume.get_phase() != Volume::Phase::kServing || !refresh_extents(volume, victim).empty()) continue;
+    volume.delete_chunks({&victim.chunk.id, 1});
+    volume.get_runtime().count_event("gc.victim_deleted_early");
+  }
+}
+
 uint64_t count_extent_blocks(std::span<const Extent> extents) {
   uint64_t block_count = 0;
   for (const Extent& extent : extents) block_count += extent.blocks.get_count();
@@ -77,6 +90,29 @@ bool CollectionPass::is_finished() const {
   Volume& volume = *locked_->volume;
   return victims_.empty() || has_remainder_only_ || volume.get_phase() != Volume::Phase::kServing ||
          (has_stepped_ && volume.get_base_lock().has_waiters());
+}
+
+// A merge of a large index ends more often than a scan, so a pass that started again each time would move nothing.
+Task<std::shared_ptr<LockedVolume>> CollectionPass::resume_after_merge() {
+  const std::shared_ptr<Volume> volume = locked_->volume;
+  const VolumeIndex& index = volume->get_state().get_index();
+  if (victims_.empty() || has_remainder_only_ || volume->get_phase() != Volume::Phase::kServing ||
+      !index.is_merging()) {
+    co_return nullptr;
+  }
+  const uint64_t merge_count = index.get_begun_merge_count();
+  live_extents_.clear();
+  for (ScannedVictim& victim : victims_) {
+    co_await volume->wait_for_step(victim.references.size());
+    const std::vector<Extent> extents = refresh_extents(*volume, victim);
+    victim.references.clear();
+    for (const Extent& extent : extents) victim.add_reference(extent, 0);
+  }
+  locked_ = nullptr;
+  locked_ = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+  if (index.get_base_merge_count() > merge_count) co_return nullptr;
+  volume->get_runtime().count_event("gc.pass_resumed");
+  co_return locked_;
 }
 
 // Lists the live extents of enough victims for a step.
@@ -114,12 +150,14 @@ Task<CollectionPass::Step> CollectionPass::take_step() {
   has_stepped_ = true;
   std::vector<LiveExtent> live;
   std::vector<ChunkId> emptied_chunks;
+  std::vector<ScannedVictim> emptied;
   double saved_blocks = moved_blocks > 0 ? -static_cast<double>(get_footprint(moved_blocks)) : 0;
   for (uint64_t missing_blocks = moved_blocks; !live_extents_.empty();) {
     std::vector<Extent>& extents = live_extents_.front();
     if (extents.empty()) {
       emptied_chunks.push_back(victims_.front().chunk.id);
       saved_blocks += static_cast<double>(get_footprint(victims_.front().chunk.block_count));
+      emptied.push_back(std::move(victims_.front()));
       victims_.pop_front();
       live_extents_.pop_front();
       continue;
@@ -133,12 +171,13 @@ Task<CollectionPass::Step> CollectionPass::take_step() {
     if (extent.blocks.get_count() == 0) extents.pop_back();
   }
   locked_->volume->get_runtime().count_event("gc.chunks_collected", emptied_chunks.size());
-  co_return Step{std::move(emptied_chunks), saved_blocks, move_extents(locked_, std::move(live), can_use_reserve)};
+  co_return Step{std::move(emptied_chunks), saved_blocks,
+                 move_extents(locked_, std::move(live), std::move(emptied), can_use_reserve)};
 }
 
 // A victim whose blocks cannot all be moved is selected again later.
 Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
-                                    bool can_use_reserve) {
+                                    std::vector<ScannedVictim> emptied, bool can_use_reserve) {
   Volume& volume = *locked->volume;
   co_await volume.wait_for_step(live.size() / 2);
   co_await read_live_extents(volume, live);
@@ -151,6 +190,7 @@ Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::v
     relocations.push_back(relocate_extents(volume, std::move(moved), can_use_reserve));
   }
   co_await await_all(std::move(relocations));
+  co_await delete_dead_victims(volume, emptied);
 }
 
 }  // namespace strew

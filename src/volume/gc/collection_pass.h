@@ -1,7 +1,8 @@
 // Moves the live blocks of some chunks of one volume, in steps that the caller paces.
 //
 // One scan of the index finds the blocks. The pass and its steps hold the base lock, so the overlay shows every change
-// since. The oldest victims go first, which keeps blocks of similar age together.
+// since. For a merge, it applies those changes to what it has found, and releases the lock. The oldest victims go
+// first, which keeps blocks of similar age together.
 //
 // Invariant: only a step that frees what it takes keeps a chunk in GC's reserve. Such a step moves whole victims into
 // one chunk, so it depends on no other write. Otherwise the partial steps of many gateways could use up the reserve.
@@ -37,9 +38,13 @@ class CollectionPass {
   // Also true when the volume is needed for something else.
   bool is_finished() const;
   Task<Step> take_step();
+  // For a finished pass. If only a merge has ended it, this lets the merge commit, and returns the new lock under
+  // which the pass goes on. Otherwise it returns null, and the pass must not be used again.
+  Task<std::shared_ptr<LockedVolume>> resume_after_merge();
 
  private:
-  static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live, bool can_use_reserve);
+  static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
+                             std::vector<ScannedVictim> emptied, bool can_use_reserve);
   Task<> refresh_victims();
   uint64_t choose_step_blocks(bool can_use_reserve);
 

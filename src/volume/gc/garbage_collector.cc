@@ -195,7 +195,14 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
   }
   const TimePoint deadline = context_.services.runtime.now() + kMaxWait +
                              kPassDurationPerExtent * volume->get_state().get_index().get_extent_count();
-  while (co_await wait_until_due(selection, deadline, &*pass)) {
+  while (true) {
+    if (!co_await wait_until_due(selection, deadline, &*pass)) {
+      if (!pass->is_finished()) break;
+      const std::shared_ptr<LockedVolume> locked = co_await pass->resume_after_merge();
+      if (locked == nullptr) break;
+      histories_[volume->get_id()].lock = locked;
+      continue;
+    }
     const double step_blocks = CollectionPass::kChunksPerStep * context_.settings.chunk_blocks;
     co_await steps.join(std::min(static_cast<size_t>(get_space_budget_blocks() / step_blocks), kMaxConcurrentSteps) -
                         1);

@@ -8,8 +8,6 @@ namespace {
 
 constexpr size_t kMaxConcurrentJobs = 32;
 constexpr size_t kMaxConcurrentMerges = 2;
-// With less free space, dead chunks are found at once, whatever that reads.
-constexpr double kMinDeferralFreeFraction = 0.02;
 constexpr uint64_t kMaxIdleOverlayBytes = 32 * kKiB;
 // An idle volume does not rewrite a base that is over this many times its overlay.
 constexpr uint64_t kMaxIdleMergeRatio = 64;
@@ -45,9 +43,8 @@ bool IndexMaintainer::should_merge(const VolumeIndex& index, bool is_idle, uint6
 
 bool IndexMaintainer::should_resolve(Volume& volume) const {
   const VolumeIndex& index = volume.get_state().get_index();
-  return index.needs_resolution() &&
-         (!index.can_defer_resolution() || volume.is_write_idle(context_.services.runtime.now()) ||
-          context_.services.chunks.get_free_fraction() < kMinDeferralFreeFraction);
+  return index.needs_resolution() && (!index.can_defer_resolution(context_.services.chunks.get_free_fraction()) ||
+                                      volume.is_write_idle(context_.services.runtime.now()));
 }
 
 Task<> IndexMaintainer::run_job(std::shared_ptr<Volume> volume, Job job) {

@@ -8,7 +8,7 @@ constexpr size_t kFreedRangesPerStep = 8192;
 constexpr size_t kVisitedChunksPerStep = 2048;
 constexpr uint64_t kTableEntryBytes = 32;
 // Below the ratio at which a merge is due, so that small writes alone are resolved by merges.
-constexpr uint64_t kMinExtentsPerDeferredBlock = 64;
+constexpr double kMaxDeferredBlocksPerExtent = 1.0 / 64;
 
 }  // namespace
 
@@ -73,6 +73,7 @@ RetiredIndex VolumeIndex::replace_base(std::shared_ptr<IndexBase> base) {
   retired.maps.push_back(std::exchange(overlay_, std::move(snapshot.later_changes)));
   retired.maps.push_back(std::move(snapshot.replaced));
   base_ = std::move(base);
+  base_merge_count_ = snapshot.merge_count;
   // A merge is also what migrates a base of format version 1.
   is_merge_requested_ = base_ != nullptr && !base_->get_description().is_segmented();
   ++resolution_count_;
@@ -103,9 +104,11 @@ void VolumeIndex::release_base_extent(const Extent& extent, absl::FunctionRef<vo
   on_unreferenced(extent.chunk.id);
 }
 
-bool VolumeIndex::can_defer_resolution() const {
-  return base_ != nullptr && !base_->is_cacheable() && !is_resolution_urgent_ &&
-         get_unresolved_blocks() < base_->get_description().extent_count() / kMinExtentsPerDeferredBlock;
+bool VolumeIndex::can_defer_resolution(double free_fraction) const {
+  if (base_ == nullptr || base_->is_cacheable() || is_resolution_urgent_) return false;
+  const auto extent_count = static_cast<double>(base_->get_description().extent_count());
+  return static_cast<double>(get_unresolved_blocks()) <
+         extent_count * std::min(kMaxDeferredBlocksPerExtent, free_fraction);
 }
 
 Task<Result<>> VolumeIndex::load_chunk_table() {

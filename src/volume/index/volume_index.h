@@ -42,7 +42,10 @@ class VolumeIndex {
   const std::shared_ptr<IndexBase>& get_base() const { return base_; }
 
   // Takes a snapshot of the overlay in constant time. It lasts until replace_base or cancel_merge.
-  void begin_merge() { snapshot_.emplace(); }
+  void begin_merge() { snapshot_ = OverlaySnapshot{++begun_merge_count_}; }
+  uint64_t get_begun_merge_count() const { return begun_merge_count_; }
+  // The overlay has every change since the begin_merge with this count.
+  uint64_t get_base_merge_count() const { return base_merge_count_; }
   // As ExtentMap::visit_extents, for that snapshot.
   bool visit_merged_changes(BlockRange range, ExtentVisitor visit) const;
   // Asks for a merge that rewrites every segment. The request lasts until replace_base.
@@ -59,8 +62,8 @@ class VolumeIndex {
   }
   void request_resolution() { is_resolution_requested_ = is_used_ = true; }
   // Resolving a base that is not cached reads a page per change. So that is left to the next merge, unless the changes
-  // cover many blocks or request_prompt_resolution has been called.
-  bool can_defer_resolution() const;
+  // cover many blocks for the cluster's free_fraction, or request_prompt_resolution has been called.
+  bool can_defer_resolution(double free_fraction = 1) const;
   void request_prompt_resolution() { is_resolution_urgent_ = true; }
   // These two and unload must not run concurrently with each other or with replace_base.
   Task<Result<>> load_chunk_table();
@@ -90,6 +93,7 @@ class VolumeIndex {
 
  private:
   struct OverlaySnapshot {
+    uint64_t merge_count;
     ExtentMap later_changes;
     ExtentMap replaced;  // What the overlay had at the addresses of later_changes.
   };
@@ -108,6 +112,8 @@ class VolumeIndex {
   uint64_t listed_end_ = 0;
   uint64_t resolved_blocks_ = 0;
   uint64_t resolution_count_ = 0;
+  uint64_t begun_merge_count_ = 0;
+  uint64_t base_merge_count_ = 0;
   bool is_resolution_requested_ = false;
   bool is_resolution_urgent_ = false;
   bool is_merge_requested_ = false;
