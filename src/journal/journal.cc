@@ -128,6 +128,8 @@ void Journal::seal_batch(Batch& batch) {
 
 Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
   Duration delay = std::clamp(8 * mean_quorum_latency_, kMinResendDelay, kMaxResendDelay);
+  // Under a backlog every batch is late, and a second copy would only lengthen the queues.
+  delay = std::max(delay, std::min(4 * backlog_latency_, kAppendTimeout));
   while (!batch->quorum_time) {
     if (!lanes_.get_active()->has_write_quorum()) {
       services_.runtime.count_event("journal.batch_withheld");
@@ -214,6 +216,12 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
     return;
   }
   batch.quorum_time = now;
+  // One stall delays all batches in flight, so only batches that followed each other show a backlog.
+  if (batch.seal_time >= sample_end_time_) {
+    const Duration latency = now - batch.seal_time;
+    backlog_latency_ = std::min(std::exchange(sampled_latency_, latency), latency);
+    sample_end_time_ = now;
+  }
   mean_quorum_latency_ += (std::min(now - batch.seal_time, kMaxResendDelay) - mean_quorum_latency_) / 16;
   batch.attempt_ended.notify_all();
   acknowledge_batches();

@@ -113,6 +113,9 @@ class Journal {
   uint64_t end_offset_ = 0;                                        // Also counts the records that are not sealed.
   absl::btree_map<uint64_t, IncompleteBatch> incomplete_batches_;  // Acknowledged.
   Duration mean_quorum_latency_ = 5ms;
+  Duration backlog_latency_{};  // The lower of the last two sampled latencies.
+  Duration sampled_latency_{};
+  TimePoint sample_end_time_ = TimePoint::min();
   TaskScope tasks_;
 };
 

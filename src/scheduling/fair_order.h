@@ -21,7 +21,8 @@ class FairOrder {
   // Exists until its work has been served or cancelled.
   class Ticket {
    public:
-    Ticket(FairOrder& order, FlowId flow, uint64_t size_bytes) : order_(order), flow_(flow), remaining_bytes_(size_bytes) {
+    Ticket(FairOrder& order, FlowId flow, uint64_t size_bytes)
+        : order_(order), flow_(flow), remaining_bytes_(size_bytes) {
       const std::scoped_lock lock(order.mutex_);
       Backlog& backlog = order.backlogs_[flow];
       ++backlog.ticket_count;

@@ -1,12 +1,19 @@
 #include "volume/journal_budget.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "erasure/geometry.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
+namespace {
+
+constexpr uint64_t kMinWindowBytes = 64 * kKiB;
+constexpr uint64_t kInitialWindowBytes = 512 * kKiB;
+
+}  // namespace
+
+JournalBudget::JournalBudget() : window_(kMinWindowBytes, kInitialWindowBytes) {}
 
 void JournalBudget::update_limits(const Inputs& inputs) {
   const auto get_reserve = [&](wire::TrafficClass traffic_class) {
@@ -21,11 +28,7 @@ void JournalBudget::update_limits(const Inputs& inputs) {
                                  get_reserve(wire::TRAFFIC_CLIENT) - get_reserve(wire::TRAFFIC_FLUSH);
   length_limit_ = std::max(get_share(flushable_bytes / 2), std::min(inputs.min_length_bytes, inputs.max_length_bytes));
   const double unacknowledged_bytes = (get_reserve(wire::TRAFFIC_FLUSH) - get_reserve(wire::TRAFFIC_GC)) / 4;
-  // In the last quarter of the length the window closes, which leaves the disks and links to the flushes.
-  const double fill = static_cast<double>(inputs.length_bytes) / static_cast<double>(length_limit_);
-  const double open_fraction = std::clamp(std::pow(4 * (1 - fill), 3), 1.0 / 32, 1.0);
-  const auto open_bytes = static_cast<uint64_t>(open_fraction * static_cast<double>(inputs.max_window_bytes));
-  window_.set_max_bytes(std::min(get_share(unacknowledged_bytes), open_bytes));
+  window_.set_max_bytes(std::min(get_share(unacknowledged_bytes), inputs.max_window_bytes));
 }
 
 }  // namespace strew

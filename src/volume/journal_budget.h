@@ -21,9 +21,10 @@ class JournalBudget {
     double journals_per_disk = 1;
     uint64_t min_length_bytes = 0;
     uint64_t max_length_bytes = 0;  // It takes precedence over min_length_bytes.
-    uint64_t max_window_bytes = UINT32_MAX;
-    uint64_t length_bytes = 0;
+    uint64_t max_window_bytes = UINT64_MAX;
   };
+
+  JournalBudget();
 
   void update_limits(const Inputs& inputs);
   uint64_t get_length_limit() const { return length_limit_; }
@@ -32,7 +33,7 @@ class JournalBudget {
 
  private:
   uint64_t length_limit_ = UINT32_MAX;
-  RequestWindow window_{/*min_bytes=*/32 * kKiB, /*initial_bytes=*/512 * kKiB};
+  RequestWindow window_;
 };
 
 }  // namespace strew

@@ -34,8 +34,8 @@ void JournalTruncator::update_budget() {
        .min_length_bytes = context_.settings.journal.max_batch_bytes + volumes_.size() * kBlockBytes,
        .max_length_bytes = context_.journal.get_length_limit(),
        // More would wait in the journal, whose order is not fair among volumes.
-       .max_window_bytes = context_.settings.journal.max_batches_in_flight * context_.settings.journal.max_batch_bytes,
-       .length_bytes = context_.journal.get_length_bytes()});
+       .max_window_bytes =
+           context_.settings.journal.max_batches_in_flight * context_.settings.journal.max_batch_bytes});
 }
 
 uint64_t JournalTruncator::truncate() {
