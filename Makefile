@@ -8,7 +8,8 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --numprocesses $(shell echo $$(( 
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800 $(CTEST_OPTIONS)
 SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
-LONGEST_TESTS := ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
+LONG_TESTS := OverloadOfOneGateway|SmallWritesKeepTheirThroughput|SetItsPace/(Loss|Processor)
+LONGEST_TESTS := $(LONG_TESTS)|OverloadOfMany|ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
 CHECK_BASE ?= HEAD
 PROFILE ?= full-rate
 # About a minute on up to 10 cores.
@@ -110,7 +111,7 @@ format: ## Format the C++ sources in place
 	find $(SOURCE_DIRECTORIES) -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
 
 test-unit: test-dependencies ## Run the unit and simulation tests
-	$(CTEST) --test-dir build
+	$(CTEST) --test-dir build --exclude-regex '$(LONG_TESTS)'
 
 test-seeds: test-dependencies ## Simulate SEED_COUNT seeds of random faults, and every seed that has ever failed
 	build/bin/strew_simulate --seed-count $(SEED_COUNT) --jobs $(JOBS) --cpu-limit 600 \
@@ -139,7 +140,8 @@ test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
 	$(PYTEST) --ignore tests/model -m '$(CLUSTER_TEST_MARKS)' $(PYTEST_OPTIONS)
 
-test-long: test-dependencies ## Run the cluster tests that take too long for CI
+test-long: test-dependencies ## Run the simulation and cluster tests that take too long for CI
+	$(CTEST) --test-dir build --tests-regex '$(LONG_TESTS)'
 	$(PYTEST) --ignore tests/model -m long $(PYTEST_OPTIONS)
 
 test-model: ## Check the spin models in their small configurations

@@ -9,20 +9,22 @@ namespace {
 
 constexpr size_t kMachineCount = 13;
 constexpr size_t kGatewayCount = 8;
-constexpr size_t kVolumeCount = 16;
+constexpr size_t kMinVolumeCount = 16;
 constexpr uint64_t kVolumeBytes = 4 * kMiB;
 // Low, so that a backlog longer than every timeout takes little memory.
 constexpr uint64_t kLowBytesPerSecond = kMiB;
 
-ClusterSettings make_cluster_settings() {
+ClusterSettings make_cluster_settings(size_t gateway_count) {
   ClusterSettings settings{.machine_count = kMachineCount,
-                           .disk_bytes = kGiB,
-                           .gateway_count = kGatewayCount,
-                           .volume_count = kVolumeCount,
+                           .disk_bytes = 2 * kGiB,
+                           .gateway_count = gateway_count,
+                           .volume_count = std::max(gateway_count, kMinVolumeCount),
                            .volume_bytes = kVolumeBytes};
   settings.node = {};
   settings.gateway = {};
-  // Merging the short chunks of the fill would load the cluster while its idle latency is measured.
+  // With more gateways, no journal grows long enough for a flush. This one must not start to flush between two phases.
+  if (gateway_count == 1) settings.gateway.volume.journal.max_length_bytes = 32 * kMiB;
+  // Merges start a minute after the fill, so they would be part of the final idle latency but not of the initial one.
   settings.gateway.volume.merge_bytes_per_second = 0;
   return settings;
 }
@@ -36,9 +38,9 @@ struct Load {
 };
 
 struct VolumeStatistics {
-  double get_percentile_seconds(size_t percent) {
+  double get_p99_seconds() {
     std::ranges::sort(latencies);
-    return to_seconds(latencies.at(latencies.size() * percent / 100));
+    return to_seconds(latencies.at(latencies.size() * 99 / 100));
   }
 
   uint64_t completed_bytes = 0;
@@ -47,12 +49,12 @@ struct VolumeStatistics {
 
 class OverloadTest : public SessionFixture, public testing::WithParamInterface<Bottleneck> {
  protected:
-  OverloadTest() : SessionFixture(make_cluster_settings()) {}
+  explicit OverloadTest(size_t count = kGatewayCount) : SessionFixture(make_cluster_settings(count)) {}
 
   void SetUp() override {
     SessionFixture::SetUp();
-    for (size_t index = 0; index < kVolumeCount; ++index) {
-      SimulatedProcess& gateway = get_gateway(index % kGatewayCount);
+    for (size_t index = 0; index < volume_count; ++index) {
+      SimulatedProcess& gateway = get_gateway(index % gateway_count);
       sessions.push_back(open_session(gateway, index).value());
       clients.emplace_back(gateway);
     }
@@ -61,6 +63,8 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
   void TearDown() override {
     EXPECT_EQ(failure_count, 0) << last_failure;
     EXPECT_EQ(max_suspect_count, 0);
+    // The last link that still has a backlog can be marked as slow (journal/overload.md).
+    if (GetParam() == Bottleneck::kDisks) EXPECT_EQ(simulator.get_event_count("controller.disk_avoided"), 0);
     SessionFixture::TearDown();
   }
 
@@ -72,16 +76,16 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
         simulator.get_network().set_link_conditions(node.process, {.bytes_per_second = bytes_per_second});
       }
     }
-    for (size_t index = 0; index < kVolumeCount; ++index) {
+    for (size_t index = 0; index < volume_count; ++index) {
       // With one chunk per volume, the fullest disk would set the throughput of reads.
       for (uint64_t offset = 0; offset < kVolumeBytes; offset += kMiB) {
-        ASSERT_TRUE(get_gateway(index % kGatewayCount).run(sessions[index]->write(offset, data.slice(0, kMiB))));
+        ASSERT_TRUE(get_gateway(index % gateway_count).run(sessions[index]->write(offset, data.slice(0, kMiB))));
       }
     }
   }
 
   Task<> send_requests(size_t volume_index, Load load) {
-    Runtime& runtime = get_gateway(volume_index % kGatewayCount);
+    Runtime& runtime = get_gateway(volume_index % gateway_count);
     Session& session = *sessions[volume_index];
     while (!is_stopping) {
       const uint64_t offset = runtime.generate_random() % (kVolumeBytes / load.size_bytes) * load.size_bytes;
@@ -108,7 +112,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
 
   // Runs the started loads for the duration and until their last request has ended. Returns the MiB per second.
   double measure_throughput(Duration duration) {
-    statistics = {};
+    statistics.assign(volume_count, {});
     const TimePoint start_time = cluster.get_admin().now();
     const auto has_ended = [&] {
       is_stopping = cluster.get_admin().now() >= start_time + duration;
@@ -127,37 +131,53 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
 
   // Spreads request_count requests over the volumes.
   void start_loads(size_t request_count, Load load) {
-    for (size_t index = 0; index < request_count; ++index) start_load(index % kVolumeCount, load);
+    for (size_t index = 0; index < request_count; ++index) start_load(index % volume_count, load);
   }
 
-  void expect_stable_throughput(const Load& load, std::initializer_list<size_t> request_counts) {
-    const auto measure_idle_median_seconds = [&] {
+  void expect_stable_throughput(const Load& load, std::initializer_list<size_t> request_counts,
+                                Duration phase_duration = 10s, Duration idle_duration = 3s) {
+    const auto measure_idle_p99_seconds = [&] {
       start_loads(1, load);
-      measure_throughput(3s);
-      return statistics[0].get_percentile_seconds(50);
+      measure_throughput(idle_duration);
+      return statistics[0].get_p99_seconds();
     };
-    const double initial_median_seconds = record_value("initial_median_seconds", measure_idle_median_seconds());
+    const double initial_p99_seconds = record_value("initial_p99_seconds", measure_idle_p99_seconds());
     double peak = 0;
     for (const size_t count : request_counts) {
       start_loads(count, load);
-      const double throughput = record_value(fmt::format("mib_per_second_{}", count), measure_throughput(10s));
+      const double throughput =
+          record_value(fmt::format("mib_per_second_{}", count), measure_throughput(phase_duration));
       EXPECT_GT(throughput, 0.9 * peak) << "request_count=" << count;
       peak = std::max(peak, throughput);
     }
     simulator.run_for(5s);
-    EXPECT_LT(record_value("final_median_seconds", measure_idle_median_seconds()), 1.5 * initial_median_seconds);
+    EXPECT_LT(record_value("final_p99_seconds", measure_idle_p99_seconds()), 1.5 * initial_p99_seconds);
     EXPECT_EQ(simulator.get_event_count("chunk.write_attempt_failed"), 0);
     EXPECT_EQ(simulator.get_event_count("chunk.fragment_not_written"), 0);
   }
 
+  // The reads come first, because writes to the journal would let them hit the memtable.
+  void expect_fast_small_writes(Load neighbor_load, Duration duration) {
+    for (const uint32_t write_percent : {0, 100}) {
+      neighbor_load.write_percent = write_percent;
+      start_load(0, neighbor_load);
+      start_load(kGatewayCount, {.size_bytes = 2300, .write_percent = 100});
+      record_value(fmt::format("mib_per_second_{}", write_percent), measure_throughput(duration));
+      EXPECT_LT(record_value(fmt::format("p99_seconds_{}", write_percent), statistics[kGatewayCount].get_p99_seconds()),
+                0.010);
+    }
+  }
+
   static double record_value(const std::string& name, double value) {
-    RecordProperty(name, fmt::format("{:.4g}", value));
+    fmt::print("{}={:.4g}\n", name, value);
     return value;
   }
 
+  const size_t gateway_count = cluster.get_settings().gateway_count;
+  const size_t volume_count = cluster.get_settings().volume_count;
   const Buffer data = make_block(1, kVolumeBytes / kBlockBytes);
   std::vector<std::unique_ptr<Session>> sessions;
-  std::array<VolumeStatistics, kVolumeCount> statistics;
+  std::vector<VolumeStatistics> statistics{volume_count};
   bool is_stopping = false;
   size_t failure_count = 0;
   std::string last_failure;
@@ -167,7 +187,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
 
 TEST_P(OverloadTest, LargeWritesKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({}, {8, 64, 400});
+  expect_stable_throughput({}, {8, 64, 800});
 }
 
 TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
@@ -175,28 +195,32 @@ TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
   expect_stable_throughput({.write_percent = 0}, {8, 64, 800});
 }
 
-// On links, small responses are not paced and shares are only approximate (journal/overload.md).
-using OverloadedDiskTest = OverloadTest;
-INSTANTIATE_TEST_SUITE_P(, OverloadedDiskTest, testing::Values(Bottleneck::kDisks));
-
-TEST_P(OverloadedDiskTest, SmallReadsKeepTheirThroughput) {
+TEST_P(OverloadTest, SmallReadsKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
   expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
 }
 
-TEST_P(OverloadTest, SmallWritesDoNotWaitBehindLargeRequests) {
-  limit_bandwidth_and_fill(GetParam() == Bottleneck::kDisks ? 25 * kMiB : 125 * kMiB);
-  for (const uint32_t write_percent : {100, 0}) {
-    start_load(0, {.size_bytes = 2 * kMiB, .depth = 16, .write_percent = write_percent});
-    start_load(kGatewayCount, {.size_bytes = 2300, .write_percent = 100});
-    record_value(fmt::format("mib_per_second_{}", write_percent), measure_throughput(500ms));
-    EXPECT_LT(record_value(fmt::format("p99_seconds_{}", write_percent),
-                           statistics[kGatewayCount].get_percentile_seconds(99)),
-              0.010);
-  }
+TEST_P(OverloadTest, SmallWritesKeepTheirThroughput) {
+  limit_bandwidth_and_fill(kLowBytesPerSecond);
+  expect_stable_throughput({.size_bytes = 4 * kKiB}, {128, 1024, 12800});
 }
 
-TEST_P(OverloadedDiskTest, DeepQueueGetsNoLargerShareThanOtherVolumes) {
+TEST_P(OverloadTest, MediumWritesKeepTheirThroughput) {
+  limit_bandwidth_and_fill(kLowBytesPerSecond);
+  expect_stable_throughput({.size_bytes = 64 * kKiB}, {16, 128, 1600});
+}
+
+TEST_P(OverloadTest, SmallWritesDoNotWaitBehindLargeRequests) {
+  limit_bandwidth_and_fill(GetParam() == Bottleneck::kDisks ? 25 * kMiB : 125 * kMiB);
+  expect_fast_small_writes({.size_bytes = 2 * kMiB, .depth = 16}, 500ms);
+}
+
+TEST_P(OverloadTest, SmallWritesDoNotWaitBehindMediumRequests) {
+  limit_bandwidth_and_fill(100 * kMiB);
+  expect_fast_small_writes({.size_bytes = 64 * kKiB, .depth = 256}, 200ms);
+}
+
+TEST_P(OverloadTest, DeepQueueGetsNoLargerShareThanOtherVolumes) {
   limit_bandwidth_and_fill(4 * kMiB);
   const std::array<size_t, 2> neighbors{1, kGatewayCount};  // On another gateway, and on the same one.
   start_load(0, {.size_bytes = 4 * kMiB, .depth = 16, .write_percent = 100});
@@ -226,8 +250,39 @@ TEST_P(OverloadTest, DiskIsRebuiltDuringTheOverload) {
   measure_throughput(0s);
 }
 
-INSTANTIATE_TEST_SUITE_P(, OverloadTest, testing::Values(Bottleneck::kDisks, Bottleneck::kLinks),
-                         [](const auto& entry) { return entry.param == Bottleneck::kDisks ? "Disks" : "Links"; });
+class OverloadOfOneGatewayTest : public OverloadTest {
+ protected:
+  OverloadOfOneGatewayTest() : OverloadTest(1) {}
+};
+
+TEST_P(OverloadOfOneGatewayTest, SmallRequestsKeepTheirThroughput) {
+  limit_bandwidth_and_fill(kLowBytesPerSecond);
+  const Load load{.size_bytes = 32 * kKiB, .write_percent = 50};
+  start_loads(32, load);
+  measure_throughput(20s);  // Flushes and GC reach their steady state.
+  simulator.run_for(5s);
+  expect_stable_throughput(load, {32, 3200}, 40s, 20s);
+}
+
+class OverloadOfManyGatewaysTest : public OverloadTest {
+ protected:
+  OverloadOfManyGatewaysTest() : OverloadTest(32) {}
+};
+
+TEST_P(OverloadOfManyGatewaysTest, SmallRequestsKeepTheirThroughput) {
+  limit_bandwidth_and_fill(2 * kLowBytesPerSecond);
+  expect_stable_throughput({.size_bytes = 32 * kKiB, .write_percent = 50}, {32, 3200}, 5s);
+}
+
+constexpr std::array kBottlenecks{Bottleneck::kDisks, Bottleneck::kLinks};
+
+std::string get_bottleneck_name(const testing::TestParamInfo<Bottleneck>& info) {
+  return info.param == Bottleneck::kDisks ? "Disks" : "Links";
+}
+
+INSTANTIATE_TEST_SUITE_P(, OverloadTest, testing::ValuesIn(kBottlenecks), get_bottleneck_name);
+INSTANTIATE_TEST_SUITE_P(, OverloadOfOneGatewayTest, testing::ValuesIn(kBottlenecks), get_bottleneck_name);
+INSTANTIATE_TEST_SUITE_P(, OverloadOfManyGatewaysTest, testing::ValuesIn(kBottlenecks), get_bottleneck_name);
 
 }  // namespace
 }  // namespace strew
