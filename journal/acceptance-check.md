@@ -91,8 +91,7 @@ Adding 6 ms of jitter to the gateways' network reproduces it without any other f
 
 The likely mechanism, not traced: the paced transfer outlasts the 500 ms of a contended token, and the whole payload is sent again until the timeout.
 
-Forwarded writes are now unpaced. They share a connection with forwarded reads and token requests, so a large write delays those; that cost is not measured.
-No test reproduces the failure, and the effect of jitter on the paced transfers to nodes is not measured either.
+[Both causes](jitter.md) have since been fixed, and the first check now judges errors by the fault log.
 
 ### Smaller findings
 

@@ -67,12 +67,63 @@ Unlimited windows and whole-fragment pieces removed about half of the added CPU 
 - Fair queueing completes many chunks at once, which exposed a defect of GC: it noticed the start of a chunk write but not its commit, and a cluster that
   writes in flight had filled stayed full.
 
+## Small requests
+
+Journal slices and small responses had no credit. On 1 MiB/s disks, 400 writes of 64 KiB got 2.2 MiB/s against 7.4, because late batches were resent on other
+lanes, and disks turned suspect. On 1 MiB/s links, 1,600 reads of 16 KiB delayed lease renewals until reads failed.
+
+| Option | Verdict |
+|---|---|
+| Credit or pacing from the node | Rejected on paper. It adds a round trip, and processor time just when the processors are the limit. |
+| A fixed window per gateway | Rejected on paper. Its sum grows with the gateways. |
+| One delay-based window for all of a gateway's reads | Rejected on paper. Unreadable blocks would hold it, and its requests gather at the busiest disk. |
+| A delay-based window for the journal and one per disk | Chosen (`RequestWindow`): the rate times 150 ms, plus a constant. |
+
+The window alone fixed 8 gateways. With 32 gateways on links of 2 MiB/s, half reads, it took more. The steps are cumulative:
+
+| Step | MiB/s at depth 100, of 27 to 30 | Suspect disks |
+|---|---|---|
+| Pauses, for a window below one request; requests of 64 KiB | 17.8 | 8 |
+| Requests of 32 KiB from here on | 16.4 | 3 |
+| An unused window covers only 20 ms, and starts at 32 KiB | 20.2 | 9 |
+| Waiting in the window does not make a read late | 19.8 | 7 |
+| No reconstruction of a late read while 5 disks of its stripe have a backlog | 26.9 | 0 |
+
+So the first burst, my guess, was not the cause. Each late read became 15.
+
+| `OverloadTest`, one seed, MiB/s at the peak and at 100 times the first depth | Disks | Links |
+|---|---|---|
+| Reads of 16 KiB | 8.4, 8.4 | 10.2, 10.2 |
+| 90% writes of 4 KiB | 7.8, 7.8 | 8.5, 8.2 |
+| 90% writes of 64 KiB | 8.2, 7.7 | 8.5, 8.1 |
+| One gateway that flushes, 32 KiB, half writes | 5.4, 5.4 | 7.7, 6.9 |
+| 32 gateways, 32 KiB, half writes | 17.0, 17.0 | 27.8, 27.8 |
+
+The first three rows had a constant of 96 KiB in the journal's window. It is now 64 KiB, **chosen by these tests**: one gateway on links keeps 86, 90, 88 and 94% with
+32, 64, 96 and 128 KiB, and with 128 KiB one disk among 32 gateways turned suspect. A backlog of reads delays the acknowledgements of writes, so their window
+shrinks while its direction of the link is idle. Closing the window as the journal fills gained nothing. The resend delay of a batch now follows a lasting
+backlog up to 2 s; its gain was not measured by itself.
+
+`bench.overload` on a host at a load average of 40 to 60, one run each. No request failed, and no disk turned suspect.
+
+| Limit | MiB/s by depth |
+|---|---|
+| Processors; 8 gateways, 4 KiB | 55, 228 and 344 at 8, 80 and 800 |
+| Disks of 1 GiB at 8 MiB/s; 128 gateways, 32 KiB; 96 KiB and the old resend delay | 48, 33 and 18 at 1, 10 and 100 |
+| The same with the final code, but disks of 4 GiB and no merges | 50, 46 and 52 at 1, 100 and 1 |
+
+The last two rows differ in both code and setup. Flushes and merges may have started during the first of them.
+
+Requests over 32 KiB keep only 2 ms of queue beyond the initial window. Beside 256 writes of 64 KiB on 25 MiB/s disks, that cut the p99 of small writes from 51 to
+19 ms, and cost that volume 11%. At 100 MiB/s the p99 is 4 to 9 ms.
+
+Shares on links were uneven because a fragment that overtook earlier ones moved the virtual time to its own tag. A shallow queue now gets 1.2 times the rate of its deep neighbor
+instead of 0.71. A volume alone on its gateway gets 2.6 times.
+
 ## Open
 
-- **Journal slices and responses of up to 32 KiB have no credit.** On 1 MiB/s disks, 400 writes of 64 KiB get 2.2 MiB/s against 7.4, because late batches are resent on other lanes,
-  and disks turn suspect. On 1 MiB/s links, 1,600 reads of 16 KiB delay lease renewals until reads fail. Both need seconds of backlog: with 25 MiB/s disks, 8 gateways and 3,200 writes of 64 KiB,
-  throughput stayed at its peak of 185 MiB/s. A delay-based window in each gateway should close both.
-- A journal is FIFO, so small writes wait behind another volume's writes of under 512 KiB on the same gateway.
+- Beside large requests on 25 MiB/s links, small writes have a p99 of 11 to 12 ms, and 14 to 16 beside those of 64 KiB. The tests use 125 and 100 MiB/s.
+- When a backlog of large reads ends, the last busy link can be marked slow for 5 s. Allowing for what its devices had read ahead did not prevent that.
 - The fence of a repair fails the chunk writes that are queued for its range, and they are resent whole.
 - On 1 MiB/s links, merges of short chunks that resumed after an overload raised a 1 MiB read from 0.25 to 2.1 s. The test disables them.
 - Standing credit for an idle connection would save the extra round trip.

@@ -67,6 +67,39 @@ These tunnels delay the first packet between two machines by up to seconds when 
 No request failed. Three of the 47 generators reported foreign blocks. On exactly those three, the fill was still running when the
 measurement started, so there was no state file, and the second generator expected another volume tag. The other 44 read no wrong block.
 
+## Slow parts, racks and the loss of a machine
+
+VMs of 2 cores with TLS, an MTU of 9,000, disks on tmpfs and an even fill. Caps and loss were applied from outside. The tunnels use the VMs' cores, and
+speeds vary between VMs by up to 2. Each figure is one run. A p99 is that of the median gateway in one second, for reads and writes. No request failed or was wrong.
+
+| 24 machines of 4 disks, with the rebuild path of a0a7b07 | Lost, MiB | Seconds | Read per byte | p99 before, and during |
+|---|---|---|---|---|
+| Two disks of two machines | 780 | 2.2 | 2.86 | 7 / 8, and 15 / 15 ms |
+| All disks of one machine | 1,680 | 6.2 | 3.70 | 11 / 7, and 21 / 15 ms |
+| MTU 1,500, 2 virtual disks per machine | 311 | 2.5 | 2.79 | 14 / 22, and 19 / 21 ms; worst second 29 / 25 |
+| Links of 100 Mbit/s | 404 | 5.8 | 2.75 | about 14, and 50 ms |
+| Links of 18 Mbit/s | 430 | 42.8 | 2.76 | about 11, and 200 ms |
+| That, and one link at 1/13 from 8 s on | 438 | 76.4 (1.8x) | 5.3 | |
+| That, and 15% loss on one link instead | 446 | 48.9 (1.14x) | 2.76 | |
+| 8 racks, links of 70 Mbit/s, 10 Mbit/s between each two racks | 450 | 33.0; the roofline is 17 | 2.75 | 1 to 2 s in the first 5 s |
+
+A cap for each pair of racks is stricter than one uplink of the same sum. On capped links the p99 is the link's minimum window.
+
+| 200 machines of 2 disks, with the rebuild path of 6999885 | Lost, MiB | Seconds | Read per byte | p99 before, and in the worst second |
+|---|---|---|---|---|
+| One disk | 633 | 0.7 | 3.36 | 15 / 12, and 15 / 16 ms |
+| Both disks of one machine | 1,281 | 1.3 | 3.38 | 10 / 10, and 20 / 18 ms |
+
+Four of those nodes had crashed at their start and two hung, which explains the reads above 2.75. The one crash that was examined fits the race in resolving
+host names that 651f81a fixes. Their disks failed during the rebuilds on capped links that followed, so those are void.
+
+| Clients only: the median second over that before the fault | 24 machines | 200 machines |
+|---|---|---|
+| One link at 30 Mbit/s | 1.27 / 1.20; named after 4 s | 1.06 / 1.13; named after 3 s |
+| 5% loss on one link | 1.48 / 1.27; not named | 1.15 / 1.15; named after 11 s |
+
+On 24 machines, reads had a p99 of 33 ms in the first second of the slow link.
+
 ## What only these runs found
 
 - The HTTP API's listen backlog of 5 ([bugs.md](bugs.md)).

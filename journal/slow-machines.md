@@ -33,6 +33,21 @@ False alarms that runs found, in order:
 One miss: I first cleared a machine's evidence when it became silent. A link at 23 KB/s is silent half of the time, so it was never marked, and
 became a target again whenever a heartbeat got through.
 
+### Disks that only vary, and light loss
+
+On 24 VMs, 11 of 48 virtual disks were marked in 95 s without a fault. A separate program on each VM showed that they were not wrong measurements: its
+synchronous writes took 0.4 to 6.5 ms in means of 3 s, with a median near 0.9. But so wide a population has no outlier. Disks are now compared with the
+upper quartile, and less than a tenfold excess must last 7 s. The same VMs then had no mark in 115 s of a similar load. The two changes were not measured separately.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| `OverloadTest` | The reference for reads was 12 s old, from before the load, because few disks had enough reads to renew it | It expires after 2 s |
+| `OverloadOfOneGatewayTest` | Half a second of queue in a device made it `suspect` | The bytes that it completes meanwhile extend the allowance |
+| VMs | A link with 15% loss was named after 61 s, and one with 5% not in 25 s: too few of 8 short probes meet a loss | After one very late probe, each adds 32 empty requests. 4% is named within 9 s in the simulator, and 5% after 11 s on 200 VMs. |
+| `NoMachineIsSlow` | With those requests, a machine was marked at the end of a healthy rebuild | A machine that receives repair traffic gets none |
+
+On 200 VMs, 4 machines without a fault were marked 5 times in 4 minutes, with probes of 14 to 20 ms against 2.9. Whether their hosts were busy was not measured.
+
 ## The rebuild
 
 Targets do not pull work from a shared queue. A range can go only to machines outside its layout, and the planner's bound on each disk needs

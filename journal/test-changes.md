@@ -58,3 +58,13 @@ fault bound. The second is stricter. The third still fails on any unreadable blo
 | The random runs' health check | After 4 disks were rolled back, it clears a report of a possible loss, which no takeover can avoid there ([loss containment](loss-containment.md#the-last-batch)). A lost batch, a recorded loss or a stale block still fails the run. |
 | `BlocksRollbackAndDeletionAcrossRestartsUntilItDisconnects` | Its client now writes after the reconnect. Without a write, the rollback must stay refused. |
 | The exact listing in runs beyond the fault bound | Seed 14173029 at commit eb8c975 listed blocks that a surviving gateway still served from its cached index. If every unreadable block is listed, such a gateway is restarted once, and the listing must then be exact. |
+
+## The overload tests
+
+| Test | Change |
+|---|---|
+| `OverloadTest` | Restored: the p99 instead of the median, 100 times the depth for large writes, and small reads and fair shares on links. Merges stay off, and the neighbors' links stay at 125 MiB/s: both fail otherwise ([overload](overload.md#open)). Disks have 2 GiB instead of 1, so that no journal starts to flush between two phases. The neighbor reads before it writes. |
+| `OverloadOfOneGatewayTest`, new | After failures it got a small journal, a warm-up and longer phases, so that every phase has flushes. |
+| `OverloadOfManyGatewaysTest`, new | After failures it went from 128 gateways and 64 KiB, which took 100 CPU seconds, to 32 and 32 KiB. It still failed until the system was fixed. The first shape was not run again. |
+| The new check that no disk is marked slow | It applies only with disks as the limit, because large reads on links fail it. |
+| `test_exit_status_of_stored_history` | It passes a fault log, which replaces `--permit`. |
