@@ -20,8 +20,8 @@ constexpr Duration kRegistrationProbeTimeout = 1s;
 // Both are below the callers' timeouts, so that waiting requests do not accumulate.
 constexpr Duration kAdmissionTimeout = 750ms;
 constexpr Duration kQueryQuorumTimeout = 250ms;
-// No request starts later in an iteration of the event loop, so that a burst of them cannot delay the lease's renewal.
-constexpr Duration kMaxLoopDelay = 50ms;
+// Requests start for this long in each iteration of the event loop, so that a burst cannot delay the lease's renewal.
+constexpr Duration kRequestSlice = 50ms;
 constexpr Duration kMapPollInterval = 20ms;
 // An outdated state is read again after this time, in case the operator has repaired etcd.
 constexpr Duration kOutdatedReloadInterval = 10s;
@@ -122,9 +122,16 @@ Task<> LeaderTerm::verify_and_lead() {
   (void)co_await state_.holders.run();
 }
 
+// The slice begins with the iteration's first request, so that background work before it cannot starve requests.
+bool LeaderTerm::is_request_slice_used() {
+  const TimePoint now = runtime_.now();
+  if (slice_start_time_ < now - get_loop_delay(now)) slice_start_time_ = now;
+  return now - slice_start_time_ > kRequestSlice;
+}
+
 Task<Result<>> LeaderTerm::admit_request(RequestKind kind) {
   if (kind == RequestKind::kStatus) co_return {};
-  for (const TimePoint deadline = runtime_.now() + kAdmissionTimeout; get_loop_delay(runtime_.now()) > kMaxLoopDelay;) {
+  for (const TimePoint deadline = runtime_.now() + kAdmissionTimeout; is_request_slice_used();) {
     if (runtime_.now() > deadline) {
       runtime_.count_event("controller.request_shed");
       co_return make_error(ErrorCode::kUnavailable, "the leader is overloaded");

@@ -73,6 +73,7 @@ class LeaderTerm {
   }
 
   bool has_map() const { return state_.placement.has_map(); }
+  bool is_request_slice_used();
   Task<Result<>> admit_request(RequestKind kind);
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind);
   Task<> verify_and_lead();
@@ -113,6 +114,7 @@ class LeaderTerm {
   ControlState state_;
   api::DeletionReplyCache deletion_replies_;
   Duration duration_without_holders_{};
+  TimePoint slice_start_time_;
   Event has_enough_machines_;
   Event map_created_;
   bool is_loaded_ = false;

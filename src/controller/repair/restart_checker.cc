@@ -16,7 +16,7 @@ constexpr uint32_t kMaxAttemptCount = 30;
 constexpr size_t kRangesPerBatch = 131'072;
 constexpr size_t kRangesPerYield = 2048;
 // After a power loss all disks are checked, while the gateways need the leader's time.
-constexpr size_t kMaxRequestsInFlight = 256;
+constexpr size_t kMaxIntervalsInFlight = 16'384;
 
 }  // namespace
 
@@ -100,15 +100,16 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
       measurements[std::to_underlying(disk)].intervals.push_back({range.first, range.last});
     }
   }
+  Semaphore interval_slots(kMaxIntervalsInFlight);
   TaskScope requests(context_.runtime);
   for (uint32_t id = 0; id < measurements.size(); ++id) {
     Measurement& measurement = measurements[id];
     if (measurement.intervals.empty() || !is_reachable(context_.disks.get_disk(DiskId{id}))) continue;
-    requests.spawn([this, id, &measurement]() -> Task<> {
+    requests.spawn([this, id, &measurement, &interval_slots]() -> Task<> {
+      const Semaphore::Permit permit = co_await interval_slots.acquire(measurement.intervals.size());
       auto usages = co_await measure_intervals(context_, DiskId{id}, measurement.intervals, false, kRequestTimeout);
       if (usages) measurement.usages = std::move(*usages);
     });
-    co_await requests.join(kMaxRequestsInFlight - 1);
   }
   co_await requests.join();
 
