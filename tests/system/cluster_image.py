@@ -6,6 +6,7 @@ A release that changes a format adds one:
     PYTHONPATH=. /usr/bin/python3 tests/system/cluster_image.py tests/system/images/VERSION.tar.xz
 """
 
+import contextlib
 import json
 import os
 import re
@@ -16,13 +17,15 @@ import tomllib
 from pathlib import Path
 
 from bench.fault_injection import kill_and_restart
-from bench.local_cluster import BINARY_DIRECTORY, BLOCK_BYTES, KIB, MIB, ClusterShape, LocalCluster, run_local_cluster
+from bench.local_cluster import (BINARY_DIRECTORY, BLOCK_BYTES, KIB, MIB, ClusterShape, LocalCluster,
+                                 reserve_ports, run_local_cluster)
 from support import connect_nbd, run_tool
 from volume_content import hash_snapshot, hash_volume, open_volume
 
 SHAPE = ClusterShape(machine_count=13, disks_per_machine=1, disk_size_bytes=64 * MIB, gateway_count=2)
 ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
+RECORDED_BASE_PORT = 27100  # In the image of 0.1.0.
 
 
 def run_etcdctl(*arguments):
@@ -91,6 +94,17 @@ def save_image(cluster, image_path):
     disk_paths = sorted(path.relative_to(cluster.directory) for path in cluster.directory.glob("node*/disk*"))
     run_tool("tar", "--create", "--sparse", "--xz", "--file", image_path, "--directory", cluster.directory,
              "--owner=0", "--group=0", "expected.json", "strew.toml", "cluster.key", "etcd.db", *disk_paths)
+
+
+@contextlib.contextmanager
+def reserve_restored_ports():
+    """Yields a base port other than the image's.
+
+    All restored copies of an image have its key, and their controllers first use the node addresses that it records. A
+    copy on those ports would receive the control state of the others.
+    """
+    with reserve_ports(SHAPE.count_ports()) as first_port, reserve_ports(SHAPE.count_ports()) as second_port:
+        yield second_port if first_port == RECORDED_BASE_PORT else first_port
 
 
 def restore_image(image_path, binary, directory, base_port):

@@ -12,8 +12,8 @@ import pytest
 
 from bench.fault_injection import kill_and_restart, partition_network
 from bench.load_generator import MIXED_LOAD, LoadGenerator
-from bench.local_cluster import MIB, reserve_ports, wait_until
-from cluster_image import SHAPE, describe_content, restore_image, run_etcdctl
+from bench.local_cluster import MIB, wait_until
+from cluster_image import describe_content, reserve_restored_ports, restore_image, run_etcdctl
 from inspection import find_log_events, get_used_bytes, wait_for_problem
 from support import assert_fully_redundant, create_filled_load, run_in_background
 from volume_content import hash_snapshot
@@ -187,7 +187,7 @@ def test_interrupted_recovery_in_mid_rebuild_is_repeated_and_the_rebuild_continu
 
 
 def test_cluster_of_the_first_release_gains_holders_by_itself(strew_binary, data_directory):
-    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+    with reserve_restored_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(Path(__file__).parent / "images" / "0.1.0.tar.xz", strew_binary,
                                 data_directory / "cluster", base_port)
         stack.callback(cluster.stop)
@@ -207,7 +207,7 @@ def test_volume_key_that_was_lost_before_the_upgrade_deletes_nothing(strew_binar
         with urllib.request.urlopen(url, json.dumps(body).encode()) as response:
             return json.load(response)
 
-    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+    with reserve_restored_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(Path(__file__).parent / "images" / "0.1.0.tar.xz", strew_binary,
                                 data_directory / "cluster", base_port)
         stack.callback(cluster.stop)

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from bench.local_cluster import reserve_ports, wait_until
+from bench.local_cluster import wait_until
 from bench.process_metrics import read_event_counts
-from cluster_image import SHAPE, describe_content, restore_image, write_scattered
+from cluster_image import describe_content, reserve_restored_ports, restore_image, write_scattered
 from support import assert_fully_redundant
 from volume_content import hash_volume, open_volume
 
@@ -17,7 +17,7 @@ IMAGE_DIRECTORY = Path(__file__).parent / "images"
 
 @pytest.mark.parametrize("version", ["0.1.0"])
 def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary, data_directory, version):
-    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+    with reserve_restored_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(IMAGE_DIRECTORY / f"{version}.tar.xz", strew_binary, data_directory / "cluster",
                                 base_port)
         stack.callback(cluster.stop)
@@ -51,7 +51,7 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
 
 
 def test_chunks_of_format_1_are_rewritten_in_the_background(strew_binary, data_directory):
-    with reserve_ports(SHAPE.count_ports()) as base_port, contextlib.ExitStack() as stack:
+    with reserve_restored_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(IMAGE_DIRECTORY / "0.1.0.tar.xz", strew_binary, data_directory / "cluster", base_port)
         stack.callback(cluster.stop)
         cluster.run_command("local", "up", cluster.directory, "--set=gateway.merge_age=1s")
