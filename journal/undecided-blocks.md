@@ -41,6 +41,9 @@ has to be the old data. Only the writer can separate the runs:
 The second row gives up a report that was true in run 1. Blocking there was the alternative, but a rollback of 4 disks stops their nodes, which itself
 causes run 2, and that fault is within the promises. Run 1 needs two more missing slices that the gateway has not noticed.
 
+The model's exception for that row first covered only up to 4 detected rollbacks, and `many_disk_faults` refuted it: a further disk can be rolled back without
+the recoverer hearing from it. So the last row counts only the damaged disks that have answered, and the exception covers any number.
+
 The third row was tried earlier as a permanent loss, and refuted: in run 2 it destroys acknowledged data. The reversible form loses nothing in either run.
 It costs run 2 one command, after a fault that needs an operator anyway, and none if the client repeats its write.
 

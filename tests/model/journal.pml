@@ -135,12 +135,12 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 #define IS_BEYOND_TOLERANCE (first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
 #define IS_LOSS_PERMITTED (allows_old_data && IS_BEYOND_TOLERANCE)
 
-/* Rollbacks that leave an acknowledged batch undecodable look like a power loss during its write, unless more of them
- * are detected than any stripe tolerates. */
 #define HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS (rollback_count - undetected_count <= MEMBER_COUNT - DATA_COUNT)
+
+/* Rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. Their number does not
+ * matter, because the recoverer may decide before it has heard from all of those disks. */
 inline check_first_discarded_stripe() {
-  is_stripe_intact = !(IS_BEYOND_TOLERANCE &&
-      (undetected_count > 0 || (rollback_count > 0 && HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS)));
+  is_stripe_intact = !(IS_BEYOND_TOLERANCE && rollback_count > 0);
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).confirmed, recorded_end));
     result = count >= WRITE_QUORUM;
