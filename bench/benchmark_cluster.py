@@ -17,6 +17,7 @@ from bench.load_generator import LoadGenerator
 from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, CommandError, LocalCluster, run_local_cluster
 
 CLIENT_MACHINE_COUNT = 16
+CREATOR_COUNT = 32
 
 
 def create_parser(description: str | None, has_output: bool = True) -> argparse.ArgumentParser:
@@ -58,6 +59,17 @@ def run_cluster(options: argparse.Namespace, shape: ClusterShape) -> Iterator[Lo
         yield cluster
 
 
+def create_exports(cluster: LocalCluster, indexes: range, size_bytes: int) -> list[str]:
+    """Returns the export names of new volumes. It uses the API, since a command per volume would cost more."""
+    api = cluster.api
+
+    def create_volume(index: int) -> str:
+        return str(api.post("/v1/volumes", {"name": f"volume{index}", "size_bytes": size_bytes})["export_name"])
+
+    with ThreadPoolExecutor(CREATOR_COUNT) as pool:
+        return list(pool.map(create_volume, indexes))
+
+
 def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0,
                    uses_vhost: bool = False) -> list[str]:
     """Returns the URIs of volume0, volume1, ... Each is on the least loaded gateway, for that Zipf exponent."""
@@ -66,14 +78,14 @@ def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, vo
     for index in range(volume_count):
         gateway_indexes.append(loads.index(min(loads)))
         loads[gateway_indexes[-1]] += (index + 1) ** -volume_skew
-
-    def create_volume(index: int) -> str:
-        name, gateway = f"volume{index}", f"gateway{gateway_indexes[index]}"
-        nbd_uri = cluster.create_volume(name, size_bytes, gateway)
-        return cluster.get_vhost_uri(name, gateway) if uses_vhost else nbd_uri
-
-    with ThreadPoolExecutor(8) as pool:
-        return list(pool.map(create_volume, range(volume_count)))
+    names = create_exports(cluster, range(volume_count), size_bytes)
+    if uses_vhost:
+        return [cluster.get_vhost_uri(f"volume{index}", f"gateway{gateway_indexes[index]}")
+                for index in range(volume_count)]
+    if "local.nbd_transport=tls" in cluster.shape.settings:  # Each volume has its own credentials.
+        return [cluster.get_uri(f"volume{index}", f"gateway{gateway_indexes[index]}") for index in range(volume_count)]
+    first_uris = {index: cluster.get_uri("volume0", f"gateway{index}") for index in set(gateway_indexes)}
+    return [first_uris[index].replace(names[0], name) for index, name in zip(gateway_indexes, names)]
 
 
 def create_load(cluster: LocalCluster, options: argparse.Namespace, uris: Sequence[str],

@@ -114,23 +114,35 @@ class ApiClient:
 
     def __init__(self, addresses: Iterable[str], token: str, ca_certificate: str | None = None) -> None:
         """With a PEM certificate, it uses HTTPS."""
-        context = ssl.create_default_context(cadata=ca_certificate) if ca_certificate else None
-        self._connections = [http.client.HTTPSConnection(address, timeout=60, context=context) if context
-                             else http.client.HTTPConnection(address, timeout=60) for address in addresses]
+        self._context = ssl.create_default_context(cadata=ca_certificate) if ca_certificate else None
+        self._addresses = list(addresses)
         self._headers = {"Authorization": f"Bearer {token}"}
 
     def get(self, path: str, timeout_seconds: float = 60) -> Any:
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
             with contextlib.suppress(OSError, http.client.HTTPException), \
-                    contextlib.closing(self._connections[0]) as connection:
+                    contextlib.closing(self._create_connection()) as connection:
                 connection.request("GET", path, headers=self._headers)
                 response = connection.getresponse()
                 if response.status == http.HTTPStatus.OK:
                     return json.load(response)
-            self._connections.append(self._connections.pop(0))
+            self._addresses.append(self._addresses.pop(0))
             time.sleep(0.1)
         raise TimeoutError(f"no controller answered GET {path} within {timeout_seconds} s")
+
+    def post(self, path: str, body: JsonObject) -> Any:
+        with contextlib.closing(self._create_connection()) as connection:
+            connection.request("POST", path, json.dumps(body), self._headers | {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            if response.status >= http.HTTPStatus.BAD_REQUEST:
+                raise CommandError(f"POST {path} with {body} failed: {response.read().decode()}")
+            return json.load(response)
+
+    def _create_connection(self) -> http.client.HTTPConnection:
+        if self._context:
+            return http.client.HTTPSConnection(self._addresses[0], timeout=60, context=self._context)
+        return http.client.HTTPConnection(self._addresses[0], timeout=60)
 
 
 @dataclass(frozen=True)

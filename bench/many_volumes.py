@@ -3,21 +3,17 @@ memory and traffic of idle ones."""
 
 import argparse
 import contextlib
-import http.client
-import json
 import time
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
-from bench.benchmark_cluster import create_client_parser, create_load, run_client_cluster
+from bench.benchmark_cluster import create_client_parser, create_exports, create_load, run_client_cluster
 from bench.client_measurement import read_cpu_seconds
 from bench.load_generator import LoadGenerator, LoadRun
-from bench.local_cluster import BLOCK_BYTES, GIB, KIB, MIB, CommandError, JsonObject, LocalCluster
+from bench.local_cluster import BLOCK_BYTES, GIB, KIB, MIB, JsonObject, LocalCluster
 from bench.process_metrics import read_event_counts, read_status_bytes
 from bench.steady_state import read_counters, read_increase
 
-CREATOR_COUNT = 32
 BUSY_VOLUME_BYTES = 128 * MIB
 IDLE_TIMEOUT_SECONDS = 40
 SPAN_BYTES = 128 * KIB
@@ -33,30 +29,17 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def create_volumes_through_api(cluster: LocalCluster, indexes: range) -> list[str]:
-    """Returns the export names of new volumes. It uses the API, since a command per volume would cost more."""
-    addresses = cluster.cluster_settings["api_addresses"]
-    address = addresses[int(cluster.api.get("/v1/status")["leader"].removeprefix("controller"))]
-    headers = {"Authorization": f"Bearer {cluster.api_token}", "Content-Type": "application/json"}
-
-    def create_volume(index: int) -> str:
-        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
-            connection.request("POST", "/v1/volumes", json.dumps({"name": f"v{index}", "size_bytes": GIB}), headers)
-            volume = json.load(connection.getresponse())
-        if "export_name" not in volume:
-            raise CommandError(f"volume v{index} was not created: {volume}")
-        return str(volume["export_name"])
-
+def time_volume_creation(cluster: LocalCluster, indexes: range) -> list[str]:
+    """Returns the export names of the new volumes."""
     start_time = time.monotonic()
-    with ThreadPoolExecutor(CREATOR_COUNT) as pool:
-        names = list(pool.map(create_volume, indexes))
+    names = create_exports(cluster, indexes, GIB)
     print(f"Created {len(indexes)} volumes at {len(indexes) / (time.monotonic() - start_time):.0f} per second",
           flush=True)
     return names
 
 
 def time_commands(cluster: LocalCluster, volume_count: int) -> None:
-    for command in (f"volume create extra{volume_count} --size 1G", "volume show v0", "volume list", "status"):
+    for command in (f"volume create extra{volume_count} --size 1G", "volume show volume0", "volume list", "status"):
         start_time = time.monotonic()
         cluster.run_command(*command.split())
         print(f"With {volume_count} volumes, `{command}` takes {time.monotonic() - start_time:.2f} s", flush=True)
@@ -118,8 +101,8 @@ def wait_for_idle_flushes(cluster: LocalCluster) -> None:
 
 def create_loads(cluster: LocalCluster, options: argparse.Namespace) -> list[LoadGenerator]:
     """Creates the volumes, and returns one load generator for each gateway."""
-    names = create_volumes_through_api(cluster, range(options.volumes))
-    uris = [cluster.get_uri("v0", f"gateway{index}") for index in range(options.gateways)]
+    names = time_volume_creation(cluster, range(options.volumes))
+    uris = [cluster.get_uri("volume0", f"gateway{index}") for index in range(options.gateways)]
     return [create_load(cluster, options, [uri.replace(names[0], name) for name in names[index::options.gateways]],
                         f"load{index}")
             for index, uri in enumerate(uris)]
@@ -173,7 +156,7 @@ def main() -> None:
     with run_client_cluster(options, is_sparse=True) as cluster:
         if options.volumes > 0:
             measure_attached_volumes(cluster, options)
-        create_volumes_through_api(cluster, range(options.volumes, options.catalog_volumes))
+        time_volume_creation(cluster, range(options.volumes, options.catalog_volumes))
         time_commands(cluster, options.catalog_volumes)
         print(f"The controllers use {read_memory_bytes(cluster, 'controller') >> 20} MiB")
 
