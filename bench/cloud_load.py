@@ -13,7 +13,6 @@ from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_L
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 DISKS_PER_MACHINE = 12
-WARMUP_SECONDS = 3
 
 
 def parse_options() -> argparse.Namespace:
@@ -42,7 +41,7 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
         with load.start("--preset", "cloud", "--rate", iops_per_machine * options.machines, "--threads",
                         options.load_threads, "--volume-skew", options.volume_skew,
                         "--burst-factor", burst_factor) as run:
-            time.sleep(WARMUP_SECONDS)
+            run.wait_for_increase("write_count", 1)  # After all have connected, it takes 2 s.
             pids = [run.pid, *(pid for name, pid in cluster.get_pids().items() if name != victim)]
             cpu_seconds = sum_cpu_seconds(pids)
             with run.mark_interval():
