@@ -27,10 +27,11 @@ Result<> check_version_1_state(const StateImage& image) {
     RETURN_IF_ERROR(decode_stored_value(counter_key, *value, counter));
   const int64_t absent_count = counter.last_volume() - volume_count;
   if (absent_count <= counter.deletion_request_ids_size()) return {};
-  return make_error(ErrorCode::kDataLoss,
-                    "the state of release 0.1.0 lacks {} volumes, and records {} deletions: put the missing keys back, "
-                    "or add --force to delete the data of all but the other {} volumes",
-                    absent_count, counter.deletion_request_ids_size(), volume_count);
+  return make_error(
+      ErrorCode::kDataLoss,
+      "the state of release 0.1.0 lacks {} volumes, and records only its last {} deletions: put the missing keys "
+      "back, or add --force if the remaining {} volumes are all that should exist",
+      absent_count, counter.deletion_request_ids_size(), volume_count);
 }
 
 }  // namespace strew

@@ -36,7 +36,8 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
   for (const stored::RetiredName& retired : retired_names) retired_names_.insert(retired.name());
   CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(kCounterKey));
   if (!counters.empty()) counter_ = counters.front();
-  cursor_ = loaded_deletion_cursor_ = counter_.deletion_cursor();
+  loaded_deletion_cursor_ = counter_.deletion_cursor();
+  cursor_ = counter_.min_cursor();
   std::vector<const Volume*> loaded_volumes;
   volumes_.reserve(records.size());
   uint32_t previous_id = 0;
@@ -238,6 +239,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
     record_change(VolumeId{id});
     counter_.set_deletion_cursor(cursor_);
   }
+  counter_.set_min_cursor(cursor_);
   attachments_.forget_volume(VolumeId{id});
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
