@@ -34,15 +34,13 @@ has to be the old data. Only the writer can separate the runs:
 | Damage that could explain the missing slices | Before | Now |
 |---|---|---|
 | Restarts and undetected rollbacks | Old data | The same |
-| Up to 4 detected rollbacks | Old data, and a report | Old data. The age of a copy no longer matters, and the random runs fail on any report. |
+| Up to 4 detected rollbacks | Old data, and a report | As in the next row |
 | 3 or 4 destroyed or corrupt disks | Old data, and a report | Reads fail until the blocks are overwritten or an operator reverts them. |
 | 5 damaged disks, or a lost earlier batch | EIO | The same |
 
-The second row gives up a report that was true in run 1. Blocking there was the alternative, but a rollback of 4 disks stops their nodes, which itself
-causes run 2, and that fault is within the promises. Run 1 needs two more missing slices that the gateway has not noticed.
-
-The model's exception for that row first covered only up to 4 detected rollbacks, and `many_disk_faults` refuted it: a further disk can be rolled back without
-the recoverer hearing from it. So the last row counts only the damaged disks that have answered, and the exception covers any number.
+The second row was first built to return the old data without a report, because a rollback of 4 disks stops their nodes, which itself causes run 2. That made
+run 1 a silent stale read, and the spin model had to permit it. It was undone: an error in run 2 costs only time. The random runs therefore play the
+operator after a rollback of 4 disks, and then check every read.
 
 The third row was tried earlier as a permanent loss, and refuted: in run 2 it destroys acknowledged data. The reversible form loses nothing in either run.
 It costs run 2 one command, after a fault that needs an operator anyway, and none if the client repeats its write.

@@ -60,7 +60,6 @@ typedef Member {
   bool is_known_fenced;
   bool is_final;
   bool is_complete;
-  bool is_rolled_back;
   byte sequences;
   byte known_unproven;
   byte known_truncation
@@ -75,7 +74,6 @@ typedef View { byte readable; byte written }
 Column column[MEMBER_COUNT];
 byte fault_count;
 byte undetected_count;  /* The faults that are undetected rollbacks. */
-byte rollback_count;    /* Those that are rollbacks, detected or not. */
 
 /* The owner. */
 byte sealed_count;
@@ -135,12 +133,9 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 #define IS_BEYOND_TOLERANCE (first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
 #define IS_LOSS_PERMITTED (allows_old_data && IS_BEYOND_TOLERANCE)
 
-#define HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS (rollback_count - undetected_count <= MEMBER_COUNT - DATA_COUNT)
-
-/* Rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. Their number does not
- * matter, because the recoverer may decide before it has heard from all of those disks. */
+/* Undetected rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. */
 inline check_first_discarded_stripe() {
-  is_stripe_intact = !(IS_BEYOND_TOLERANCE && rollback_count > 0);
+  is_stripe_intact = !(IS_BEYOND_TOLERANCE && undetected_count > 0);
   FOR(each_lane, LANE_COUNT) {
     COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).confirmed, recorded_end));
     result = count >= WRITE_QUORUM;
@@ -244,15 +239,8 @@ inline check_lane_damage() {
   exceeds_fault_bound = count > MEMBER_COUNT - DATA_COUNT
 }
 
-/* Requires check_lane_damage. */
-#if defined(WEAKEN_DETECTED_ROLLBACK_IS_DAMAGE)
-#define COUNTS_ROLLBACKS false
-#else
-#define COUNTS_ROLLBACKS (!needs_proof && !exceeds_fault_bound)
-#endif
 #define IS_ABSENT(member) \
-  ((member.is_complete || (member.is_rolled_back && COUNTS_ROLLBACKS)) && !HAS(member.sequences, sequence) && \
-   !(needs_proof && HAS(member.known_unproven, sequence)))
+  (member.is_complete && !HAS(member.sequences, sequence) && !(needs_proof && HAS(member.known_unproven, sequence)))
 
 inline check_discardable() {
   count_slices();
@@ -275,7 +263,6 @@ inline check_discardable() {
 #else
     needs_proof = count >= DATA_COUNT;
 #endif
-    check_lane_damage();
     COUNT_MEMBERS(IS_ABSENT(MEMBER(each_lane, each_index)));
 #if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
     result = result || count >= ABSENCE_QUORUM
@@ -304,7 +291,6 @@ inline check_can_become_discardable() {
   needs_proof = false;
 #endif
   FOR(each_lane, LANE_COUNT) {
-    check_lane_damage();
     COUNT_MEMBERS((IS_ABSENT(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
     result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
   }
@@ -404,8 +390,7 @@ inline decide_recovery() {
         :: possible_slice_count >= DATA_COUNT || result -> is_decided = false; break
         :: else -> check_loss_is_real()
         fi;
-        is_loss_reported_without_damage =
-            sequence >= commit && fault_count == rollback_count && HAS_ONLY_TOLERATED_DETECTED_ROLLBACKS;
+        is_loss_reported_without_damage = sequence >= commit && fault_count == undetected_count;
         assert(!is_loss_reported_without_damage);
         check_beyond_fault_bound();
         result = slice_count == 0 || (sequence >= commit && !result);
@@ -602,7 +587,6 @@ proctype run_slice(byte lane; byte index; byte batch) {
   :: d_step {  /* The disk returns to a state before this batch. */
        CAN_FAIL ->
        fault_count++;
-       rollback_count++;
        SELF.condition = ROLLED_BACK;
        CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
@@ -614,7 +598,6 @@ proctype run_slice(byte lane; byte index; byte batch) {
        HAS_UNDETECTED_ROLLBACKS && IS_BELOW_FAULT_LIMIT ->
        fault_count++;
        undetected_count++;
-       rollback_count++;
        SELF.condition = ROLLED_BACK_UNDETECTED;
        CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
@@ -672,7 +655,6 @@ proctype run_member(byte lane; byte index) {
        SELF.is_known_fenced = true;
        SELF.is_final = true;
        SELF.is_complete = IS_COMPLETE;
-       SELF.is_rolled_back = SELF.condition == ROLLED_BACK;
        SELF.sequences = SELF.stored;
        SELF.known_unproven = SELF.unproven;
 #if HAS_SPARES
@@ -725,7 +707,6 @@ inline clear_evidence() {
       MEMBER(each_lane, each_index).is_known_fenced = false;
       MEMBER(each_lane, each_index).is_final = false;
       MEMBER(each_lane, each_index).is_complete = false;
-      MEMBER(each_lane, each_index).is_rolled_back = false;
       MEMBER(each_lane, each_index).sequences = 0;
       MEMBER(each_lane, each_index).known_unproven = 0;
 #if HAS_SPARES

@@ -26,13 +26,10 @@ bool exceeds_fault_bound(const LaneEvidence& lane) {
   return std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
 }
 
-// Within the fault bound a detected rollback counts like an undetected one, which is like a restart.
 size_t count_absent(const LaneEvidence& lane, uint64_t sequence, bool needs_proof) {
-  const bool counts_rollbacks = !needs_proof && !exceeds_fault_bound(lane);
   return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
-    return (member.is_complete || sequence >= member.first_uncorrupted_sequence) &&
-           (counts_rollbacks || !member.is_rolled_back) && !member.sequences.contains(sequence) &&
-           (!needs_proof || sequence >= member.first_sequence_since_open);
+    return (member.is_complete || sequence >= member.first_uncorrupted_sequence) && !member.is_rolled_back &&
+           !member.sequences.contains(sequence) && (!needs_proof || sequence >= member.first_sequence_since_open);
   });
 }
 

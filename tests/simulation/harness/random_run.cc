@@ -77,7 +77,9 @@ Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkl
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));
   Simulator& simulator = cluster.get_simulator();
-  if (simulator.get_event_count("loss.recorded") + simulator.get_event_count("recovery.possible_loss") == 0) return {};
+  const bool has_false_report = simulator.get_event_count("recovery.possible_loss") > 0 &&
+                                simulator.get_event_count("fault.four_disk_rollback") == 0;
+  if (simulator.get_event_count("loss.recorded") == 0 && !has_false_report) return {};
   return make_error(ErrorCode::kDataLoss, "a loss was reported within the fault bound");
 }
 

@@ -224,12 +224,13 @@ TEST_F(RecoveryDecisionTest, DamagedDisksDoNotCountAsAbsent) {
   EXPECT_EQ(decide_recovery(evidence).lost_batch_count, 0);
 }
 
-TEST_F(RecoveryDecisionTest, UpToFourDetectedRollbacksCountLikeRestarts) {
+TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {
   const MemberEvidence rolled_back{
       .is_fenced = true, .is_final = true, .is_rolled_back = true, .first_uncorrupted_sequence = 0};
   store_batch(1, 1, 7);
   replace_last_members(0, 4, rolled_back);
-  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 1);
+  EXPECT_TRUE(decide_recovery(evidence).needs_operator);
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 2);
   evidence.lanes[0][7] = {};
   EXPECT_EQ(decide_recovery(evidence).undecided_end, 2);
   evidence.lanes[0][7] = rolled_back;
