@@ -49,5 +49,28 @@ The node applied 5.4 million deletes, an hour of 500 per second and disk, in 43 
 A record is now routine unless it is an owner's first or follows a dropped delete. The leader stores it under its predecessor's
 cursor, so only a full sweep pulls it. Scans take 1% of the time, and a full sweep repeats after ten times its own length.
 
-Still open: a node's restart and a leader change each start a full sweep, in which every node pulls every live set. At the
-reference size that takes many hours by estimate, and a crashed gateway's garbage waits behind it.
+## Sweep by rotation
+
+That left a full sweep at each restart of a node and each leader change, in which every node pulled every live set, and every gateway scanned every index.
+A crashed gateway's garbage waited behind it, for many hours by estimate.
+
+| Option | |
+|---|---|
+| The leader keeps a cursor per disk | Not built. A leader change loses it too. |
+| **A record is urgent for 2 hours, and a restart pulls only those** | Chosen. It needs no state. |
+| A full sweep some time after the start | Not built. It only delays the cost. |
+| **A rotation by volume ID, 4 MiB per 10 minutes, from a random start** | Chosen. It does not depend on the term. By calculation, a turn takes 5.5 days at the reference size, and the leader sends 1.4 MB/s. |
+
+Gateways keep their last records, and send them to a new leader at 8 KiB/s. Routine scans are 1 ms per extent apart, which is 3 days for a fragmented TiB. The removal of a disk
+counted its queued deletes as missed, which made every changing volume publish an urgent record; it no longer does.
+
+The first version left the term out of the rotation's pages. After a recovery of the control state, nodes rejected them as older, and seed 7201 leaked space.
+
+## Twelve catalogs
+
+[The manual](../docs/performance.md#metadata-at-full-size) has the one run. **Wrong guess:** 7 s for the start. Four of the 8 threads load two catalogs each, so four disks opened after
+7 to 8 s and the others after 12 to 13 s, at 4.6 CPU seconds each on the busy machine. Spreading the work evenly over the threads was not tried. Nor were the long iterations attributed.
+
+An earlier run dropped 2 million fragments from each disk at once, and exceeded the benchmark's timeout of 60 s. It now drops 200,000, which took 9 s.
+
+A node's whole share of a rebuild has not run. `make bench-node BENCH_OPTIONS="--full-catalogs 12 --chunks-per-range 3333"` is meant for it, and was tried only with 1 and 150.

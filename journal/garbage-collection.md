@@ -62,6 +62,28 @@ The last four were temporary edits of the model. The cluster writes 2.3 blocks p
 ranked across all volumes, so neither the passes per volume nor the journals cost much. It flushes 0.76 of the client's bytes,
 and SepBIT would bring that to 1.7. None of these policies reaches 1.5.
 
+### The bound of separation
+
+`compare_layouts` in the same directory flushes and collects as the product does: by volume, in address order, and with large writes in chunks of their own.
+It has 8 volumes of 649 MiB under the cloud load, and live data in 80.6% of the chunks' space. Each row changes only what it names.
+
+| Variant | Chunk bytes per client byte | Requests per sequential MiB |
+|---|---|---|
+| As the product | 1.60 | 21.6 |
+| Each flush split in two by the age of what it replaces | 1.57 | 24.0 |
+| Flushes and GC steps split by each block's write interval | 1.53 | 26.6 |
+| Both split by each block's true write rate, which no gateway knows | 1.49 | 31.9 |
+| The same, with flushes split in eight | 1.48 | 41.3 |
+| Five other weights and orders of victims | 1.59 to 1.61 | 21.5 to 21.6 |
+| GC also moves address gaps of up to 4 blocks; of up to 16 | 1.68; 1.78 | 15.7; 14.0 |
+| A journal held at 192 MiB instead of 128 | 1.51 | 21.6 |
+| Live data in 79% of the space | 1.52 | 21.7 |
+
+Even perfect knowledge barely reaches 1.5, and each separation fragments sequential reads, while defragmenting raises the amplification. So none was built.
+What helps both is a longer journal, which costs memory and lengthens takeovers, or smaller reserves. Neither was tried on a cluster.
+
+The cluster with disks of 640 MiB writes 1.7 to 1.9. It flushes 0.77 of the clients' bytes where the model flushes 0.70, probably because so little free space shortens its journal.
+
 ## Pacing
 
 | Option | Why not |
