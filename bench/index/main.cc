@@ -125,8 +125,6 @@ class IndexBenchmark {
     }
     RETURN_IF_ERROR(
         run_phase("reads", second, [&] { return second.run(std::bind_front(&IndexBenchmark::measure_reads, this)); }));
-    // The leader has closed the idle connection by now, and only a query is repeated on a new one.
-    RETURN_IF_ERROR(call_api("GET", "", ""));
     RETURN_IF_ERROR(call_api("POST", "", R"({"name": "new"})"));
     ledger_.limit_capacity(kSteadyFreeFraction);
     return run_phase("compaction", second, [&] { return second.run(wait_for_compaction); });
@@ -178,7 +176,10 @@ class IndexBenchmark {
     request.set_path("/v1/snapshots/volume" + path);
     request.set_json(body);
     request.set_request_id(runtime_.generate_random());
-    RETURN_IF_ERROR(runtime_.run_until_complete(controller_.call(kApi, request, 60s)));
+    // This thread's loop stands still between calls, so a kept connection would not notice that it was closed.
+    RpcClient rpc(runtime_, config_.cluster_key);
+    ControllerClient controller(rpc, config_.controller_addresses);
+    RETURN_IF_ERROR(runtime_.run_until_complete(controller.call(kApi, request, 60s)));
     return {};
   }
 
