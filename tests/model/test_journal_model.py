@@ -84,6 +84,8 @@ WEAKENED_RULES = [
     ("lease_one_fewer", "full_size", {"LEASE_QUORUM": 7}, STALE_READ),
     ("acknowledge_one_fewer", "full_size", {"WRITE_QUORUM": 9}, ACKNOWLEDGED_WRITE_MISSING),
     ("absent_one_fewer", "full_size", {"ABSENCE_QUORUM": 2}, ACKNOWLEDGED_WRITE_MISSING),
+    ("discard_always_needs_proof", "power_loss", {"WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF": 1, "MAY_BLOCK_TAKEOVER": 1},
+     LOSS_REPORTED_WITHOUT_DAMAGE),
 ] + [
     (rule, configuration, {f"WEAKEN_{rule.upper()}": 1}, violation)
     for rule, configuration, violation in [
@@ -94,9 +96,8 @@ WEAKENED_RULES = [
         ("rolled_back_disk_accepts", "disk_faults", STALE_READ),
         ("restarted_disk_proves_absence", "undetected_rollbacks", ACKNOWLEDGED_WRITE_MISSING),
         ("registration_restores_no_fence", "undetected_rollbacks", STALE_READ),
-        ("discard_always_needs_proof", "power_loss", LOSS_REPORTED_WITHOUT_DAMAGE),
         ("old_data_needs_no_operator", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
-        ("silent_counts_as_destroyed", "disk_faults", DECODABLE_BATCH_LOST),
+        ("silent_counts_as_destroyed", "disk_faults", STALE_READ),
         ("end_is_recorded_before_spares", "spare_slices", KEPT_BATCH_FRAGILE),
         ("silent_disk_has_no_spares", "spare_slices", DECODABLE_BATCH_LOST),
         ("decision_is_not_recorded", "full_size", READ_VALUE_DISAPPEARED),
