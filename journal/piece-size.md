@@ -69,6 +69,19 @@ kernel for GCM, and its AVX2 one took 0.30 to 0.46 s/GB for each end, against 0.
 | A grant that travels with the request | 0.4 | Half of the gain exists only on tmpfs, and the link's window would include the helper's disk. |
 | An own GCM kernel for Zen 3 | 0.4 | Cryptography stays in a library. |
 
+## Waiting for a core
+
+With other work on the same cores, large client requests are far slower than in 0.1.0. The loop delay does not include the wait for a core, so I guessed that
+the windows collapse. Adding half of the thread's mean run-queue wait, from `schedstat`, changed nothing, and was removed. 16 nodes and 4 gateways on 8 busy cores,
+1 MiB sequential requests, alternately:
+
+| | Reads, MiB/s | Node wake-ups per MiB | Writes, MiB/s | Node wake-ups per MiB |
+|---|---|---|---|---|
+| Without | 1,941; 1,876 | 4.7; 4.7 | 1,035; 1,168 | 31; 30 |
+| With | 2,291; 1,853 | 3.8; 4.6 | 1,286; 1,082 | 29; 31 |
+
+0.1.0 needs about 7 wake-ups per MiB written. The next suspect is the path of a fragment: an offer, a piece, and four handoffs between the main and bulk threads.
+
 ## Slow appends
 
 On ext4 under journal load, every operation takes milliseconds. The disk's window fell to its minimum, and flushes became 20,000 writes of
