@@ -89,7 +89,7 @@ TimePoint ChunkRebuilder::get_next_late_time() {
     hedge_time_ = now + delay;
     stall_time_ = now + kStallFactor * delay;
   }
-  return std::min(hedge_time_ > now ? hedge_time_ : stall_time_, now + kImpairmentPollInterval);
+  return std::min(hedge_time_ > now ? hedge_time_ : kNoDeadline, now + kImpairmentPollInterval);
 }
 
 void ChunkRebuilder::mark_late_fetches() {
