@@ -79,7 +79,7 @@ The logs of both runs show `rpc_request_refused` during the first stall. In the 
 was the most frequent refused method after probes, and node heartbeats were refused too. By reading:
 
 - The limit on a gateway's calls depends on the number of journals, which is 0 until its first view arrives. So it is off exactly when 40,000 guests
-  each retry a lookup about once a second.
+  each retry a lookup about once a second. A gateway now assumes 2,048 until then, which has not run at this size.
 - The leader keeps a request whose caller has timed out, without a deadline while etcd commits.
 - Heartbeats have no priority over lookups, although the lookups wait for the holders, and so for the nodes.
 

@@ -7,6 +7,8 @@ namespace {
 
 // Of all gateways together. The leader answers this many well within their timeout.
 constexpr uint64_t kMaxVolumeCallCount = 8192;
+// Assumed until the first view. After a power loss no gateway has one, and all of their guests wait.
+constexpr uint32_t kAssumedJournalCount = 2048;
 constexpr Duration kPollIntervalPerJournal = 250us;
 constexpr Duration kMinPollInterval = 250ms;
 constexpr Duration kMaxPollInterval = 1s;
@@ -42,8 +44,9 @@ Task<Result<Semaphore::Permit>> ControllerClient::admit_call(uint16_t method_num
     for (Peer& peer : peers_) probes_->spawn(probe_peer(peer));
   }
   if (!is_called_per_volume(method_number)) co_return Semaphore::Permit();
+  const uint32_t share_count = journal_count_ == 0 ? kAssumedJournalCount : journal_count_;
   Result<Semaphore::Permit> shares =
-      co_await await_with_deadline(acquire_shares(volume_call_shares_, journal_count_), executor.now() + timeout);
+      co_await await_with_deadline(acquire_shares(volume_call_shares_, share_count), executor.now() + timeout);
   if (shares) co_return std::move(*shares);
   co_return make_error(ErrorCode::kUnavailable, "the leader has not answered earlier calls within {} s",
                        to_seconds(timeout));
