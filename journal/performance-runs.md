@@ -26,6 +26,56 @@ The first and third failure of a run hit a disk of a journal lane. "Wait" is the
 with a wait of 16 s. The transfers took 3.846 and 1.094 s, on 21 and 19 cores. That projects to 952 s by the fit and 1,025 s in proportion, which misses both the
 target of 360 s and 15 minutes. The worst second's p99 was 13.8 ms for reads and 17.4 ms for writes.
 
+## A VM half as fast, single runs at 6999885
+
+The build took 234 s on this VM instead of 110 s. Projections are in proportion.
+
+| Run | Lost, MiB | Transfer, s | Projected, s | Client p99, reads / writes, ms | Other figures |
+|---|---|---|---|---|---|
+| `full-rate`, Reed-Solomon | 1,029 | 3.54 | 1,839 | 54 / 72 in the worst second | |
+| `full-rate`, Clay, 3 bulk threads at nice 10 | 2,060 | 3.97 | 1,030 | | |
+| `latency` | 2,062 | | 215 | 39 / 55 in the worst second | 2.89 bytes read per lost byte |
+| `--profile spread --failures 1` | 3,830 | 17.4 | 139 | 1,573 / 205 | Busiest disk 1.26, busiest sender 1.20, first read after 0.41 s |
+
+One node repaired 0.32 GB/s, and 0.38 GB/s unthrottled on 8 cores. The appends alone saturated its main thread (0.92 cores).
+
+## An overloaded host, at a1cea10
+
+The processor was an AMD EPYC of family 25, model 1. The builds took a normal 87 s (0.1.0) and 108 s, but in every run the VM's cores waited minutes for the host.
+The runs are in order. Runs 1 to 6 are `bench.rebuild --failures 1 --lost-mib 2048 --small-lost-mib 0 --quiet-seconds 0 --warmup-seconds 6`, with `--strew` for 0.1.0.
+Run 7 is `bench.rebuild --failures 4 --lost-mib 3072 --small-lost-mib 768 --quiet-seconds 0 --warmup-seconds 6`.
+
+| Run | Version | Wall time, s | CPU time, s | Wait, s | Result |
+|---|---|---|---|---|---|
+| 1 | 0.1.0 | 178 | 580 | 465 | Timeout of 170 s before it reported a rebuild |
+| 2 | New | 158 | 551 | 1,305 | Timeout of 150 s after the rebuild; no result of the final verification |
+| 3 | 0.1.0 | 178 | 773 | 1,488 | Timeout of 170 s after the rebuild; no result of the final verification |
+| 4 | New | 136 | 697 | 964 | No client error, wrong read or damaged chunk |
+| 5 | 0.1.0 | 178 | 848 | 1,221 | Timeout of 170 s after the rebuild; no result of the final verification |
+| 6 | New | 107 | 652 | 293 | No client error, wrong read or damaged chunk |
+| 7 | New | 278 | 1,846 | 375 | No client error, wrong read or damaged chunk; 553 s by the fit, 566 s in proportion |
+
+Latencies are for reads / writes, in ms. Every failure but the second and fourth of run 7 hit a disk of a journal lane. Detection always took less than one poll.
+
+| Run | Lost, MiB | Read per lost byte | Transfer, s | Projected, s | p99 before the fault | Worst second's p99 | Busiest disk; sender | Nodes' cores; GB per CPU second |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 2,059 | 2.75 | 10.886 | 2,823 | 156 / 172 | 3,473 / 3,523 | 1.14; 1.10 | 4.9; 0.11 |
+| 3 (0.1.0) | 2,049 | 2.77 | 26.814 | 6,990 | 135 / 148 | 17,630 / 17,664 | 1.18; 1.13 | 4.5; 0.05 |
+| 4 | 2,060 | 2.79 | 7.027 | 1,822 | 38 / 45 | 606 / 623 | 1.14; 1.10 | 7.1; 0.12 |
+| 5 (0.1.0) | 2,049 | 2.75 | 20.926 | 5,455 | 117 / 139 | 8,913 / 8,973 | 1.14; 1.11 | 5.1; 0.06 |
+| 6 | 2,060 | 2.75 | 3.150 | 817 | 4.7 / 6.4 | 213 / 246 | 1.14; 1.10 | 12.0; 0.16 |
+| 7 | 3,090 | 2.75 | 2.947 | 509 | 2.2 / 3.6 | 28.2 / 34.8 | 1.17; 1.10 | 16.2; 0.19 |
+| 7 | 3,090 | 2.75 | 3.550 | 613 | 1.9 / 3.5 | 61.4 / 81.9 | 1.16; 1.10 | 15.5; 0.16 |
+| 7 | 773 | 2.75 | 0.832 | 575 | 1.8 / 3.4 | 37.9 / 44.0 | 1.18; 1.11 | 16.1; 0.17 |
+| 7 | 773 | 2.75 | 0.863 | 597 | 2.2 / 3.6 | 31.2 / 41.0 | 1.28; 1.15 | 15.8; 0.16 |
+
+- Within each version, the transfer times of runs 2 to 6 rise with the wait. The waits differ too much for a gain over 0.1.0 to be derived from them.
+- Run 7 is slower than the runs of 1e728dd, and its wait is longer. Its bytes per CPU second are the same. That points to the host, but the two commits were not compared on one VM.
+- The runs that timed out ended by SIGKILL. Whether they left files or processes that affected later runs was not checked.
+- a1cea10 lacks c13e95e, which removes a busy loop while all outstanding sources of a repair are late. Its effect on these runs is not known.
+- The runs used all the time available, so these were skipped at this commit: Reed-Solomon by the fit; `bench.single_node` (60 s, unthrottled, Reed-Solomon, a real file system);
+  the profiles `latency`, `doubled`, `disk-bound`, `peak`, `random` and `literal`; `--fault kill`; `--tc`; the sharding experiment; `bench.control_plane`; `bench.stalls`; `bench.slow_machine`.
+
 ## Client path, at 2613cfb
 
 The mode with NBD TLS was left out. The waits were 0.2 to 0.4 s. The first run of 0.1.0 reached its time limit after its last measurement, while it read the volumes back.
