@@ -27,6 +27,7 @@ ifeq ($(SUITE),full)
 TIDY_STRIDE := 1
 SANITIZED_TARGETS := all
 SANITIZED_TEST_DIRECTORIES := .
+SANITIZED_TEST_OPTIONS := --exclude-regex '$(LONG_TESTS)'
 CLUSTER_TEST_MARKS := not long
 TEST_STEPS := test-concurrently test-real-time
 else ifeq ($(SUITE),reduced)
