@@ -120,12 +120,12 @@ bool is_volume_list_request(const httplib::Request& request) {
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
  public:
-  State(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses)
+  State(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses)
       : runtime_(runtime),
         authorization_("Bearer " + derive_api_token(key)),
         read_only_authorization_("Bearer " + derive_read_only_api_token(key)),
         rpc_(runtime, key),
-        controller_(rpc_, std::move(controller_addresses)),
+        controller_(rpc_, controller_addresses),
         scope_(runtime) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -277,8 +277,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   HttpListener listener_;  // Last, because its threads use the other members.
 };
 
-ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses)
-    : state_(std::make_shared<State>(runtime, key, std::move(controller_addresses))) {}
+ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses)
+    : state_(std::make_shared<State>(runtime, key, controller_addresses)) {}
 
 ApiServer::~ApiServer() = default;
 

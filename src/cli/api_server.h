@@ -18,7 +18,7 @@ inline constexpr std::string_view kPingPath = "/v1/ping";
 // Lives on the loop's thread, and serves HTTP on threads of its own.
 class ApiServer {
  public:
-  ApiServer(LinuxRuntime& runtime, const ClusterKey& key, std::vector<std::string> controller_addresses);
+  ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses);
   ~ApiServer();
 
   // Called at most once. With credentials, it serves only HTTPS.
