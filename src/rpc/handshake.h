@@ -11,7 +11,7 @@
 
 namespace strew {
 
-inline constexpr uint32_t kRpcVersion = 2;
+inline constexpr uint32_t kRpcVersion = 3;
 
 // For an encrypted connection, both replace socket with a TlsSocket that owns it.
 Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
