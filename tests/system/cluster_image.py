@@ -23,6 +23,7 @@ from support import connect_nbd, run_tool
 from volume_content import hash_snapshot, hash_volume, open_volume
 
 SHAPE = ClusterShape(machine_count=13, disks_per_machine=1, disk_size_bytes=64 * MIB, gateway_count=2)
+IMAGE_DIRECTORY = Path(__file__).parent / "images"
 ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
 RECORDED_BASE_PORT = 27100  # In the image of 0.1.0.
@@ -123,6 +124,17 @@ def restore_image(image_path, binary, directory, base_port):
                     "--initial-cluster", ",".join(f"{name}={peer_url}" for name, peer_url in peer_urls.items()),
                     "--initial-advertise-peer-urls", url)
     return cluster
+
+
+@contextlib.contextmanager
+def run_restored_image(name, binary, directory):
+    """Yields the cluster of images/NAME.tar.xz, which is not started, and stops it afterwards."""
+    with reserve_restored_ports() as base_port:
+        cluster = restore_image(IMAGE_DIRECTORY / f"{name}.tar.xz", binary, directory, base_port)
+        try:
+            yield cluster
+        finally:
+            cluster.stop()
 
 
 if __name__ == "__main__":

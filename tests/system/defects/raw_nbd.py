@@ -1,10 +1,11 @@
 """An NBD client without a library, for tests that control what is in its socket's buffers."""
 
+import contextlib
 import socket
 import struct
 from urllib.parse import urlsplit
 
-READ, WRITE = 0, 1
+READ, WRITE, TRIM = 0, 1, 4
 
 
 class RawNbdClient:
@@ -34,6 +35,13 @@ class RawNbdClient:
 
     def send_write(self, offset, data):
         return self.send_request(WRITE, offset, len(data), data)
+
+    @contextlib.contextmanager
+    def cork_socket(self):
+        """The requests of the `with` block arrive together, so that they share a journal batch."""
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        yield
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
     def receive_reply(self):
         """Returns the cookie and the errno, and discards the data."""

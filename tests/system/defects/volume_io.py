@@ -62,6 +62,15 @@ def try_read(handle, size_bytes, offset=0):
         return bytes(handle.pread(size_bytes, offset))
 
 
+def poll_for_reply(handle, cookie, timeout_seconds):
+    """Returns whether the request has completed within `timeout_seconds`. Raises its error."""
+    def is_complete():
+        handle.poll(100)
+        return handle.aio_command_completed(cookie)
+
+    return poll_until(is_complete, timeout_seconds, interval_seconds=0)
+
+
 def wait_for_uri(cluster, name, gateway=None):
     """`volume uri` fails while no gateway is up."""
     def has_uri():
