@@ -7,18 +7,20 @@ A release that changes a format adds one:
 """
 
 import contextlib
+import hashlib
 import json
 import os
 import re
+import signal
 import struct
 import sys
 import tempfile
 import tomllib
 from pathlib import Path
 
-from bench.fault_injection import kill_and_restart
+from bench.fault_injection import kill_and_restart, partition_network
 from bench.local_cluster import (BINARY_DIRECTORY, BLOCK_BYTES, KIB, MIB, ClusterShape, LocalCluster,
-                                 reserve_ports, run_local_cluster)
+                                 reserve_ports, wait_until)
 from support import connect_nbd, run_tool
 from volume_content import hash_snapshot, hash_volume, open_volume
 
@@ -27,16 +29,24 @@ IMAGE_DIRECTORY = Path(__file__).parent / "images"
 ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
 RECORDED_BASE_PORT = 27100  # In the image of 0.1.0.
+SAVED_BASE_PORT = 19000  # In later images. No test cluster has it.
+# They hold the same data. The parent has a snapshot, of which UNDECIDED_CLONE is a clone.
+UNDECIDED_VOLUMES = ["undecided-attached", "undecided-detached", "undecided-parent"]
+UNDECIDED_CLONE = "undecided-clone"
 
 
 def run_etcdctl(*arguments):
     run_tool("etcdctl", *arguments, env=os.environ | {"ETCDCTL_API": "3"})
 
 
-def write_blocks(handle, offset, size_bytes, version):
+def make_blocks(offset, size_bytes, version):
     """Each block is unique and compresses well."""
-    handle.pwrite(b"".join(struct.pack("<QQ", block_offset, version) * (BLOCK_BYTES // 16)
-                           for block_offset in range(offset, offset + size_bytes, BLOCK_BYTES)), offset)
+    return b"".join(struct.pack("<QQ", block_offset, version) * (BLOCK_BYTES // 16)
+                    for block_offset in range(offset, offset + size_bytes, BLOCK_BYTES))
+
+
+def write_blocks(handle, offset, size_bytes, version):
+    handle.pwrite(make_blocks(offset, size_bytes, version), offset)
 
 
 def write_scattered(handle, version):
@@ -47,11 +57,13 @@ def write_scattered(handle, version):
     write_blocks(handle, 9 * MIB, MIB, version)
 
 
-def describe_content(cluster):
+def describe_content(cluster, excluded_volumes=()):
     """Returns the settings and the hashes of all volumes and snapshots."""
     content = {}
     for volume in cluster.query_list("volume", "list"):
         name = volume["name"]
+        if name in excluded_volumes:
+            continue
         content[name] = {
             "size_bytes": volume["size_bytes"], "iops_limit": volume["iops_limit"],
             "export_name": volume["export_name"], "sha256": hash_volume(cluster, name),
@@ -59,6 +71,16 @@ def describe_content(cluster):
                           for snapshot in cluster.query_list("snapshot", "list", name)}}
     content["clone"]["tls_key"] = (cluster.write_credentials("clone") / "keys.psk").read_text()
     return content
+
+
+def read_expected_content(cluster, excluded_volumes=()):
+    content = json.loads((cluster.directory / "expected.json").read_text())
+    return {name: volume for name, volume in content.items() if name not in excluded_volumes}
+
+
+def replace_disk(cluster, node):
+    with kill_and_restart(cluster, [node]):
+        (cluster.directory / node / "disk0").unlink()
 
 
 def populate_cluster(cluster):
@@ -76,20 +98,73 @@ def populate_cluster(cluster):
     cluster.run_command("volume", "resize", "clone", "--size", 20 * MIB)
     cluster.run_command("volume", "limit", "clone", "--iops", 5000)
     cluster.create_volume("empty", 4 * MIB)
-    cluster.inject_fault(min(cluster.get_disks()), "fail")
-    cluster.wait_for_health("degraded")
+    replace_disk(cluster, "node12")
+    wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 1, "the former disk has failed")
     cluster.wait_for_health("ok")
+
+
+def store_undecided_roots(cluster):
+    """Leaves 3 nodes down, with 3 of the 10 slices of acknowledged writes. Returns the content of their volumes."""
+    def count_undecided_volumes():
+        return sum(loss["undecided_bytes"] > 0 for loss in cluster.api.get("/v1/losses"))
+
+    content = bytearray(make_blocks(0, MIB, 1))
+    handles = [connect_nbd(cluster.create_volume(name, MIB, "gateway0")) for name in UNDECIDED_VOLUMES]
+    for handle in handles:
+        handle.pwrite(content, 0)
+    cluster.wait_for_health("ok")
+    with partition_network(cluster, ["gateway0"], ["node0", "node1", "node2"]):
+        for offset, size_bytes in ((512 * KIB, BLOCK_BYTES), (0, 64 * KIB), (256 * KIB, BLOCK_BYTES)):
+            content[offset:offset + size_bytes] = make_blocks(offset, size_bytes, 2)
+            for handle in handles:
+                write_blocks(handle, offset, size_bytes, 2)
+        cluster.kill_processes(["gateway0", "node3", "node4", "node5"])
+    wait_until(lambda: count_undecided_volumes() == len(UNDECIDED_VOLUMES), "the volumes have undecided blocks")
+    for name in UNDECIDED_VOLUMES:  # A write waits for the adoption.
+        with open_volume(cluster, name, "gateway1") as handle:
+            write_blocks(handle, MIB - BLOCK_BYTES, BLOCK_BYTES, 1)
+    cluster.end_processes(["gateway1"], signal.SIGTERM)  # This moves the roots to the control state.
+    cluster.run_command("snapshot", "create", "undecided-parent", "first")
+    cluster.run_command("volume", "clone", "undecided-parent", "first", UNDECIDED_CLONE)
+    cluster.start_processes(["gateway0", "gateway1"])
+    wait_until(lambda: all(gateway["is_up"] for gateway in cluster.api.get("/v1/gateways")), "gateways are up")
+    digest = hashlib.sha256(content).hexdigest()
+    return {name: {"size_bytes": MIB, "iops_limit": volume["iops_limit"], "export_name": volume["export_name"],
+                   "sha256": digest, "snapshots": {"first": digest} if name == "undecided-parent" else {}}
+            for volume in cluster.query_list("volume", "list")
+            if (name := volume["name"]) in (*UNDECIDED_VOLUMES, UNDECIDED_CLONE)}
+
+
+def crash_during_rebuild(cluster):
+    def get_rebuilt_bytes():
+        return sum(disk["repair_written_bytes"] for disk in cluster.api.get("/v1/disks"))
+
+    cluster.start_processes(["node3", "node4", "node5"])
+    wait_until(lambda: cluster.get_status()["disk_counts"]["up"] == SHAPE.machine_count, "the disks are up")
+    cluster.set_throttle(128 * KIB, 0)
+    replace_disk(cluster, "node11")
+    wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 2, "the former disk has failed")
+    initial_bytes = get_rebuilt_bytes()
+    wait_until(lambda: get_rebuilt_bytes() > initial_bytes + 512 * KIB, "the rebuild has written fragments")
+    print(cluster.try_command("status").stdout)
+    assert cluster.api.get("/v1/repair")["state"] != "idle"
+    cluster.kill_processes([*cluster.get_pids("controller"), *cluster.get_pids("node")])
 
 
 def save_image(cluster, image_path):
     populate_cluster(cluster)
-    handles = [connect_nbd(cluster.get_uri(name, gateway))
-               for name, gateway in (("clone", "gateway0"), ("clay", "gateway1"))]
-    for handle in handles:  # The volumes stay attached, so that these writes are only in the journals.
-        write_scattered(handle, 4)
-    (cluster.directory / "expected.json").write_text(json.dumps(describe_content(cluster), indent=2) + "\n")
-    for role in ("gateway", "controller", "node"):
-        cluster.kill_processes(cluster.get_pids(role))
+    content = store_undecided_roots(cluster)
+    handles = {name: connect_nbd(cluster.get_uri(name, gateway))
+               for name, gateway in (("clone", "gateway0"), ("clay", "gateway1"), ("undecided-attached", "gateway1"))}
+    # The volumes stay attached, so that these writes are only in the journals.
+    write_scattered(handles["clone"], 4)
+    write_scattered(handles["clay"], 4)
+    write_blocks(handles["undecided-attached"], MIB - BLOCK_BYTES, BLOCK_BYTES, 1)
+    content |= describe_content(cluster, excluded_volumes=content)
+    (cluster.directory / "expected.json").write_text(json.dumps(content, indent=2) + "\n")
+    print(cluster.run_command("volume", "list"), cluster.run_command("loss", "list"))
+    cluster.kill_processes(cluster.get_pids("gateway"))
+    crash_during_rebuild(cluster)
     endpoint = cluster.cluster_settings["etcd_endpoints"][0]
     run_etcdctl("--endpoints", endpoint, "snapshot", "save", cluster.directory / "etcd.db")
     disk_paths = sorted(path.relative_to(cluster.directory) for path in cluster.directory.glob("node*/disk*"))
@@ -138,6 +213,10 @@ def run_restored_image(name, binary, directory):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as parent, \
-            run_local_cluster(BINARY_DIRECTORY / "strew", Path(parent) / "cluster", SHAPE) as new_cluster:
-        save_image(new_cluster, Path(sys.argv[1]).resolve())
+    with tempfile.TemporaryDirectory() as parent:
+        new_cluster = LocalCluster(BINARY_DIRECTORY / "strew", Path(parent) / "cluster", SHAPE, SAVED_BASE_PORT)
+        try:
+            new_cluster.start()
+            save_image(new_cluster, Path(sys.argv[1]).resolve())
+        finally:
+            new_cluster.stop()

@@ -2,28 +2,34 @@
 
 import contextlib
 import json
+import time
 from pathlib import Path
 
 import pytest
 
 from bench.local_cluster import wait_until
 from bench.process_metrics import read_event_counts
-from cluster_image import describe_content, reserve_restored_ports, restore_image, write_scattered
+from cluster_image import (UNDECIDED_CLONE, describe_content, read_expected_content, reserve_restored_ports,
+                           restore_image, run_restored_image, write_scattered)
+from inspection import find_log_events, wait_for_disk_state
 from support import assert_fully_redundant
 from volume_content import hash_volume, open_volume
 
 IMAGE_DIRECTORY = Path(__file__).parent / "images"
+VERSIONS = ["0.1.0", "df37df9"]
+# defects/test_stored_snapshot_with_undecided_blocks_returns_old_data.py reads these.
+EXCLUDED_VOLUMES = ["undecided-parent", UNDECIDED_CLONE]
 
 
-@pytest.mark.parametrize("version", ["0.1.0"])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary, data_directory, version):
     with reserve_restored_ports() as base_port, contextlib.ExitStack() as stack:
         cluster = restore_image(IMAGE_DIRECTORY / f"{version}.tar.xz", strew_binary, data_directory / "cluster",
                                 base_port)
         stack.callback(cluster.stop)
         cluster.start()
-        expected_content = json.loads((cluster.directory / "expected.json").read_text())
-        assert describe_content(cluster) == expected_content
+        expected_content = read_expected_content(cluster, EXCLUDED_VOLUMES)
+        assert describe_content(cluster, EXCLUDED_VOLUMES) == expected_content
         assert_fully_redundant(cluster)
 
         # With four machines down, reads decode the parity that the release computed.
@@ -37,17 +43,32 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
         expected_content["clay"]["sha256"] = hash_volume(cluster, "clay")
         cluster.stop()
         cluster.start()
-        assert describe_content(cluster) == expected_content
+        assert describe_content(cluster, EXCLUDED_VOLUMES) == expected_content
         assert_fully_redundant(cluster)
 
         # After the rebuild 12 machines hold every stripe, so reads without four of them use the rebuilt fragments.
-        cluster.inject_fault(next(disk["id"] for disk in cluster.get_disks().values() if disk["machine"] == "node0"),
-                             "fail")
-        wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 1, "the disk has failed")
+        disk_id = next(disk["id"] for disk in cluster.get_disks().values() if disk["machine"] == "node0")
+        cluster.inject_fault(disk_id, "fail")
+        wait_for_disk_state(cluster, disk_id, "failed")
         assert_fully_redundant(cluster)
         cluster.kill_processes(f"node{index}" for index in range(1, 5))
         for name, volume in expected_content.items():
             assert hash_volume(cluster, name) == volume["sha256"]
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("first_late_index", [3, 6])  # In df37df9, node3 to node5 lack the last writes.
+def test_image_of_a_release_opens_whole_after_3_nodes_start_late(strew_binary, data_directory, version,
+                                                                 first_late_index):
+    late_nodes = {f"node{first_late_index + index}" for index in range(3)}
+    with run_restored_image(version, strew_binary, data_directory / "cluster") as cluster:
+        names = [process["name"] for process in cluster.query_list("local", "list", cluster.directory)]
+        cluster.start_processes(name for name in names if name not in late_nodes)
+        wait_until(lambda: find_log_events(cluster, "gateway", "takeover_started"), "a takeover has started")
+        time.sleep(15)  # The takeovers stop waiting for the late nodes.
+        cluster.start()
+        assert describe_content(cluster, EXCLUDED_VOLUMES) == read_expected_content(cluster, EXCLUDED_VOLUMES)
+        assert_fully_redundant(cluster)
 
 
 def test_chunks_of_format_1_are_rewritten_in_the_background(strew_binary, data_directory):

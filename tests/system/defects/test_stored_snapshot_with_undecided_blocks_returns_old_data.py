@@ -1,0 +1,44 @@
+"""A snapshot and a clone that df37df9 stored with undecided blocks have every write from before the snapshot."""
+
+import hashlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from bench.local_cluster import MIB
+from cluster_control import list_nodes
+from cluster_image import UNDECIDED_CLONE, read_expected_content, run_restored_image
+from known_defect import assert_promise, mark_known_defect
+from support import assert_fully_redundant
+from volume_io import read_with_retries, wait_for_uri
+
+
+@mark_known_defect("only the volume itself resolves the undecided blocks of its root")
+@pytest.mark.parametrize("late_nodes", [[], list_nodes(3, 6)], ids=["together", "late"])
+def test_stored_snapshot_and_clone_with_undecided_blocks_open_whole(strew_binary, data_directory, late_nodes):
+    def assert_expected_content(uri, allows_error=False):
+        data = read_with_retries(uri, MIB, timeout_seconds=0 if allows_error else 40)
+        assert_promise(data is not None or allows_error, f"reads of {uri} keep failing")
+        assert_promise(data is None or hashlib.sha256(data).hexdigest() == expected_digest, f"{uri} has wrong data")
+
+    def list_uris():
+        return [wait_for_uri(cluster, "undecided-parent"), wait_for_uri(cluster, UNDECIDED_CLONE),
+                cluster.run_command("snapshot", "uri", "undecided-parent", "first").strip()]
+
+    with run_restored_image("df37df9", strew_binary, data_directory / "cluster") as cluster:
+        expected_digest = read_expected_content(cluster)[UNDECIDED_CLONE]["sha256"]
+        if late_nodes:
+            names = [process["name"] for process in cluster.query_list("local", "list", cluster.directory)]
+            cluster.start_processes(name for name in names if name not in late_nodes)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda uri: assert_expected_content(uri, allows_error=True), list_uris()))
+        cluster.start()
+        for uri in list_uris():
+            assert_expected_content(uri)
+
+        assert_fully_redundant(cluster)
+        cluster.stop()
+        cluster.start()
+        cluster.run_command("volume", "clone", "undecided-parent", "first", "new-clone")
+        for uri in [*list_uris(), cluster.get_uri("new-clone")]:
+            assert_expected_content(uri)
