@@ -1,0 +1,18 @@
+"""A new leader works while 19 of 24 machines do, also if the other 5 are holders of the control state."""
+
+from bench.local_cluster import MIB
+from cluster_control import list_holder_machines, poll_until
+from known_defect import assert_promise, mark_known_defect
+
+
+@mark_known_defect("a new leader needs 8 of the 12 holders to prove that etcd is current")
+def test_new_leader_makes_changes_with_5_holders_down(start_cluster):
+    def create_volume():
+        result = cluster.try_command("volume", "create", "db", "--size", 16 * MIB)
+        return result.returncode == 0 or "already exists" in result.stderr
+
+    cluster = start_cluster(machine_count=24, disk_size_bytes=128 * MIB)
+    cluster.wait_for_health("ok")
+    holders = list_holder_machines(cluster)
+    cluster.kill_processes([cluster.get_status()["leader"], *holders[:5]])
+    assert_promise(poll_until(create_volume, 30), "`volume create` keeps failing")

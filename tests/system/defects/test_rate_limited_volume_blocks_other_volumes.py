@@ -1,0 +1,26 @@
+"""Requests that wait for one volume's bandwidth limit block no other volume, also after their clients have left."""
+
+import contextlib
+import time
+
+from bench.local_cluster import GIB, KIB, MIB
+from known_defect import assert_promise, mark_known_defect
+from raw_nbd import READ, RawNbdClient
+from support import connect_nbd
+from volume_io import make_data, poll_for_reply
+
+
+@mark_known_defect("requests reserve memory before their wait, in one queue", depends_on_timing=True)
+def test_reads_at_a_bandwidth_limit_block_no_other_volume(cluster):
+    limited_uri, other_uri = cluster.create_volume("limited", GIB), cluster.create_volume("other", 64 * MIB)
+    cluster.run_command("volume", "limit", "limited", "--bandwidth", MIB)
+    for _ in range(40):
+        with contextlib.closing(RawNbdClient(limited_uri)) as client:
+            for index in range(3):
+                client.send_request(READ, index * 32 * MIB, 32 * MIB)
+            time.sleep(0.05)
+    time.sleep(6)  # Small requests bypass a waiting large one only for 4 s.
+
+    handle = connect_nbd(other_uri)
+    assert_promise(poll_for_reply(handle, handle.aio_pwrite(make_data("other", 256 * KIB), 0), 20),
+                   "a write of another volume gets no reply")

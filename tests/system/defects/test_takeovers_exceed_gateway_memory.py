@@ -1,0 +1,42 @@
+"""The first gateway that returns after a power loss takes over all journals within `gateway.memory`."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from bench.local_cluster import GIB, KIB, MIB, wait_until
+from bench.process_metrics import read_peak_memory_bytes
+from known_defect import assert_promise, mark_known_defect
+from support import connect_nbd
+from takeover_steps import count_deleted_journals
+from volume_io import assert_content, make_data
+
+GATEWAY_COUNT = 24
+JOURNAL_BYTES = 120 * MIB
+DEFAULT_MEMORY_BYTES = 3840 * MIB
+WRITE_BYTES = 256 * KIB  # The largest that goes through the journal.
+
+
+@pytest.mark.long
+@mark_known_defect("a gateway starts any number of takeovers at once", depends_on_timing=True)
+def test_takeover_of_24_journals_stays_within_the_gateway_memory(start_cluster):
+    def fill_journal(index):
+        handle = connect_nbd(cluster.create_volume(f"volume{index}", GIB, f"gateway{index}"))
+        data = make_data(f"volume{index}", WRITE_BYTES)
+        for offset in range(0, JOURNAL_BYTES, WRITE_BYTES):
+            handle.pwrite(data, offset)
+
+    cluster = start_cluster(disk_size_bytes=8 * GIB, gateway_count=GATEWAY_COUNT)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(fill_journal, range(GATEWAY_COUNT)))
+    names = list(cluster.get_pids())
+    cluster.kill_processes(names)
+    cluster.start_processes([name for name in names if name == "gateway0" or not name.startswith("gateway")])
+
+    wait_until(lambda: count_deleted_journals(cluster) >= GATEWAY_COUNT, "all journals are taken over", 400)
+    peak_bytes = read_peak_memory_bytes(cluster.get_pids()["gateway0"])
+    assert_promise(peak_bytes <= DEFAULT_MEMORY_BYTES, f"gateway0 peaked at {peak_bytes // MIB} MiB")
+    for index in range(GATEWAY_COUNT):
+        uri, data = cluster.get_uri(f"volume{index}", "gateway0"), make_data(f"volume{index}", WRITE_BYTES)
+        for offset in range(0, JOURNAL_BYTES, 24 * MIB):
+            assert_content(uri, [data * (24 * MIB // WRITE_BYTES)], offset)
