@@ -105,18 +105,21 @@ Task<> GatewayThreads::serve_vhost(size_t thread_index, std::string directory) {
   const ScopeExit refuse_connections([&] { member.vhost_connections = nullptr; });
   std::optional<vhost::SocketDirectory> sockets;
   if (thread_index == 0) {
-    sockets.emplace(*member.runtime, directory, std::bind_front(&GatewayThreads::assign_vhost_connection, this));
+    sockets.emplace(*member.runtime, directory,
+                    std::bind_front(&GatewayThreads::assign_vhost_connection, this, directory));
   }
   co_await sleep_until(kNoDeadline);
 }
 
-Task<> GatewayThreads::assign_vhost_connection(std::string export_name, std::unique_ptr<Socket> socket) {
+Task<> GatewayThreads::assign_vhost_connection(std::string directory, std::string export_name,
+                                               std::unique_ptr<Socket> socket) {
   size_t index = 0;
   if (settings_.size() > 1) index = co_await choose_thread(0, export_name);
-  post(index, [&target = members_[index], name = std::move(export_name), owned = std::move(socket)]() mutable {
+  post(index, [&target = members_[index], directory, name = std::move(export_name),
+               owned = std::move(socket)]() mutable {
     if (target.vhost_connections == nullptr) return;
     vhost::GatewayServices services{*target.runtime, target.gateway->get_session_provider(),
-                                    target.gateway->get_admission(),
+                                    target.gateway->get_admission(), vhost::get_socket_path(directory, name),
                                     std::bind_front(&Gateway::find_volume_size, target.gateway)};
     target.vhost_connections->spawn(vhost::serve_connection(std::move(services), std::move(name), std::move(owned)));
   });

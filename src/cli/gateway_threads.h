@@ -47,7 +47,7 @@ class GatewayThreads {
   std::vector<Duration> read_cpu_times() const;
   Task<size_t> choose_thread(size_t thread_index, std::string export_name);
   Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, NbdNegotiation negotiation);
-  Task<> assign_vhost_connection(std::string export_name, std::unique_ptr<Socket> socket);
+  Task<> assign_vhost_connection(std::string directory, std::string export_name, std::unique_ptr<Socket> socket);
 
   std::vector<GatewaySettings> settings_;
   std::vector<Member> members_;

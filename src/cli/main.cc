@@ -17,6 +17,7 @@
 #include "cli/verify_command.h"
 #include "cli/vhost_command.h"
 #include "cli/volume_commands.h"
+#include "gateway/vhost/connection_holder.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/process_setup.h"
 
@@ -506,6 +507,9 @@ class CommandLine {
 }  // namespace strew
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 3 && arguments[1] == strew::vhost::kHolderCommand) {
+    return strew::vhost::run_connection_holder(static_cast<int>(std::strtol(arguments[2], nullptr, 10)));
+  }
   strew::raise_resource_limits();
   return strew::CommandLine().run(argument_count, arguments);
 }

@@ -133,14 +133,14 @@ SessionProvider& Gateway::get_session_provider() { return components_->router; }
 nbd::RequestAdmission& Gateway::get_admission() { return components_->nbd.get_admission(); }
 
 Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name, bool may_call_controller) {
-  if (const auto owned = components_->owner == nullptr ? nullptr : components_->owner->find_volume(export_name)) {
-    co_return owned->get_record().size_bytes();
+  if (may_call_controller) {
+    wire::LocateVolumeRequest request;
+    request.set_name(export_name);
+    const auto location = co_await components_->controller.call(kLocateVolume, request, kLocateTimeout);
+    if (location) co_return location->volume().size_bytes();
   }
-  if (!may_call_controller) co_return std::nullopt;
-  wire::LocateVolumeRequest request;
-  request.set_name(export_name);
-  const auto location = co_await components_->controller.call(kLocateVolume, request, kLocateTimeout);
-  co_return location ? std::optional(location->volume().size_bytes()) : std::nullopt;
+  const auto owned = components_->owner == nullptr ? nullptr : components_->owner->find_volume(export_name);
+  co_return owned == nullptr ? std::nullopt : std::optional(owned->get_record().size_bytes());
 }
 
 }  // namespace strew

@@ -33,7 +33,7 @@ class Gateway {
   SessionProvider& get_session_provider();
   // The limits that all frontends share.
   nbd::RequestAdmission& get_admission();
-  // Returns the export's current size, if this gateway owns the volume or may ask a controller.
+  // Returns the export's size from a controller if it may ask one, or else from this gateway if it owns the volume.
   Task<std::optional<uint64_t>> find_volume_size(std::string export_name, bool may_call_controller);
 
  private:

@@ -14,7 +14,8 @@ namespace strew {
 class Socket;
 
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
-// and within the volume. Destroying a request's task drops the request, unless it already has its position in the
+// and within the volume, which may have grown since the session began.
+// Destroying a request's task drops the request, unless it already has its position in the
 // journal. A successful write is durable. A write alone may be empty: it succeeds once the volume accepts writes.
 //
 // Errors: kTooFewHomes and kNoSpace come after the write timeout and are retryable. After kSessionEnded the connection
@@ -28,8 +29,7 @@ class Session {
   // destroyed, the client is expected to reconnect. After an error the client must be refused.
   virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
   virtual void record_disconnect_request() {}
-  // For a frontend that would repeat a refused write, which could then take effect twice. Forwarded writes keep their
-  // timeout, which also detects a paused owner.
+  // For a frontend that would repeat a refused write, which could then take effect twice.
   virtual void remove_write_timeout() {}
 
   virtual uint64_t get_size_bytes() const = 0;

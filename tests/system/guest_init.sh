@@ -3,11 +3,20 @@
 # The init process of the test guest. The first boot makes an ext4 file system and fills it. The second checks it.
 set -e
 /bin/busybox --install -s /bin
-mkdir -p /proc /sys /dev /mnt
+mkdir -p /proc /sys /dev /mnt /tmp
 mount -t proc proc /proc
 mount -t sysfs sysfs /sys
 mount -t devtmpfs devtmpfs /dev
 for module in /modules/*; do insmod "$module"; done
+
+if [ -n "${SHELL_ONLY:-}" ]; then
+  stty -echo
+  echo "GUEST ready"
+  while read -r command; do
+    eval "$command" >/tmp/output || true
+    echo "GUEST output $(tr '\n' ' ' </tmp/output)"
+  done
+fi
 
 FILE_COUNT=${FILE_COUNT:-96}
 

@@ -2,155 +2,24 @@
 
 import contextlib
 import hashlib
-import json
 import os
-import re
 import shutil
 import signal
-import socket
-import subprocess
 import time
-from pathlib import Path
-from urllib.parse import parse_qs, unquote, urlsplit
+from urllib.parse import unquote, urlsplit
 
 import libvirt
 import nbd
 import pytest
 
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
-from bench.local_cluster import BINARY_DIRECTORY, KIB, MIB, REPOSITORY_ROOT, wait_until
+from bench.local_cluster import KIB, MIB, wait_until
 from bench.rebuild_measurement import time_rebuild
+from qemu_guest import FAST_MIGRATION, KERNEL_ARGUMENTS, RESUME_PROGRAM
 from support import assert_fully_redundant, connect_nbd, run_in_background, run_tool
 from tcp_proxy import TcpProxy
 
-KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
-# Zeroing a new page would mark it dirty for a migration, and hide a device that fails to.
-KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 no_timer_check init_on_alloc=0"
 FEW_FILES_OPTIONS = ("-append", KERNEL_ARGUMENTS + " FILE_COUNT=24")
-RESUME_PROGRAM = REPOSITORY_ROOT / "packaging/resume_guests.py"
-MODULES_IN_LOAD_ORDER = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
-                         "virtio_blk"]
-
-
-@pytest.fixture
-def kernel_path():
-    assert KERNEL_DIRECTORY.exists(), f"run scripts/fetch_guest_kernel.sh {KERNEL_DIRECTORY}"
-    return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
-
-
-@pytest.fixture
-def initramfs_path(kernel_path, data_directory):
-    sources = {"init": Path(__file__).with_name("guest_init.sh"), "bin/busybox": "/bin/busybox",
-               "tools/mke2fs": "/sbin/mke2fs", "etc/mke2fs.conf": "/etc/mke2fs.conf"}
-    sources |= {library[1:]: library for library in re.findall(r"/\S+", run_tool("ldd", "/sbin/mke2fs"))}
-    for index, module in enumerate(MODULES_IN_LOAD_ORDER):
-        sources[f"modules/{index}-{module}.ko"] = next(KERNEL_DIRECTORY.rglob(f"{module}.ko"))
-    root = data_directory / "initramfs"
-    for name, source in sources.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(source, root / name)
-    path = data_directory / "initramfs.cpio"
-    names = "\n".join(str(entry.relative_to(root)) for entry in sorted(root.rglob("*")))
-    run_tool("cpio", "--create", "--format=newc", "--file", path, input=names, cwd=root)
-    return path
-
-
-class Guest:
-    """The console and the QMP monitor of one QEMU process."""
-
-    def __init__(self, process, monitor):
-        self.process = process
-        self._monitor = monitor
-        self._monitor.readline()
-        self.run_command("qmp_capabilities")
-
-    def run_command(self, name, arguments=None):
-        print(json.dumps({"execute": name, "arguments": arguments or {}}), file=self._monitor, flush=True)
-        while "event" in (reply := json.loads(self._monitor.readline())):
-            pass
-        assert "error" not in reply
-        return reply["return"]
-
-    def get_run_state(self):
-        return self.run_command("query-status")["status"]
-
-    def wait_until_running(self):
-        wait_until(lambda: self.get_run_state() == "running", "the guest runs")
-
-    def read_console_until(self, event):
-        """Returns the rest of the guest's line for `event`."""
-        for line in self.process.stdout:
-            print(line, end="")
-            assert "Kernel panic" not in line and "I/O error" not in line
-            if match := re.search(f"GUEST {event}(.*)", line):
-                return match.group(1).strip()
-        pytest.fail(f"QEMU exited before the guest reported {event!r}")
-
-    def run_shell(self, command):
-        print(command, file=self.process.stdin, flush=True)
-        return self.read_console_until("output")
-
-    def wait_for_completed_writes(self, size_bytes=2 * MIB):
-        """As wait_for_writes, by the guest's counters. QEMU has none for a vhost-user disk."""
-        def get_written_bytes():
-            return int(self.run_shell("cat /sys/block/vda/stat").split()[6]) * 512
-        target_bytes = get_written_bytes() + size_bytes
-        wait_until(lambda: get_written_bytes() >= target_bytes, f"the guest writes {size_bytes} bytes")
-
-    def wait_for_blocked_write(self):
-        wait_until(lambda: self.run_shell("cat /sys/block/vda/inflight").split()[1] != "0", "a write is in flight")
-
-    def wait_for_writes(self, size_bytes=4 * MIB):
-        def get_written_bytes():
-            statistics = self.run_command("query-blockstats")[0]["stats"]
-            assert statistics["failed_wr_operations"] == statistics["failed_rd_operations"] == 0
-            return statistics["wr_bytes"]
-        target_bytes = get_written_bytes() + size_bytes
-        wait_until(lambda: get_written_bytes() >= target_bytes, f"the guest writes {size_bytes} bytes", 300)
-
-    def wait_for_migration(self, expected_status):
-        wait_until(lambda: self.run_command("query-migrate").get("status") == expected_status,
-                   f"the migration is {expected_status}", 300)
-
-    def reboot_and_check_files(self):
-        print("stop", file=self.process.stdin, flush=True)
-        written_digest = self.read_console_until("wrote")
-        assert self.read_console_until("checked") == written_digest
-        assert self.process.wait() == 0
-
-
-def make_disk_options(uri, write_error_policy):
-    address = urlsplit(uri)
-    if address.scheme == "vhost":
-        return ["-smp", 2, "-object", "memory-backend-memfd,id=memory,size=256M,share=on", "-machine",
-                "memory-backend=memory", "-chardev", f"socket,id=disk0,path={address.path},reconnect=1",
-                "-device", "vhost-user-blk-pci,chardev=disk0"]
-    drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={address.hostname},"
-             f"file.server.port={address.port},file.export={unquote(address.path[1:])},"
-             f"file.reconnect-delay=120,if=virtio,discard=unmap,werror={write_error_policy}")
-    if address.scheme != "nbds":
-        return ["-drive", drive]
-    directory = Path(parse_qs(address.query)["tls-psk-file"][0]).parent
-    credentials = f"tls-creds-psk,id=tls0,endpoint=client,dir={directory},username={address.username}"
-    return ["-drive", drive + ",file.tls-creds=tls0", "-object", credentials]
-
-
-@pytest.fixture
-def start_guest(kernel_path, initramfs_path, data_directory):
-    with contextlib.ExitStack() as stack:
-        def start(uri, *options, write_error_policy="report"):
-            monitor_socket, qemu_socket = map(stack.enter_context, socket.socketpair())
-            process = stack.enter_context(run_in_background(
-                "qemu-system-x86_64", "-accel", "tcg", "-m", 256, "-nodefaults", "-display", "none", "-serial", "stdio",
-                "-kernel", kernel_path, "-initrd", initramfs_path, "-append", KERNEL_ARGUMENTS,
-                *make_disk_options(uri, write_error_policy),
-                "-chardev", f"socket,id=qmp,fd={qemu_socket.fileno()}", "-mon", "qmp,mode=control",
-                *options, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, errors="replace",
-                pass_fds=[qemu_socket.fileno()]))
-            qemu_socket.close()
-            return Guest(process, stack.enter_context(monitor_socket.makefile("rw")))
-
-        yield start
 
 
 def assert_file_system_is_clean(cluster, uri):
@@ -307,9 +176,6 @@ def start_vhost_migration(cluster, start_guest, source, parameters):
     source.run_command("migrate-set-parameters", parameters)
     source.run_command("migrate", {"uri": channel})
     return destination
-
-
-FAST_MIGRATION = {"max-bandwidth": 1024 * MIB, "downtime-limit": 2000}
 
 
 @pytest.mark.slow

@@ -58,9 +58,7 @@ class BlockDevice:
     """The driver of one virtqueue."""
 
     def __init__(self, socket_path):
-        self.connection = socket.socket(socket.AF_UNIX)
-        self.connection.connect(socket_path)
-        memory_file = os.memfd_create("guest", os.MFD_ALLOW_SEALING)
+        self._memory_file = memory_file = os.memfd_create("guest", os.MFD_ALLOW_SEALING)
         os.ftruncate(memory_file, MEMORY_BYTES)
         fcntl.fcntl(memory_file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
         self._memory = mmap.mmap(memory_file, MEMORY_BYTES)
@@ -70,16 +68,25 @@ class BlockDevice:
         self._head_permits = threading.Semaphore(QUEUE_SIZE)
         self._requests = {}
         self._used_index = 0
+        self.open_connection(socket_path)
+
+    def open_connection(self, socket_path):
+        """The queue outlives a connection, as a guest's does."""
+        self.connection = socket.socket(socket.AF_UNIX)
+        self.connection.connect(socket_path)
         self._send_message(SET_PROTOCOL_FEATURES, struct.pack("<Q", CONFIG_PROTOCOL_FEATURE))
         self._send_message(SET_FEATURES, struct.pack("<Q", FEATURES))
-        self._send_message(SET_MEMORY_TABLE, struct.pack("<5Q", 1, 0, MEMORY_BYTES, 0, 0), memory_file)
+        self._send_message(SET_MEMORY_TABLE, struct.pack("<5Q", 1, 0, MEMORY_BYTES, 0, 0), self._memory_file)
         self._send_message(SET_RING_SIZE, struct.pack("<II", 0, QUEUE_SIZE))
         self._send_message(SET_RING_ADDRESSES, struct.pack("<5Q", 0, 0, USED_ADDRESS, AVAILABLE_ADDRESS, 0))
         self._send_message(SET_RING_CALL, bytes(8), self.call_event)
         self._send_message(SET_RING_KICK, bytes(8), self._kick_event)
         self._send_message(SET_RING_ENABLE, struct.pack("<II", 0, 1))
+        self.size_bytes = self.read_size()
+
+    def read_size(self):
         self._send_message(GET_CONFIG, struct.pack("<IIIQ", 0, 8, 0, 0))
-        self.size_bytes = struct.unpack("<24xQ", receive_bytes(self.connection, 32))[0] * SECTOR_BYTES
+        return struct.unpack("<24xQ", receive_bytes(self.connection, 32))[0] * SECTOR_BYTES
 
     def _send_message(self, message_type, payload, *descriptors):
         socket.send_fds(self.connection, [struct.pack("<III", message_type, 1, len(payload)) + payload], descriptors)

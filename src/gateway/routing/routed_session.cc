@@ -162,7 +162,8 @@ Task<Result<>> RoutedSession::write_zeros(uint64_t offset, uint64_t size_bytes) 
 
 Task<Result<>> RoutedSession::route_write(WriteRequest request) {
   Result<> result = co_await route_request<void>(
-      choose_timeout(router_.get_settings().write_timeout), [&](const Destination& destination, TimePoint deadline) {
+      has_write_timeout_ ? choose_timeout(router_.get_settings().write_timeout) : kUnlimitedTimeout,
+      [&](const Destination& destination, TimePoint deadline) {
         return destination.local != nullptr ? write_local(*destination.local, request, deadline)
                                             : forward_write(destination.remote_address, request, deadline);
       });
@@ -175,7 +176,6 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
 
 // The caller awaits the task at once, so the write gets its token with no suspension after the check.
 Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline) {
-  if (!has_write_timeout_) deadline = runtime_.now() + kUnlimitedTimeout;
   Result<> checked = check_not_abandoned(owned.get_foreign_token(id_));
   return checked ? owned.write_local(request, id_, client_, deadline) : return_result(std::move(checked));
 }

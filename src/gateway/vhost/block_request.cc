@@ -18,15 +18,20 @@ constexpr uint32_t kSectorsPerBlock = kBlockBytes / kVirtioSectorBytes;
 constexpr uint32_t kMaxDataDescriptorCount = 126;
 constexpr Duration kWriteRetryDelay = 100ms;
 
-// Returns the offset in bytes.
-Result<uint64_t> check_range(const Session& session, uint64_t sector, uint64_t size_bytes) {
-  const uint64_t volume_bytes = session.get_size_bytes();
-  if (size_bytes % kVirtioSectorBytes != 0 || sector > volume_bytes / kVirtioSectorBytes ||
-      size_bytes > volume_bytes - sector * kVirtioSectorBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "{} bytes at sector {} are not whole sectors within {} bytes",
-                      size_bytes, sector, volume_bytes);
+// Returns the offset in bytes. A guest that has migrated may know of a resize before this gateway does.
+Task<Result<uint64_t>> check_range(const Capacity& capacity, uint64_t sector, uint64_t size_bytes) {
+  const auto is_within_volume = [&] {
+    return sector <= capacity.size_bytes / kVirtioSectorBytes &&
+           size_bytes <= capacity.size_bytes - sector * kVirtioSectorBytes;
+  };
+  const bool has_whole_sectors = size_bytes % kVirtioSectorBytes == 0;
+  if (has_whole_sectors && !is_within_volume() && capacity.refresh_size) co_await capacity.refresh_size();
+  if (!has_whole_sectors || !is_within_volume()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} bytes at sector {} are not whole sectors within {} bytes",
+                         size_bytes, sector, capacity.size_bytes);
   }
-  return sector * kVirtioSectorBytes;
+  const uint64_t offset = sector * kVirtioSectorBytes;
+  co_return offset;
 }
 
 // A piece ends at a block boundary, so that each block stays atomic.
@@ -77,22 +82,24 @@ uint64_t BlockRequest::get_buffer_bytes() const {
   return get_piece_bytes(0, is_read() ? chain_.writable : chain_.readable);
 }
 
-Task<Result<>> BlockRequest::execute(Runtime& runtime, Session& session, std::string_view serial_number) {
+Task<Result<>> BlockRequest::execute(Runtime& runtime, Session& session, const Capacity& capacity,
+                                     std::string_view serial_number) {
   switch (header_.type) {
     case VIRTIO_BLK_T_IN:
-      return read_data(runtime, session);
+      return read_data(runtime, session, capacity);
     case VIRTIO_BLK_T_OUT:
-      return write_data(session);
+      return write_data(session, capacity);
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES:
-      return write_zeros(session);
+      return write_zeros(session, capacity);
     default:
       return answer_query(serial_number);
   }
 }
 
-Task<Result<>> BlockRequest::read_data(Runtime& runtime, Session& session) {
-  CO_ASSIGN_OR_RETURN(uint64_t offset, check_range(session, header_.sector, chain_.writable.get_size_bytes()));
+Task<Result<>> BlockRequest::read_data(Runtime& runtime, Session& session, const Capacity& capacity) {
+  CO_ASSIGN_OR_RETURN(uint64_t offset,
+                      co_await check_range(capacity, header_.sector, chain_.writable.get_size_bytes()));
   while (const uint64_t size_bytes = get_piece_bytes(offset, chain_.writable)) {
     CO_ASSIGN_OR_RETURN(const BufferChain data, co_await session.read(offset, size_bytes));
     if (get_total_size(data) != size_bytes) {
@@ -110,8 +117,9 @@ Task<Result<>> BlockRequest::read_data(Runtime& runtime, Session& session) {
   co_return {};
 }
 
-Task<Result<>> BlockRequest::write_data(Session& session) {
-  CO_ASSIGN_OR_RETURN(uint64_t offset, check_range(session, header_.sector, chain_.readable.get_size_bytes()));
+Task<Result<>> BlockRequest::write_data(Session& session, const Capacity& capacity) {
+  CO_ASSIGN_OR_RETURN(uint64_t offset,
+                      co_await check_range(capacity, header_.sector, chain_.readable.get_size_bytes()));
   while (const uint64_t size_bytes = get_piece_bytes(offset, chain_.readable)) {
     const Buffer data = Buffer::allocate(size_bytes);
     if (!chain_.readable.read(*memory_, data.span())) co_return make_buffer_error();
@@ -121,7 +129,7 @@ Task<Result<>> BlockRequest::write_data(Session& session) {
   co_return {};
 }
 
-Task<Result<>> BlockRequest::write_zeros(Session& session) {
+Task<Result<>> BlockRequest::write_zeros(Session& session, const Capacity& capacity) {
   virtio_blk_discard_write_zeroes range{};
   if (!chain_.readable.read(*memory_, get_object_bytes(range))) co_return make_buffer_error();
   const uint32_t valid_flags = header_.type == VIRTIO_BLK_T_DISCARD ? 0 : VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP;
@@ -133,7 +141,7 @@ Task<Result<>> BlockRequest::write_zeros(Session& session) {
                          kMaxZeroSectorCount, valid_flags);
   }
   const uint64_t size_bytes = range.num_sectors * kVirtioSectorBytes;
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, check_range(session, range.sector, size_bytes));
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await check_range(capacity, range.sector, size_bytes));
   if (size_bytes == 0) co_return {};
   co_return co_await retry_write([&] { return session.write_zeros(offset, size_bytes); });
 }

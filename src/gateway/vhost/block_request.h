@@ -3,12 +3,13 @@
 // Invariants:
 // - Each byte of a write is copied from the guest once, before the session sees it. A retry uses the same copy.
 // - A write that lacks its quorum or space is retried without limit, since QEMU cannot pause the guest for this device.
+// - A request fails for its range only after the size has been looked up again.
 #pragma once
 
 #include <linux/virtio_blk.h>
 
 #include "gateway/session.h"
-#include "gateway/vhost/virtqueue.h"
+#include "gateway/vhost/vhost_protocol.h"
 #include "runtime/runtime.h"
 
 namespace strew::vhost {
@@ -18,7 +19,13 @@ inline constexpr uint64_t kBlockFeatures = 1 << VIRTIO_BLK_F_SEG_MAX | 1 << VIRT
                                            1 << VIRTIO_BLK_F_TOPOLOGY | 1 << VIRTIO_BLK_F_MQ |
                                            1 << VIRTIO_BLK_F_DISCARD | 1 << VIRTIO_BLK_F_WRITE_ZEROES;
 inline constexpr uint64_t kVirtioSectorBytes = 512;
-inline constexpr uint16_t kMaxQueueCount = 256;
+
+// The size of a device's volume, which may grow during a session.
+struct Capacity {
+  uint64_t size_bytes = 0;
+  // If it is set, it returns once size_bytes reflects all earlier resizes.
+  std::function<Task<>()> refresh_size;
+};
 
 virtio_blk_config make_block_config(uint64_t volume_bytes);
 
@@ -31,16 +38,16 @@ class BlockRequest {
   // The most payload that execute holds at a time.
   uint64_t get_buffer_bytes() const;
 
-  Task<Result<>> execute(Runtime& runtime, Session& session, std::string_view serial_number);
+  Task<Result<>> execute(Runtime& runtime, Session& session, const Capacity& capacity, std::string_view serial_number);
   // Stores the status for the result of execute. Returns the length for the used ring.
   uint32_t write_status(const Result<>& result) const;
 
  private:
   BlockRequest(const GuestMemory& memory, DescriptorChain chain) : memory_(&memory), chain_(std::move(chain)) {}
 
-  Task<Result<>> read_data(Runtime& runtime, Session& session);
-  Task<Result<>> write_data(Session& session);
-  Task<Result<>> write_zeros(Session& session);
+  Task<Result<>> read_data(Runtime& runtime, Session& session, const Capacity& capacity);
+  Task<Result<>> write_data(Session& session, const Capacity& capacity);
+  Task<Result<>> write_zeros(Session& session, const Capacity& capacity);
   Task<Result<>> answer_query(std::string_view serial_number);
 
   const GuestMemory* memory_;

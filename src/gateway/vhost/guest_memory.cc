@@ -55,8 +55,16 @@ Result<> GuestMemory::set_log(int descriptor, uint64_t file_offset, uint64_t siz
 
 void GuestMemory::mark_dirty(uint64_t guest_address, uint64_t size_bytes) const {
   const uint64_t end_page = std::min((guest_address + size_bytes - 1) / kLogPageBytes + 1, log_.size_bytes * 8);
-  for (uint64_t page = guest_address / kLogPageBytes; page < end_page; ++page) {
-    std::atomic_ref(log_.data.get()[page / 8]).fetch_or(1 << page % 8);
+  for (uint64_t page = guest_address / kLogPageBytes; page < end_page;) {
+    const uint64_t page_count = std::min(8 - page % 8, end_page - page);
+    std::atomic_ref(log_.data.get()[page / 8]).fetch_or(((1 << page_count) - 1) << page % 8);
+    page += page_count;
+  }
+}
+
+void GuestMemory::mark_all_dirty() const {
+  for (const Region& region : regions_) {
+    if (region.size_bytes > 0) mark_dirty(region.guest_address, region.size_bytes);
   }
 }
 

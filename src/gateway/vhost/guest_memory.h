@@ -42,6 +42,7 @@ class GuestMemory {
   void remove_log() { log_ = {}; }
   bool has_log() const { return log_.data != nullptr; }
   void mark_dirty(uint64_t guest_address, uint64_t size_bytes) const;
+  void mark_all_dirty() const;
 
   Result<MappedArea> find_area(uint64_t client_address, uint64_t size_bytes, size_t alignment) const;
   // They return false if a byte is in no region. A prefix may have been copied by then.

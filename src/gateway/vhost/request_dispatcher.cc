@@ -1,8 +1,6 @@
 #include "gateway/vhost/request_dispatcher.h"
 
-#include <sys/eventfd.h>
-
-#include "base/scope_exit.h"
+#include "gateway/vhost/event_file.h"
 
 namespace strew::vhost {
 namespace {
@@ -16,7 +14,7 @@ constexpr Duration kFailureLogInterval = 10s;
 }  // namespace
 
 void DeviceQueue::send_interrupt() const {
-  if (interrupt_event.is_open()) ::eventfd_write(interrupt_event.get(), 1);
+  if (interrupt_event.is_open()) signal_event(interrupt_event.get());
 }
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session,
@@ -28,22 +26,12 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, DeviceState& device, Sess
       memory_(admission.memory, [] {}),  // No transfer waits for the guest, so it is never evicted.
       requests_(runtime),
       loops_(runtime) {
+  device_.capacity.size_bytes = std::max(device_.capacity.size_bytes, session_.get_size_bytes());
   for (auto& [index, queue] : device_.queues) {
     if (queue.ring) queue.ring->interrupt_pending();
   }
   loops_.spawn(send_interrupts());
   loops_.spawn(dispatch_requests());
-}
-
-Task<Result<>> RequestDispatcher::drain_requests() {
-  is_draining_ = true;
-  const ScopeExit resume([&] {
-    is_draining_ = false;
-    device_.has_work.set();
-  });
-  co_await requests_.join();
-  loops_.cancel_all();
-  co_return {};
 }
 
 Task<> RequestDispatcher::dispatch_requests() {
@@ -63,7 +51,7 @@ Task<> RequestDispatcher::dispatch_requests() {
 
 std::optional<uint16_t> RequestDispatcher::take_request(DeviceQueue& queue) const {
   // When QEMU reconnects during a migration, it sends the log after it has started the queues.
-  if (is_draining_ || !queue.ring || (device_.requires_log && !device_.memory.has_log())) return std::nullopt;
+  if (!queue.ring || (device_.requires_log && !device_.memory.has_log())) return std::nullopt;
   if (const std::optional<uint16_t> head = queue.ring->take_interrupted()) return head;
   if (queue.is_stopping || (device_.requires_enabling && !queue.is_enabled)) return std::nullopt;
   return queue.ring->take_available();
@@ -99,7 +87,7 @@ Task<> RequestDispatcher::execute_request(Virtqueue* ring, uint16_t head, BlockR
   Event& has_ended = session_.get_end_event();
   if (has_ended.is_set()) co_return;
   const uint64_t size_bytes = request.get_buffer_bytes();
-  const Result<> result = co_await request.execute(runtime_, session_, device_.serial_number);
+  const Result<> result = co_await request.execute(runtime_, session_, device_.capacity, device_.serial_number);
   memory_.finish_request(size_bytes, 0);
   if (has_error(result, ErrorCode::kSessionEnded)) has_ended.set();
   if (!result && has_ended.is_set()) co_return;

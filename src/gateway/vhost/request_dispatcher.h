@@ -21,12 +21,14 @@ struct DeviceQueue {
   bool is_enabled = false;
   bool is_stopping = false;
   std::optional<Virtqueue> ring;  // While the queue is started. It is reset only without pending requests.
+  std::shared_ptr<FileDescriptor> kick_event;
   FileDescriptor interrupt_event;
 };
 
 // What outlives a session.
 struct DeviceState {
   std::string serial_number;
+  Capacity capacity;
   GuestMemory memory;
   std::map<uint32_t, DeviceQueue> queues;  // None is ever erased.
   bool requires_log = false;
@@ -38,9 +40,6 @@ struct DeviceState {
 class RequestDispatcher {
  public:
   RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session, nbd::RequestAdmission& admission);
-
-  // Takes no more requests, and returns when none is running. Its cancellation resumes the dispatcher.
-  Task<Result<>> drain_requests();
 
  private:
   Task<> dispatch_requests();
@@ -58,7 +57,6 @@ class RequestDispatcher {
   nbd::RequestAdmission& admission_;
   nbd::RequestMemory::Account memory_;
   TimePoint next_log_time_ = TimePoint::min();
-  bool is_draining_ = false;
   TaskScope requests_;
   TaskScope loops_;
 };

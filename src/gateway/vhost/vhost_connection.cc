@@ -1,13 +1,16 @@
 #include "gateway/vhost/vhost_connection.h"
 
 #include <fcntl.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 
+#include "gateway/vhost/capacity_tracker.h"
+#include "gateway/vhost/connection_holder.h"
+#include "gateway/vhost/event_file.h"
 #include "gateway/vhost/request_dispatcher.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_protocol.h"
+#include "runtime/linux/linux_runtime.h"
 
 namespace strew::vhost {
 namespace {
@@ -21,14 +24,13 @@ constexpr Duration kConfigTimeout = 60s;
 constexpr Duration kReopenDelay = 100ms;
 constexpr Duration kPeerCheckInterval = 200ms;
 constexpr Duration kMaxExchangeGap = 500ms;  // Between two messages of one handshake.
-constexpr Duration kSizeCheckInterval = 1s;
-constexpr Duration kRemoteSizeCheckInterval = 30s;
+constexpr Duration kHolderCheckInterval = 1s;
+// Bounds the rate at which a client can start processes.
+constexpr Duration kHolderStartInterval = 10ms;
 
 // The result is closed if the message has no descriptor.
-FileDescriptor take_nonblocking_descriptor(ControlMessage& message) {
-  if (message.descriptors.empty()) return {};
-  ::fcntl(message.descriptors.front().get(), F_SETFL, O_NONBLOCK);
-  return std::move(message.descriptors.front());
+FileDescriptor take_descriptor(ControlMessage& message) {
+  return message.descriptors.empty() ? FileDescriptor() : std::move(message.descriptors.front());
 }
 
 Result<> check_features(uint64_t features, uint64_t offered_features) {
@@ -38,14 +40,15 @@ Result<> check_features(uint64_t features, uint64_t offered_features) {
 
 class DeviceConnection {
  public:
-  DeviceConnection(GatewayServices services, std::string export_name, const Socket& socket)
-      : services_(std::move(services)), export_name_(std::move(export_name)), socket_(socket) {
+  DeviceConnection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket)
+      : services_(std::move(services)), export_name_(std::move(export_name)), socket_(std::move(socket)) {
     device_.serial_number = get_serial_number(export_name_);
   }
 
   Task<Error> run() {
     tasks_.spawn(close_after(process_messages()));
     co_await is_closing_.wait();
+    if (!is_logging()) release_holder();
     co_return close_cause_;
   }
 
@@ -59,14 +62,26 @@ class DeviceConnection {
   Task<Result<>> process_messages() {
     if (!control_->is_open()) co_return make_error(ErrorCode::kBusy, "the process has no file descriptor left");
     for (bool is_first = true;; is_first = false) {
+      co_await wait_until_readable(control_);
+      if (holder_) holder_->begin_message();
       CO_ASSIGN_OR_RETURN(ControlMessage message, co_await receive_message(control_));
+      const MessageType type = message.header.type;
+      if (type == MessageType::kBeginHandover) CO_RETURN_IF_ERROR(begin_handover(message, is_first));
       // A client that only probes the socket opens no session.
       if (is_first) tasks_.spawn(close_after(run_sessions()));
+      if (is_first) tasks_.spawn(hold_stopped_device());
       last_message_time_ = kNoDeadline;
+      const bool is_stop = is_logging() && is_stop_message(type, message.get_payload<RingValue>());
+      const bool has_descriptors = !message.descriptors.empty();
+      if (holder_ && is_stop) holder_->record_device_stop();
       CO_RETURN_IF_ERROR(co_await handle_message(message));
       if ((message.header.flags & kNeedsReplyFlag) != 0) CO_RETURN_IF_ERROR(send_reply(message, uint64_t{0}));
+      const ConnectionHolder* const previous_holder = holder_.get();
+      if (!is_stop || !is_logging()) update_holder(type, has_descriptors || is_stop);
+      if (holder_) holder_->finish_message();
       last_message_time_ = runtime_.now();
       device_.has_work.set();
+      if (holder_ && holder_.get() != previous_holder) co_await sleep_for(kHolderStartInterval);
     }
   }
 
@@ -91,7 +106,7 @@ class DeviceConnection {
       case MessageType::kGetConfig:
         co_return co_await send_config(message);
       case MessageType::kSetBackendChannel:
-        backend_channel_ = take_nonblocking_descriptor(message);
+        backend_channel_ = take_descriptor(message);
         co_return {};
       case MessageType::kSetMemoryTable:
         co_return set_memory_table(message);
@@ -108,6 +123,10 @@ class DeviceConnection {
         co_return start_queue(message);
       case MessageType::kGetRingBase:
         co_return co_await stop_queue(message);
+      case MessageType::kBeginHandover:
+        co_return {};
+      case MessageType::kFinishHandover:
+        co_return finish_handover(message);
       case MessageType::kSetRingBase:  // The used ring has it, and is also right after a crash.
       case MessageType::kSetRingError:
       case MessageType::kSetOwner:
@@ -123,6 +142,10 @@ class DeviceConnection {
     const bool requires_log = (features & kLogFeature) != 0;
     if (std::exchange(device_.requires_log, requires_log) && !requires_log) device_.memory.remove_log();
     device_.requires_enabling = (features & kProtocolFeature) != 0;
+    features_ = features;
+    for (auto& [index, queue] : device_.queues) {
+      if (queue.ring) queue.ring->set_log_state(get_log_state());
+    }
     return {};
   }
 
@@ -135,15 +158,16 @@ class DeviceConnection {
     if (!co_await has_volume_size_.wait(runtime_.now() + kConfigTimeout)) {
       co_return make_error(ErrorCode::kTimeout, "the volume was not opened within {} s", kConfigTimeout / 1s);
     }
-    const virtio_blk_config config = make_block_config(volume_bytes_);
+    const virtio_blk_config config = make_block_config(capacity_tracker_.take_config_bytes());
     space.data = {};
     std::memcpy(space.data.data(), &config, sizeof(config));
     std::shift_left(space.data.begin(), space.data.end(), space.offset);
-    announced_bytes_ = volume_bytes_;
+    is_new_client_ |= !has_started_;
+    if (capacity_tracker_.is_config_temporary()) send_config_change();
     co_return send_reply(message, space, offsetof(ConfigSpace, data) + space.size_bytes);
   }
 
-  Result<> set_memory_table(const ControlMessage& message) {
+  Result<> set_memory_table(ControlMessage& message) {
     const auto table = message.get_payload<MemoryTable>();
     if (table.region_count != message.descriptors.size()) {
       return make_error(ErrorCode::kInvalidArgument, "the memory table has {} regions and {} file descriptors",
@@ -156,6 +180,8 @@ class DeviceConnection {
       RETURN_IF_ERROR(memory.add_region(table.regions[index], message.descriptors[index].get()));
     }
     device_.memory = std::move(memory);
+    memory_table_ = table;
+    region_files_ = std::move(message.descriptors);
     return {};
   }
 
@@ -163,6 +189,10 @@ class DeviceConnection {
     const auto log = message.get_payload<LogDescription>();
     if (message.descriptors.empty()) return make_error(ErrorCode::kInvalidArgument, "the log has no file descriptor");
     RETURN_IF_ERROR(device_.memory.set_log(message.descriptors.front().get(), log.file_offset, log.size_bytes));
+    // This order of messages is that of a reconnect. At the close, QEMU has discarded the marks that it had not read.
+    if (device_.requires_log && !log_file_.is_open()) device_.memory.mark_all_dirty();
+    log_ = log;
+    log_file_ = take_descriptor(message);
     return send_reply(message, uint64_t{0});
   }
 
@@ -184,7 +214,7 @@ class DeviceConnection {
 
   void set_interrupt_event(ControlMessage& message) {
     DeviceQueue& queue = device_.queues[message.get_payload<uint32_t>() & kEventQueueIndexMask];
-    queue.interrupt_event = take_nonblocking_descriptor(message);
+    queue.interrupt_event = take_descriptor(message);
     // QEMU may no longer read the event that got the last interrupt.
     if (queue.ring) queue.send_interrupt();
   }
@@ -192,15 +222,21 @@ class DeviceConnection {
   // It does not wait for a kick, and sends an interrupt, because a crashed gateway may have lost either.
   Result<> start_queue(ControlMessage& message) {
     const uint32_t index = message.get_payload<uint32_t>() & kEventQueueIndexMask;
-    const auto kick_event = std::make_shared<FileDescriptor>(take_nonblocking_descriptor(message));
+    const auto kick_event = std::make_shared<FileDescriptor>(take_descriptor(message));
     if (!kick_event->is_open()) return make_error(ErrorCode::kInvalidArgument, "queue {} has no kick event", index);
     DeviceQueue& queue = device_.queues[index];
     if (!queue.ring) {
-      ASSIGN_OR_RETURN(queue.ring, Virtqueue::open(device_.memory, queue.addresses, queue.size));
+      ASSIGN_OR_RETURN(Virtqueue ring, Virtqueue::open(device_.memory, queue.addresses, queue.size));
+      RETURN_IF_ERROR(check_guest_memory(ring));
+      queue.ring = std::move(ring);
+      queue.ring->set_log_state(get_log_state());
+      if (is_new_client_ && queue.ring->has_served_requests()) capacity_tracker_.require_interrupt();
       if (queue.ring->has_pending()) {
         runtime_.get_logger().info("vhost_requests_recovered export={:?} queue={}", export_name_, index);
       }
     }
+    has_started_ = true;
+    queue.kick_event = kick_event;
     queue.is_stopping = false;
     queue.send_interrupt();
     kick_readers_.erase(index);
@@ -208,14 +244,19 @@ class DeviceConnection {
     return {};
   }
 
+  // A guest that has arrived without some of the pages that it read would write their old content to its disk.
+  Result<> check_guest_memory(Virtqueue& ring) const {
+    if (is_new_client_ && ring.get_log_state() == LogState::kUnread) ring.set_log_state(LogState::kLost);
+    if (ring.get_log_state() != LogState::kLost) return {};
+    return make_error(ErrorCode::kDataLoss,
+                      "the guest's memory may be corrupt, because its live migration completed while its disk was "
+                      "disconnected: stop this QEMU and continue the source, or reset the guest");
+  }
+
   Task<Result<>> receive_kicks(std::shared_ptr<FileDescriptor> kick_event) {
     while (true) {
       co_await wait_until_readable(kick_event);
-      eventfd_t count = 0;
-      const ssize_t size_bytes = ::read(kick_event->get(), &count, sizeof(count));
-      if (size_bytes == 0 || (size_bytes < 0 && errno != EAGAIN)) {
-        co_return make_error(ErrorCode::kInvalidArgument, "a kick event is not an eventfd");
-      }
+      CO_RETURN_IF_ERROR(reset_event(kick_event->get()));
       device_.has_work.set();
     }
   }
@@ -226,14 +267,17 @@ class DeviceConnection {
     if (!queue->ring) co_return send_reply(message, RingValue{index, 0});
     queue->is_stopping = true;
     while (queue->ring->has_pending()) {
-      if (socket_.get_peer_state() != PeerState::kConnected) {
+      if (socket_->get_peer_state() != PeerState::kConnected) {
         co_return make_error(ErrorCode::kClosed, "the peer closed the connection while queue {} drained", index);
       }
       co_await device_.request_completed.wait(runtime_.now() + kPeerCheckInterval);
     }
     if (queue->ring->take_notification()) queue->send_interrupt();
     const RingValue base{index, queue->ring->get_used_index()};
+    queue->ring->set_log_state(LogState::kComplete);
     queue->ring.reset();
+    queue->kick_event.reset();
+    is_new_client_ = false;
     kick_readers_.erase(index);
     // QEMU frees the log of a stopped device.
     if (kick_readers_.empty()) device_.memory.remove_log();
@@ -242,70 +286,160 @@ class DeviceConnection {
 
   Task<Result<>> run_sessions() {
     while (true) {
-      const Result<std::unique_ptr<Session>> session = co_await services_.sessions.open_session(export_name_);
+      Result<std::unique_ptr<Session>> session = co_await services_.sessions.open_session(export_name_);
       if (has_error(session, ErrorCode::kNotFound)) co_return std::unexpected(session.error());
       if (session) {
-        CO_RETURN_IF_ERROR(co_await (*session)->attach_client(socket_));
+        CO_RETURN_IF_ERROR(co_await (*session)->attach_client(*socket_));
         runtime_.count_event("vhost.session_opened");
         co_await serve_session(**session);
-        if ((*session)->get_end_event().is_set()) break;
-      } else {
-        co_await sleep_for(kReopenDelay);
+        session->reset();
+        // QEMU 7.2 does not reconnect after a close within its handshake. Only a drain can be waiting for its reply.
+        while (last_message_time_ != kNoDeadline && !is_control_idle()) co_await sleep_for(kReopenDelay);
+        if (!is_logging() && !is_stopped() && last_message_time_ != kNoDeadline) {
+          co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
+        }
       }
+      co_await sleep_for(kReopenDelay);
     }
-    // QEMU 7.2 does not reconnect after a close within its handshake. Only a drain can be waiting for its reply.
-    while (last_message_time_ != kNoDeadline && !is_control_idle()) co_await sleep_for(kReopenDelay);
-    co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
+  }
+
+  Task<> serve_session(Session& session) {
+    session.remove_write_timeout();
+    const auto dispatcher = std::make_unique<RequestDispatcher>(runtime_, device_, session, services_.admission);
+    has_volume_size_.set();
+    co_await session.get_end_event().wait();
   }
 
   bool is_control_idle() const { return last_message_time_ < runtime_.now() - kMaxExchangeGap; }
+  bool is_stopped() const { return kick_readers_.empty(); }
+  bool is_logging() const { return device_.requires_log && device_.memory.has_log() && !is_stopped(); }
+  LogState get_log_state() const { return device_.requires_log ? LogState::kUnread : LogState::kComplete; }
 
-  // Returns when the session has ended, or when the volume has outgrown it and no request is running.
-  Task<> serve_session(Session& session) {
-    session.remove_write_timeout();
-    volume_bytes_ = session.get_size_bytes();
-    has_volume_size_.set();
-    const auto dispatcher = std::make_unique<RequestDispatcher>(runtime_, device_, session, services_.admission);
-    TimePoint remote_check_time = runtime_.now() + kRemoteSizeCheckInterval;
-    while (!co_await session.get_end_event().wait(runtime_.now() + kSizeCheckInterval)) {
-      announce_size();
-      const bool may_call_controller = runtime_.now() >= remote_check_time;
-      if (may_call_controller) remote_check_time = runtime_.now() + kRemoteSizeCheckInterval;
-      if (co_await services_.find_volume_size(export_name_, may_call_controller) <= volume_bytes_) continue;
-      if (co_await await_with_deadline(dispatcher->drain_requests(), runtime_.now() + kSizeCheckInterval)) break;
+  // QEMU answers with GET_CONFIG, which must not fall into an exchange.
+  bool may_announce_size() const { return !is_stopped() && is_control_idle() && backend_channel_.is_open(); }
+  void send_config_change() const { (void)send_message(backend_channel_.get(), kConfigChangeMessage, 0, {}); }
+
+  // The messages up to kFinishHandover come from a holder, and the client is the peer of the passed socket.
+  Result<> begin_handover(ControlMessage& message, bool is_first) {
+    if (!is_first || message.descriptors.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "a handover must be the first message, and have a socket");
+    }
+    socket_ = static_cast<LinuxRuntime&>(runtime_).adopt_socket(take_descriptor(message));
+    client_control_ = duplicate_socket();
+    is_new_client_ = message.get_payload<uint64_t>() != 0;
+    return {};
+  }
+
+  Result<> finish_handover(ControlMessage& message) {
+    if (client_control_ == nullptr || !client_control_->is_open()) {
+      return make_error(ErrorCode::kInvalidArgument, "a handover has no socket");
+    }
+    const std::shared_ptr<FileDescriptor> holder_socket = std::exchange(control_, std::move(client_control_));
+    start_holder();
+    runtime_.get_logger().info("vhost_connection_taken_over export={:?}", export_name_);
+    message.header.flags &= ~kNeedsReplyFlag;
+    uint64_t status = 0;
+    (void)send_message(holder_socket->get(), message.header.type, kReplyFlag, get_object_bytes(status));
+    return {};
+  }
+
+  // Called after a message. needs_new_process tells that it has changed the descriptors to save.
+  void update_holder(MessageType type, bool needs_new_process) {
+    if (client_control_ != nullptr) return;  // The previous holder is still responsible.
+    if (is_logging()) {
+      if (holder_ == nullptr || needs_new_process) return start_holder();
+      return holder_->update_connection(save_connection());
+    }
+    // These precede the start of a queue.
+    if (!is_stopped() || type == MessageType::kSetFeatures || type == MessageType::kSetMemoryTable ||
+        type == MessageType::kSetBackendChannel) {
+      return release_holder();
+    }
+    const bool ends_exchange = type == MessageType::kGetRingBase || type == MessageType::kGetConfig;
+    if (ends_exchange && (holder_ == nullptr || needs_new_process)) start_holder();
+  }
+
+  // The handshake of a reconnect has no last message that could start the holder.
+  Task<> hold_stopped_device() {
+    while (true) {
+      co_await sleep_for(kHolderCheckInterval);
+      const bool is_configured = features_ != 0;
+      if (holder_ == nullptr && client_control_ == nullptr && is_stopped() && !is_configured && is_control_idle()) {
+        start_holder();
+      }
     }
   }
 
-  // QEMU does not read the size when it reconnects. It answers with GET_CONFIG, which must not fall into an exchange.
-  void announce_size() {
-    const bool is_idle = !kick_readers_.empty() && is_control_idle();
-    if (announced_bytes_ == volume_bytes_ || !is_idle || !backend_channel_.is_open()) return;
-    if (send_message(backend_channel_.get(), kConfigChangeMessage, 0, {})) announced_bytes_ = volume_bytes_;
+  void start_holder() {
+    auto holder = ConnectionHolder::start_process(save_connection(), services_.socket_path);
+    release_holder();
+    if (holder) {
+      holder_ = std::move(*holder);
+    } else if (!std::exchange(has_logged_holder_error_, true)) {
+      runtime_.get_logger().warn("vhost_holder_not_started export={:?} cause={:?}", export_name_,
+                                 holder.error().message);
+    }
+  }
+
+  void release_holder() {
+    if (holder_) holder_->release_connection();
+    holder_.reset();
+  }
+
+  SavedConnection save_connection() const {
+    SavedConnection saved{control_->get(), backend_channel_.get(), features_, is_new_client_};
+    if (!is_logging()) return saved;
+    saved.memory_table = memory_table_;
+    std::ranges::transform(region_files_, saved.region_files.begin(), &FileDescriptor::get);
+    saved.log = log_;
+    saved.log_file = log_file_.get();
+    for (const auto& [index, queue] : device_.queues) {
+      if (!queue.ring) continue;
+      saved.queues[saved.queue_count++] = {
+          index, queue.size, queue.addresses, queue.is_enabled, queue.kick_event->get(), queue.interrupt_event.get()};
+    }
+    return saved;
+  }
+
+  // Socket cannot receive file descriptors, and an operation on the ring must own the one that it uses.
+  std::shared_ptr<FileDescriptor> duplicate_socket() const {
+    return std::make_shared<FileDescriptor>(::fcntl(socket_->get_descriptor(), F_DUPFD_CLOEXEC, 0));
   }
 
   GatewayServices services_;
   Runtime& runtime_ = services_.runtime;
   std::string export_name_;
-  const Socket& socket_;
-  // Socket cannot receive file descriptors, and an operation on the ring must own the one that it uses.
-  std::shared_ptr<FileDescriptor> control_ =
-      std::make_shared<FileDescriptor>(::fcntl(socket_.get_descriptor(), F_DUPFD_CLOEXEC, 0));
+  std::unique_ptr<ConnectionHolder> holder_;  // It is destroyed after all that writes to the guest's memory.
+  bool has_logged_holder_error_ = false;
+  std::unique_ptr<Socket> socket_;
+  std::shared_ptr<FileDescriptor> control_ = duplicate_socket();
+  std::shared_ptr<FileDescriptor> client_control_;  // During a handover.
   FileDescriptor backend_channel_;
+  uint64_t features_ = 0;
+  MemoryTable memory_table_;
+  std::vector<FileDescriptor> region_files_;
+  LogDescription log_;
+  FileDescriptor log_file_;  // The latest. It stays open when the log ends.
   DeviceState device_;
-  uint64_t volume_bytes_ = 0;
-  uint64_t announced_bytes_ = 0;
+  bool has_started_ = false;
+  // QEMU has created the device on this connection, and has not stopped it yet. Only then does it read the
+  // configuration before it starts a queue.
+  bool is_new_client_ = false;
   Event has_volume_size_;
   TimePoint last_message_time_;  // kNoDeadline while one is being handled.
   Error close_cause_{ErrorCode::kClosed};
   Event is_closing_;
   std::map<uint32_t, TaskScope> kick_readers_;  // Of the started queues.
+  CapacityTracker capacity_tracker_{runtime_, device_.capacity,
+                                    std::bind_front(services_.find_volume_size, export_name_),
+                                    [this] { return may_announce_size(); }, [this] { send_config_change(); }};
   TaskScope tasks_{runtime_};
 };
 
 }  // namespace
 
 Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket) {
-  DeviceConnection connection(services, export_name, *socket);
+  DeviceConnection connection(services, export_name, std::move(socket));
   const Error cause = co_await connection.run();
   services.runtime.get_logger().log(cause.code == ErrorCode::kClosed ? spdlog::level::info : spdlog::level::warn,
                                     "vhost_connection_closed export={:?} cause={:?}", export_name, cause.message);

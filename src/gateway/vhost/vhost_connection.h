@@ -2,7 +2,9 @@
 //
 // Invariants:
 // - QEMU blocks while it awaits a reply, so only GET_CONFIG and GET_VRING_BASE wait for the cluster.
-// - The end of a session closes the connection, as over NBD. Only a client that reconnects has its requests repeated.
+// - The end of a session closes the connection, as over NBD, so that only a client that reconnects has its requests
+//   repeated. But QEMU sees no close while the device is stopping or stopped, or while the guest migrates: a new
+//   session follows, and a ConnectionHolder outlives this process.
 // - GET_VRING_BASE is answered when the queue has no pending request, so no write follows a guest's migration.
 #pragma once
 
@@ -15,6 +17,7 @@ struct GatewayServices {
   Runtime& runtime;  // A LinuxRuntime.
   SessionProvider& sessions;
   nbd::RequestAdmission& admission;
+  std::string socket_path;
   // As Gateway::find_volume_size.
   std::function<Task<std::optional<uint64_t>>(std::string export_name, bool may_call_controller)> find_volume_size;
 };

@@ -26,13 +26,15 @@ void take_descriptors(msghdr& message, std::vector<FileDescriptor>& descriptors)
 Task<Result<>> receive_bytes(const std::shared_ptr<FileDescriptor>& socket, MutableBytes destination,
                              std::vector<FileDescriptor>& descriptors) {
   while (!destination.empty()) {
-    co_await wait_until_readable(socket);
     AncillaryData ancillary{};
     iovec vector{destination.data(), destination.size()};
     msghdr message{
         .msg_iov = &vector, .msg_iovlen = 1, .msg_control = ancillary.data(), .msg_controllen = ancillary.size()};
     const ssize_t size_bytes = ::recvmsg(socket->get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-    if (size_bytes < 0 && errno == EAGAIN) continue;
+    if (size_bytes < 0 && errno == EAGAIN) {
+      co_await wait_until_readable(socket);
+      continue;
+    }
     if (size_bytes <= 0) co_return make_error(ErrorCode::kClosed, "the peer closed the connection");
     take_descriptors(message, descriptors);
     if ((message.msg_flags & MSG_CTRUNC) != 0 || descriptors.size() > kMaxRegionCount) {
@@ -64,17 +66,18 @@ Task<Result<ControlMessage>> receive_message(std::shared_ptr<FileDescriptor> soc
   co_return message;
 }
 
-Result<> send_message(int socket, MessageType type, uint32_t flags, Bytes payload, int attached_descriptor) {
+Result<> send_message(int socket, MessageType type, uint32_t flags, Bytes payload, std::span<const int> descriptors) {
   ControlHeader header{type, kVersionFlag | flags, static_cast<uint32_t>(payload.size())};
   std::array<iovec, 2> vectors{{{&header, sizeof(header)}, {const_cast<uint8_t*>(payload.data()), payload.size()}}};
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   AncillaryData ancillary{};
-  if (attached_descriptor >= 0) {
+  if (!descriptors.empty()) {
     message.msg_control = ancillary.data();
-    message.msg_controllen = CMSG_SPACE(sizeof(int));
-    const cmsghdr entry{.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    const cmsghdr entry{
+        .cmsg_len = CMSG_LEN(descriptors.size_bytes()), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
     std::memcpy(ancillary.data(), &entry, sizeof(entry));
-    std::memcpy(ancillary.data() + CMSG_LEN(0), &attached_descriptor, sizeof(int));
+    std::memcpy(ancillary.data() + CMSG_LEN(0), descriptors.data(), descriptors.size_bytes());
   }
   if (!std::cmp_equal(::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL), sizeof(header) + payload.size())) {
     return make_system_error(ErrorCode::kClosed, "send to", "the peer");

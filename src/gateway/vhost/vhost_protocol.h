@@ -31,6 +31,9 @@ enum class MessageType : uint32_t {
   kSetRingEnable = 18,
   kSetBackendChannel = 21,
   kGetConfig = 24,
+  // Not part of vhost-user. A ConnectionHolder sends them before and after its copy of QEMU's configuration.
+  kBeginHandover = 0x5354'0001,  // It has QEMU's connection, and SavedConnection::is_new_client as its payload.
+  kFinishHandover = 0x5354'0002,
 };
 // On the back end's channel.
 inline constexpr MessageType kConfigChangeMessage{2};
@@ -45,6 +48,7 @@ inline constexpr uint64_t kProtocolFeature = 1 << 30;
 inline constexpr uint64_t kVersion1Feature = uint64_t{1} << 32;
 
 inline constexpr size_t kMaxRegionCount = 8;
+inline constexpr uint16_t kMaxQueueCount = 256;
 
 struct ControlHeader {
   MessageType type = MessageType::kGetFeatures;
@@ -97,10 +101,16 @@ struct ControlMessage {
   std::vector<FileDescriptor> descriptors;
 };
 
+// True for the messages with which QEMU stops a device.
+inline bool is_stop_message(MessageType type, RingValue payload) {
+  return type == MessageType::kGetRingBase || (type == MessageType::kSetRingEnable && payload.value == 0);
+}
+
 Task<> wait_until_readable(std::shared_ptr<FileDescriptor> file);
-// Returns kClosed at the end of the stream.
+// Returns kClosed at the end of the stream. It does not suspend if the whole message has arrived.
 Task<Result<ControlMessage>> receive_message(std::shared_ptr<FileDescriptor> socket);
 // It never waits: a peer that has left the socket's buffer full gets an error.
-Result<> send_message(int socket, MessageType type, uint32_t flags, Bytes payload, int attached_descriptor = -1);
+Result<> send_message(int socket, MessageType type, uint32_t flags, Bytes payload,
+                      std::span<const int> descriptors = {});
 
 }  // namespace strew::vhost

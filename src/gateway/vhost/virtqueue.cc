@@ -15,6 +15,8 @@ constexpr uint64_t kMaxChainBytes = INT32_MAX;
 constexpr uint16_t kNoInterruptFlag = 1;
 // VIRTQ_USED_F_NO_NOTIFY. It is set while the entry at the used index is being completed, and so has no tag.
 constexpr uint32_t kCompletingFlag = 1;
+constexpr int kLogStateShift = 1;
+constexpr uint32_t kLogStateMask = 3;
 // Set in the length of every pending entry. No completed request has it, since it exceeds kMaxChainBytes.
 constexpr uint32_t kPendingFlag = 1U << 31;
 // An ID leaves kPendingFlag free. All invalid heads are stored as kMaxQueueSize.
@@ -25,8 +27,6 @@ uint16_t get_head(uint32_t request_id) { return request_id % (1U << kHeadBitCoun
 
 // The length in a pending request's entry.
 uint32_t make_pending_tag(uint16_t ring_index) { return kPendingFlag | 0x55a7'0000 | ring_index; }
-
-uint32_t join_halves(uint32_t low, uint32_t high) { return low | high << 16; }
 
 }  // namespace
 
@@ -96,9 +96,18 @@ void Virtqueue::store_used_word(size_t word_index, uint32_t value) {
   if (store_observer_) store_observer_();
 }
 
+void Virtqueue::store_used_header(uint32_t flags) {
+  store_used_word(0, flags | uint32_t{std::to_underlying(log_state_)} << kLogStateShift | uint32_t{used_index_} << 16);
+}
+
+void Virtqueue::set_log_state(LogState state) {
+  if (std::exchange(log_state_, state) != state) store_used_header(0);
+}
+
 void Virtqueue::recover_pending() {
   const uint32_t header = load_used_word(0);
   used_index_ = header >> 16;
+  log_state_ = static_cast<LogState>(header >> kLogStateShift & kLogStateMask);
   const uint16_t outstanding_count = load_available_word(1) - used_index_;
   for (uint16_t index = used_index_; pending_.size() < std::min(outstanding_count, size_); ++index) {
     const bool is_completing = index == used_index_ && (header & kCompletingFlag) != 0;
@@ -115,7 +124,7 @@ void Virtqueue::recover_pending() {
     store_used_word(first_word, pending_.front());
     store_used_word(first_word + 1, make_pending_tag(used_index_));
   }
-  store_used_word(0, join_halves(0, used_index_));
+  store_used_header(0);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   renumber_pending();
   interrupt_pending();
@@ -189,7 +198,7 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
   const auto entry = std::ranges::find(pending_, head, get_head);
   STREW_CHECK(entry != pending_.end());
   const size_t first_word = get_entry_word(used_index_);
-  store_used_word(0, join_halves(kCompletingFlag, used_index_));
+  store_used_header(kCompletingFlag);
   if (entry != pending_.begin()) {
     // Swaps the two entries. The first one holds both IDs meanwhile.
     std::swap(*entry, pending_.front());
@@ -205,7 +214,8 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
 void Virtqueue::publish_completion(uint16_t head) {
   pending_.pop_front();
   store_used_word(get_entry_word(used_index_), head);
-  store_used_word(0, join_halves(0, ++used_index_));
+  ++used_index_;
+  store_used_header(0);
   // The driver stores its index or flags and then loads this word, so each side must order the two.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   has_new_completion_ = true;

@@ -67,6 +67,14 @@ struct DescriptorChain {
   GuestBuffers writable;
 };
 
+// Whether QEMU is certain to learn of all pages that the device has written. It is kept in unused bits of the used
+// ring's flags, so it migrates with the guest.
+enum class LogState : uint8_t {
+  kComplete = 0,
+  kUnread = 1,  // A migration is running, and the log may have marks that QEMU has not read.
+  kLost = 2,    // The guest has migrated in the state kUnread.
+};
+
 class Virtqueue {
  public:
   // Recovers the pending requests of a predecessor. memory outlives the queue.
@@ -86,6 +94,9 @@ class Virtqueue {
 
   bool has_pending() const { return !pending_.empty(); }
   uint16_t get_used_index() const { return used_index_; }
+  bool has_served_requests() const { return used_index_ != 0 || load_used_word(get_entry_word(0) + 1) != 0; }
+  LogState get_log_state() const { return log_state_; }
+  void set_log_state(LogState state);
   // For crash tests. The observer is called after each store to the used ring.
   void set_store_observer(std::function<void()> observer) { store_observer_ = std::move(observer); }
 
@@ -95,6 +106,7 @@ class Virtqueue {
   void recover_pending();
   void renumber_pending();
   void publish_completion(uint16_t head);
+  void store_used_header(uint32_t flags);
   uint16_t load_available_word(size_t word_index) const;
   uint32_t load_used_word(size_t word_index) const;
   void store_used_word(size_t word_index, uint32_t value);
@@ -107,6 +119,7 @@ class Virtqueue {
   MappedArea available_;
   MappedArea used_;
   uint16_t used_index_ = 0;
+  LogState log_state_ = LogState::kComplete;
   // A request's ID is its head, below a sequence number. So IDs are in the order of submission.
   std::deque<uint32_t> pending_;  // A copy of the IDs in the entries from used_index_ on.
   std::deque<uint32_t> interrupted_;

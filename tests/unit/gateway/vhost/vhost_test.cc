@@ -3,6 +3,7 @@
 #include <random>
 
 #include "gateway/vhost/bulk_copy.h"
+#include "gateway/vhost/capacity_tracker.h"
 #include "runtime/simulator/simulator.h"
 #include "runtime/thread.h"
 #include "tests/unit/gateway/memory_session.h"
@@ -185,16 +186,22 @@ TEST_F(BlockDeviceTest, RequestsOfAnEndedSessionCompleteOnTheNext) {
   EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1), ElementsAre(1, 513)));
 }
 
-TEST_F(BlockDeviceTest, NoRequestOfADrainedDispatcherIsRepeated) {
-  volume.service_time = 10ms;
-  driver.submit_request(0, VIRTIO_BLK_T_OUT);
-  EXPECT_THAT(run_requests(1ms), IsEmpty());
-  driver.submit_request(1, VIRTIO_BLK_T_OUT);
-  ASSERT_TRUE(gateway.run(dispatcher->drain_requests()));  // NOLINT(bugprone-unchecked-optional-access)
-  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(0, 1)));
-  replace_dispatcher();
-  EXPECT_THAT(run_requests(), ElementsAre(ElementsAre(1, 1)));
-  EXPECT_EQ(volume.started_count, 2);
+TEST_F(BlockDeviceTest, RequestBeyondTheKnownSizeWaitsForTheCurrentOne) {
+  device.capacity.size_bytes = kVirtioSectorBytes;
+  std::optional<uint64_t> current_bytes;
+  const CapacityTracker tracker(
+      gateway, device.capacity,
+      [&](bool /*may_call_controller*/) -> Task<std::optional<uint64_t>> { co_return current_bytes; },
+      [] { return false; }, [] {});
+  driver.submit_request(0, VIRTIO_BLK_T_OUT, 0);
+  driver.submit_request(1, VIRTIO_BLK_T_OUT, 1);
+  driver.submit_request(2, VIRTIO_BLK_T_OUT, 2);
+  EXPECT_THAT(run_requests(1min), ElementsAre(ElementsAre(0, 1)));
+  current_bytes = 2 * kVirtioSectorBytes;
+  EXPECT_THAT(run_requests(), SizeIs(2));
+  EXPECT_EQ(driver.get_status(1), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(driver.get_status(2), VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(volume.started_count, 2);  // The resize repeats no request.
 }
 
 TEST_F(BlockDeviceTest, DiscardAndWriteZeroesClearExactlyTheirRange) {

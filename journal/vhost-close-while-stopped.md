@@ -1,0 +1,12 @@
+# A vhost-user disk hung after a close while it was stopped
+
+**Found by** an independent test of guests. A guest was paused during a gateway restart or takeover. It then never saw a resize, and its disk hung at the next restart.
+
+**Cause.** If the socket closes while the device is stopped, QEMU 7.2 removes its handlers and never installs them again (`vhost_user_async_close_bh`).
+
+**Fix.** The gateway replaces the session of a stopped device without a close, and a [holder process](vhost-migration-lost-dirty-pages.md) keeps the socket over a restart.
+
+**Still open.** QEMU does the same if the gateway exits within the handshake of a reconnect. The connection may then still be in the listener's backlog, where no holder can have it.
+It takes two exits in a row, the second within that handshake. It has no fix in the gateway short of a permanent second process that owns the listeners.
+
+**Test.** `test_vhost_disk_hangs_after_a_close_while_it_is_stopped.py`. Its case of the handshake is expected to fail.

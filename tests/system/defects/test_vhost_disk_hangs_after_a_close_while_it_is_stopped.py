@@ -1,0 +1,53 @@
+"""QEMU 7.2 stops reconnecting if its socket closes while the device is stopped, so it must not see such a close."""
+
+import signal
+import time
+
+import pytest
+
+from bench.fault_injection import pause_processes
+from bench.local_cluster import MIB
+from cluster_control import poll_until, send_signal
+from guest_steps import boot_guest, get_disk_bytes, try_write, wait_for_owner
+from known_defect import assert_promise, mark_known_defect
+
+
+def boot_writing_guest(cluster, start_guest):
+    cluster.create_volume("guest", 64 * MIB)
+    guest = boot_guest(start_guest, cluster.get_vhost_uri("guest"))
+    assert try_write(guest)
+    return guest
+
+
+@pytest.mark.parametrize("fault", ["restart", "takeover"])
+def test_guest_that_was_paused_in_a_fault_sees_a_resize_and_survives_a_restart(start_cluster, start_guest, fault):
+    cluster = start_cluster(gateway_count=2)
+    guest = boot_writing_guest(cluster, start_guest)
+    guest.run_command("stop")
+    if fault == "restart":
+        cluster.restart_processes(["gateway0"], signal.SIGTERM)
+    else:
+        with pause_processes(cluster, ["gateway0"]):
+            wait_for_owner(cluster, "guest", "gateway1")
+    time.sleep(5)
+    guest.run_command("cont")
+    assert try_write(guest)
+    cluster.run_command("volume", "resize", "guest", "--size", 128 * MIB)
+    assert_promise(poll_until(lambda: get_disk_bytes(guest) == 128 * MIB, 45), "the guest has the old size")
+    cluster.restart_processes(["gateway0"], signal.SIGTERM)
+    assert_promise(try_write(guest), "the write after the next restart did not succeed")
+
+
+@mark_known_defect("QEMU 7.2 does not reconnect after a close within its handshake")
+def test_disk_works_after_the_gateway_exits_in_a_reconnect_handshake(cluster, start_guest):
+    guest = boot_writing_guest(cluster, start_guest)
+    cluster.kill_processes(["gateway0"])
+    time.sleep(0.3)
+    # QEMU reconnects only once the new gateway is paused.
+    guest.process.send_signal(signal.SIGSTOP)
+    cluster.start_processes(["gateway0"])
+    send_signal(cluster, ["gateway0"], signal.SIGSTOP)
+    guest.process.send_signal(signal.SIGCONT)
+    time.sleep(2.5)
+    cluster.restart_processes(["gateway0"])
+    assert_promise(try_write(guest, timeout_seconds=30), "the write after the second restart did not succeed")
