@@ -2,14 +2,20 @@
 """Resumes the QEMU guests that a refused write to a Strew volume has paused, once their volumes accept writes.
 
 A guest is resumed only if its run state is io-error, and each of its failed disks is a Strew volume that gave ENOSPC.
+A migration does not transfer the error, so a guest that arrives in that state counts as refused on all its disks.
 """
 
 import argparse
 import contextlib
 import functools
+import hashlib
 import json
 import logging
+import os
+import signal
 import socket
+import stat
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -30,6 +36,8 @@ RECONNECT_DELAY_SECONDS = 0.5
 MAX_RESUME_ATTEMPTS = 3
 MAX_QMP_LINE_BYTES = 16 << 20
 EXPORT_DESCRIPTION = "Strew volume"
+STATE_DIRECTORY_NAME = ".errors"
+INACTIVE_MIGRATION_STATES = (None, "none", "completed", "failed", "cancelled")
 
 JsonObject = dict[str, Any]
 CommandSender = Callable[[str], JsonObject]  # Maps a serialized QMP command to its reply.
@@ -62,6 +70,7 @@ class Credentials:
 class Guest:
     name: str
     send_command: CommandSender
+    state_directory: Path
     # For each block node that has paused the guest since it last resumed, whether its first error was ENOSPC.
     node_errors: dict[str, bool] = field(default_factory=dict)
 
@@ -86,21 +95,52 @@ def parse_export(filename: str) -> Export | None:
         host, _, port = uri.netloc.rpartition(":")
         return Export(uri.path[1:], uri.query.removeprefix("socket="), host.strip("[]"), port)
     options = json.loads(filename.removeprefix("json:")) if filename.startswith("json:") else {}
-    while "file" in options:
-        options = options["file"]
+    while "file" in options or "backing" in options:  # The filter node of a block job has only the latter.
+        options = options.get("file") or options["backing"] or {}
     if options.get("driver") != "nbd":
         return None
     server = options.get("server") or {key.removeprefix("server."): value for key, value in options.items()}
     return Export(options.get("export", ""), server.get("path"), server.get("host"), server.get("port"))
 
 
+def get_record_path(guest: Guest) -> Path:
+    """Every QEMU can write to the parent directory, so it may have created the state directory first."""
+    guest.state_directory.mkdir(mode=0o700, exist_ok=True)
+    status = guest.state_directory.lstat()
+    if not stat.S_ISDIR(status.st_mode) or status.st_uid != os.geteuid():
+        raise PermissionError(f"{guest.state_directory} is not a directory of user {os.geteuid()}")
+    return guest.state_directory / hashlib.sha256(os.fsencode(guest.name)).hexdigest()
+
+
+def synchronize_node_errors(guest: Guest) -> dict[str, bool]:
+    """Saves node_errors for the next start of this program, or loads them if the guest has had no I/O since."""
+    request_counts = [[disk["stats"][f"{kind}_operations"] for kind in ("rd", "wr", "flush", "unmap")]
+                      for disk in guest.run_command("query-blockstats")]
+    node_errors = dict(guest.node_errors)
+    try:
+        path = get_record_path(guest)
+        if node_errors:
+            path.with_suffix(".new").write_text(json.dumps([request_counts, node_errors]))
+            path.with_suffix(".new").replace(path)
+        elif path.exists():
+            saved_counts, saved_errors = json.loads(path.read_text())
+            return dict(saved_errors) if saved_counts == request_counts else {}
+    except (OSError, ValueError) as error:
+        log_failure(f"error_record_unavailable guest={guest.name!r} error={str(error)!r}")
+    return node_errors
+
+
 def list_failed_nodes(guest: Guest) -> dict[str, bool]:
     """Maps each block node that keeps the guest paused to whether its error was ENOSPC."""
     if guest.run_command("query-status")["status"] != "io-error":
         return {}
-    # QEMU never resets the io-status of a -blockdev disk, so it serves only for a pause before this program started.
-    return dict(guest.node_errors) or {disk["inserted"]["node-name"]: disk["io-status"] == "nospace"
-                                       for disk in list_disks(guest) if disk.get("io-status", "ok") != "ok"}
+    if node_errors := synchronize_node_errors(guest):
+        return node_errors
+    # QEMU never resets the io-status of a -blockdev disk, so it serves only for a pause that was not observed.
+    disks = [disk for disk in list_disks(guest) if "io-status" in disk]
+    first_errors = {disk["inserted"]["node-name"]: disk["io-status"] == "nospace"
+                    for disk in disks if disk["io-status"] != "ok"}
+    return first_errors or {disk["inserted"]["node-name"]: True for disk in disks if not disk["inserted"]["ro"]}
 
 
 def list_disks(guest: Guest) -> list[JsonObject]:
@@ -178,12 +218,14 @@ def resume_if_refused(guest: Guest) -> None:
     failed_nodes = list_failed_nodes(guest)
     if not failed_nodes or not all(failed_nodes.values()):
         return
-    filenames = {disk["inserted"]["node-name"]: disk["inserted"]["file"] for disk in list_disks(guest)}
+    filenames = {node["node-name"]: node["file"] for node in guest.run_command("query-named-block-nodes")}
     for node in failed_nodes:
         if not (export := parse_export(filenames.get(node, ""))):
-            return
+            raise ProbeError(f"block node {node!r} is not an NBD export")
         wait_until_writable(export, list_credentials(guest))
-    if list_failed_nodes(guest) != failed_nodes:
+    # A `cont` that arrives just after the end of a migration would run the guest on both hypervisors.
+    is_migrating = guest.run_command("query-migrate").get("status") not in INACTIVE_MIGRATION_STATES
+    if is_migrating or list_failed_nodes(guest) != failed_nodes:
         return
     logging.info("guest_resumed guest=%r", guest.name)
     # If the outage has closed a connection without reconnect-delay, the first retry fails while QEMU reconnects.
@@ -202,7 +244,7 @@ def check_guest(guest: Guest) -> None:
         log_failure(f"guest_not_resumed guest={guest.name!r} error={str(error)!r}")
 
 
-def watch_monitor_socket(path: Path) -> None:
+def watch_monitor_socket(path: Path, state_directory: Path) -> None:
     """Returns when the connection fails, as after QEMU has exited."""
     with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as messages:
         def send_command(command: str) -> JsonObject:
@@ -215,7 +257,7 @@ def watch_monitor_socket(path: Path) -> None:
                     return message
             raise ConnectionResetError("QEMU closed its monitor")
 
-        guest = Guest(str(path), send_command)
+        guest = Guest(str(path), send_command, state_directory)
         try:
             connection.connect(str(path))
             guest.run_command("qmp_capabilities")
@@ -227,15 +269,16 @@ def watch_monitor_socket(path: Path) -> None:
 
 
 def list_socket_tasks(directory: Path) -> GuestTasks:
-    return {str(path): functools.partial(watch_monitor_socket, path)
+    return {str(path): functools.partial(watch_monitor_socket, path, directory / STATE_DIRECTORY_NAME)
             for path in directory.glob("*") if path.is_socket() and not path.is_symlink()}
 
 
 class LibvirtGuests:
     """The paused guests of one libvirt daemon, which may be absent or restart."""
 
-    def __init__(self, uri: str) -> None:
+    def __init__(self, uri: str, state_directory: Path) -> None:
         self._uri = uri
+        self._state_directory = state_directory
         self._connection: libvirt.virConnect | None = None
         self._node_errors: defaultdict[str, dict[str, bool]] = defaultdict(dict)  # By the name of the domain.
         libvirt.registerErrorHandler(lambda context, error: None, None)  # The default prints each exception again.
@@ -261,7 +304,7 @@ class LibvirtGuests:
         def send_command(command: str) -> JsonObject:
             return dict(json.loads(libvirt_qemu.qemuMonitorCommand(domain, command, 0)))
 
-        check_guest(Guest(domain.name(), send_command, self._node_errors[domain.name()]))
+        check_guest(Guest(domain.name(), send_command, self._state_directory, self._node_errors[domain.name()]))
 
     def _handle_event(self, connection: libvirt.virConnect, domain: libvirt.virDomain, event: str, seconds: int,
                       microseconds: int, details: str | None, context: None) -> None:
@@ -285,14 +328,21 @@ def run_guest_tasks(list_tasks: Callable[[], GuestTasks]) -> None:
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
+def exit_after_next_poll(signal_number: int, frame: object) -> None:
+    """Lets the guests' threads save the errors that QEMU has already reported."""
+    time.sleep(2 * POLL_INTERVAL_SECONDS)
+    sys.exit(0)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--qmp-directory", type=Path, required=True, help="holds one QMP socket for each guest")
     parser.add_argument("--libvirt-uri", help="also watch the guests of this libvirt daemon")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s")
+    signal.signal(signal.SIGTERM, exit_after_next_poll)
     if options.libvirt_uri:
-        libvirt_guests = LibvirtGuests(options.libvirt_uri)
+        libvirt_guests = LibvirtGuests(options.libvirt_uri, options.qmp_directory / STATE_DIRECTORY_NAME)
         threading.Thread(target=run_guest_tasks, args=(libvirt_guests.list_tasks,), daemon=True).start()
     run_guest_tasks(functools.partial(list_socket_tasks, options.qmp_directory))
 

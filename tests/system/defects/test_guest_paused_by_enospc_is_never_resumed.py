@@ -1,0 +1,119 @@
+"""The resume service continues the guests that ENOSPC has paused, after a migration, a block job or its restart."""
+
+import signal
+import time
+from urllib.parse import unquote, urlsplit
+
+import pytest
+
+from bench.fault_injection import partition_network
+from bench.local_cluster import MIB, wait_until
+from cluster_control import list_nodes, poll_until
+from guest_steps import boot_guest, migrate_guest, poll_write_status, start_destination, start_write, try_write
+from known_defect import assert_promise
+from qemu_guest import RESUME_PROGRAM
+from support import run_in_background
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=3s",))
+    get_qmp_directory(cluster).mkdir()
+    return cluster
+
+
+def get_qmp_directory(cluster):
+    return cluster.directory.parent / "qmp"
+
+
+def run_service(cluster):
+    return run_in_background(RESUME_PROGRAM, "--qmp-directory", get_qmp_directory(cluster))
+
+
+def make_options(cluster, volume_name, gateway):
+    """Unlike -drive, -blockdev keeps the io-status of a disk's first error."""
+    address = urlsplit(cluster.get_uri(volume_name, gateway))
+    return ["-blockdev", f"driver=nbd,node-name=disk0,server.type=inet,server.host={address.hostname},"
+            f"server.port={address.port},export={unquote(address.path[1:])},reconnect-delay=2",
+            "-device", "virtio-blk-pci,drive=disk0,werror=stop,rerror=stop",
+            "-qmp", f"unix:{get_qmp_directory(cluster)}/{gateway},server=on,wait=off"]
+
+
+def boot_watched_guest(cluster, start_guest, volume_name, gateway):
+    cluster.create_volume(volume_name, 64 * MIB)
+    guest = boot_guest(start_guest, None, *make_options(cluster, volume_name, gateway))
+    assert try_write(guest)
+    return guest
+
+
+def remove_write_quorum(cluster, gateway):
+    return partition_network(cluster, [gateway], list_nodes(3))
+
+
+def pause_by_write(guest):
+    start_write(guest, delay_seconds=1)
+    wait_until(lambda: guest.get_run_state() == "io-error", "an I/O error pauses the guest")
+
+
+def pause_by_eio(cluster, guest, gateway):
+    cluster.end_processes([gateway], signal.SIGTERM)
+    pause_by_write(guest)
+    cluster.start_processes([gateway])
+
+
+def assert_resumed(guest):
+    assert_promise(poll_until(lambda: guest.get_run_state() == "running", 30), "the guest stays paused after ENOSPC")
+    assert poll_write_status(guest) == "0"
+
+
+def test_migrated_guest_is_resumed(cluster, start_guest):
+    with run_service(cluster):
+        source = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+        with remove_write_quorum(cluster, "gateway0"):
+            pause_by_write(source)
+            destination = start_destination(cluster, start_guest, None, *make_options(cluster, "guest", "gateway1"))
+            migrate_guest(source, destination)
+        assert_resumed(destination)
+        assert source.get_run_state() == "postmigrate"
+
+
+def test_guest_with_a_mirror_job_is_resumed(cluster, start_guest):
+    with run_service(cluster):
+        guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+        guest.run_command("blockdev-add", {"driver": "null-co", "node-name": "target", "size": 64 * MIB})
+        guest.run_command("blockdev-mirror", {"job-id": "copy", "device": "disk0", "target": "target", "sync": "full"})
+        with remove_write_quorum(cluster, "gateway0"):
+            pause_by_write(guest)
+        assert_resumed(guest)
+
+
+def test_restarted_service_resumes_a_guest_whose_first_error_was_eio(cluster, start_guest):
+    def try_continue():
+        guest.run_command("cont")
+        time.sleep(3)
+        return guest.get_run_state() == "running"
+
+    cluster.kill_processes(["gateway1"])
+    with run_service(cluster) as service:
+        guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+        pause_by_eio(cluster, guest, "gateway0")
+        wait_until(try_continue, "QEMU has reconnected")
+        assert poll_write_status(guest) == "0"
+        with remove_write_quorum(cluster, "gateway0"):
+            pause_by_write(guest)
+            service.terminate()
+            service.wait()
+    with run_service(cluster):
+        assert_resumed(guest)
+
+
+def test_restarted_service_leaves_a_guest_with_eio_paused_whose_first_error_was_enospc(cluster, start_guest):
+    with run_service(cluster):
+        guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+        with remove_write_quorum(cluster, "gateway0"):
+            pause_by_write(guest)
+        assert_resumed(guest)
+        pause_by_eio(cluster, guest, "gateway0")
+        time.sleep(5)
+    with run_service(cluster):
+        assert_promise(not poll_until(lambda: guest.get_run_state() == "running", 8), "a guest with EIO was resumed")
