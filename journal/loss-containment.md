@@ -104,5 +104,5 @@ not accepted, which fails that merge. The merge is now requested only if it can 
 
 ## Not done
 
-A base has one segment list. So one lost chunk can still make most of a volume unreadable while its data chunks are intact. They are kept, but no tool rebuilds
-an index from them.
+A lost page of a base makes its addresses unreadable while their data chunks are intact. They are kept, but no tool rebuilds an index from them.
+The segment list and the directories have since got [copies](lost-segment-list-made-a-volume-unreadable.md).

@@ -43,8 +43,8 @@ class VolumeEngine {
   GarbageCollector garbage_collector_;
   IndexMaintainer index_maintainer_;
   SweepPublisher sweep_publisher_;
-  LossMaintainer loss_maintainer_{*context_, volumes_};
   SnapshotMaintainer snapshot_maintainer_{context_->services.runtime};
+  LossMaintainer loss_maintainer_{*context_, volumes_, snapshot_maintainer_};
 };
 
 }  // namespace strew

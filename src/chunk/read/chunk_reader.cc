@@ -42,7 +42,7 @@ Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_bl
 
 Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index, BlockRun run,
                                                 wire::TrafficClass traffic_class) {
-  if (!context_.view.is_loaded()) co_await refresh_range(chunk.id.position, 0);
+  if (!context_.view.is_loaded()) (void)co_await refresh_range(chunk.id.position, 0);
   for (size_t version_count = 1;; ++version_count) {
     const std::optional<Range> range = context_.view.get_map().find_range(chunk.id.position);
     if (!range) co_return make_error(ErrorCode::kUnavailable, "the placement map is not loaded yet");
@@ -55,22 +55,26 @@ Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index
       co_return stored;
     }
     if (context_.deleter.was_deleted(chunk.id)) co_return stored;
-    if (version_count == kMaxRangeVersionsPerRead || !co_await refresh_range(chunk.id.position, range->version)) {
+    const Result<bool> has_newer_range = co_await refresh_range(chunk.id.position, range->version);
+    if (version_count == kMaxRangeVersionsPerRead || !has_newer_range.value_or(false)) {
       context_.runtime.count_event("chunk.read_failed");
+      // An absent fragment may have moved, unless the layout is known to be current.
+      if (read.has_absent_fragment() && has_newer_range.value_or(true)) stored.error().code = ErrorCode::kUnavailable;
       co_return stored;
     }
     context_.runtime.count_event("chunk.read_with_newer_range");
   }
 }
 
-Task<bool> ChunkReader::refresh_range(RingPosition position, uint64_t known_version) {
+Task<Result<bool>> ChunkReader::refresh_range(RingPosition position, uint64_t known_version) {
   const auto has_changed = [&] {
     const std::optional<Range> range = context_.view.get_map().find_range(position);
     return range && range->version != known_version;
   };
-  if (!has_changed()) {
-    (void)co_await await_with_deadline(context_.view.refresh(), context_.runtime.now() + kRefreshTimeout);
-  }
+  if (has_changed()) co_return true;
+  const Result<> refreshed =
+      co_await await_with_deadline(context_.view.refresh(), context_.runtime.now() + kRefreshTimeout);
+  if (!has_changed()) CO_RETURN_IF_ERROR(refreshed);
   co_return has_changed();
 }
 

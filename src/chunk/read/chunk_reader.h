@@ -17,8 +17,9 @@ class ChunkReader {
   static constexpr size_t kSizeClassCount = 3;
 
   Task<Result<Buffer>> read_fragment(const Chunk& chunk, size_t index, BlockRun run, wire::TrafficClass traffic_class);
-  // Returns whether the range at the position has another version than known_version afterwards.
-  Task<bool> refresh_range(RingPosition position, uint64_t known_version);
+  // Returns whether the range at the position has another version than known_version afterwards. It fails if no
+  // controller answers.
+  Task<Result<bool>> refresh_range(RingPosition position, uint64_t known_version);
   void report_absence(const ChunkId& id);
   HedgePolicy& get_policy(uint32_t block_count, wire::TrafficClass traffic_class);
 

@@ -48,7 +48,8 @@ uint64_t FragmentRead::get_cost(size_t index) {
 
 Error FragmentRead::describe_failure() const {
   ErrorCode code = ErrorCode::kUnavailable;
-  if ((absent_ | corrupt_).count() > kParityFragmentCount) {
+  // The target's blocks are readable again when its disk answers, however many other fragments are lost.
+  if (const FragmentSet lost = absent_ | corrupt_; lost[target_index_] && lost.count() > kParityFragmentCount) {
     code = corrupt_.any() ? ErrorCode::kCorrupt : ErrorCode::kNotFound;
   }
   return {code, fmt::format("chunk {} of volume {} has fewer than {} readable fragments: {} failed, of which {} are "
@@ -149,6 +150,7 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
   Fetch& fetch = fetches_[index] = {.start_time = now_};
   const auto homes = list_homes(index);
   size_t absent_count = 0;
+  size_t corrupt_count = 0;
   for (const DiskId disk : homes) {
     const wire::DiskInfo* info = context_.view.find_disk(disk);
     if (info == nullptr) continue;
@@ -163,10 +165,15 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     if (stored) {
       co_return finish_fetch(index, std::move(runs), std::move(*stored));
     }
-    if (stored.error().code == ErrorCode::kNotFound || is_removed) ++absent_count;
+    if (stored.error().code == ErrorCode::kCorrupt) {
+      ++corrupt_count;
+    } else if (stored.error().code == ErrorCode::kNotFound || is_removed) {
+      ++absent_count;
+    }
     last_failure_ = fmt::format("disk {}: {}", disk, stored.error().message);
   }
   absent_[index] = absent_count == homes.size();
+  corrupt_[index] = corrupt_count > 0 && absent_count + corrupt_count == homes.size();
   if (absent_.any() && context_.deleter.was_deleted(chunk_.id)) stop();
   fail_source(index);
 }
@@ -222,7 +229,6 @@ Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, Di
     context_.runtime.get_logger().warn("fragment_corrupt disk={} volume={} serial={} error={:?}", disk,
                                        chunk_.id.volume, chunk_.id.get_serial(), result.error().message);
     context_.reporter.report_corrupt(chunk_.id, index);
-    corrupt_.set(index);
   }
   return std::unexpected(result.error());
 }

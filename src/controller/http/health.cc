@@ -33,6 +33,10 @@ class HealthAssessment {
     for (const VolumeCatalog::Volume* volume : state_.losses.list_affected_volumes()) {
       add_problem(Health::kDegraded, "{}", describe_loss_problem(*volume));
     }
+    for (const VolumeCatalog::Volume* volume : state_.losses.list_damaged_volumes()) {
+      if (volume->get_record().loss().retained_serial() != 0) continue;
+      add_problem(Health::kDegraded, "{}", describe_pending_rewrite(*volume));
+    }
     check_machine_counts();
     check_tolerated_failures();
     check_control_log();
@@ -371,6 +375,7 @@ class HealthAssessment {
     size_t lost_count = summary_.max_lost_count;
     for (const auto& [id, journal] : state_.journals.get_journals())
       lost_count = std::max(lost_count, count_max_lost_slices(journal));
+    if (!state_.losses.list_damaged_volumes().empty()) lost_count = std::max(lost_count, kParityCount);
     const size_t count = report_.tolerated_failure_count = kParityCount - std::min(lost_count, kParityCount);
     if (lost_count == 0 || summary_.max_unavailable_count > kParityCount) return;
     add_consequence(Health::kDegraded, "the worst stripe survives {} more {}{}", count,

@@ -21,6 +21,10 @@ void insert_serial(Serials& serials, uint64_t serial) {
   std::inplace_merge(serials.begin(), serials.end() - 1, serials.end());
 }
 
+int count_replaceable_chunks(const wire::LossReport& report) {
+  return report.accepted_serials_size() + report.unrepairable_serials_size();
+}
+
 }  // namespace
 
 void LossCatalog::index_losses() {
@@ -35,6 +39,11 @@ void LossCatalog::index_loss(VolumeId id, const wire::VolumeLoss& loss) {
     affected_ids_.insert(id);
   } else {
     affected_ids_.erase(id);
+  }
+  if (!loss.report().damage().empty() || count_replaceable_chunks(loss.report()) > 0) {
+    damaged_ids_.insert(id);
+  } else {
+    damaged_ids_.erase(id);
   }
 }
 
@@ -131,11 +140,26 @@ void LossCatalog::save_loss(const VolumeCatalog::Volume& volume, const wire::Vol
 }
 
 std::vector<const VolumeCatalog::Volume*> LossCatalog::list_affected_volumes() const {
+  return find_volumes(affected_ids_);
+}
+
+std::vector<const VolumeCatalog::Volume*> LossCatalog::list_damaged_volumes() const {
+  return find_volumes(damaged_ids_);
+}
+
+std::vector<const VolumeCatalog::Volume*> LossCatalog::find_volumes(const std::set<VolumeId>& ids) const {
   std::vector<const VolumeCatalog::Volume*> volumes;
-  for (const VolumeId id : affected_ids_) {
+  for (const VolumeId id : ids) {
     if (const VolumeCatalog::Volume* volume = catalog_.find_volume(id)) volumes.push_back(volume);
   }
   return volumes;
+}
+
+std::string describe_pending_rewrite(const VolumeCatalog::Volume& volume) {
+  return fmt::format(
+      "volume {} refers to {} chunks without redundancy: their blocks are being copied, which needs free space; "
+      "flatten or delete the clones of its damaged snapshots",
+      volume.get_record().name(), count_replaceable_chunks(volume.get_record().loss().report()));
 }
 
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {

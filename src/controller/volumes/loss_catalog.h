@@ -24,8 +24,11 @@ class LossCatalog {
 
   // The volumes with a loss that is not accepted or with undecided blocks, in ID order.
   std::vector<const VolumeCatalog::Volume*> list_affected_volumes() const;
+  // The volumes that still refer to a chunk with fewer than 8 fragments, also in a snapshot, in ID order.
+  std::vector<const VolumeCatalog::Volume*> list_damaged_volumes() const;
 
  private:
+  std::vector<const VolumeCatalog::Volume*> find_volumes(const std::set<VolumeId>& ids) const;
   void index_loss(VolumeId id, const wire::VolumeLoss& loss);
   void add_suspect_serial(const VolumeCatalog::Volume& origin, uint64_t serial);
   void update_loss(const VolumeCatalog::Volume& volume, const wire::ReportLossRequest& request);
@@ -35,11 +38,14 @@ class LossCatalog {
   VolumeCatalog& catalog_;
   JournalTable& journals_;
   std::set<VolumeId> affected_ids_;  // It may have deleted volumes.
+  std::set<VolumeId> damaged_ids_;   // Likewise.
   std::set<ChunkId> recent_suspects_;
   TimePoint recent_suspects_start_time_ = runtime_.now();
 };
 
 // One line for `strew status`.
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume);
+// One line for a volume that list_damaged_volumes returns and that has no loss to accept.
+std::string describe_pending_rewrite(const VolumeCatalog::Volume& volume);
 
 }  // namespace strew

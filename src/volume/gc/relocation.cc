@@ -1,5 +1,7 @@
 #include "volume/gc/relocation.h"
 
+#include <algorithm>
+
 #include "volume/extent_group.h"
 
 namespace strew {
@@ -18,7 +20,11 @@ Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
        ++index) {
     co_await read_group(volume, group.subspan(index, 1));
   }
-  if (!pieces) co_return;
+  if (!pieces) {
+    // The next audit then lists the loss, even if no client reads these blocks.
+    volume.get_loss().handle_read_error(covering.chunk.id, pieces.error());
+    co_return;
+  }
   distribute_covering_data(group, *pieces, [](LiveExtent& live, BufferChain data) { live.data = std::move(data); });
 }
 
@@ -88,6 +94,35 @@ Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation
   if (extents.empty()) co_return false;
   CO_RETURN_IF_ERROR(co_await volume.commit(make_extent_record(RecordType::kRelocation, extents), std::move(pin)));
   co_return true;
+}
+
+Task<Result<>> copy_to_own_chunk(Volume& volume, std::vector<LiveExtent> group) {
+  // It frees nothing, so it must not use the reserve of GC.
+  CO_RETURN_IF_ERROR(volume.get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT));
+  std::ranges::sort(group, {}, [](const LiveExtent& live) {
+    return std::pair(live.extent.chunk.id.get_serial(), live.extent.chunk_offset);
+  });
+  co_await read_live_extents(volume, group);
+  std::ranges::sort(group, {}, [](const LiveExtent& live) { return live.extent.blocks.first; });
+  BufferChain data;
+  for (const LiveExtent& live : group) {
+    if (live.data.empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "block {} of volume {} is unreadable", live.extent.blocks.first,
+                           volume.get_id());
+    }
+    data.insert(data.end(), live.data.begin(), live.data.end());
+  }
+  CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_GC));
+  std::vector<Relocation> relocations;
+  uint32_t chunk_offset = 0;
+  for (const LiveExtent& live : group) {
+    relocations.push_back({live.extent, {live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset}});
+    chunk_offset += live.extent.blocks.get_count();
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_referenced,
+                      co_await commit_relocations(volume, relocations, std::move(written.pin)));
+  if (!is_referenced) volume.abandon_chunk(written.chunk);
+  co_return {};
 }
 
 }  // namespace strew

@@ -34,4 +34,8 @@ struct Relocation {
 Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation> relocations,
                                       std::shared_ptr<const void> pin);
 
+// Gives the volume a copy of its own of at most one chunk of blocks, whose sources may be shared. Requires the base
+// lock, held since the extents were looked up.
+Task<Result<>> copy_to_own_chunk(Volume& volume, std::vector<LiveExtent> group);
+
 }  // namespace strew

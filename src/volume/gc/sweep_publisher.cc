@@ -19,6 +19,12 @@ constexpr Duration kRoutineIntervalPerExtent = 1ms;
 // After a leader change or a cold start, thousands of gateways send at once.
 constexpr Duration kSendTimePerByte = 125us;
 
+// A record would let sweep delete the chunks that a loss retains without a reference.
+bool has_unlisted_chunks(Volume& volume) {
+  return volume.get_loss().get_retained_serial() != 0 ||
+         volume.get_shared_chunks().get_retained().get_unlisted_end_serial() != 0;
+}
+
 // The watermark comes first. A committed chunk never gains references, so one that the scan misses is dead.
 Task<Result<wire::SweepRecord>> make_sweep_record(Volume& volume) {
   wire::SweepRecord record;
@@ -26,7 +32,7 @@ Task<Result<wire::SweepRecord>> make_sweep_record(Volume& volume) {
   record.set_watermark(volume.get_sweep_watermark());
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> chunks, co_await list_chunks(volume));
   volume.check_inherited_chunks(chunks);
-  if (volume.get_loss().get_retained_serial() != 0) {
+  if (has_unlisted_chunks(volume)) {
     co_return make_error(ErrorCode::kBusy, "volume {} retains unreferenced chunks for a loss", volume.get_id());
   }
   std::string& deltas = *record.mutable_live_serial_deltas();
@@ -99,7 +105,7 @@ Task<> SweepPublisher::run() {
     size_t request_bytes = 0;
     for (auto next = volumes_.begin(); next != volumes_.end() && request_bytes < kMaxRequestBytes;) {
       const std::shared_ptr<Volume> volume = (next++)->second;
-      if (volume->get_loss().get_retained_serial() != 0) {
+      if (has_unlisted_chunks(*volume)) {
         // The record is due when the retention ends. Until then only the check of inherited chunks needs a scan.
         publications_.erase(volume->get_id());
         if (!volume->has_unchecked_chunks()) continue;

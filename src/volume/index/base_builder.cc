@@ -7,6 +7,7 @@ namespace strew {
 
 void BaseBuilder::add_extent(const Extent& extent) {
   if (extent.kind == Extent::Kind::kZeros) return;
+  end_block_ = extent.blocks.end;
   if (page_.empty() || page_.back().chunk.id.sequence != extent.chunk.id.sequence) {
     page_.push_back(extent);
   } else {
@@ -44,9 +45,13 @@ void BaseBuilder::end_segment() {
 Task<Result<>> BaseBuilder::write_full_segments() {
   for (; !full_segments_.empty(); full_segments_.pop_front()) {
     Segment& segment = full_segments_.front();
-    CO_RETURN_IF_ERROR(co_await segment.stream.write_chunks(write_chunk_, settings_.chunk_blocks, true,
-                                                            *segment.description.mutable_chunks()));
-    *list_.add_segments() = std::move(segment.description);
+    wire::IndexSegment& description = segment.description;
+    CO_ASSIGN_OR_RETURN(
+        const uint32_t replicated_count,
+        co_await segment.stream.finish_stream(write_chunk_, settings_.chunk_blocks, description.directory_offset(),
+                                              *description.mutable_chunks()));
+    description.set_replicated_chunk_count(replicated_count);
+    *list_.add_segments() = std::move(description);
   }
   co_return {};
 }
@@ -56,7 +61,8 @@ bool BaseBuilder::can_join_segment(const wire::IndexSegment& segment) const {
   return open_count > 0 && open_count + segment.extent_count() <= settings_.index_segment_extents;
 }
 
-Task<Result<>> BaseBuilder::keep_segment(const wire::IndexSegment& segment) {
+Task<Result<>> BaseBuilder::keep_segment(const wire::IndexSegment& segment, uint64_t end_block) {
+  end_block_ = end_block;
   end_segment();
   CO_RETURN_IF_ERROR(co_await write_full_segments());
   *list_.add_segments() = segment;
@@ -92,6 +98,7 @@ Task<Result<wire::IndexBase>> BaseBuilder::finish_base(const ChunkTable& table) 
   wire::IndexBase base;
   if (list_.segments().empty()) co_return base;
   base.set_is_segmented(true);
+  base.set_end_block(end_block_);
   for (const wire::IndexSegment& segment : list_.segments()) {
     base.set_extent_count(base.extent_count() + segment.extent_count());
   }
@@ -101,7 +108,10 @@ Task<Result<wire::IndexBase>> BaseBuilder::finish_base(const ChunkTable& table) 
   list_.set_full_chunk_blocks(settings_.chunk_blocks);
   stream.append_bytes(serialize_message(list_).span());
   base.set_end_offset(stream.get_size_bytes());
-  CO_RETURN_IF_ERROR(co_await stream.write_chunks(write_chunk_, settings_.chunk_blocks, true, *base.mutable_chunks()));
+  CO_ASSIGN_OR_RETURN(const uint32_t replicated_count,
+                      co_await stream.finish_stream(write_chunk_, settings_.chunk_blocks, base.directory_offset(),
+                                                    *base.mutable_chunks()));
+  base.set_replicated_chunk_count(replicated_count);
   co_return base;
 }
 

@@ -18,7 +18,8 @@ class BaseBuilder {
   Task<Result<>> write_full_segments();
   // Whether the segment fits into the open one. Joining them keeps short segments from accumulating.
   bool can_join_segment(const wire::IndexSegment& segment) const;
-  Task<Result<>> keep_segment(const wire::IndexSegment& segment);
+  // No extent of the segment ends after end_block.
+  Task<Result<>> keep_segment(const wire::IndexSegment& segment, uint64_t end_block);
   // table has the references of all segments. Entries without live blocks are left out.
   Task<Result<wire::IndexBase>> finish_base(const ChunkTable& table);
 
@@ -40,6 +41,7 @@ class BaseBuilder {
   Segment open_segment_;
   std::deque<Segment> full_segments_;
   wire::SegmentList list_;
+  uint64_t end_block_ = 0;
 };
 
 }  // namespace strew

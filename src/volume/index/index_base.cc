@@ -18,7 +18,7 @@ bool is_valid_list(const wire::SegmentList& list, uint64_t table_bytes) {
   for (const wire::IndexSegment& segment : list.segments()) {
     if (segment.first_block() < min_first_block || segment.first_block() >= kBlockAddressLimit ||
         segment.directory_offset() >= segment.end_offset() ||
-        segment.end_offset() > get_stream_capacity(segment.chunks()).value_or(0)) {
+        segment.end_offset() > get_stream_capacity(get_stream_layout(segment)).value_or(0)) {
       return false;
     }
     min_first_block = segment.first_block() + 1;
@@ -38,6 +38,11 @@ size_t IndexBase::find_segment(uint64_t block) const {
 }
 
 bool IndexBase::visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access) const {
+  // A lost page stands for all addresses of its segment, which for the last one are unbounded.
+  if (const uint64_t end_block = get_end_block(); range.end > end_block) {
+    if (range.first < end_block && !visit_extents({range.first, end_block}, visit, access)) return false;
+    return visit({.blocks = {std::max(range.first, end_block), range.end}});
+  }
   if (segments_.empty()) return visit({range, Extent::Kind::kUnknown});
   for (size_t index = find_segment(range.first); range.first < range.end; ++index) {
     const uint64_t end = std::min(range.end, boundaries_[index + 1]);
@@ -57,8 +62,8 @@ Task<Result<wire::SegmentList>> IndexBase::read_segment_list(IndexAccess access)
     list.add_table_page_sizes(description_.end_offset() - description_.table_offset());
     co_return list;
   }
-  const Result<Buffer> bytes = co_await reader_.read_bytes(description_.chunks(), description_.directory_offset(),
-                                                           description_.end_offset(), access);
+  const Result<Buffer> bytes = co_await reader_.read_bytes(
+      get_stream_layout(description_), description_.directory_offset(), description_.end_offset(), access);
   if (has_error(bytes, ErrorCode::kDataLoss)) {
     list.add_segments();
     co_return list;
@@ -100,7 +105,7 @@ Task<Result<ChunkTable>> IndexBase::read_chunk_table(TableFilter filter) {
   ChunkTable table;
   uint64_t offset = description_.table_offset();
   for (const uint32_t size_bytes : list_.table_page_sizes()) {
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader_.read_bytes(description_.chunks(), offset,
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader_.read_bytes(get_stream_layout(description_), offset,
                                                                         offset + size_bytes, IndexAccess::kBackground));
     offset += size_bytes;
     wire::ChunkTable page;

@@ -24,6 +24,10 @@ class IndexBase {
       ReadErrorHandler handle_error = [](const ChunkId&, Error error) { return error; });
 
   const wire::IndexBase& get_description() const { return description_; }
+  // All addresses from it on are zeros.
+  uint64_t get_end_block() const {
+    return description_.end_block() == 0 ? kBlockAddressLimit : description_.end_block();
+  }
   StepScheduler& get_steps() const { return reader_.cache.get_steps(); }
   // False if the base is too large for background access to leave its pages in memory.
   bool is_cacheable() const { return reader_.is_cacheable; }

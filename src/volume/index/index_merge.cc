@@ -48,7 +48,7 @@ class IndexMerge {
       const BlockRange blocks = base_->get_segment_blocks(index);
       if (!add_cost(kKeptSegmentCost)) CO_RETURN_IF_ERROR(co_await end_step());
       if (is_incremental_ && visit_changes_(blocks, is_unchanged) && !builder_.can_join_segment(segment)) {
-        CO_RETURN_IF_ERROR(co_await builder_.keep_segment(segment));
+        CO_RETURN_IF_ERROR(co_await builder_.keep_segment(segment, std::min(blocks.end, base_->get_end_block())));
         ++result_.kept_segment_count;
         continue;
       }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <optional>
 
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
@@ -28,15 +27,12 @@ Task<Result<>> write_run(std::span<const Extent> extents, uint32_t chunk_blocks,
     CO_RETURN_IF_ERROR(co_await write_run(extents.first(extents.size() / 2), chunk_blocks, write_chunk, root));
     co_return co_await write_run(extents.subspan(extents.size() / 2), chunk_blocks, write_chunk, root);
   }
-  const Buffer padded = Buffer::allocate_zeroed(round_up(packed.size(), kBlockBytes));
-  std::ranges::copy(packed, padded.data());
-  BufferChain blocks;
-  for (size_t offset = 0; offset < kDataFragmentCount * padded.size(); offset += kBlockBytes) {
-    blocks.push_back(padded.slice(offset % padded.size(), kBlockBytes));
-  }
-  CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_chunk(std::move(blocks)));
+  IndexStreamWriter stream;
+  stream.append_bytes(packed.span());
+  StreamChunks chunks;
+  CO_RETURN_IF_ERROR(co_await stream.finish_stream(write_chunk, chunk_blocks, 0, chunks));
   wire::VolumeRoot::Run& run = *root.add_runs();
-  *run.mutable_chunk() = to_wire(chunk);
+  *run.mutable_chunk() = chunks[0];
   run.set_is_replicated(true);
   run.set_size_bytes(packed.size());
   run.set_extent_count(extents.size());
@@ -45,24 +41,13 @@ Task<Result<>> write_run(std::span<const Extent> extents, uint32_t chunk_blocks,
   co_return {};
 }
 
-// Returns kDataLoss only if every copy does.
-Task<Result<Buffer>> read_any_copy(IndexReader& reader, const wire::VolumeRoot::Run& run, IndexAccess access) {
-  StreamChunks chunks;
-  *chunks.Add() = run.chunk();
-  std::optional<Error> error;
-  for (const BlockRange copy : list_run_copies(run)) {
-    const uint64_t offset = copy.first * kBlockBytes;
-    Result<Buffer> bytes = co_await reader.read_bytes(chunks, offset, offset + run.size_bytes(), access);
-    if (bytes) co_return bytes;
-    if (!error || error->code == ErrorCode::kDataLoss) error = std::move(bytes.error());
-  }
-  co_return std::unexpected(std::move(*error));
-}
-
 Task<Result<PackedExtents>> read_run(IndexReader& reader, const wire::VolumeRoot::Run& run, IndexAccess access,
                                      Semaphore& read_slots, Semaphore& parse_lock) {
   const Semaphore::Permit permit = co_await read_slots.acquire();
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_any_copy(reader, run, access));
+  StreamChunks chunks;
+  *chunks.Add() = run.chunk();
+  const StreamLayout layout{chunks, run.is_replicated() ? 1U : 0U};
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader.read_bytes(layout, 0, run.size_bytes(), access));
   // Reads that end together are parsed in separate iterations of the event loop.
   const Semaphore::Permit lock = co_await parse_lock.acquire();
   co_await yield_to_io();
@@ -171,6 +156,7 @@ Task<Result<>> load_runs(IndexReader reader, const wire::VolumeRoot& root, Volum
   for (Result<PackedExtents>& run : results) {
     if (!run) {
       if (run.error().code != ErrorCode::kDataLoss) result = std::unexpected(run.error());
+      index.set_lost_run();
       const Extent lost{get_run_blocks(root.runs(static_cast<int>(runs.size()))), Extent::Kind::kLost};
       run = PackedExtents::parse(pack_extents({&lost, 1}).span());
     }

@@ -64,8 +64,8 @@ Result<std::vector<IndexSegment::PageSlot>> IndexSegment::parse_directory(Bytes 
 Task<Result<>> IndexSegment::load_directory(IndexAccess access) {
   const Semaphore::Permit lock = co_await directory_lock_.acquire(access);
   if (!pages_.empty()) co_return {};
-  const Result<Buffer> bytes = co_await reader_.read_bytes(description_.chunks(), description_.directory_offset(),
-                                                           description_.end_offset(), access);
+  const Result<Buffer> bytes = co_await reader_.read_bytes(
+      get_stream_layout(description_), description_.directory_offset(), description_.end_offset(), access);
   if (!pages_.empty()) co_return {};
   is_directory_lost_ = description_.chunks().empty() || has_error(bytes, ErrorCode::kDataLoss);
   if (is_directory_lost_) {
@@ -96,7 +96,7 @@ Task<Result<>> IndexSegment::load_pages(uint64_t block, size_t page_count, Index
   const uint64_t offset = get_page_offset(first);
   Result<Buffer> bytes;
   if (!is_directory_lost_) {
-    bytes = co_await reader_.read_bytes(description_.chunks(), offset, get_page_offset(end), access);
+    bytes = co_await reader_.read_bytes(get_stream_layout(description_), offset, get_page_offset(end), access);
   }
   // The failure may be in one of the following pages.
   if (!bytes && end - first > 1) co_return co_await load_pages(block, 1, access);

@@ -40,6 +40,9 @@ class VolumeIndex {
 
   const ExtentMap& get_overlay() const { return overlay_; }
   const std::shared_ptr<IndexBase>& get_base() const { return base_; }
+  // Whether a run or a part of the base has been read as lost. A scan then misses the chunks that it referred to.
+  bool has_lost_part() const { return has_lost_run_ || (base_ != nullptr && base_->has_lost_part()); }
+  void set_lost_run() { has_lost_run_ = true; }
 
   // Takes a snapshot of the overlay in constant time. It lasts until replace_base or cancel_merge.
   void begin_merge() { snapshot_ = OverlaySnapshot{++begun_merge_count_}; }
@@ -117,6 +120,7 @@ class VolumeIndex {
   bool is_resolution_requested_ = false;
   bool is_resolution_urgent_ = false;
   bool is_merge_requested_ = false;
+  bool has_lost_run_ = false;
   mutable bool is_used_ = true;
   uint64_t base_live_blocks_ = 0;
   uint64_t base_stored_blocks_ = 0;

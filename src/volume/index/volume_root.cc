@@ -7,7 +7,7 @@
 namespace strew {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 bool has_valid_ranges(const wire::VolumeRoot::UndecidedBlocks& undecided) {
   uint64_t end = 0;
@@ -42,7 +42,8 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
   }
   for (const wire::VolumeRoot::Run& run : root.runs()) {
     RETURN_IF_ERROR(from_wire(run.chunk()));
-    if (run.size_bytes() > list_run_copies(run).front().get_count() * kBlockBytes) {
+    if (run.size_bytes() >
+        list_chunk_copies(run.chunk().block_count(), run.is_replicated()).front().get_count() * kBlockBytes) {
       return make_error(ErrorCode::kCorrupt, "a checkpoint run of {} bytes exceeds its chunk", run.size_bytes());
     }
     if (const BlockRange blocks = get_run_blocks(run); blocks.first >= blocks.end || blocks.end > kBlockAddressLimit) {
@@ -54,7 +55,7 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     return make_error(ErrorCode::kCorrupt, "the undecided ranges of a volume root are malformed");
   }
   const wire::IndexBase& base = root.base();
-  ASSIGN_OR_RETURN(const uint64_t capacity_bytes, get_stream_capacity(base.chunks()));
+  ASSIGN_OR_RETURN(const uint64_t capacity_bytes, get_stream_capacity(get_stream_layout(base)));
   std::array offsets{base.directory_offset(), base.table_offset(), base.end_offset(), capacity_bytes};
   if (base.is_segmented()) std::swap(offsets[0], offsets[1]);
   if (!std::ranges::is_sorted(offsets)) {
@@ -65,14 +66,6 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
 
 BlockRange get_run_blocks(const wire::VolumeRoot::Run& run) {
   return run.end_block() == 0 ? kAllBlocks : BlockRange{run.first_block(), run.end_block()};
-}
-
-std::vector<BlockRange> list_run_copies(const wire::VolumeRoot::Run& run) {
-  std::vector<BlockRange> copies(run.is_replicated() ? kDataFragmentCount : 1);
-  const uint64_t copy_blocks = run.chunk().block_count() / copies.size();
-  for (size_t index = 0; index < copies.size(); ++index)
-    copies[index] = {index * copy_blocks, (index + 1) * copy_blocks};
-  return copies;
 }
 
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root) {

@@ -15,8 +15,6 @@ Buffer encode_root(wire::VolumeRoot root);
 Result<wire::VolumeRoot> decode_root(Bytes bytes);
 // The addresses that the run may change.
 BlockRange get_run_blocks(const wire::VolumeRoot::Run& run);
-// The blocks of the run's chunk that hold each of its copies.
-std::vector<BlockRange> list_run_copies(const wire::VolumeRoot::Run& run);
 // The chunks that the root itself lists, which leaves out those of its segments. Requires a valid root.
 std::vector<Chunk> list_root_chunks(const wire::VolumeRoot& root);
 

@@ -24,6 +24,9 @@ class LossAudit {
     if (may_have_snapshots && volume_.get_phase() != Volume::Phase::kLoading) {
       CO_RETURN_IF_ERROR(co_await examine_snapshots());
     }
+    for (auto& [serial, lost] : findings_.chunks) {
+      lost.is_accepted = volume_.get_loss().is_accepted(lost.chunk.id, lost.count_unreadable_blocks());
+    }
     co_return std::move(findings_);
   }
 
@@ -87,6 +90,11 @@ class LossAudit {
           std::ranges::any_of(damage.index_chunks, is_unreadable)) {
         findings_.snapshot_names.push_back(snapshot.name());
       }
+      if (snapshot.is_cloned()) continue;
+      for (const Extent& extent : damage.extents) findings_.snapshot_data_serials.insert(extent.chunk.id.get_serial());
+      if (std::ranges::any_of(damage.index_chunks, std::bind_front(&LossAudit::is_lost, this))) {
+        findings_.damaged_snapshot_roots.insert(snapshot.root());
+      }
     }
     co_return {};
   }
@@ -112,14 +120,31 @@ class LossAudit {
     }
     CO_RETURN_IF_ERROR(co_await probe_chunks(candidates));
     for (const wire::VolumeRoot::Run& run : root.runs()) {
-      const auto lost = findings_.chunks.find(from_wire(run.chunk().id()).get_serial());
-      if (lost == findings_.chunks.end()) continue;
-      BlockSet& unreadable = lost->second.unreadable_offsets;
-      if (!std::ranges::all_of(list_run_copies(run), std::bind_front(&BlockSet::overlaps, &unreadable)))
-        unreadable = {};
+      if (run.is_replicated()) examine_replicated_chunk(run.chunk());
+    }
+    if (root.base().is_segmented()) {
+      examine_stream(get_stream_layout(root.base()));
+      const IndexBase& base = *index.get_base();
+      for (size_t segment_index = 0; segment_index < base.get_segment_count(); ++segment_index) {
+        examine_stream(get_stream_layout(base.get_segment(segment_index)));
+      }
     }
     std::erase_if(damage.extents, [&](const Extent& extent) { return !is_lost(extent.chunk); });
     co_return damage;
+  }
+
+  void examine_replicated_chunk(const wire::Chunk& chunk) {
+    const auto lost = findings_.chunks.find(from_wire(chunk.id()).get_serial());
+    if (lost == findings_.chunks.end()) return;
+    BlockSet& unreadable = lost->second.unreadable_offsets;
+    const std::vector<BlockRange> copies = list_chunk_copies(chunk.block_count(), true);
+    if (!std::ranges::all_of(copies, std::bind_front(&BlockSet::overlaps, &unreadable))) unreadable = {};
+  }
+
+  void examine_stream(StreamLayout layout) {
+    for (int index = 0; index < layout.chunks.size(); ++index) {
+      if (layout.is_replicated(index)) examine_replicated_chunk(layout.chunks[index]);
+    }
   }
 
   Task<Result<>> probe_chunks(const std::vector<Chunk>& chunks) {
@@ -163,6 +188,16 @@ class LossAudit {
 };
 
 }  // namespace
+
+uint32_t LostChunk::count_unreadable_blocks() const {
+  uint32_t block_count = 0;
+  for (const auto& [first, end] : unreadable_offsets.get_intervals()) block_count += end - first;
+  return block_count;
+}
+
+bool LossFindings::has_unaccepted_loss() const {
+  return std::ranges::any_of(chunks, [](const auto& entry) { return !entry.second.is_replaceable(); });
+}
 
 bool LossFindings::is_readable(const ChunkId& id) const {
   const auto lost = chunks.find(id.get_serial());

@@ -1,6 +1,8 @@
 // Finds which chunks of a volume and of its snapshots are lost, and which addresses that affects. It changes nothing.
 #pragma once
 
+#include <set>
+
 #include "volume/volume.h"
 
 namespace strew {
@@ -8,9 +10,12 @@ namespace strew {
 struct LostChunk {
   Chunk chunk;
   BlockSet unreadable_offsets;
+  bool is_accepted = false;  // An acceptance covers as many unreadable blocks as it has.
 
-  // True if it has fewer than 8 fragments, but those have all of its blocks, or one copy of its run.
+  // True if it has fewer than 8 fragments, but those have all of its blocks, or one copy of them.
   bool is_readable() const { return unreadable_offsets.get_intervals().empty(); }
+  bool is_replaceable() const { return is_readable() || is_accepted; }
+  uint32_t count_unreadable_blocks() const;
 };
 
 struct LossFindings {
@@ -23,8 +28,12 @@ struct LossFindings {
   std::vector<Extent> data_extents;
   BlockSet lost_blocks;
   std::vector<std::string> snapshot_names;  // Those that refer to a lost chunk.
+  // Of the snapshots without clones: their lost data chunks, and the roots whose index has a lost chunk.
+  SerialSet snapshot_data_serials;
+  std::set<std::string> damaged_snapshot_roots;
 
   bool is_readable(const ChunkId& id) const;
+  bool has_unaccepted_loss() const;
   // Visits the addresses of a stored extent that cannot be read.
   void visit_unreadable_blocks(const Extent& extent, absl::FunctionRef<void(BlockRange)> visit) const;
 };

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxConcurrentAudits = 4;
 constexpr Duration kInterval = 500ms;
 constexpr Duration kIntervalPerVolume = 100us;  // A round visits every volume.
-// A loss that is not accepted is audited again, because fragments may return and clients overwrite lost blocks.
+// A loss is audited again, because fragments may return or be lost, clients overwrite lost blocks, and clones go.
 constexpr Duration kRepeatInterval = 30s;
 // Audits read chunks and delay deletes, so a repetition also waits this many times the duration of the last one.
 constexpr int kPauseRatio = 10;
@@ -30,7 +30,14 @@ wire::LossReport make_report(const LossState& loss, const LossFindings& findings
   for (const auto& [serial, lost] : findings.chunks) {
     if (lost.is_readable()) {
       add_serial(report.mutable_unrepairable_serials(), serial);
-    } else if (loss.is_accepted(lost.chunk.id)) {
+      continue;
+    }
+    if (report.damage_size() < 2 * kMaxListedLostChunks) {
+      wire::LossReport::ChunkDamage& damage = *report.add_damage();
+      damage.set_serial(serial);
+      damage.set_unreadable_block_count(lost.count_unreadable_blocks());
+    }
+    if (lost.is_accepted) {
       add_serial(report.mutable_accepted_serials(), serial);
     } else {
       lost_serials.insert(serial);
@@ -63,10 +70,7 @@ Task<Result<LossFindings>> audit_without_deletes(Volume& volume, const AuditScop
   const ScopeExit end_retention([&] { loss.set_local_retention(retained_serial); });
   volume.get_runtime().count_event("loss.audit_started");
   Result<LossFindings> findings = co_await audit_volume(volume, scope);
-  const auto is_unaccepted = [&](const auto& entry) {
-    return !entry.second.is_readable() && !loss.is_accepted(entry.second.chunk.id);
-  };
-  if (findings) retained_serial = std::ranges::any_of(findings->chunks, is_unaccepted) ? volume.get_next_serial() : 0;
+  if (findings) retained_serial = findings->has_unaccepted_loss() ? volume.get_next_serial() : 0;
   co_return findings;
 }
 
@@ -80,7 +84,7 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
   const bool is_serving = volume->get_phase() == Volume::Phase::kServing;
   CO_ASSIGN_OR_RETURN(LossFindings findings, co_await audit_without_deletes(*volume, scope));
   // The rewrite may be unable to write, and the loss is reported all the same.
-  if (is_serving && needs_rewrite(*volume, findings) && co_await rewrite_lost_chunks(volume, findings)) {
+  if (is_serving && needs_rewrite(findings) && co_await rewrite_lost_chunks(volume, snapshots_, findings)) {
     CO_ASSIGN_OR_RETURN(findings, co_await audit_without_deletes(*volume, scope));
   }
   if (!findings.chunks.empty() || loss.get_recorded().ByteSizeLong() > 0) {
@@ -97,10 +101,7 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
   loss.set_local_retention(0);
   history.was_serving = is_serving;
   if (is_serving) absl::erase_if(loss.get_suspects(), [&](uint64_t serial) { return suspects.contains(serial); });
-  for (const Extent& extent : findings.data_extents) {
-    if (loss.is_accepted(extent.chunk.id)) history.shared_chunks.insert(extent.chunk.id);
-  }
-  history.is_complete = !is_serving || !needs_rewrite(*volume, findings);
+  history.is_complete = !is_serving || !needs_rewrite(findings);
   co_return {};
 }
 
@@ -134,14 +135,13 @@ bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
   const AuditHistory& history = entry->second;
   const Duration elapsed = context_.services.runtime.now() - history.end_time;
   if (history.is_busy || elapsed < history.duration) return false;
-  const auto is_unshared = [&](const ChunkId& id) { return !volume->is_chunk_shared(id); };
   if (history.volume.lock() != volume || history.was_serving != is_serving) return true;
   if (history.end_revision != recorded.revision()) return true;
   if (!history.is_complete)
     return elapsed >= kInterval * (1U << std::min(history.incomplete_count - 1, kMaxBackoffCount));
-  if (has_unaccepted_loss && elapsed >= std::max(kRepeatInterval, kPauseRatio * history.duration)) return true;
+  if (elapsed >= std::max(kRepeatInterval, kPauseRatio * history.duration)) return true;
   if (!is_serving) return !has_unaccepted_loss;
-  return !loss.get_suspects().empty() || std::ranges::any_of(history.shared_chunks, is_unshared);
+  return !loss.get_suspects().empty();
 }
 
 Task<> LossMaintainer::run() {

@@ -2,15 +2,16 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "volume/loss/loss_audit.h"
+#include "volume/snapshot/snapshot_maintainer.h"
 
 namespace strew {
 
 class LossMaintainer {
  public:
-  LossMaintainer(VolumeContext& context, const VolumeMap& volumes) : context_(context), volumes_(volumes) {}
+  LossMaintainer(VolumeContext& context, const VolumeMap& volumes, SnapshotMaintainer& snapshots)
+      : context_(context), volumes_(volumes), snapshots_(snapshots) {}
 
   Task<> run();
 
@@ -24,15 +25,15 @@ class LossMaintainer {
     uint32_t incomplete_count = 0;  // The consecutive audits that failed or left work.
     TimePoint end_time;
     Duration duration{};
-    std::set<ChunkId> shared_chunks;  // Accepted as lost, and to be replaced once they are no longer shared.
   };
 
   bool is_audit_due(const std::shared_ptr<Volume>& volume);
   Task<> run_job(std::shared_ptr<Volume> volume);
-  static Task<Result<>> maintain_volume(std::shared_ptr<Volume> volume, AuditHistory& history);
+  Task<Result<>> maintain_volume(std::shared_ptr<Volume> volume, AuditHistory& history);
 
   VolumeContext& context_;
   const VolumeMap& volumes_;
+  SnapshotMaintainer& snapshots_;
   std::map<VolumeId, AuditHistory> histories_;
 };
 

@@ -15,7 +15,13 @@ bool LossState::is_reported(const ChunkId& id) const {
   return std::ranges::binary_search(recorded_.report().lost_serials(), id.get_serial());
 }
 
-bool LossState::is_accepted(const ChunkId& id) const {
+bool LossState::is_accepted(const ChunkId& id, uint32_t unreadable_block_count) const {
+  const auto& damage = recorded_.report().damage();
+  const auto entry = std::ranges::lower_bound(damage, id.get_serial(), {}, &wire::LossReport::ChunkDamage::serial);
+  if (entry != damage.end() && entry->serial() == id.get_serial() &&
+      entry->unreadable_block_count() < unreadable_block_count) {
+    return false;
+  }
   return std::ranges::binary_search(recorded_.report().accepted_serials(), id.get_serial());
 }
 

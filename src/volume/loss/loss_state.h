@@ -32,7 +32,8 @@ class LossState {
   const wire::VolumeLoss& get_recorded() const { return recorded_; }
   uint64_t get_volume_bytes() const { return volume_bytes_; }
   bool is_reported(const ChunkId& id) const;
-  bool is_accepted(const ChunkId& id) const;
+  // False too if the chunk had fewer unreadable blocks at the acceptance.
+  bool is_accepted(const ChunkId& id, uint32_t unreadable_block_count = 0) const;
 
   // Returns kDataLoss for a chunk whose loss is accepted, and otherwise error. A new loss makes the chunk a suspect.
   Error handle_read_error(const ChunkId& id, Error error);

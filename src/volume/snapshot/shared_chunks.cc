@@ -39,7 +39,7 @@ void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
 }
 
 void RetainedChunks::add_chunk(const Chunk& chunk, bool is_index) {
-  if (!is_index && !contains(chunk.id)) stored_blocks_ += chunk.block_count;
+  if (!is_index && !entries_.contains(chunk.id.get_serial())) stored_blocks_ += chunk.block_count;
   entries_.find_or_insert(chunk.id.get_serial(), ChunkUsage{chunk, chunk.block_count}, is_index);
 }
 
@@ -99,7 +99,7 @@ Task<> SharedChunks::set_indexed_chunks(SerialMap<Chunk> chunks) {
   uint64_t indexed_blocks = 0;
   uint64_t inherited_blocks = 0;
   co_await chunks.visit_gradually([&](const Chunk& chunk) {
-    if (chunk.id.volume == volume_ && !retained_.contains(chunk.id)) return;
+    if (chunk.id.volume == volume_ && !retained_.get_entries().contains(chunk.id.get_serial())) return;
     shared.find_or_insert(chunk.id.get_serial(), chunk);
     (chunk.id.volume == volume_ ? indexed_blocks : inherited_blocks) += chunk.block_count;
   });

@@ -27,8 +27,14 @@ class RetainedChunks {
   void add_extents(std::span<const Extent> extents, bool is_cloned);
   // For a chunk that is needed as a whole.
   void add_chunk(const Chunk& chunk, bool is_index);
+  // For a cloned snapshot with a lost part of its index. Its clones may read any chunk below end_serial.
+  void add_unlisted_chunks(uint64_t end_serial) { unlisted_end_serial_ = std::max(unlisted_end_serial_, end_serial); }
 
-  bool contains(const ChunkId& id) const { return entries_.contains(id.get_serial()); }
+  bool contains(const ChunkId& id) const {
+    return id.get_serial() < unlisted_end_serial_ || entries_.contains(id.get_serial());
+  }
+  // The entries may lack retained chunks below it.
+  uint64_t get_unlisted_end_serial() const { return unlisted_end_serial_; }
   const SerialMap<Entry>& get_entries() const { return entries_; }
   SerialMap<Entry> take_entries() && { return std::move(entries_); }
   // The blocks of all chunks that hold data.
@@ -39,6 +45,7 @@ class RetainedChunks {
 
   SerialMap<Entry> entries_;
   uint64_t stored_blocks_ = 0;
+  uint64_t unlisted_end_serial_ = 0;
 };
 
 class SharedChunks {

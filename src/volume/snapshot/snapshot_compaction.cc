@@ -52,11 +52,12 @@ struct CompactedVictim : ScannedVictim {
 class Compaction {
  public:
   Compaction(Volume& volume, const wire::SyncSnapshotsResponse& listing, bool can_use_reserve,
-             std::vector<int> rewritten_indexes = {})
+             std::vector<int> rewritten_indexes = {}, UnreadableOffsets unreadable_offsets = {})
       : volume_(volume),
         listing_(listing),
         can_use_reserve_(can_use_reserve),
-        rewritten_indexes_(std::move(rewritten_indexes)) {}
+        rewritten_indexes_(std::move(rewritten_indexes)),
+        unreadable_offsets_(std::move(unreadable_offsets)) {}
 
   Task<Result<>> run(const std::vector<ChunkUsage>& victims) {
     CO_RETURN_IF_ERROR(co_await find_references(victims));
@@ -103,6 +104,17 @@ class Compaction {
     co_return {};
   }
 
+  void remove_unreadable_references(CompactedVictim& victim) const {
+    const auto unreadable = unreadable_offsets_.find(victim.chunk.id.get_serial());
+    if (unreadable == unreadable_offsets_.end()) return;
+    for (const Reference reference : std::exchange(victim.references, {})) {
+      unreadable->second.visit_gaps({reference.chunk_offset, get_end_offset(reference)}, [&](BlockRange gap) {
+        victim.references.push_back(
+            {reference.first_block + gap.first - reference.chunk_offset, gap.get_count(), gap.first});
+      });
+    }
+  }
+
   // Fills one chunk after another with the victims' blocks, the oldest victim first.
   Task<Result<>> copy_victims() {
     const uint32_t chunk_blocks = volume_.get_context().settings.chunk_blocks;
@@ -116,6 +128,7 @@ class Compaction {
       if (!copied) result = std::move(copied);
     };
     for (CompactedVictim& victim : victims_) {
+      remove_unreadable_references(victim);
       for (Reference rest : std::exchange(victim.references, {})) {
         while (rest.block_count > 0 && result) {
           const uint64_t count = std::min<uint64_t>(rest.block_count, chunk_blocks - group_blocks);
@@ -178,6 +191,10 @@ class Compaction {
     std::deque<Extent> targets;
     CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
                         co_await scan_snapshot(volume_, snapshot, index, [&](const Extent& extent) {
+                          // All readable blocks of a victim have moves, which replace this.
+                          if (unreadable_offsets_.contains(extent.chunk.id.get_serial())) {
+                            targets.push_back({extent.blocks, Extent::Kind::kLost});
+                          }
                           visit_moves(extent, [&](const Relocation& move, size_t) { targets.push_back(move.target); });
                         }));
     for (; !targets.empty(); targets.pop_front()) {
@@ -241,6 +258,7 @@ class Compaction {
   const wire::SyncSnapshotsResponse& listing_;
   bool can_use_reserve_;
   std::vector<int> rewritten_indexes_;
+  UnreadableOffsets unreadable_offsets_;
   std::vector<int> affected_indexes_;  // Of the snapshots that refer to a victim.
   std::vector<CompactedVictim> victims_;
   absl::flat_hash_map<uint64_t, size_t> victim_indexes_;  // By serial.
@@ -254,9 +272,12 @@ Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsRespon
   co_return co_await Compaction(volume, listing, /*can_use_reserve=*/true).run(victims);
 }
 
-Task<Result<>> copy_inherited_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
-                                     const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes) {
-  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/false, std::move(rewritten_indexes)).run(victims);
+Task<Result<>> copy_snapshot_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                    const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes,
+                                    UnreadableOffsets unreadable_offsets) {
+  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/false, std::move(rewritten_indexes),
+                                std::move(unreadable_offsets))
+      .run(victims);
 }
 
 }  // namespace strew

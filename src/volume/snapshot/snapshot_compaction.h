@@ -14,9 +14,13 @@ namespace strew {
 Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
                                  const std::vector<ChunkUsage>& victims);
 
-// As compact_snapshots, for victims of a parent volume. The snapshots at rewritten_indexes, which ascend, get a wholly
-// new index. It frees nothing, so it returns kNoSpace instead of using a reserve.
-Task<Result<>> copy_inherited_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
-                                     const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes);
+using UnreadableOffsets = std::map<uint64_t, BlockSet>;  // By the serial of a victim.
+
+// As compact_snapshots, for victims of a parent volume or with a loss. The snapshots at rewritten_indexes, which
+// ascend, get a wholly new index. The blocks at unreadable_offsets are marked as lost. It may free nothing, so it
+// returns kNoSpace instead of using a reserve.
+Task<Result<>> copy_snapshot_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                    const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes,
+                                    UnreadableOffsets unreadable_offsets = {});
 
 }  // namespace strew

@@ -45,6 +45,8 @@ Task<Result<uint64_t>> add_snapshot_chunks(Volume& volume, const wire::SnapshotR
   CO_ASSIGN_OR_RETURN(const std::vector<Chunk> index_chunks, co_await list_index_chunks(root, index.get_base()));
   for (const Chunk& chunk : index_chunks) {
     if (chunk.id.volume == volume.get_id()) retained.add_chunk(chunk, true);
+    // A clone may have its own copy of the lost part. The newest index chunk follows all that the index refers to.
+    if (snapshot.is_cloned() && index.has_lost_part()) retained.add_unlisted_chunks(chunk.id.get_serial());
   }
   const uint64_t extent_count = index.get_extent_count();
   co_await index.replace_base(nullptr).free_memory();
@@ -191,10 +193,12 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
     co_return {};
   }
   const auto& entries = volume.get_shared_chunks().get_retained().get_entries();
+  const uint64_t unlisted_end_serial = volume.get_shared_chunks().get_retained().get_unlisted_end_serial();
   VictimSelector selector(kMinChunksPerCompaction, context.settings.chunk_blocks, watch.max_extent_count);
   selector.reserve_candidates(entries.size());
   co_await entries.visit_gradually([&](const RetainedChunks::Entry& entry) {
-    if (!entry.is_index && !entry.is_cloned && get_utilization(entry.usage) <= threshold) {
+    const bool may_be_cloned = entry.is_cloned || entry.usage.chunk.id.get_serial() < unlisted_end_serial;
+    if (!entry.is_index && !may_be_cloned && get_utilization(entry.usage) <= threshold) {
       selector.add_candidate({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
     }
   });

@@ -34,35 +34,6 @@ Result<> check_attached(const Volume& volume) {
   return make_error(ErrorCode::kNotOwner, "volume {} is changing its owner", volume.get_id());
 }
 
-// Requires the base lock, held since the extents were looked up.
-Task<Result<>> copy_to_own_chunk(Volume& volume, std::vector<LiveExtent> group) {
-  // It frees nothing, so it must not use the reserve of GC.
-  CO_RETURN_IF_ERROR(volume.get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT));
-  std::ranges::sort(group, {}, [](const LiveExtent& live) {
-    return std::pair(live.extent.chunk.id.get_serial(), live.extent.chunk_offset);
-  });
-  co_await read_live_extents(volume, group);
-  std::ranges::sort(group, {}, [](const LiveExtent& live) { return live.extent.blocks.first; });
-  BufferChain data;
-  for (const LiveExtent& live : group) {
-    if (live.data.empty()) {
-      co_return make_error(ErrorCode::kUnavailable, "inherited block {} is unreadable", live.extent.blocks.first);
-    }
-    data.insert(data.end(), live.data.begin(), live.data.end());
-  }
-  CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_GC));
-  std::vector<Relocation> relocations;
-  uint32_t chunk_offset = 0;
-  for (const LiveExtent& live : group) {
-    relocations.push_back({live.extent, {live.extent.blocks, Extent::Kind::kStored, written.chunk, chunk_offset}});
-    chunk_offset += live.extent.blocks.get_count();
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_referenced,
-                      co_await commit_relocations(volume, relocations, std::move(written.pin)));
-  if (!is_referenced) volume.abandon_chunk(written.chunk);
-  co_return {};
-}
-
 // Returns the inherited extents of one step, and advances cursor past them.
 Task<Result<std::vector<LiveExtent>>> find_inherited_extents(Volume& volume, uint64_t& cursor) {
   std::vector<LiveExtent> inherited;
@@ -153,7 +124,7 @@ Task<Result<>> take_snapshot_step(Volume& volume, Progress& progress) {
     progress.set_snapshot_revision(listing.revision());
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await copy_inherited_chunks(volume, listing, victims, std::move(rewritten_indexes)));
+  CO_RETURN_IF_ERROR(co_await copy_snapshot_chunks(volume, listing, victims, std::move(rewritten_indexes)));
   volume.get_runtime().count_event("snapshot.inherited_chunks_copied");
   for (const ChunkUsage& victim : victims) add_copied_blocks(progress, victim.live_blocks);
   co_return {};

@@ -117,6 +117,19 @@ TEST_F(ChunkRead, CorruptSourcesNeverYieldWrongData) {
   EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kCorrupt));
 }
 
+TEST_F(ChunkRead, FragmentOnASilentDiskIsNotLostWithFiveOthers) {
+  cluster.nodes[0].process.crash();
+  for (size_t index = 1; index < kFragmentCount; ++index) cluster.nodes[index].fragments.clear();
+  EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(cluster.read(chunk, 20, 1), ErrorCode::kNotFound));
+}
+
+TEST_F(ChunkRead, AbsenceIsNoLossUnlessAControllerConfirmsTheLayout) {
+  cluster.controller_process.crash();
+  for (FakeNode& node : cluster.nodes) node.fragments.clear();
+  EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
+}
+
 TEST_F(ChunkRead, AbsentFragmentRequestsACheck) {
   cluster.nodes[0].fragments.clear();
   expect_read(0);

@@ -1,0 +1,165 @@
+// An acceptance gives up only the blocks that were listed, and restores the redundancy of all others.
+#include <gmock/gmock.h>
+
+#include "tests/simulation/loss_fixture.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+
+class LossAcceptanceTest : public LossTest {
+ protected:
+  Result<std::unique_ptr<Session>> open_volume(const std::string& name) {
+    return get_gateway(0).run(providers.at(get_gateway(0).name)->open_session(name));
+  }
+
+  // Returns the first byte of every eighth block, which is one per fragment of a chunk of 64 blocks.
+  std::string read_fragment_values(const std::string& name) {
+    const std::unique_ptr<Session> session = open_volume(name).value();
+    std::string values;
+    for (uint64_t block = 0; block < 64; block += 8) {
+      const Result<BufferChain> data = get_gateway(0).run(session->read(block * kBlockBytes, kBlockBytes));
+      values += data ? static_cast<char>(flatten(*data).data()[0]) : kError;
+    }
+    return values;
+  }
+
+  void create_snapshot() {
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "golden"}}));
+    simulator.run_for(1s);
+  }
+
+  void create_clone(const std::string& name) {
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/golden/clones", {{"name", name}}));
+  }
+
+  void accept_all_losses() {
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/losses"));
+    simulator.run_for(10s);
+  }
+
+  std::vector<ChunkId> list_written_chunks(bool has_data) const {
+    std::vector<ChunkId> ids;
+    for (const auto& [id, fragments] : corruptor.get_chunks()) {
+      if ((fragments[0].data()[0] >= 'a') == has_data) ids.push_back(id);
+    }
+    return ids;
+  }
+};
+
+TEST_F(LossAcceptanceTest, CloneKeepsTheChunksThatOnlyTheLostIndexOfItsSnapshotLists) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  merge_index();
+  create_snapshot();
+  const std::vector<ChunkId> index_chunks = list_written_chunks(false);
+  create_clone("clone");
+  const std::unique_ptr<Session> session = open_volume("clone").value();
+  for (uint64_t block = 0; block < 200; block += 2) {
+    ASSERT_TRUE(get_gateway(0).run(session->write_zeros((block + 1) * kBlockBytes, kBlockBytes)));
+  }
+  ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
+  simulator.run_for(60s);
+  ASSERT_GT(simulator.get_event_count("checkpoint.merged"), 1);
+  // The clone's merge has replaced the base that it inherited, and so only the snapshot is damaged.
+  for (const ChunkId& id : index_chunks) corruptor.corrupt_chunk(id, FragmentSet().set());
+  restart_gateway();
+  ASSERT_EQ(wait_for_loss()["snapshots"], nlohmann::json::array({"golden"}));
+  ASSERT_EQ(read_fragment_values("clone"), "aaaaaaaa");
+  accept_loss();
+  restart_gateway();
+  simulator.run_for(120s);
+  EXPECT_EQ(read_fragment_values("clone"), "aaaaaaaa");
+
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"force", true}}));
+  expect_full_recovery();
+}
+
+TEST_F(LossAcceptanceTest, RemainingBlocksOfTheVolumeAndItsSnapshotRegainTheirRedundancy) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  create_snapshot();
+  const ChunkId id = list_written_chunks(true).front();
+  corrupt_chunks(true);
+  ASSERT_EQ(read_fragment_values("volume0"), "!!!!!aaa");
+  ASSERT_FALSE(wait_for_loss().empty());
+  accept_loss();
+  expect_full_recovery();
+  corruptor.corrupt_chunk(id, FragmentSet().set(5));
+  EXPECT_EQ(read_fragment_values("volume0"), "!!!!!aaa");
+  create_clone("clone");
+  EXPECT_EQ(read_fragment_values("clone"), "!!!!!aaa");
+}
+
+TEST_F(LossAcceptanceTest, CloneAndItsSnapshotAreFlattenedAfterTheAcceptance) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  create_snapshot();
+  create_clone("clone");
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/clone", {{"name", "nightly"}}));
+  corrupt_chunks(true);
+  ASSERT_EQ(read_fragment_values("clone"), "!!!!!aaa");
+  simulator.run_for(30s);
+  accept_all_losses();
+  const auto flatten_clone = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const nlohmann::json reply,
+                     cluster.call_api("POST", "/v1/volumes/clone/flatten", nlohmann::json::object()));
+    if (reply.at("is_complete") == true) return {};
+    return make_error(ErrorCode::kTimeout, "the clone is not flattened");
+  };
+  ASSERT_TRUE(is_success(cluster.wait_until(flatten_clone, 60s)));
+  expect_full_recovery();
+  EXPECT_EQ(read_fragment_values("clone"), "!!!!!aaa");
+}
+
+TEST_F(LossAcceptanceTest, ChunkOfAClonedSnapshotKeepsHealthDegradedAndItsFurtherLossIsListed) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  create_snapshot();
+  create_clone("clone");
+  const ChunkId id = list_written_chunks(true).front();
+  corrupt_chunks(true);
+  ASSERT_EQ(read_fragment_values("volume0"), "!!!!!aaa");
+  simulator.run_for(30s);
+  accept_all_losses();
+  simulator.run_for(60s);
+  const nlohmann::json status = cluster.call_api("GET", "/v1/status").value();
+  EXPECT_EQ(status.at("health"), "degraded");
+  EXPECT_EQ(status.at("tolerated_failure_count"), 0);
+  EXPECT_THAT(get_problems(), HasSubstr("volume volume0 refers to 1 chunks without redundancy"));
+  ASSERT_TRUE(cluster.call_api("GET", "/v1/losses").value().empty());
+
+  ASSERT_TRUE(corruptor.corrupt_chunk(id, FragmentSet().set(5)));
+  EXPECT_EQ(wait_for_loss()["snapshots"], nlohmann::json::array({"golden"}));
+  EXPECT_EQ(read_fragment_values("volume0"), "!!!!!aaa");
+  EXPECT_EQ(read_fragment_values("clone"), "!!!!!aaa");
+}
+
+TEST_F(LossAcceptanceTest, SegmentListAndDirectorySurviveWithOneDataFragment) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  merge_index();
+  simulator.run_for(100ms);
+  corrupt_chunks(false, FragmentSet().set().reset(6));
+  restart_gateway();
+  EXPECT_EQ(read_fragment_values("volume0"), "aaaaaaaa");
+  ASSERT_TRUE(wait_for_event("loss.merge_requested"));
+  expect_full_recovery();
+  EXPECT_EQ(simulator.get_event_count("loss.recorded"), 0);
+}
+
+TEST_F(LossAcceptanceTest, AddressesBeyondALostBaseReadAsZeros) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+  merge_index();
+  simulator.run_for(100ms);
+  corrupt_chunks(false, FragmentSet().set());
+  restart_gateway();
+  ASSERT_EQ(read_value(63), kError);
+  ASSERT_FALSE(wait_for_loss().empty());
+  accept_loss();
+  expect_full_recovery();
+  const uint64_t volume_bytes = cluster.get_settings().volume_bytes;
+  ASSERT_TRUE(cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", 2 * volume_bytes}}));
+  simulator.run_for(2s);
+  EXPECT_EQ(read_value(volume_bytes / kBlockBytes), 0);
+  EXPECT_EQ(read_value(63), kError);
+}
+
+}  // namespace
+}  // namespace strew
