@@ -10,10 +10,15 @@ namespace {
 
 constexpr uint64_t kMinWindowBytes = 64 * kKiB;
 constexpr uint64_t kInitialWindowBytes = 512 * kKiB;
+constexpr double kMinRecoveredFreeFraction = 0.05;
 
 }  // namespace
 
 JournalBudget::JournalBudget() : window_(kMinWindowBytes, kInitialWindowBytes) {}
+
+void JournalBudget::record_trimmed_block(bool is_cluster_full) {
+  trimmed_block_bytes_ = is_cluster_full ? trimmed_block_bytes_ + kBlockBytes : 0;
+}
 
 void JournalBudget::update_limits(const Inputs& inputs) {
   const auto get_reserve = [&](wire::TrafficClass traffic_class) {
@@ -24,6 +29,7 @@ void JournalBudget::update_limits(const Inputs& inputs) {
     const double length_bytes = disk_bytes * kDataFragmentCount / std::max(inputs.journals_per_disk, 1.0);
     return static_cast<uint64_t>(std::clamp(length_bytes, 1.0, static_cast<double>(inputs.max_length_bytes)));
   };
+  if (inputs.free_fraction >= kMinRecoveredFreeFraction) trimmed_block_bytes_ = 0;
   const double flushable_bytes = inputs.free_fraction * static_cast<double>(inputs.disk_capacity_bytes) +
                                  get_reserve(wire::TRAFFIC_CLIENT) - get_reserve(wire::TRAFFIC_FLUSH);
   length_limit_ = std::max(get_share(flushable_bytes / 2), std::min(inputs.min_length_bytes, inputs.max_length_bytes));

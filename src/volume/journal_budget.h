@@ -30,9 +30,14 @@ class JournalBudget {
   uint64_t get_length_limit() const { return length_limit_; }
   // A client write holds a permit from before its admission until its acknowledgement.
   RequestWindow& get_window() { return window_; }
+  // A trim of part of a block stores the block. While the cluster is full, such trims get a quarter of the length
+  // limit.
+  bool can_store_trimmed_block() const { return trimmed_block_bytes_ < length_limit_ / 4; }
+  void record_trimmed_block(bool is_cluster_full);
 
  private:
   uint64_t length_limit_ = UINT32_MAX;
+  uint64_t trimmed_block_bytes_ = 0;
   RequestWindow window_;
 };
 

@@ -9,14 +9,28 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
-// A trim must work on a full cluster, so it needs no chunk space and may use twice the journal's limit.
-Result<> check_admission(VolumeContext& context, bool is_trim) {
+enum class WriteKind : uint8_t {
+  kData,
+  kTrim,         // It stores no data.
+  kPartialTrim,  // It stores the rest of one block.
+};
+
+bool is_cluster_full(VolumeContext& context) {
+  return has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
+}
+
+// A trim must work on a full cluster, so it needs no chunk space and may use twice the journal's limit. A partial trim
+// frees nothing, so it gets only a part of the reserve of flushes.
+Result<> check_admission(VolumeContext& context, WriteKind kind) {
+  const bool is_trim = kind == WriteKind::kTrim;
+  const bool can_use_reserve = kind == WriteKind::kPartialTrim && context.journal_budget.can_store_trimmed_block();
+  const wire::TrafficClass traffic_class = can_use_reserve ? wire::TRAFFIC_FLUSH : wire::TRAFFIC_CLIENT;
   const Journal& journal = context.journal;
   if (journal.is_stalled()) {
     return make_error(ErrorCode::kTooFewHomes, "fewer than {} of {} machines accept writes", kWriteQuorum,
                       kFragmentCount);
   }
-  const Result<> writable = is_trim ? Result<>() : context.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
+  const Result<> writable = is_trim ? Result<>() : context.services.chunks.check_writable(traffic_class);
   if (has_error(writable, ErrorCode::kNoSpace)) return writable;
   if (journal.get_length_bytes() < context.journal_budget.get_length_limit() * (is_trim ? 2 : 1)) return {};
   // The budget may have fallen faster than flushes could follow.
@@ -40,11 +54,11 @@ Duration reserve_write(Volume& volume, uint64_t size_bytes) {
   return delay;
 }
 
-Task<Result<>> wait_for_admission(Volume& volume, bool is_trim, TimePoint deadline) {
+Task<Result<>> wait_for_admission(Volume& volume, WriteKind kind, TimePoint deadline) {
   VolumeContext& context = volume.get_context();
   while (true) {
     const TimePoint now = volume.get_runtime().now();
-    Result<> admission = check_admission(context, is_trim);
+    Result<> admission = check_admission(context, kind);
     if (now >= deadline) {
       CO_RETURN_IF_ERROR(admission);
       co_return make_error(ErrorCode::kTooFewHomes, "the write timed out before it was submitted");
@@ -85,24 +99,47 @@ Task<RequestWindow::Permit> wait_for_window(Volume& volume, uint64_t size_bytes,
 
 Task<Result<>> write_to_journal(Volume& volume, Record record, bool may_extend_deadline, TimePoint deadline) {
   VolumeContext& context = volume.get_context();
-  const bool is_trim = record.type != RecordType::kData;
+  const WriteKind kind = record.type == RecordType::kData ? WriteKind::kData : WriteKind::kTrim;
   RequestWindow::Permit permit;
-  if (!is_trim) {
+  if (kind == WriteKind::kData) {
     permit = context.journal_budget.get_window().try_acquire(record.payload.size());
     if (!permit) permit = co_await wait_for_window(volume, record.payload.size(), may_extend_deadline, deadline);
   }
-  if (volume.get_runtime().now() >= deadline || !check_admission(context, is_trim)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, is_trim, deadline));
+  if (volume.get_runtime().now() >= deadline || !check_admission(context, kind)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, kind, deadline));
   }
   co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline);
 }
 
+// Waits beyond the deadline only while other large writes of the gateway succeed.
+Task<Result<uint64_t>> write_while_queue_advances(Volume& volume, BlockRange blocks, Buffer data, TimePoint deadline) {
+  const TimePoint start_time = volume.get_runtime().now();
+  const TimePoint& success_time = volume.get_context().last_direct_write_time;
+  Result<uint64_t> sequence;
+  Event finished;
+  TaskScope scope(volume.get_runtime());
+  scope.spawn([&]() -> Task<> {
+    sequence = co_await write_in_chunk_group(volume, blocks, std::move(data), kNoDeadline);
+    finished.set();
+  });
+  const Duration timeout = deadline - start_time;
+  while (!co_await finished.wait(deadline)) {
+    deadline = std::max(success_time, start_time) + timeout;
+    if (volume.get_runtime().now() < deadline) continue;
+    co_return make_error(ErrorCode::kTooFewHomes, "fewer than {} of {} machines stored the write before its timeout",
+                         kWriteQuorum, kFragmentCount);
+  }
+  co_return sequence;
+}
+
 Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
   while (true) {
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, false, deadline));
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, WriteKind::kData, deadline));
     const TimePoint start_time = volume.get_runtime().now();
-    const Result<uint64_t> sequence = co_await write_in_chunk_group(
-        volume, blocks, request.data, request.may_extend_deadline ? kNoDeadline : deadline);
+    const Result<uint64_t> sequence =
+        co_await (request.may_extend_deadline ? write_while_queue_advances : write_in_chunk_group)(
+            volume, blocks, request.data, deadline);
+    if (sequence) volume.get_context().last_direct_write_time = volume.get_runtime().now();
     if (sequence && request.may_extend_deadline) {
       deadline += std::min(volume.get_runtime().now() - start_time, kNoDeadline - deadline);
     }
@@ -123,6 +160,12 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
       co_return make_error(ErrorCode::kTooFewHomes, "block {} of volume {} is undecided", block, volume.get_id());
     }
   }
+  const auto get_kind = [&] {
+    if (!request.data.empty()) return WriteKind::kData;
+    const BlockSource source = volume.get_state().find_latest(block);
+    const Extent* extent = std::get_if<Extent>(&source);
+    return extent != nullptr && extent->kind == Extent::Kind::kZeros ? WriteKind::kTrim : WriteKind::kPartialTrim;
+  };
   RequestWindow::Permit permit;
   Extent fetched_extent;
   Buffer content;
@@ -130,7 +173,9 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     if (!request.data.empty()) {
       permit = co_await wait_for_window(volume, kBlockBytes, request.may_extend_deadline, deadline);
     }
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, request.data.empty(), deadline));
+    const WriteKind kind = get_kind();
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, kind, deadline));
+    if (kind != get_kind()) continue;
     const BlockSource source = volume.get_state().find_latest(block);
     if (const Buffer* data = std::get_if<Buffer>(&source)) {
       content = *data;
@@ -162,7 +207,10 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
   }
   const Buffer merged = Buffer::copy_from(content.span());
   uint8_t* target = merged.data() + request.offset % kBlockBytes;
-  if (request.data.empty()) std::fill_n(target, request.size_bytes, 0);
+  if (request.data.empty()) {
+    std::fill_n(target, request.size_bytes, 0);
+    volume.get_context().journal_budget.record_trimmed_block(is_cluster_full(volume.get_context()));
+  }
   std::copy_n(request.data.data(), request.data.size(), target);
   co_return co_await commit_client_write(volume, {.blocks = {block, block + 1}, .payload = merged}, std::move(permit),
                                          deadline);
@@ -193,7 +241,7 @@ uint64_t get_first_part_bytes(const VolumeSettings& settings, uint64_t offset, u
 // Submits nothing, and returns once both the journal and the chunks would accept a write.
 Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
   while (true) {
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, false, deadline));
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, WriteKind::kData, deadline));
     CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
     VolumeContext& context = volume.get_context();
     if (context.journal.get_lanes().has_unexpired_lease() &&

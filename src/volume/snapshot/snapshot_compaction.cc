@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "volume/gc/relocation.h"
 #include "volume/gc/victim_scan.h"
 #include "volume/index/checkpoint.h"
 #include "volume/index/index_merge.h"
+#include "volume/index/index_runs.h"
 #include "volume/index/index_scan.h"
+#include "volume/index/volume_loader.h"
 #include "volume/snapshot/snapshot_index.h"
 
 namespace strew {
@@ -17,6 +20,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentChunks = 4;
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kDeletionTimeout = 30s;
 constexpr size_t kAssignedExtentsPerStep = 1024;
 
 using Reference = ScannedVictim::Reference;
@@ -51,31 +55,51 @@ struct CompactedVictim : ScannedVictim {
 
 class Compaction {
  public:
-  Compaction(Volume& volume, const wire::SyncSnapshotsResponse& listing, bool can_use_reserve,
-             std::vector<int> rewritten_indexes = {}, UnreadableOffsets unreadable_offsets = {})
+  Compaction(Volume& volume, wire::SyncSnapshotsResponse listing, CompactionOptions options)
+      : volume_(volume), listing_(std::move(listing)), can_use_reserve_(true), options_(std::move(options)) {}
+  Compaction(Volume& volume, wire::SyncSnapshotsResponse listing, std::vector<int> rewritten_indexes,
+             UnreadableOffsets unreadable_offsets)
       : volume_(volume),
-        listing_(listing),
-        can_use_reserve_(can_use_reserve),
+        listing_(std::move(listing)),
+        can_use_reserve_(false),
         rewritten_indexes_(std::move(rewritten_indexes)),
         unreadable_offsets_(std::move(unreadable_offsets)) {}
 
-  Task<Result<>> run(const std::vector<ChunkUsage>& victims) {
+  Task<Result<bool>> run(const std::vector<ChunkUsage>& victims) {
     CO_RETURN_IF_ERROR(co_await find_references(victims));
+    if (index_growth_blocks_ > options_.max_index_growth_blocks) co_return false;
     CO_RETURN_IF_ERROR(co_await copy_victims());
     wire::SyncSnapshotsRequest request;
-    request.set_revision(listing_.revision());
     for (const int index : affected_indexes_) {
+      if (needs_intermediate_commit()) CO_RETURN_IF_ERROR(co_await commit_step(std::exchange(request, {})));
+      CO_ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root(to_bytes(listing_.snapshots(index).root())));
+      // After a flatten or a loss, not even an extent that a run hides may refer to a victim.
+      CO_RETURN_IF_ERROR(co_await (can_use_reserve_ ? rewrite_layers(root) : merge_moves(root, must_rewrite(index))));
       wire::SyncSnapshotsRequest::Replacement& replacement = *request.add_replacements();
       replacement.set_index(index);
-      CO_ASSIGN_OR_RETURN(*replacement.mutable_root(),
-                          co_await rewrite_index(listing_.snapshots(index), must_rewrite(index)));
+      replacement.set_root(std::string(to_string_view(encode_root(std::move(root)).span())));
     }
-    CO_RETURN_IF_ERROR(co_await replace_roots(request));
-    co_return co_await relocate_volume_extents();
+    CO_RETURN_IF_ERROR(co_await replace_roots(std::move(request)));
+    CO_RETURN_IF_ERROR(co_await relocate_volume_extents());
+    co_return true;
   }
 
  private:
   bool must_rewrite(int index) const { return std::ranges::binary_search(rewritten_indexes_, index); }
+
+  // Each base gets its own copy of a segment that it shares with other bases. affected_blocks ascend.
+  void add_index_growth(const IndexBase& base, std::span<const uint64_t> affected_blocks) {
+    const std::string base_key = base.get_description().SerializeAsString();
+    for (size_t index = 0; index < base.get_segment_count(); ++index) {
+      const BlockRange blocks = base.get_segment_blocks(index);
+      const auto next = std::ranges::lower_bound(affected_blocks, blocks.first);
+      if (next == affected_blocks.end() || *next >= blocks.end) continue;
+      const wire::IndexSegment& segment = base.get_segment(index);
+      std::set<std::string>& bases = bases_by_affected_segment_[segment.SerializeAsString()];
+      if (!bases.insert(base_key).second || bases.size() == 1) continue;
+      for (const wire::Chunk& chunk : segment.chunks()) index_growth_blocks_ += chunk.block_count();
+    }
+  }
 
   Task<Result<>> find_references(std::vector<ChunkUsage> victims) {
     std::ranges::sort(victims, {}, [](const ChunkUsage& victim) { return victim.chunk.id.get_serial(); });
@@ -86,14 +110,17 @@ class Compaction {
     for (int index = 0; index < listing_.snapshots_size(); ++index) {
       if (listing_.snapshots(index).is_cloned()) continue;
       bool is_affected = must_rewrite(index);
+      VolumeIndex snapshot_index;
+      std::vector<uint64_t> affected_blocks;
       const auto add_reference = [&](const Extent& extent) {
         const auto entry = victim_indexes_.find(extent.chunk.id.get_serial());
         if (entry == victim_indexes_.end()) return;
         victims_[entry->second].add_reference(extent, victims[entry->second].live_blocks);
+        affected_blocks.push_back(extent.blocks.first);
         is_affected = true;
       };
-      VolumeIndex snapshot_index;
       CO_RETURN_IF_ERROR(co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, add_reference));
+      if (snapshot_index.get_base() != nullptr) add_index_growth(*snapshot_index.get_base(), affected_blocks);
       co_await snapshot_index.replace_base(nullptr).free_memory();
       if (is_affected) affected_indexes_.push_back(index);
       for (CompactedVictim& victim : victims_) {
@@ -185,42 +212,120 @@ class Compaction {
     }
   }
 
-  // Returns the encoded root of an index with the same content that refers to the copies.
-  Task<Result<std::string>> rewrite_index(const wire::SnapshotRoot& snapshot, bool must_rewrite_all) {
-    VolumeIndex index;
+  // Loads the root's index, and points it at the copies in its overlay. Returns whether that has changed anything.
+  Task<Result<bool>> load_with_moves(const wire::VolumeRoot& root, VolumeIndex& index) {
+    CO_RETURN_IF_ERROR(co_await load_index(volume_, root, index, make_read_error_handler(volume_)));
     std::deque<Extent> targets;
-    CO_ASSIGN_OR_RETURN(wire::VolumeRoot root,
-                        co_await scan_snapshot(volume_, snapshot, index, [&](const Extent& extent) {
-                          // All readable blocks of a victim have moves, which replace this.
-                          if (unreadable_offsets_.contains(extent.chunk.id.get_serial())) {
-                            targets.push_back({extent.blocks, Extent::Kind::kLost});
-                          }
-                          visit_moves(extent, [&](const Relocation& move, size_t) { targets.push_back(move.target); });
-                        }));
+    CO_RETURN_IF_ERROR(co_await scan_index(index, [&](const Extent& extent) {
+      // All readable blocks of a victim have moves, which replace this.
+      if (unreadable_offsets_.contains(extent.chunk.id.get_serial())) {
+        targets.push_back({extent.blocks, Extent::Kind::kLost});
+      }
+      visit_moves(extent, [&](const Relocation& move, size_t) { targets.push_back(move.target); });
+    }));
+    const bool is_changed = !targets.empty();
     for (; !targets.empty(); targets.pop_front()) {
       if (targets.size() % kAssignedExtentsPerStep == 0) co_await volume_.wait_for_step(kAssignedExtentsPerStep);
       index.assign({&targets.front(), 1});
     }
-    CO_ASSIGN_OR_RETURN(
-        MergedBase merged,
-        co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
-                             volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this),
-                             must_rewrite_all));
+    co_return is_changed;
+  }
+
+  // Gives the root one base with the same content that refers to the copies, unless it refers to no victim.
+  Task<Result<>> merge_moves(wire::VolumeRoot& root, bool must_rewrite_all) {
+    VolumeIndex index;
+    CO_ASSIGN_OR_RETURN(const bool is_changed, co_await load_with_moves(root, index));
+    if (is_changed || must_rewrite_all) {
+      CO_ASSIGN_OR_RETURN(
+          MergedBase merged,
+          co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
+                               volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this),
+                               must_rewrite_all));
+      root.clear_runs();
+      *root.mutable_base() = std::move(merged.description);
+    }
     co_await index.replace_base(nullptr).free_memory();
-    root.clear_runs();
-    *root.mutable_base() = std::move(merged.description);
-    co_return std::string(to_string_view(encode_root(std::move(root)).span()));
+    co_return {};
+  }
+
+  // layer has a base or one run. All snapshots that share it get the same result.
+  Task<Result<wire::VolumeRoot>> rewrite_layer(wire::VolumeRoot layer) {
+    const std::string key = layer.SerializeAsString();
+    if (const auto entry = rewritten_layers_.find(key); entry != rewritten_layers_.end()) co_return entry->second;
+    if (layer.runs().empty()) {
+      CO_RETURN_IF_ERROR(co_await merge_moves(layer, false));
+      co_return rewritten_layers_[key] = layer;
+    }
+    VolumeIndex index;
+    CO_ASSIGN_OR_RETURN(const bool is_changed, co_await load_with_moves(layer, index));
+    if (is_changed) {
+      layer.clear_runs();
+      BlockSet blocks;
+      blocks.add(kAllBlocks);
+      CO_RETURN_IF_ERROR(co_await write_runs(index.get_overlay(), blocks, volume_.get_context().settings.chunk_blocks,
+                                             std::bind_front(&Compaction::write_base_chunk, this), layer));
+    }
+    co_return rewritten_layers_[key] = layer;
+  }
+
+  // As merge_moves, but the base and the runs stay separate, so that snapshots go on sharing them.
+  Task<Result<>> rewrite_layers(wire::VolumeRoot& root) {
+    wire::VolumeRoot layer;
+    *layer.mutable_base() = root.base();
+    CO_ASSIGN_OR_RETURN(wire::VolumeRoot rewritten, co_await rewrite_layer(layer));
+    for (const wire::VolumeRoot::Run& run : root.runs()) {
+      layer.Clear();
+      *layer.add_runs() = run;
+      CO_ASSIGN_OR_RETURN(layer, co_await rewrite_layer(layer));
+      rewritten.mutable_runs()->MergeFrom(layer.runs());
+    }
+    *root.mutable_base() = rewritten.base();
+    *root.mutable_runs() = rewritten.runs();
+    co_return {};
   }
 
   Task<Result<Chunk>> write_base_chunk(BufferChain data) {
-    CO_ASSIGN_OR_RETURN(const UncommittedChunk written,
-                        co_await volume_.write_chunk(std::move(data), wire::TRAFFIC_GC));
-    volume_.get_shared_chunks().retain_chunk(written.chunk, true);
-    co_return written.chunk;
+    Result<UncommittedChunk> written = co_await volume_.write_chunk(data, wire::TRAFFIC_GC);
+    while (has_error(written, ErrorCode::kNoSpace) && volume_.get_runtime().now() < deletion_deadline_) {
+      co_await sleep_for(kRetryDelay);
+      written = co_await volume_.write_chunk(data, wire::TRAFFIC_GC);
+    }
+    CO_RETURN_IF_ERROR(written);
+    volume_.get_shared_chunks().retain_chunk(written->chunk, true);
+    uncommitted_index_blocks_ += written->chunk.block_count;
+    co_return written->chunk;
+  }
+
+  // On a full cluster, the new indexes may take as much of the reserve as the copied blocks do.
+  bool needs_intermediate_commit() const {
+    VolumeContext& context = volume_.get_context();
+    return options_.delete_replaced_indexes != nullptr && !targets_.empty() &&
+           uncommitted_index_blocks_ >= targets_.size() * context.settings.chunk_blocks &&
+           has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
+  }
+
+  // The pins of the targets keep them, and the newer index chunks, from being deleted meanwhile.
+  Task<Result<>> commit_step(wire::SyncSnapshotsRequest request) {
+    CO_ASSIGN_OR_RETURN(const wire::SyncSnapshotsResponse reply, co_await replace_roots(request));
+    for (const auto& replacement : request.replacements()) {
+      listing_.mutable_snapshots(static_cast<int>(replacement.index()))->set_root(replacement.root());
+    }
+    const auto serialize = [](const wire::SnapshotRoot& snapshot) { return snapshot.SerializeAsString(); };
+    if (!std::ranges::equal(listing_.snapshots(), reply.snapshots(), {}, serialize, serialize)) {
+      co_return make_error(ErrorCode::kConflict, "the snapshots of volume {} have changed", volume_.get_id());
+    }
+    listing_.set_revision(reply.revision());
+    co_await options_.delete_replaced_indexes();
+    for (const UncommittedChunk& target : targets_) volume_.get_shared_chunks().retain_chunk(target.chunk, false);
+    uncommitted_index_blocks_ = 0;
+    deletion_deadline_ = volume_.get_runtime().now() + kDeletionTimeout;
+    volume_.get_runtime().count_event("snapshot.compaction_step_committed");
+    co_return {};
   }
 
   // Any reply ends the request's revision, so no earlier attempt can take effect after it.
-  Task<Result<>> replace_roots(const wire::SyncSnapshotsRequest& request) {
+  Task<Result<wire::SyncSnapshotsResponse>> replace_roots(wire::SyncSnapshotsRequest request) {
+    request.set_revision(listing_.revision());
     Result<wire::SyncSnapshotsResponse> reply = co_await sync_snapshots(volume_, request);
     while (!reply && volume_.get_phase() != Volume::Phase::kClosed) {
       volume_.get_runtime().count_event("snapshot.replacement_retried");
@@ -231,7 +336,7 @@ class Compaction {
     for (const wire::SnapshotRoot& snapshot : reply->snapshots()) {
       const auto& replacements = request.replacements();
       if (std::ranges::count(replacements, snapshot.root(), &wire::SyncSnapshotsRequest::Replacement::root) > 0) {
-        co_return {};
+        co_return reply;
       }
     }
     volume_.get_runtime().count_event("snapshot.replacement_refused");
@@ -255,8 +360,14 @@ class Compaction {
   }
 
   Volume& volume_;
-  const wire::SyncSnapshotsResponse& listing_;
+  wire::SyncSnapshotsResponse listing_;
   bool can_use_reserve_;
+  CompactionOptions options_;
+  std::map<std::string, std::set<std::string>> bases_by_affected_segment_;  // Both are serialized.
+  uint64_t index_growth_blocks_ = 0;
+  std::map<std::string, wire::VolumeRoot> rewritten_layers_;
+  uint64_t uncommitted_index_blocks_ = 0;
+  TimePoint deletion_deadline_ = TimePoint::min();  // Until then, the last step may still free space.
   std::vector<int> rewritten_indexes_;
   UnreadableOffsets unreadable_offsets_;
   std::vector<int> affected_indexes_;  // Of the snapshots that refer to a victim.
@@ -267,17 +378,17 @@ class Compaction {
 
 }  // namespace
 
-Task<Result<>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
-                                 const std::vector<ChunkUsage>& victims) {
-  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/true).run(victims);
+Task<Result<bool>> compact_snapshots(Volume& volume, const wire::SyncSnapshotsResponse& listing,
+                                     const std::vector<ChunkUsage>& victims, CompactionOptions options) {
+  co_return co_await Compaction(volume, listing, std::move(options)).run(victims);
 }
 
 Task<Result<>> copy_snapshot_chunks(Volume& volume, const wire::SyncSnapshotsResponse& listing,
                                     const std::vector<ChunkUsage>& victims, std::vector<int> rewritten_indexes,
                                     UnreadableOffsets unreadable_offsets) {
-  co_return co_await Compaction(volume, listing, /*can_use_reserve=*/false, std::move(rewritten_indexes),
-                                std::move(unreadable_offsets))
-      .run(victims);
+  Compaction compaction(volume, listing, std::move(rewritten_indexes), std::move(unreadable_offsets));
+  CO_RETURN_IF_ERROR(co_await compaction.run(victims));
+  co_return {};
 }
 
 }  // namespace strew

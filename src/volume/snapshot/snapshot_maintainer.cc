@@ -196,10 +196,12 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   const uint64_t unlisted_end_serial = volume.get_shared_chunks().get_retained().get_unlisted_end_serial();
   VictimSelector selector(kMinChunksPerCompaction, context.settings.chunk_blocks, watch.max_extent_count);
   selector.reserve_candidates(entries.size());
+  uint64_t garbage_blocks = 0;
   co_await entries.visit_gradually([&](const RetainedChunks::Entry& entry) {
     const bool may_be_cloned = entry.is_cloned || entry.usage.chunk.id.get_serial() < unlisted_end_serial;
     if (!entry.is_index && !may_be_cloned && get_utilization(entry.usage) <= threshold) {
       selector.add_candidate({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
+      garbage_blocks += entry.usage.chunk.block_count - entry.usage.live_blocks;
     }
   });
   for (size_t count = 1; selector.select_next(); ++count) {
@@ -213,12 +215,24 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   victims.resize(std::max(std::min(victims.size(), kMinVictimCount), victims.size() >> watch.failed_compaction_count));
   const Semaphore::Permit permit = co_await compaction_slots_.acquire();
   watch.needs_full_scan = true;
-  Result<> result = co_await compact_snapshots(volume, watch.listing, victims);
+  const auto delete_replaced_indexes = [&]() -> Task<> {
+    if (co_await update_retained_chunks(watch)) (void)co_await delete_unreferenced_chunks(watch);
+    watch.needs_full_scan = true;
+  };
+  const Result<bool> result =
+      co_await compact_snapshots(volume, watch.listing, victims, {garbage_blocks / 2, delete_replaced_indexes});
+  if (result && !*result) {
+    volume.get_runtime().count_event("snapshot.compaction_saves_nothing");
+    watch.needs_full_scan = false;
+    watch.examined_threshold = threshold;
+    co_return {};
+  }
   volume.get_runtime().count_event(result ? "snapshot.compacted" : "snapshot.compaction_failed");
   const Duration delay = std::min(kFailureDelay * (1U << watch.failed_compaction_count), kMaxCompactionDelay);
   if (!result) watch.next_compaction_time = volume.get_runtime().now() + delay;
   watch.failed_compaction_count = result ? 0 : std::min(watch.failed_compaction_count + 1, kMaxHalvingCount);
-  co_return result;
+  CO_RETURN_IF_ERROR(result);
+  co_return {};
 }
 
 }  // namespace strew

@@ -1,0 +1,157 @@
+// A full cluster can always be freed by trims and deletions.
+#include <random>
+
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kVolumeBytes = 512 * kMiB;  // Twice the usable capacity.
+constexpr uint64_t kModeledBytes = 16 * kMiB;
+constexpr uint64_t kClientSectorBytes = 512;
+constexpr uint64_t kSectorsPerBlock = kBlockBytes / kClientSectorBytes;
+constexpr char kUnknownValue = '?';
+
+class FullClusterTest : public SessionFixture {
+ protected:
+  FullClusterTest()
+      : SessionFixture({.machine_count = 12, .gateway_count = 1, .volume_count = 1, .volume_bytes = kVolumeBytes}) {}
+
+  // A value of 0 is a trim.
+  Result<> write_sectors(uint64_t first, uint64_t count, char value) {
+    ASSIGN_OR_RETURN(const auto session, open_session(get_gateway(0), 0));
+    const uint64_t offset = first * kClientSectorBytes;
+    const std::string data(count * kClientSectorBytes, value);
+    Result<> result = get_gateway(0).run(value == 0 ? session->write_zeros(offset, data.size())
+                                                    : session->write(offset, Buffer::copy_from(to_bytes(data))));
+    sector_values.replace(first, count, count, result ? value : kUnknownValue);
+    return result;
+  }
+
+  void expect_content(const std::string& name, const std::string& expected) {
+    const auto session = get_gateway(0).run(providers.at(get_gateway(0).name)->open_session(name)).value();
+    const Buffer data = flatten(get_gateway(0).run(session->read(0, kModeledBytes)).value());
+    for (size_t sector = 0; sector < expected.size(); ++sector) {
+      if (expected[sector] == kUnknownValue) continue;
+      ASSERT_EQ(data.data()[sector * kClientSectorBytes], expected[sector]) << name << " sector=" << sector;
+    }
+  }
+
+  void fill_cluster() {
+    const auto session = open_session(get_gateway(0), 0).value();
+    const Buffer data = make_block('f', kMiB / kBlockBytes);
+    for (uint64_t offset = kModeledBytes;; offset += data.size()) {
+      const Result<> result = get_gateway(0).run(session->write(offset, data));
+      if (result) continue;
+      ASSERT_TRUE(has_error(result, ErrorCode::kNoSpace)) << result.error().message;
+      return;
+    }
+  }
+
+  void create_snapshot(const std::string& name) {
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", name}}));
+  }
+
+  uint64_t get_settled_used_bytes() {
+    simulator.run_for(60s);
+    return cluster.call_api("GET", "/v1/status").value().at("used_bytes");
+  }
+
+  // Leaves the snapshot "old" as the only user of 7 blocks in 8, and the volume with 16 index segments.
+  void write_sparse_chunks() {
+    ASSERT_TRUE(write_sectors(0, sector_values.size(), 'a'));
+    create_snapshot("old");
+    trim_between_blocks(8);
+  }
+
+  void trim_between_blocks(uint64_t stride) {
+    for (uint64_t block = 0; block < kModeledBytes / kBlockBytes; block += stride) {
+      ASSERT_TRUE(write_sectors((block + 1) * kSectorsPerBlock, 7 * kSectorsPerBlock, 0));
+    }
+    simulator.run_for(15s);  // The idle volume merges its index.
+  }
+
+  std::string sector_values = std::string(kModeledBytes / kClientSectorBytes, '\0');
+};
+
+TEST_F(FullClusterTest, DeletionFreesSpaceBesideManySnapshotsThatShareOneIndex) {
+  write_sparse_chunks();
+  for (uint64_t index = 0; index < 40; ++index) {
+    ASSERT_TRUE(write_sectors(index * 8 * kSectorsPerBlock, kSectorsPerBlock, 'b'));
+    create_snapshot(fmt::format("daily{}", index));
+  }
+  const uint64_t used_bytes = get_settled_used_bytes();
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
+  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes);
+  expect_content("volume0@daily39", sector_values);
+}
+
+TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve) {
+  write_sparse_chunks();
+  for (size_t index = 0; index < 50; ++index) {
+    trim_between_blocks(64);
+    create_snapshot(fmt::format("daily{}", index));
+  }
+  fill_cluster();
+  const uint64_t used_bytes = get_settled_used_bytes();
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
+  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes);
+  EXPECT_GT(simulator.get_event_count("snapshot.compaction_step_committed"), 0);
+  for (const char* name : {"volume0", "volume0@daily0", "volume0@daily49"}) expect_content(name, sector_values);
+}
+
+class RandomFullClusterTest : public FullClusterTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  Result<> write_random_sectors(bool is_trim) {
+    const uint64_t count = 1 + generator() % (generator() % 4 == 0 ? 600 : 12);
+    const uint64_t first = generator() % (sector_values.size() - count);
+    return write_sectors(first, count, is_trim ? '\0' : static_cast<char>('b' + generator() % 20));
+  }
+
+  void restart_gateway_sometimes() {
+    if (generator() % 2 == 0) return;
+    crash_gateway(0);
+    cluster.start_all();
+    simulator.run_for(10s);
+  }
+
+  std::mt19937_64 generator{GetParam()};
+};
+
+TEST_P(RandomFullClusterTest, TrimsAndDeletionsLetWritesResume) {
+  ASSERT_TRUE(write_sectors(0, sector_values.size(), 'a'));
+  for (size_t index = 0; index < 4; ++index) {
+    for (size_t count = 0; count < 60; ++count) ASSERT_TRUE(write_random_sectors(generator() % 4 == 0));
+    create_snapshot(fmt::format("daily{}", index));
+    restart_gateway_sometimes();
+  }
+  const std::string cloned_values = sector_values;
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/daily3/clones", {{"name", "clone"}}));
+  fill_cluster();
+  restart_gateway_sometimes();
+  ASSERT_TRUE(is_success(write_random_sectors(true)));
+  {
+    // Each of these stores a block and frees nothing, so they may be refused in the end.
+    const auto session = open_session(get_gateway(0), 0).value();
+    for (uint64_t offset = kModeledBytes; offset < 128 * kMiB; offset += kBlockBytes) {
+      const uint64_t block = generator() % (112 * kMiB / kBlockBytes);
+      if (!get_gateway(0).run(session->write_zeros(kModeledBytes + block * kBlockBytes, kClientSectorBytes))) break;
+    }
+  }
+  restart_gateway_sometimes();
+  for (size_t index = 0; index < 3; ++index) {
+    const uint64_t used_bytes = get_settled_used_bytes();
+    ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/snapshots/volume0/daily{}", index)));
+    EXPECT_LE(get_settled_used_bytes(), used_bytes);
+  }
+  const auto session = open_session(get_gateway(0), 0).value();
+  ASSERT_TRUE(is_success(get_gateway(0).run(session->write_zeros(kModeledBytes + kClientSectorBytes, 64 * kMiB))));
+  EXPECT_TRUE(is_success(write_random_sectors(false)));
+  expect_content("volume0", sector_values);
+  expect_content("clone", cloned_values);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RandomFullClusterTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace strew
