@@ -2,12 +2,11 @@
 
 from cluster_control import poll_for_stable_health, poll_until
 from disk_damage import replace_machines
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from loss_steps import EXTENT_COUNT, LOSS_CLUSTER_SHAPE, cause_and_accept_loss
 from volume_io import EXTENT_BYTES, list_unreadable_offsets, write_extents
 
 
-@mark_known_defect("the remaining blocks of a shared, damaged chunk are not copied", depends_on_timing=True)
 def test_live_blocks_of_a_shared_chunk_are_redundant_after_an_accepted_loss(start_cluster):
     cluster = start_cluster(**LOSS_CLUSTER_SHAPE)
     uri = cluster.create_volume("db", EXTENT_COUNT * EXTENT_BYTES)

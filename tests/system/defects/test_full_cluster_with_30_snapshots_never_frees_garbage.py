@@ -7,14 +7,13 @@ import pytest
 
 from bench.local_cluster import GIB, MIB
 from cluster_control import poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from snapshot_space import BLOCK_COUNT, create_fragmented_volume, write_blocks
 from support import connect_nbd
 from volume_io import EXTENT_BYTES, make_data, try_request
 
 
 @pytest.mark.long
-@mark_known_defect("a compaction writes an index for every snapshot before it frees anything", depends_on_timing=True)
 def test_writes_resume_after_a_snapshot_deletion_beside_30_snapshots(start_cluster):
     def fill_until(end_offset):
         nonlocal offset

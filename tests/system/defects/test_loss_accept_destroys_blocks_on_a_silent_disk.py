@@ -7,7 +7,7 @@ import pytest
 
 from cluster_control import accept_all_losses, list_losses, list_nodes, poll_until, wait_for_idle_repair
 from disk_damage import replace_machines
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, list_unreadable_offsets, write_extents
 
 # 1 in 8 chunks loses 5 fragments, and a third of those showed the defect.
@@ -15,7 +15,6 @@ VOLUME_NAMES = [f"volume{index}" for index in range(128)]
 FAULT_SECONDS = 30
 
 
-@mark_known_defect("a silent disk's fragment of a damaged chunk counts as lost", depends_on_timing=True)
 @pytest.mark.parametrize("has_snapshots", [False, True], ids=["loss_accept", "snapshot_delete"])
 def test_blocks_on_a_stopped_node_survive_the_release_of_a_damaged_chunk(start_cluster, has_snapshots):
     cluster = start_cluster(machine_count=17, settings=("gateway.read_timeout=2s",))

@@ -6,7 +6,7 @@ import time
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_losses, list_nodes, poll_until, wait_for_idle_repair
 from disk_damage import replace_machines
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, fragment_index, make_data, read_with_retries, wait_for_uri, write_volume
 
 # The fault hits the index of about 1 in 6 snapshots.
@@ -36,7 +36,6 @@ def is_clone_intact(cluster, index, timeout_seconds):
     return read_with_retries(wait_for_uri(cluster, f"vm{index}"), EXTENT_BYTES, 0, timeout_seconds) == expected
 
 
-@mark_known_defect("chunks behind lost index pages count as garbage", depends_on_timing=True)
 def test_accepted_loss_of_an_image_leaves_its_intact_clones_readable(start_cluster):
     cluster = start_cluster(machine_count=16, settings=("gateway.read_timeout=2s", "gateway.idle_timeout=1s"))
     create_images_with_clones(cluster)

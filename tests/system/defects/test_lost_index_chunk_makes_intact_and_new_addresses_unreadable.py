@@ -5,7 +5,7 @@ import time
 from bench.local_cluster import MIB, wait_until
 from cluster_control import accept_all_losses, list_losses, list_nodes, poll_until, wait_for_idle_repair
 from disk_damage import replace_machines
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, assert_content, fragment_index, make_data, open_uri, read_with_retries, write_volume
 
 # The fault hits the index, and not the data, of about 1 in 8 volumes.
@@ -30,7 +30,6 @@ def start_cluster_with_lost_indexes(start_cluster):
     return cluster
 
 
-@mark_known_defect("an index's segment list and directory are not replicated", depends_on_timing=True)
 def test_volume_is_not_wholly_unreadable_after_the_loss_of_an_index_chunk(start_cluster):
     def is_wholly_unreadable(name):
         """The data is intact, and neither it nor the last address, which was never written, can be read."""
@@ -43,7 +42,6 @@ def test_volume_is_not_wholly_unreadable_after_the_loss_of_an_index_chunk(start_
     assert_promise(name is None, f"{name} is wholly unreadable, although its data chunk is intact")
 
 
-@mark_known_defect("an accepted index loss extends beyond the volume's size", depends_on_timing=True)
 def test_addresses_that_a_resize_adds_after_an_accepted_index_loss_read_as_zeros(start_cluster):
     def get_size_bytes(uri):
         with open_uri(uri) as handle:

@@ -6,7 +6,7 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, GIB, MIB
 from cluster_control import poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import write_until_full
 from volume_io import EXTENT_BYTES, make_data, open_uri, run_requests, try_request, write_extents, write_volume
 
@@ -18,7 +18,6 @@ def trim_range(uri):
         handle.trim(TRIM_BYTES, 0)
 
 
-@mark_known_defect("a partial trim is admitted as a trim, and stores a block", depends_on_timing=True)
 @pytest.mark.parametrize("restarts_gateway", [False, True], ids=["running", "restarted"])
 def test_full_cluster_can_be_trimmed_after_many_sector_trims(start_cluster, restarts_gateway):
     cluster = start_cluster(disk_size_bytes=128 * MIB, settings=("gateway.write_timeout=4s",))

@@ -4,7 +4,7 @@ import time
 
 from bench.local_cluster import MIB
 from cluster_control import poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from snapshot_space import create_fragmented_volume, write_blocks
 
 TOLERATED_GROWTH_BYTES = 32 * MIB
@@ -21,7 +21,6 @@ def get_stable_used_bytes(cluster):
     return samples[-1]
 
 
-@mark_known_defect("a compaction gives each snapshot a private copy of a shared index", depends_on_timing=True)
 def test_snapshot_deletion_does_not_increase_the_used_space(start_cluster):
     cluster = start_cluster(settings=("gateway.idle_timeout=2s",))
     uri, blocks = create_fragmented_volume(cluster)
