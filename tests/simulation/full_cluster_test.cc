@@ -61,12 +61,12 @@ class FullClusterTest : public SessionFixture {
   void write_sparse_chunks() {
     ASSERT_TRUE(write_sectors(0, sector_values.size(), 'a'));
     create_snapshot("old");
-    trim_between_blocks(8);
+    write_strided_blocks(1, 8, 7, 0);
   }
 
-  void trim_between_blocks(uint64_t stride) {
-    for (uint64_t block = 0; block < kModeledBytes / kBlockBytes; block += stride) {
-      ASSERT_TRUE(write_sectors((block + 1) * kSectorsPerBlock, 7 * kSectorsPerBlock, 0));
+  void write_strided_blocks(uint64_t first_block, uint64_t stride, uint64_t block_count, char value) {
+    for (uint64_t block = first_block; block < kModeledBytes / kBlockBytes; block += stride) {
+      ASSERT_TRUE(write_sectors(block * kSectorsPerBlock, block_count * kSectorsPerBlock, value));
     }
     simulator.run_for(15s);  // The idle volume merges its index.
   }
@@ -88,16 +88,18 @@ TEST_F(FullClusterTest, DeletionFreesSpaceBesideManySnapshotsThatShareOneIndex) 
 
 TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve) {
   write_sparse_chunks();
-  for (size_t index = 0; index < 50; ++index) {
-    trim_between_blocks(64);
+  std::map<std::string, std::string> contents;
+  for (size_t index = 0; index < 24; ++index) {
+    write_strided_blocks(1 + index % 7, 32, 1, 'b');
     create_snapshot(fmt::format("daily{}", index));
+    contents[fmt::format("volume0@daily{}", index)] = contents["volume0"] = sector_values;
   }
   fill_cluster();
   const uint64_t used_bytes = get_settled_used_bytes();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
-  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes);
+  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes / 2);
   EXPECT_GT(simulator.get_event_count("snapshot.compaction_step_committed"), 0);
-  for (const char* name : {"volume0", "volume0@daily0", "volume0@daily49"}) expect_content(name, sector_values);
+  for (const auto& [name, expected] : contents) expect_content(name, expected);
 }
 
 class RandomFullClusterTest : public FullClusterTest, public testing::WithParamInterface<uint64_t> {

@@ -54,10 +54,11 @@ TEST_F(LossAcceptanceTest, CloneKeepsTheChunksThatOnlyTheLostIndexOfItsSnapshotL
   create_snapshot();
   const std::vector<ChunkId> index_chunks = list_written_chunks(false);
   create_clone("clone");
-  const std::unique_ptr<Session> session = open_volume("clone").value();
+  std::unique_ptr<Session> session = open_volume("clone").value();
   for (uint64_t block = 0; block < 200; block += 2) {
     ASSERT_TRUE(get_gateway(0).run(session->write_zeros((block + 1) * kBlockBytes, kBlockBytes)));
   }
+  session.reset();
   ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
   simulator.run_for(60s);
   ASSERT_GT(simulator.get_event_count("checkpoint.merged"), 1);

@@ -20,7 +20,9 @@ class LossAudit {
     CO_RETURN_IF_ERROR(co_await examine_volume());
     // Only the recorded owner can list the snapshots.
     const SharedChunks& shared = volume_.get_shared_chunks();
-    const bool may_have_snapshots = !shared.is_known() || !shared.get_retained().get_entries().empty();
+    // A clone's snapshots retain nothing if all their chunks are inherited.
+    const bool may_have_snapshots = volume_.get_phase() == Volume::Phase::kServing || !shared.is_known() ||
+                                    !shared.get_retained().get_entries().empty();
     if (may_have_snapshots && volume_.get_phase() != Volume::Phase::kLoading) {
       CO_RETURN_IF_ERROR(co_await examine_snapshots());
     }

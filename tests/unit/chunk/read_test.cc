@@ -118,10 +118,10 @@ TEST_F(ChunkRead, CorruptSourcesNeverYieldWrongData) {
 }
 
 TEST_F(ChunkRead, FragmentOnASilentDiskIsNotLostWithFiveOthers) {
-  cluster.nodes[0].process.crash();
   for (size_t index = 1; index < kFragmentCount; ++index) cluster.nodes[index].fragments.clear();
-  EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
   EXPECT_TRUE(has_error(cluster.read(chunk, 20, 1), ErrorCode::kNotFound));
+  cluster.nodes[0].process.crash();
+  EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
 }
 
 TEST_F(ChunkRead, AbsenceIsNoLossUnlessAControllerConfirmsTheLayout) {

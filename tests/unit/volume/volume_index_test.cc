@@ -209,7 +209,7 @@ TEST_F(SegmentedIndexTest, MergeRewritesOnlyChangedSegmentsAndTheRootListsNone) 
   const MergedBase merged = merge_overlay().value();
   EXPECT_EQ(merged.kept_segment_count, 63);
   EXPECT_EQ(merged.unreferenced.size(), 2);
-  EXPECT_EQ(merged.description.chunks_size(), 1);
+  EXPECT_EQ(merged.description.chunks_size(), 2);  // The chunk table, and the replicated segment list.
 }
 
 TEST_F(SegmentedIndexTest, ScanIsBackgroundTrafficAndEvictsNoClientPage) {

@@ -52,8 +52,8 @@ TEST(VolumeRootTest, EmptyRootOfTheControllerIsValid) { EXPECT_EQ(to_string_view
 
 TEST(VolumeRootTest, NewerFormatVersionIsNamed) {
   wire::VolumeRoot root;
-  root.set_format_version(3);
-  EXPECT_THAT(decode_root(to_bytes(root.SerializeAsString())).error().message, testing::HasSubstr("format version 3"));
+  root.set_format_version(4);
+  EXPECT_THAT(decode_root(to_bytes(root.SerializeAsString())).error().message, testing::HasSubstr("format version 4"));
 }
 
 TEST(BlockSetTest, GapsAreTheComplementOfMergedIntervals) {

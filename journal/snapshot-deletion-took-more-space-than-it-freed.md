@@ -1,0 +1,18 @@
+# Deleting a snapshot took more space than it freed
+
+**Found by** an independent test of snapshots. Beside 99 snapshots, a deletion that should free 27 MiB raised the used space from 1,584 to 1,821 MiB. On a full cluster with 30 snapshots,
+every compaction filled the GC reserve and was discarded, so writes never resumed.
+
+**Cause.** A compaction merged each affected snapshot's base, runs and moves into a private base, and wrote all of them before one commit. The saving was charged for one index.
+
+**Fix.**
+
+- Each distinct base and run is rewritten once, by itself, and every snapshot that shared it gets the result. A flatten or a loss still merges, because no hidden extent may then refer to a victim.
+- Distinct bases can still share segments, and each gets its own copy. The pass is skipped if those copies would take over half of the garbage.
+- On a full cluster the roots are committed in steps, whenever the new indexes are as large as the copied data. The ordinary scan of the snapshots then deletes the old ones, so there is no new path that deletes.
+
+**Wrong guess.** The first test of the steps passed without a step. It trimmed holes between its snapshots, and then rewrote the same 64 blocks, and neither makes a merge due. So all snapshots had one base.
+
+**Cost.** A compaction no longer merges a snapshot's runs. Each step scans all snapshots. A crash between two steps leaves the moved blocks stored twice until one group of snapshots is deleted.
+
+**Tests:** `FullClusterTest`, `test_snapshot_deletion_increases_used_space.py`, `test_full_cluster_with_30_snapshots_never_frees_garbage.py`.
