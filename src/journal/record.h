@@ -27,11 +27,13 @@ struct Record {
   BlockRange blocks;  // Contains every address whose content depends on this record.
   Buffer payload;
   bool is_deferrable = true;  // It may wait up to the commit interval for further records. Not stored.
-  bool is_rewrite = false;    // It stores the current content of its blocks again: a flush or a carry-forward.
+  // It is no new write, so undecided blocks stay undecided: a flush, a carry-forward, or a restored carry-forward.
+  bool is_rewrite = false;
   // Only recovery sets the rest.
   uint64_t sequence = 0;      // Of its batch.
   bool is_lost = false;       // Its payload cannot be restored, and is empty.
-  bool is_undecided = false;  // The same, but that may change, and its batch may be discarded.
+  bool is_undecided = false;  // The same, but that may change once more disks answer.
+  bool is_tentative = false;  // Its batch may be discarded. No known record was submitted after it was applied.
 };
 
 // Requires one or more ascending extents. The volume and epoch are left unset.

@@ -34,10 +34,13 @@ std::vector<ChunkId> VolumeState::apply_pending(uint64_t sequence) {
 }
 
 Result<> VolumeState::replay(const Record& record) {
-  if (record.type == RecordType::kData) {
+  const bool has_payload = !record.is_lost && !record.is_undecided;
+  // A kept write ends the older undecided ones even if its content is unknown: a later flush may supply that.
+  if (record.type == RecordType::kData && (has_payload || !record.is_tentative)) {
     remove_overwritten_undecided(record, {}, kRecoveredSequence);
-    apply_data(record, kRecoveredSequence);
   }
+  if (!has_payload) return {};
+  if (record.type == RecordType::kData) apply_data(record, kRecoveredSequence);
   if (has_extents(record.type)) {
     ASSIGN_OR_RETURN(const std::vector<Extent> extents, decode_extents(record.payload.span()));
     remove_overwritten_undecided(record, extents, kRecoveredSequence);

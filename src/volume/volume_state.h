@@ -46,7 +46,7 @@ class VolumeState {
     undecided_ = UndecidedBlocks(root);
     root_ = std::move(root);
   }
-  // Applies a record of a recovered journal, after the checkpoint has been loaded.
+  // Applies a record of a recovered journal, also a lost or undecided one, after the checkpoint has been loaded.
   Result<> replay(const Record& record);
 
   // Visits the sources of the range in order, until visit returns false.

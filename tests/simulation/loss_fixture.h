@@ -65,12 +65,7 @@ class LossTest : public SessionFixture {
   void destroy_disks(std::initializer_list<size_t> node_indexes) {
     erase_nodes(node_indexes);
     cluster.start_all();
-    simulator.run_for(20s);
-    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-    for (const nlohmann::json& disk : disks) {
-      if (disk.at("state") != "failed") continue;
-      ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
-    }
+    remove_failed_disks();
   }
 
   nlohmann::json wait_for_loss() {

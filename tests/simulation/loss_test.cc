@@ -32,8 +32,8 @@ TEST_F(LossTest, LostLastWriteOfAnIdleJournalReturnsAnError) {
   ASSERT_TRUE(write_blocks(0, 7, 'b'));
   simulator.run_for(500ms);
   crash_gateway(0);
-  erase_nodes({2, 3, 4});
-  restart_gateway();
+  destroy_disks({2, 3, 4});
+  ASSERT_TRUE(wait_for_event("recovery.batch_lost"));
   EXPECT_EQ(read_value(7), kError);
 }
 

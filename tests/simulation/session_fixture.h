@@ -58,6 +58,15 @@ class SessionFixture : public testing::Test {
   void start_nodes(std::initializer_list<size_t> indexes) {
     for (const size_t index : indexes) cluster.start(cluster.get_node(index));
   }
+  // An erased disk is only failed, and may return until an operator removes it.
+  void remove_failed_disks() {
+    simulator.run_for(20s);
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) {
+      if (disk.at("state") != "failed") continue;
+      ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
+    }
+  }
   void partition_from_controllers(const SimulatedProcess& process) {
     for (const ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) {
       simulator.get_network().partition(process, controller.process);

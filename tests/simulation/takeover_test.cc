@@ -126,6 +126,7 @@ TEST_F(TakeoverTest, CommittedBatchWithSevenSlicesGivesAnErrorAndIsReported) {
   crash_gateway(0);
   erase_nodes({2, 3, 4});
   start_nodes({2, 3, 4});
+  remove_failed_disks();
   ASSERT_TRUE(wait_for_event("recovery.batch_lost"));
   EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
   EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
@@ -141,6 +142,7 @@ class PossibleLossTest : public TakeoverTest {
     crash_gateway(0);
     erase_nodes({2, 3, 4});
     start_nodes({2, 3, 4});
+    remove_failed_disks();
     ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
     ASSERT_THAT(get_problems(), HasSubstr("strew loss revert"));
   }
@@ -170,6 +172,7 @@ TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost) {
   crash_gateway(0);
   erase_nodes({2, 3, 4});
   start_nodes({0, 1, 2, 3, 4});
+  remove_failed_disks();
   ASSERT_TRUE(wait_for_event("recovery.batch_lost"));
   EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
   EXPECT_THAT(get_problems(), HasSubstr("their addresses return EIO"));
@@ -265,6 +268,37 @@ TEST_F(TakeoverTest, UnavailableCommittedBatchDoesNotBlockLaterOnes) {
   EXPECT_FALSE(read_block(1, 0));
   start_nodes({2, 3, 4});
   EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
+}
+
+TEST_F(TakeoverTest, FailedDisksThatReturnLoseNoWrite) {
+  crash_gateway(0);
+  const auto restart_nodes = [&](double error_probability) {
+    for (size_t index = 0; index < 5; ++index) {
+      SimulatedCluster::get_disk(cluster.get_node(index), 0)
+          .set_faults({.read_error_probability = error_probability, .write_error_probability = error_probability});
+      crash_nodes({index});
+      start_nodes({index});
+    }
+  };
+  restart_nodes(1);
+  simulator.run_for(150s);
+  restart_nodes(0);
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_EQ(simulator.get_event_count("recovery.batch_lost"), 0);
+}
+
+TEST_F(TakeoverTest, SlowPagesLeaveNoBatchUndecided) {
+  for (uint64_t block = 0; block < 128; block += 4) ASSERT_TRUE(write_blocks(0, block, 'b', 4));
+  crash_gateway(0);
+  ASSERT_TRUE(wait_for_event("controller.takeover_started"));
+  for (size_t index = 0; index < 5; ++index) {
+    SimulatedCluster::get_disk(cluster.get_node(index), 0).set_faults({.bytes_per_second = 24 * kKiB});
+  }
+  simulator.run_for(6s);
+  ASSERT_EQ(simulator.get_event_count("controller.journal_decided"), 0);
+  ASSERT_TRUE(wait_for_event("controller.journal_decided"));
+  EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 0);
 }
 
 // The copies are so recent that the controller detects no rollback.
@@ -504,6 +538,24 @@ TEST_P(UndecidedBlocksTest, BlocksStayUndecidedThroughAFlushATakeoverAndAHandoff
   EXPECT_EQ(read_values(2), "!cd!");
   cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 1));
   expect_values_after_decision("bcdb", "acda");
+}
+
+TEST_P(UndecidedBlocksTest, DetachedVolumeGetsNoSnapshotBeforeTheDecision) {
+  ASSERT_TRUE(wait_for_health(cluster, "degraded"));
+  wire::ForwardRequest request;
+  request.set_volume(locate_volume(0).id());
+  request.set_operation(wire::ForwardRequest::HAND_OFF);
+  wire::LocateVolumeRequest locate_request;
+  locate_request.set_volume(request.volume());
+  SimulatedProcess& admin = cluster.get_admin();
+  const auto location = admin.run(cluster.get_admin_controller().call(kLocateVolume, locate_request)).value();
+  simulator.run_for(2s);
+  ASSERT_TRUE(admin.run(cluster.get_admin_rpc().call(kForward, location.serving_address(), request)));
+  ASSERT_TRUE(wait_for_event("volume.released"));
+  ASSERT_EQ(locate_volume(0).journal(), 0);
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
+  expect_values_after_decision("bbbb", "aaaa");
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
 }
 
 TEST_P(UndecidedBlocksTest, DiscardedOverwriteLeavesTheEarlierBatchToBeDecided) {

@@ -44,6 +44,11 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   const uint32_t epoch = volume.get_record().epoch();
   snapshot.set_live_bytes(volume.durable.usage().live_bytes());
   if (volume.get_record().journal() == 0) {
+    // Only an owner can tell whether the root still has undecided blocks, and resolve them.
+    if (volume.get_record().loss().has_undecided()) {
+      state.catalog.get_detached_volumes().skip_delay(id, state.runtime.now());
+      co_return make_error(ErrorCode::kBusy, "it has undecided blocks: see `strew status`");
+    }
     // An empty string would hide the other snapshots' chunks from GC, sweep and verification after a rollback.
     const std::string& root = volume.get_record().root();
     snapshot.set_root(root.empty() ? std::string(kEmptyRoot) : root);

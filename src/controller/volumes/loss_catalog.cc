@@ -35,7 +35,7 @@ void LossCatalog::index_losses() {
 
 void LossCatalog::index_loss(VolumeId id, const wire::VolumeLoss& loss) {
   for (const uint64_t journal : loss.undecided().journals()) journals_.add_dependent_volume(JournalId{journal}, id);
-  if (loss.retained_serial() != 0 || loss.has_undecided()) {
+  if (loss.retained_serial() != 0 || loss.undecided().size_bytes() > 0) {
     affected_ids_.insert(id);
   } else {
     affected_ids_.erase(id);

@@ -3,20 +3,24 @@
 // Invariant: a volume is loaded again after each new decision until its adoption starts, and never after that.
 #include "gateway/ownership/journal_owner.h"
 #include "gateway/ownership/volume_moves.h"
+#include "volume/loss/loss_reports.h"
 #include "volume/loss/lost_records.h"
 
 namespace strew {
 namespace {
 
-// Every root of the volume has a copy of the ranges. With more, the volume stays read-only until the decision.
-constexpr size_t kMaxUndecidedRanges = 8192;
+// Every root of the volume has a copy of the ranges, and must fit in a slice. Those of a full journal take at most
+// 320 KiB. If several journals exceed this together, the volume stays read-only until the decision.
+constexpr size_t kMaxUndecidedRootBytes = 384 * kKiB;
 constexpr Duration kWritablePollInterval = 100ms;
 
 // Only batches of format version 1 have such records.
 bool is_undecided_index_record(const Record& record) { return record.is_undecided && record.type != RecordType::kData; }
 
-bool has_too_many_ranges(const UndecidedBlocks::Entry& entry) {
-  return entry.blocks.get_intervals().size() > kMaxUndecidedRanges;
+bool has_too_many_ranges(const UndecidedBlocks& undecided) {
+  wire::VolumeRoot root;
+  undecided.store_in_root(root);
+  return root.ByteSizeLong() > kMaxUndecidedRootBytes;
 }
 
 }  // namespace
@@ -79,18 +83,21 @@ Task<Result<>> JournalOwner::recover_volume(Takeover& takeover, wire::VolumeReco
   RecoveredVolume recovered = std::move(journal.volumes[volume.get_id()]);
   std::erase_if(recovered.records, [&](const Record& entry) { return entry.epoch != record.epoch(); });
   if (journal.is_all_undecided() || std::ranges::any_of(recovered.records, is_undecided_index_record)) co_return {};
-  const UndecidedSource source{takeover.journal, record.epoch(), journal.decision.end_sequence};
-  if (!recovered.is_decided) {
-    const uint64_t first_tentative = std::max(source.first_sequence, journal.decision.commit_watermark);
-    CO_ASSIGN_OR_RETURN(BlockSet tentative_blocks, find_changed_blocks(recovered.records, first_tentative));
-    volume.set_tentative_blocks(std::move(tentative_blocks));
-  }
+  const UndecidedSource source{takeover.journal, record.epoch(), journal.decision.end_sequence, volume.get_id()};
+  CO_ASSIGN_OR_RETURN(const BlockSet tentative_blocks, find_tentative_blocks(recovered.records));
+  if (!recovered.is_decided) volume.set_tentative_blocks(tentative_blocks);
   volume.get_loss().set_unreported_lost_writes(journal.has_unknown_losses);
   const bool has_records = !recovered.records.empty();
   CO_RETURN_IF_ERROR(co_await load_root(owned, record.root(), std::move(recovered.records), source));
   volume.set_phase(Volume::Phase::kRecovered);
+  // The adoption repeats this report, but may have to wait for a write quorum.
+  (void)co_await report_undecided_blocks(volume, Adoption::kPending);
+  *takeover.waiting_volumes.at(record.id()).mutable_loss() = volume.get_loss().get_recorded();
   if (!recovered.is_decided) {
-    if (std::ranges::any_of(volume.get_state().get_undecided().get_entries(), has_too_many_ranges)) co_return {};
+    const VolumeState& state = volume.get_state();
+    if (has_too_many_ranges(state.get_undecided()) || !is_resolvable(state, takeover.journal, tentative_blocks)) {
+      co_return {};
+    }
     // Without a write quorum, only a new load can make the blocks readable after a decision.
     while (!is_writable()) co_await sleep_for(kWritablePollInterval);
   }

@@ -1,6 +1,7 @@
 #include "gateway/routing/snapshot_exports.h"
 
 #include "volume/index/volume_loader.h"
+#include "volume/loss/lost_records.h"
 #include "volume/snapshot/index_comparison.h"
 #include "volume/volume_reader.h"
 
@@ -174,6 +175,11 @@ Task<Result<std::shared_ptr<Volume>>> SnapshotExports::load_view(std::shared_ptr
   CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, decode_root(to_bytes(root_bytes)));
   CO_RETURN_IF_ERROR(
       co_await load_index(*volume, root, volume->get_state().get_index(), make_read_error_handler(*volume)));
+  // Older releases stored snapshots with undecided blocks. The index has only the earlier content of those.
+  const UndecidedBlocks undecided(root);
+  for (const UndecidedBlocks::Entry& entry : undecided.get_entries()) {
+    volume->get_state().get_index().assign(make_lost_extents(entry.blocks));
+  }
   volume->set_phase(Volume::Phase::kRecovered);
   view->volume = volume;
   co_return volume;

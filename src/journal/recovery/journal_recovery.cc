@@ -10,10 +10,8 @@ constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kSpareTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
-// How long an undecided journal waits for more disks before its decided part is served.
+// How long an undecided journal waits for silent disks before its decided part is served.
 constexpr Duration kUndecidedDelay = 2s;
-// How long the node of a failed disk must deny having it before its slices count as destroyed.
-constexpr Duration kDestroyedDelay = 60s;
 constexpr Duration kOperatorPollInterval = 1s;
 constexpr uint64_t kBatchesPerYield = 64;
 
@@ -46,7 +44,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
   request.set_first_sequence(record_.truncation());
   bool is_complete = true;
   uint64_t first_uncorrupted_sequence = 0;
-  TimePoint denial_start_time = services_.runtime.now();
+  delivering_members_.emplace(lane_index, index);
   while (true) {
     const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
     Result<Message<wire::RecoverLaneResponse>> page = make_error(ErrorCode::kUnavailable, "the disk is unknown");
@@ -54,6 +52,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
       page = co_await services_.rpc.call(kRecoverLane, disk->address(), request,
                                          {.timeout = kPageTimeout, .channel = Channel::kBulk});
     }
+    delivering_members_.erase({lane_index, index});
     const Result<> added = page ? add_page(member, index, *page) : Result<>();
     if (has_error(added, ErrorCode::kInvalidArgument)) {
       // The disk is no evidence from here on, because a decision without these slices would discard their writes.
@@ -63,9 +62,8 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
       co_return;
     }
     if (!page || !added) {
-      const TimePoint now = services_.runtime.now();
-      if (!has_error(page, ErrorCode::kIo) || disk->state() != wire::DISK_FAILED) denial_start_time = now;
-      const bool is_destroyed = now - denial_start_time > kDestroyedDelay || (disk != nullptr && disk->is_removed());
+      // A failed disk may return with its content.
+      const bool is_destroyed = disk != nullptr && disk->is_removed();
       if (std::exchange(member.is_final, is_destroyed) != is_destroyed) evidence_changed_.notify_all();
       co_await sleep_for(kRetryDelay);
       continue;
@@ -86,6 +84,7 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
     if (member.is_final) member.first_uncorrupted_sequence = first_uncorrupted_sequence;
     evidence_changed_.notify_all();
     if (member.is_final) co_return;
+    delivering_members_.emplace(lane_index, index);
     if (!page->body.sequences().empty()) request.set_first_sequence(*page->body.sequences().rbegin() + 1);
   }
 }
@@ -135,6 +134,8 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
     const TimePoint deadline = is_new ? undecided_deadline : kNoDeadline;
     if (!decision.is_decided && !decision.needs_operator && services_.runtime.now() < deadline) {
       co_await evidence_changed_.wait(deadline);
+    } else if (!decision.is_decided && !decision.needs_operator && !delivering_members_.empty()) {
+      co_await evidence_changed_.wait(services_.runtime.now() + kRetryDelay);
     } else if (!is_decision_recorded(evidence_, decision)) {
       if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
         co_await store_spare_slice(*write);
@@ -224,10 +225,12 @@ Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decisio
     }
     // Records have no conditions, so none depends on an earlier one that is undecided.
     for (Record& record : batch->second.decode_records()) {
+      if (record.is_lost && decision.reverted_sequences.contains(sequence)) continue;
       RecoveredVolume& volume = journal.volumes[record.volume];
       if (sequence >= decision.end_sequence) {
         record.is_undecided = std::exchange(record.is_lost, false);
-        volume.is_decided &= !record.is_undecided && sequence < decision.commit_watermark;
+        record.is_tentative = sequence >= decision.commit_watermark;
+        volume.is_decided &= !record.is_undecided && !record.is_tentative;
       }
       volume.records.push_back(std::move(record));
     }

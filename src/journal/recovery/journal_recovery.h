@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "journal/cluster_services.h"
@@ -20,6 +21,7 @@ struct RecoveredJournal {
   std::map<VolumeId, RecoveredVolume> volumes;
   RecoveryDecision decision;
   bool has_unknown_losses = false;  // An operator has given up batches whose addresses are unknown.
+  bool is_deleted = false;          // Nothing is known of its batches any more.
 
   // If true, any address of any volume may change.
   bool is_all_undecided() const { return decision.get_max_end() == UINT64_MAX; }
@@ -45,7 +47,8 @@ class JournalRecovery {
   wire::JournalRecord record_;
   JournalId recoverer_;
   JournalEvidence evidence_;
-  std::optional<uint64_t> returned_max_end_;  // Of the last decision that recover has returned.
+  std::set<std::pair<size_t, size_t>> delivering_members_;  // By lane and index: a page is due, and none has failed.
+  std::optional<uint64_t> returned_max_end_;                // Of the last decision that recover has returned.
   Condition evidence_changed_;
   TaskScope readers_;
 };

@@ -122,21 +122,30 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
     if (indexes.count() >= kDataFragmentCount) continue;
     if (sequence >= commit && is_discardable(evidence, sequence)) break;
     if (can_become_decodable(evidence, sequence)) return make_undecided(false);
+    // It may have been acknowledged, so its addresses must not return their earlier content. Unless the fault bound is
+    // known to be exceeded, that content may just as well be right, so it is kept for an operator's decision.
+    const bool is_possible_loss =
+        sequence >= acknowledged_end && !has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence);
     if (sequence >= commit) {
       // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
       if (indexes.any() && std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost))
         continue;
       if (can_become_discardable(evidence, sequence)) return make_undecided(false);
-      // It may have been acknowledged, so its addresses must not return their earlier content. Unless the fault bound
-      // is known to be exceeded, that content may just as well be right, so it is kept for an operator's decision.
-      if (indexes.none() || (!has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence))) {
-        if (evidence.allows_old_data) break;
-        return make_undecided(true);
-      }
+      if ((indexes.none() || is_possible_loss) && !evidence.allows_old_data) return make_undecided(true);
+      if (indexes.none()) break;
     } else if (indexes.none()) {
       // Without a header, the addresses of a lost batch are unknown, so nothing can be served.
       if (get_unanswered_indexes(evidence).any()) return make_undecided(false);
       if (!evidence.allows_old_data) return make_undecided(true);
+    }
+    // Version 1 codes roots and mappings with the data, so what follows may depend on a lost one.
+    const bool is_separable = indexes.any() && evidence.batches.at(sequence).get_header().format_version > 1;
+    if (is_possible_loss && evidence.allows_old_data) {
+      if (!is_separable && sequence >= commit) break;
+      if (is_separable) {
+        decision.reverted_sequences.insert(sequence);
+        continue;
+      }
     }
     has_lost_acknowledged_batch |= sequence < acknowledged_end;
     ++decision.lost_batch_count;

@@ -53,6 +53,7 @@ struct RecoveryDecision {
   std::optional<uint64_t> undecided_end;
   uint64_t commit_watermark = 0;  // Every batch below it is kept, also one after end_sequence.
   size_t lost_batch_count = 0;
+  std::set<uint64_t> reverted_sequences;  // Kept without the small writes that cannot be decoded.
   // When undecided: no disk can tell any more whether the batch at end_sequence was acknowledged, or what it changes.
   bool needs_operator = false;
 

@@ -28,7 +28,7 @@ Result<wire::VolumeRoot> select_root(const Buffer& root_bytes, std::vector<Recor
 
 Task<Result<>> replay_records(std::span<const Record> records, VolumeState& state) {
   for (size_t index = 0; index < records.size(); ++index) {
-    if (!records[index].is_lost && !records[index].is_undecided) CO_RETURN_IF_ERROR(state.replay(records[index]));
+    CO_RETURN_IF_ERROR(state.replay(records[index]));
     if ((index + 1) % kRecordsPerYield == 0) co_await yield_to_io();
   }
   co_return {};

@@ -1,5 +1,7 @@
 #include "volume/loss/loss_reports.h"
 
+#include <set>
+
 #include "protocol/loss_limits.h"
 
 namespace strew {
@@ -53,21 +55,36 @@ Task<Result<>> report_lost_writes(Volume& volume) {
   co_return {};
 }
 
-Task<Result<>> report_undecided_blocks(Volume& volume) {
-  wire::ReportLossRequest request;
-  wire::UndecidedReport& report = *request.mutable_undecided();
+wire::UndecidedReport make_undecided_report(const VolumeState& state, const LossState& loss, Adoption adoption) {
+  std::set<uint64_t> journals;
+  if (adoption == Adoption::kPending) {
+    const auto& recorded = loss.get_recorded().undecided().journals();
+    journals.insert(recorded.begin(), recorded.end());
+  } else {
+    for (const wire::VolumeRoot::UndecidedBlocks& stored : state.get_root().undecided()) {
+      journals.insert(stored.journal());
+    }
+  }
   BlockSet blocks;
-  for (const UndecidedBlocks::Entry& entry : volume.get_state().get_undecided().get_entries()) {
-    report.add_journals(std::to_underlying(entry.source.journal));
+  for (const UndecidedBlocks::Entry& entry : state.get_undecided().get_entries()) {
+    journals.insert(std::to_underlying(entry.source.journal));
     for (const auto& [first, end] : entry.blocks.get_intervals()) blocks.add({first, end});
   }
-  report.set_size_bytes(list_byte_ranges(blocks, volume.get_loss().get_volume_bytes(), *report.mutable_ranges()));
+  wire::UndecidedReport report;
+  report.mutable_journals()->Add(journals.begin(), journals.end());
+  report.set_size_bytes(list_byte_ranges(blocks, loss.get_volume_bytes(), *report.mutable_ranges()));
+  return report;
+}
+
+Task<Result<>> report_undecided_blocks(Volume& volume, Adoption adoption) {
   const wire::VolumeLoss& recorded = volume.get_loss().get_recorded();
-  while (report.SerializeAsString() != recorded.undecided().SerializeAsString()) {
+  while (true) {
+    wire::ReportLossRequest request;
+    *request.mutable_undecided() = make_undecided_report(volume.get_state(), volume.get_loss(), adoption);
+    if (request.undecided().SerializeAsString() == recorded.undecided().SerializeAsString()) co_return {};
     request.set_revision(recorded.revision());
     CO_RETURN_IF_ERROR(co_await deliver_report(volume, request));
   }
-  co_return {};
 }
 
 }  // namespace strew

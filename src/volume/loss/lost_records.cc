@@ -32,8 +32,9 @@ Result<BlockSet> find_undecided_blocks(std::span<const Record> records) {
   if (std::ranges::none_of(records, &Record::is_undecided)) return undecided;
   BlockSet written;
   for (const Record& record : records) {
-    if (record.is_undecided && !record.is_rewrite) undecided.add(record.blocks);
-    // A rewrite matters only if the journal has been truncated past the record that it repeats.
+    // A later root may rely on a kept rewrite, because a restored carry-forward changes the content.
+    if (record.is_undecided && !(record.is_rewrite && record.is_tentative)) undecided.add(record.blocks);
+    // A tentative one matters only if the journal has been truncated past the record that it repeats.
     if (record.is_undecided) written.visit_gaps(record.blocks, [&](BlockRange gap) { undecided.add(gap); });
     RETURN_IF_ERROR(visit_written_blocks(record, [&](BlockRange blocks) {
       undecided.remove(blocks);
@@ -43,10 +44,10 @@ Result<BlockSet> find_undecided_blocks(std::span<const Record> records) {
   return undecided;
 }
 
-Result<BlockSet> find_changed_blocks(std::span<const Record> records, uint64_t first_sequence) {
+Result<BlockSet> find_tentative_blocks(std::span<const Record> records) {
   BlockSet changed;
   for (const Record& record : records) {
-    if (record.sequence < first_sequence || record.is_rewrite) continue;
+    if (!record.is_tentative || record.is_rewrite) continue;
     RETURN_IF_ERROR(visit_written_blocks(record, [&](BlockRange blocks) { changed.add(blocks); }));
   }
   return changed;

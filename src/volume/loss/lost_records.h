@@ -11,8 +11,8 @@ namespace strew {
 Result<BlockSet> find_lost_blocks(std::span<const Record> records);
 // Returns the blocks whose content depends on an undecided record.
 Result<BlockSet> find_undecided_blocks(std::span<const Record> records);
-// Returns the blocks whose content the records from first_sequence on change.
-Result<BlockSet> find_changed_blocks(std::span<const Record> records, uint64_t first_sequence);
+// Returns the blocks whose content the tentative records change.
+Result<BlockSet> find_tentative_blocks(std::span<const Record> records);
 // Returns the records that restore those of the blocks whose last record is a data record. The blocks of a lost one are
 // mapped as lost.
 Result<std::vector<Record>> extract_last_writes(std::span<const Record> records, BlockSet blocks);

@@ -1,7 +1,9 @@
 // The addresses of a volume whose content a batch of a former journal may still replace. No I/O.
 //
 // The memtable and the index have their earlier content, which is maintained like any other but is not read.
-// Invariant: within an epoch the set only shrinks, so replay may apply the overwrites to any root of that epoch.
+// Invariants:
+// - A block's content is the kept write of its newest entry that has one, or else that earlier content.
+// - Within an epoch the set only shrinks, so replay may apply the overwrites to any root of that epoch.
 #pragma once
 
 #include <vector>
@@ -17,6 +19,7 @@ struct UndecidedSource {
   JournalId journal{};
   uint32_t epoch = 0;
   uint64_t first_sequence = 0;
+  VolumeId volume{};  // 0 if the root does not name it.
 };
 
 class UndecidedBlocks {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 500ms;
 
+// Returns null if the journal was deleted.
 Task<Result<std::shared_ptr<JournalRecovery>>> start_recovery(ClusterServices services, JournalId journal,
                                                               JournalId caller) {
   // These bounds narrow nothing, so the request only reads the record.
@@ -18,7 +19,7 @@ Task<Result<std::shared_ptr<JournalRecovery>>> start_recovery(ClusterServices se
   request.set_end_sequence(UINT64_MAX);
   request.set_undecided_count(UINT64_MAX);
   CO_ASSIGN_OR_RETURN(const wire::JournalRecord record, co_await services.controller.call(kDecideJournal, request));
-  if (record.lanes().empty()) co_return make_error(ErrorCode::kNotFound, "journal {} was deleted", journal);
+  if (record.lanes().empty()) co_return nullptr;
   co_return std::make_shared<JournalRecovery>(services, record, caller);
 }
 
@@ -36,44 +37,82 @@ Task<Result<>> wait_for_pending_overwrites(Volume& volume) {
   }
 }
 
-Result<std::vector<Record>> list_kept_writes(Volume& volume, JournalId journal, std::span<const Record> records) {
-  const UndecidedBlocks::Entry* entry = volume.get_state().get_undecided().find_entry(journal);
-  return extract_last_writes(records, entry != nullptr ? entry->blocks : BlockSet());
+// Older releases let a clone inherit entries, and did not store whose they are. Such an entry has no record of the
+// clone.
+bool may_be_inherited(const RecoveredJournal& decided, VolumeId volume, const UndecidedBlocks::Entry& entry) {
+  if (entry.source.volume != VolumeId{}) return false;
+  bool has_foreign_write = false;
+  for (const auto& [id, recovered] : decided.volumes) {
+    for (const Record& record : recovered.records) {
+      if (record.epoch != entry.source.epoch) continue;
+      if (id == volume) return false;
+      has_foreign_write |= id < volume && record.type == RecordType::kData &&
+                           record.sequence >= entry.source.first_sequence && entry.blocks.overlaps(record.blocks);
+    }
+  }
+  return has_foreign_write;
 }
 
 // Appends the kept writes to the volume's own journal. The other blocks of the entry keep their earlier content.
-Task<Result<>> apply_decision(Volume& volume, UndecidedSource source, RecoveredJournal& decided) {
-  std::vector<Record> records = decided.volumes[volume.get_id()].records;
-  std::erase_if(records, [&](const Record& record) {
-    return record.epoch != source.epoch || record.sequence < source.first_sequence;
-  });
-  CO_ASSIGN_OR_RETURN(std::vector<Record> writes, list_kept_writes(volume, source.journal, records));
+Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
+  VolumeState& state = volume.get_state();
+  const auto list_writes = [&]() -> Result<std::vector<Record>> {
+    const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(former_journal);
+    if (entry == nullptr) return {};
+    return list_kept_writes(decided, volume.get_id(), *entry);
+  };
+  CO_ASSIGN_OR_RETURN(std::vector<Record> writes, list_writes());
   if (decided.has_unknown_losses || std::ranges::count(writes, RecordType::kMapping, &Record::type) > 0) {
     volume.get_loss().set_unreported_lost_writes(true);
     CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_pending_overwrites(volume));
-  CO_ASSIGN_OR_RETURN(writes, list_kept_writes(volume, source.journal, records));
+  CO_ASSIGN_OR_RETURN(writes, list_writes());
   const auto tracker = volume.track_write();
   for (Record& write : writes) CO_RETURN_IF_ERROR(volume.submit(std::move(write)));
   Journal& journal = volume.get_context().journal;
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
-  VolumeState& state = volume.get_state();
-  state.get_undecided().remove_entry(source.journal);
+  state.get_undecided().remove_entry(former_journal);
   // A replay needs the overwrites of these blocks until a root without the entry is stored.
   state.set_index_sequence(std::min(state.get_index_sequence(), journal.get_first_unacknowledged()));
   volume.get_progress().notify_all();
   volume.get_runtime().count_event("volume.undecided_blocks_resolved");
-  co_return co_await carry_index_forward(volume);
+  co_return {};
 }
 
 }  // namespace
+
+bool is_resolvable(const VolumeState& state, JournalId journal, const BlockSet& tentative_blocks) {
+  const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(journal);
+  if (entry == nullptr) return true;
+  const UndecidedBlocks older(state.get_root());
+  bool has_conflict = false;
+  for (const auto& [first, end] : tentative_blocks.get_intervals()) {
+    entry->blocks.visit_overlaps({first, end}, [&](BlockRange part) { has_conflict |= older.overlaps(part); });
+  }
+  return !has_conflict;
+}
+
+Result<std::vector<Record>> list_kept_writes(const RecoveredJournal& decided, VolumeId volume,
+                                             const UndecidedBlocks::Entry& entry) {
+  std::vector<Record> records;
+  if (decided.is_deleted || may_be_inherited(decided, volume, entry)) {
+    records.push_back({.blocks = kAllBlocks, .is_lost = true});
+  } else if (const auto recovered = decided.volumes.find(volume); recovered != decided.volumes.end()) {
+    std::ranges::copy_if(recovered->second.records, std::back_inserter(records), [&](const Record& record) {
+      return record.epoch == entry.source.epoch && record.sequence >= entry.source.first_sequence;
+    });
+  }
+  return extract_last_writes(records, entry.blocks);
+}
 
 Task<> UndecidedResolver::read_journal(JournalReader& reader, ClusterServices services, JournalId journal,
                                        JournalId caller) {
   while (!reader.journal.decision.is_decided) {
     if (reader.recovery == nullptr) {
-      reader.recovery = (co_await start_recovery(services, journal, caller)).value_or(nullptr);
+      const Result<std::shared_ptr<JournalRecovery>> started = co_await start_recovery(services, journal, caller);
+      reader.recovery = started.value_or(nullptr);
+      if (started && *started == nullptr) reader.journal = {.decision = {.is_decided = true}, .is_deleted = true};
     } else if (Result<RecoveredJournal> recovered = co_await reader.recovery->recover()) {
       reader.journal = std::move(*recovered);
     } else {
@@ -102,18 +141,23 @@ std::shared_ptr<UndecidedResolver::JournalReader> UndecidedResolver::open_reader
 }
 
 Task<Result<>> UndecidedResolver::resolve_volume(std::shared_ptr<Volume> volume) {
-  const std::vector<UndecidedBlocks::Entry>& entries = volume->get_state().get_undecided().get_entries();
+  const VolumeState& state = volume->get_state();
+  const std::vector<UndecidedBlocks::Entry>& entries = state.get_undecided().get_entries();
   std::shared_ptr<JournalReader> reader;
-  while (!entries.empty()) {
+  while (!entries.empty() || !state.get_root().undecided().empty()) {
     CO_RETURN_IF_ERROR(co_await volume->wait_until_writable(kNoDeadline));
-    CO_RETURN_IF_ERROR(co_await report_undecided_blocks(*volume));
-    if (entries.empty()) break;
-    const UndecidedSource source = entries.back().source;
-    reader = open_reader(volume->get_context(), source.journal);
+    if (std::cmp_not_equal(entries.size(), state.get_root().undecided_size())) {
+      const auto tracker = volume->track_write();
+      CO_RETURN_IF_ERROR(co_await carry_index_forward(*volume));
+    }
+    CO_RETURN_IF_ERROR(co_await report_undecided_blocks(*volume, Adoption::kRecorded));
+    if (entries.empty()) continue;
+    const JournalId journal = entries.back().source.journal;
+    reader = open_reader(volume->get_context(), journal);
     co_await reader->decided.wait(volume->get_runtime().now() + kPollInterval);
-    if (reader->decided.is_set()) CO_RETURN_IF_ERROR(co_await apply_decision(*volume, source, reader->journal));
+    if (reader->decided.is_set()) CO_RETURN_IF_ERROR(co_await apply_decision(*volume, journal, reader->journal));
   }
-  co_return co_await report_undecided_blocks(*volume);
+  co_return co_await report_undecided_blocks(*volume, Adoption::kRecorded);
 }
 
 }  // namespace strew

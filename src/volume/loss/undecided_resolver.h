@@ -10,6 +10,15 @@
 
 namespace strew {
 
+// False if a tentative write has ended an older entry for a block that is undecided again. Should that write be
+// discarded, the decision could restore the content from before the older entry. Such a volume must not be adopted.
+bool is_resolvable(const VolumeState& state, JournalId journal, const BlockSet& tentative_blocks);
+
+// Returns the records that give the entry's blocks their decided content. Blocks whose writes cannot be found any more
+// are mapped as lost.
+Result<std::vector<Record>> list_kept_writes(const RecoveredJournal& decided, VolumeId volume,
+                                             const UndecidedBlocks::Entry& entry);
+
 class UndecidedResolver {
  public:
   // Returns when the volume has no undecided blocks and the controller knows that, or when the volume closes.

@@ -4,14 +4,12 @@ import signal
 
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import run_until_success
-from known_defect import mark_known_defect
 from takeover_steps import CRASHED_NODES, crash_after_write_with_10_slices, poll_for_takeover
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, read_with_retries, wait_for_uri
 
 CLONE_COMMANDS = [("snapshot", "create", "volume", "snapshot"), ("volume", "clone", "volume", "snapshot", "clone")]
 
 
-@mark_known_defect("a clone resolves its parent's undecided blocks to old data")
 @JOURNAL_WRITE_SIZES
 def test_clone_of_a_volume_with_undecided_blocks_has_the_acknowledged_write(start_cluster, write_bytes):
     cluster = start_cluster(machine_count=13, settings=("gateway.read_timeout=10s",))

@@ -6,7 +6,6 @@ from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import (heal_partition, kill_on_exit, list_nodes, poll_until, start_partition,
                              wait_for_stable_health)
 from disk_damage import list_machine_disks, remove_disks
-from known_defect import mark_known_defect
 from raw_nbd import TRIM, RawNbdClient
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data, write_volume
 
@@ -21,7 +20,6 @@ def write_and_trim(client, write_bytes):
         assert client.receive_reply()[1] == 0
 
 
-@mark_known_defect("a revert ends the journal before the batch with the lost write", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 def test_loss_revert_keeps_an_acknowledged_trim(start_cluster, write_bytes):
     cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2, settings=("gateway.read_timeout=10s",))

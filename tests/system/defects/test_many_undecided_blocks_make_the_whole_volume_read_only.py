@@ -4,7 +4,7 @@ import time
 
 from bench.local_cluster import BLOCK_BYTES, GIB, MIB
 from cluster_control import heal_partition, poll_until, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import RawNbdClient
 from takeover_steps import CRASHED_NODES, PARTITIONED_NODES
 from volume_io import assert_content, make_data, try_request, write_volume
@@ -13,7 +13,6 @@ from volume_io import assert_content, make_data, try_request, write_volume
 BATCH_COUNT, BATCH_BLOCKS = 4000, 7
 
 
-@mark_known_defect("a takeover with over 8,192 undecided ranges does not adopt the volume", depends_on_timing=True)
 def test_volume_with_many_undecided_ranges_takes_writes(start_cluster):
     cluster = start_cluster(machine_count=13, disk_size_bytes=2 * GIB, gateway_count=2,
                             settings=("gateway.write_timeout=10s",))

@@ -6,7 +6,6 @@ import pytest
 
 from bench.local_cluster import KIB
 from cluster_control import degrade_nodes, list_losses, list_nodes, poll_until
-from known_defect import mark_known_defect
 from takeover_steps import VOLUME_BYTES, count_deleted_journals
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data, open_uri, try_request, write_volume
 
@@ -27,7 +26,6 @@ def overwrite_blocks(uri, data):
             handle.pwrite(data, 0)
 
 
-@mark_known_defect("the second takeover replays the flush but not the overwrite", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 @pytest.mark.parametrize("retains_journal", [False, True], ids=["deleted_journal", "retained_journal"])
 def test_overwrite_of_an_undecided_block_survives_a_slow_takeover(start_cluster, retains_journal, write_bytes):

@@ -3,12 +3,10 @@
 import signal
 
 from cluster_control import run_until_success
-from known_defect import mark_known_defect
 from takeover_steps import CRASHED_NODES, crash_after_write_with_10_slices, poll_for_takeover
 from volume_io import JOURNAL_WRITE_SIZES, assert_content
 
 
-@mark_known_defect("a snapshot of a detached volume ignores its undecided blocks")
 @JOURNAL_WRITE_SIZES
 def test_snapshot_of_a_detached_volume_has_its_undecided_write(start_cluster, write_bytes):
     cluster = start_cluster(machine_count=13, gateway_count=2, settings=("gateway.read_timeout=10s",))
@@ -26,5 +24,6 @@ def test_snapshot_of_a_detached_volume_has_its_undecided_write(start_cluster, wr
                    [data])
     run_until_success(cluster, "volume", "clone", "volume", "snapshot", "clone")
     assert_content(cluster.get_uri("clone", "gateway1"), [data])
-    run_until_success(cluster, "snapshot", "rollback", "volume", "snapshot")
+    # The client of the killed gateway never closed its connection.
+    run_until_success(cluster, "snapshot", "rollback", "volume", "snapshot", "--force")
     assert_content(cluster.get_uri("volume", "gateway1"), [data])

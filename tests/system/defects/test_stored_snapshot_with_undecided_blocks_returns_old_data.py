@@ -13,7 +13,17 @@ from support import assert_fully_redundant
 from volume_io import read_with_retries, wait_for_uri
 
 
-@mark_known_defect("only the volume itself resolves the undecided blocks of its root")
+def test_stored_snapshot_and_clone_with_undecided_blocks_return_no_old_data(strew_binary, data_directory):
+    with run_restored_image("df37df9", strew_binary, data_directory / "cluster") as cluster:
+        expected_digest = read_expected_content(cluster)[UNDECIDED_CLONE]["sha256"]
+        cluster.start()
+        snapshot_uri = cluster.run_command("snapshot", "uri", "undecided-parent", "first").strip()
+        for uri in (wait_for_uri(cluster, UNDECIDED_CLONE), snapshot_uri):
+            data = read_with_retries(uri, MIB, timeout_seconds=10)
+            assert_promise(data is None or hashlib.sha256(data).hexdigest() == expected_digest, f"{uri} has wrong data")
+
+
+@mark_known_defect("blocks that were undecided when an older release took the snapshot return EIO")
 @pytest.mark.parametrize("late_nodes", [[], list_nodes(3, 6)], ids=["together", "late"])
 def test_stored_snapshot_and_clone_with_undecided_blocks_open_whole(strew_binary, data_directory, late_nodes):
     def assert_expected_content(uri, allows_error=False):

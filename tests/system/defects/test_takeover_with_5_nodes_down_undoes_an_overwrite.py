@@ -2,7 +2,6 @@
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import poll_until
-from known_defect import mark_known_defect
 from takeover_steps import VOLUME_BYTES, poll_for_takeover
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data, try_request, write_volume
 
@@ -21,7 +20,6 @@ def choose_lane_nodes(cluster):
     return list_written_nodes()[:5]
 
 
-@mark_known_defect("the second takeover replays the flush but not the overwrite", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 def test_overwrite_of_an_undecided_block_survives_a_takeover_with_5_nodes_down(start_cluster, write_bytes):
     cluster = start_cluster(machine_count=17, disk_size_bytes=512 * MIB,

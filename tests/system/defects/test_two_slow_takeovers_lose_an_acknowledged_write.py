@@ -4,7 +4,6 @@ import time
 
 from bench.local_cluster import GIB, KIB, MIB, wait_until
 from cluster_control import degrade_nodes, list_losses, list_nodes, poll_until
-from known_defect import mark_known_defect
 from support import connect_nbd
 from takeover_steps import count_deleted_journals
 from volume_io import assert_content, make_data
@@ -30,7 +29,6 @@ def run_slow_takeover(cluster, link_bandwidth):
     wait_until(lambda: count_deleted_journals(cluster) > deleted_count, "the takeover has finished")
 
 
-@mark_known_defect("a resolved write is stored as a rewrite, which the next takeover ignores", depends_on_timing=True)
 def test_acknowledged_write_survives_two_slow_takeovers(start_cluster):
     cluster = start_cluster(disk_size_bytes=2 * GIB)  # With these disks, the journal is truncated at 128 MiB.
     uri = cluster.create_volume("idle", GIB)

@@ -5,7 +5,6 @@ import time
 from bench.local_cluster import MIB
 from cluster_control import (has_undecided_blocks, heal_partition, kill_on_exit, poll_until, run_local_command,
                              start_partition)
-from known_defect import mark_known_defect
 from support import connect_nbd
 from takeover_steps import CRASHED_NODES, PARTITIONED_NODES, crash_after_write_with_10_slices, poll_for_takeover
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data, try_request
@@ -37,7 +36,6 @@ def crash_before_adoption(cluster):
         cluster.inject_fault(path, "resume")
 
 
-@mark_known_defect("a tentative trim shrinks the volume's list of journals", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 def test_undecided_write_survives_an_unacknowledged_trim_and_crashes(start_cluster, write_bytes):
     cluster = start_cluster(machine_count=13, settings=("gateway.read_timeout=10s", "gateway.write_timeout=10s"))

@@ -220,8 +220,12 @@ TEST_F(RecoveryDecisionTest, DamagedDisksDoNotCountAsAbsent) {
   EXPECT_TRUE(decision.needs_operator);
   EXPECT_EQ(decision.undecided_end, 2);
   evidence.allows_old_data = true;
-  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 1);
-  EXPECT_EQ(decide_recovery(evidence).lost_batch_count, 0);
+  for (const bool is_recorded : {false, true}) {
+    if (is_recorded) evidence.recorded_end = evidence.recorded_kept_end = 2;
+    EXPECT_EQ(decide_recovery(evidence).get_max_end(), 2);
+    EXPECT_EQ(decide_recovery(evidence).reverted_sequences, std::set<uint64_t>{1});
+    EXPECT_EQ(decide_recovery(evidence).lost_batch_count, 0);
+  }
 }
 
 TEST_F(RecoveryDecisionTest, RolledBackDisksDoNotCountAsAbsent) {

@@ -38,9 +38,9 @@ TEST(LostRecordsTest, LaterWritesAndMappingsReplaceLostBlocksButRelocationsDoNot
   EXPECT_THAT(find_lost_blocks(records)->get_intervals(), ElementsAre(Pair(0, 1), Pair(2, 3), Pair(4, 6), Pair(7, 10)));
 }
 
-TEST(LostRecordsTest, UndecidedRewriteBlocksOnlyAddressesWithoutAnEarlierRecord) {
+TEST(LostRecordsTest, TentativeRewriteBlocksOnlyAddressesWithoutAnEarlierRecord) {
   const std::vector<Record> records{make_data_record({0, 4}),
-                                    {.blocks = {2, 6}, .is_rewrite = true, .is_undecided = true},
+                                    {.blocks = {2, 6}, .is_rewrite = true, .is_undecided = true, .is_tentative = true},
                                     {.blocks = {10, 13}, .is_undecided = true},
                                     make_data_record({11, 12})};
   EXPECT_THAT(find_undecided_blocks(records)->get_intervals(), ElementsAre(Pair(4, 6), Pair(10, 11), Pair(12, 13)));

@@ -1,0 +1,12 @@
+# A takeover did not wait for arriving pages
+
+**Found by** an independent test of takeovers: with slow links, or many journals at one gateway, committed batches became undecided although
+every disk worked.
+
+**Cause.** The recoverer waited 2 s after the lease, whatever it was receiving.
+
+**Fix.** It also waits for each member whose latest request has not failed. A dead peer fails it within 4 s. Waiting only for disks that the
+controller shows as up did not work: reading a journal makes a slow disk suspect.
+My first test stalled the streams with a packet limit, and failed: the RPC client closes a connection that delivers nothing, so such a disk is silent, which is right.
+
+**Cost.** A slow disk delays the whole takeover while a batch depends on it, and a hung one does for 20 s. **Test:** `SlowPagesLeaveNoBatchUndecided`.
