@@ -11,7 +11,7 @@ from known_defect import assert_promise, mark_known_defect
 from support import connect_nbd
 from volume_io import make_data, poll_for_reply
 
-READ_TIMEOUT_SECONDS = 4
+READ_TIMEOUT_SECONDS = 25  # The default. The defect did not show with 4 or 8.
 
 
 @mark_known_defect("the parts of a failed read are retried serially after the deadline", depends_on_timing=True)
@@ -24,5 +24,5 @@ def test_fragmented_read_without_a_quorum_is_answered_after_the_read_timeout(sta
     cluster.wait_for_health("ok")
 
     with pause_processes(cluster, list_nodes(5)), contextlib.suppress(nbd.Error):
-        assert_promise(poll_for_reply(handle, handle.aio_pread(nbd.Buffer(MIB), 0), 6 * READ_TIMEOUT_SECONDS),
-                       "the read has no reply after 6 times its timeout")
+        assert_promise(poll_for_reply(handle, handle.aio_pread(nbd.Buffer(MIB), 0), 2 * READ_TIMEOUT_SECONDS),
+                       "the read has no reply after twice its timeout")

@@ -31,7 +31,8 @@ def commit_changes(cluster, change_count):
 def test_diverged_etcd_members_are_refused_or_reported(cluster):
     def is_consistent_or_reported():
         key_counts[:] = map(count_volume_keys, cluster.cluster_settings["etcd_endpoints"])
-        return len(set(key_counts)) == 1 or "etcd" in cluster.try_command("status").stdout
+        problems = cluster.api.get("/v1/status")["problems"]
+        return len(set(key_counts)) == 1 or any("etcd" in problem for problem in problems)
 
     cluster.create_volume("db", 64 * MIB)
     commit_changes(cluster, 150)

@@ -1,0 +1,33 @@
+"""A client that no controller knows does not reconnect by its plain name to the next volume of that name."""
+
+import contextlib
+import time
+
+import nbd
+
+from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
+from cluster_control import CONTROLLERS, get_volume, heal_partition, poll_for_stable_health, start_partition
+from known_defect import assert_promise, mark_known_defect
+from support import connect_nbd
+from volume_io import make_data, read_with_retries, write_volume
+
+
+@mark_known_defect("a deletion retires the name only if a client is listed", depends_on_timing=True)
+def test_unreported_client_does_not_open_the_successor_of_its_volume(start_cluster):
+    cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))
+    plain_uri = cluster.create_volume("vm", 16 * MIB, "gateway1").split("~")[0]
+    connect_nbd(plain_uri).shutdown()
+    wait_until(lambda: not get_volume(cluster, "vm")["clients"], "the first client has disconnected")
+    time.sleep(1)  # The gateway reports that it has no connection.
+    start_partition(cluster, ["gateway1"], CONTROLLERS)
+    handle = None
+    with contextlib.suppress(nbd.Error):  # The gateway may refuse a client that it cannot record.
+        handle = connect_nbd(plain_uri)
+
+    if handle and cluster.try_command("volume", "delete", "vm").returncode == 0:
+        cluster.run_command("volume", "create", "vm", "--size", 16 * MIB)
+        write_volume(cluster, "vm", make_data("successor"), gateway="gateway0")
+        heal_partition(cluster)
+        poll_for_stable_health(cluster, 10, 2)
+        assert_promise(read_with_retries(plain_uri, BLOCK_BYTES, timeout_seconds=0) != make_data("successor"),
+                       "the reconnect opened the new volume")
