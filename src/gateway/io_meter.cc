@@ -36,6 +36,7 @@ class IoMeter::MeteredSession final : public Session {
   }
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  void set_close_detector(CloseDetector& detector) override { session_->set_close_detector(detector); }
   void record_disconnect_request() override { session_->record_disconnect_request(); }
   void remove_write_timeout() override {
     retries_refused_writes_ = true;

@@ -11,6 +11,7 @@
 
 namespace strew {
 
+class CloseDetector;
 class Socket;
 
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
@@ -28,6 +29,8 @@ class Session {
   // uses it to detect abandoned writes. Unless the client has closed it or has asked to disconnect when the session is
   // destroyed, the client is expected to reconnect. After an error the client must be refused.
   virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
+  // The detector outlives the session's requests.
+  virtual void set_close_detector(CloseDetector& /*detector*/) {}
   virtual void record_disconnect_request() {}
   // For a frontend that would repeat a refused write, which could then take effect twice.
   virtual void remove_write_timeout() {}

@@ -12,6 +12,7 @@ constexpr size_t kMaxDescriptorCount = 8192;
 // A connection whose requests are this far apart waits with a small buffer, since most connections are idle.
 constexpr Duration kSlowClientInterval = 5ms;
 constexpr Duration kIdleInterval = 1s;
+constexpr Duration kDeliveryTimeout = 2s;
 constexpr Duration kFailureLogInterval = 1s;
 
 uint64_t get_transfer_bytes(const Request& request) {
@@ -51,7 +52,7 @@ std::vector<BlockDescriptor> make_descriptors(const Request& request, const std:
 }  // namespace
 
 Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
-                       const NbdSettings& settings, std::optional<NbdNegotiation> negotiation)
+                       const NbdSettings& settings, std::optional<NbdNegotiation> negotiation, const Socket* transport)
     : runtime_(runtime),
       sessions_(sessions),
       admission_(admission),
@@ -61,6 +62,7 @@ Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessio
       reply_socket_(socket, memory_),
       reader_(socket, negotiation_ ? Buffer::copy_from(to_bytes(negotiation_->unread_input)) : Buffer()),
       writer_(reply_socket_),
+      replies_(runtime, (transport != nullptr ? *transport : socket).get_descriptor(), reader_, writer_, &requests_),
       requests_(runtime),
       loops_(runtime) {}
 
@@ -97,6 +99,8 @@ Task<> Connection::receive_input() {
     co_return drop_requests();
   }
   export_ = std::move(*negotiated);
+  if (export_.features.has_structured_replies) replies_.enable_structured_replies();
+  export_.session->set_close_detector(replies_);
   runtime_.count_event("nbd.session_opened");
   loops_.spawn(watch_session());
 
@@ -121,6 +125,10 @@ Task<> Connection::watch_session() {
 Task<> Connection::finish_requests() {
   co_await requests_.join();
   if (!has_send_failed_) co_await writer_.drain();
+  // A request that arrives after the close resets the connection, which discards the replies in the kernel's buffer.
+  if (!has_disconnect_request_) {
+    (void)co_await await_with_deadline(replies_.wait_until_delivered(), runtime_.now() + kDeliveryTimeout);
+  }
   is_finished_.set();
 }
 
@@ -150,6 +158,7 @@ Task<Result<>> Connection::receive_requests() {
 
     const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
+    if (!error) replies_.add_request(request);
     if (!try_reserve_capacity(transfer_bytes)) co_await reserve_capacity(transfer_bytes);
 
     const bool has_payload = request.get_command() == Command::kWrite;
@@ -174,7 +183,7 @@ Task<Result<>> Connection::receive_requests() {
       grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, transfer_bytes));
     }
     if (is_closing_.is_set() || session.get_end_event().is_set()) {
-      memory_.finish_request(transfer_bytes, writer_.get_unsent_bytes());
+      release_request(request);
       continue;
     }
     requests_.spawn(execute_request(request, std::move(payload), std::move(grant)));
@@ -252,8 +261,7 @@ Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
 
 Task<> Connection::execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant) {
   const Command command = request.get_command();
-  const ScopeExit release_bytes(
-      [&] { memory_.finish_request(get_transfer_bytes(request), writer_.get_unsent_bytes()); });
+  const ScopeExit release_bytes([&] { release_request(request); });
   // Every acknowledged write is durable, so there is nothing to flush. Cache is only a hint.
   if (command == Command::kFlush || command == Command::kCache ||
       (request.size_bytes == 0 && command != Command::kWrite)) {
@@ -275,11 +283,17 @@ Task<> Connection::execute_request(Request request, Buffer payload, std::unique_
   co_return result ? send_success(request) : handle_failure(request, result.error());
 }
 
+void Connection::release_request(const Request& request) {
+  memory_.finish_request(get_transfer_bytes(request), writer_.get_unsent_bytes());
+  replies_.remove_request(request);
+}
+
 void Connection::send_success(const Request& request) {
-  if (export_.features.has_structured_replies && request.get_command() == Command::kRead) {
-    append_structures(writer_, make_final_chunk(request, ChunkType::kNone, 0));
+  if (export_.features.has_structured_replies &&
+      (request.get_command() == Command::kRead || replies_.has_partial_header())) {
+    replies_.append_header(make_final_chunk(request, ChunkType::kNone, 0));
   } else {
-    append_structures(writer_, SimpleReply{.cookie = request.cookie});
+    replies_.append_header(SimpleReply{.cookie = request.cookie});
   }
 }
 
@@ -290,9 +304,10 @@ void Connection::send_data(const Request& request, BufferChain data) {
   }
   if (export_.features.has_structured_replies) {
     const size_t chunk_bytes = sizeof(request.offset) + request.size_bytes;
-    append_structures(writer_, make_final_chunk(request, ChunkType::kOffsetData, chunk_bytes), request.offset);
+    replies_.append_header(make_final_chunk(request, ChunkType::kOffsetData, chunk_bytes));
+    append_structures(writer_, request.offset);
   } else {
-    append_structures(writer_, SimpleReply{.cookie = request.cookie});
+    replies_.append_header(SimpleReply{.cookie = request.cookie});
   }
   for (Buffer& piece : data) writer_.append(std::move(piece));
 }
@@ -316,7 +331,8 @@ Task<> Connection::execute_block_status(Request request) {
     ChunkHeader header = make_final_chunk(request, ChunkType::kBlockStatus,
                                           sizeof(Uint32) + chunks[index].size() * sizeof(BlockDescriptor));
     if (index + 1 < chunks.size()) header.flags = 0;
-    append_structures(writer_, header, Uint32(kFirstContextId + index));
+    replies_.append_header(header);
+    append_structures(writer_, Uint32(kFirstContextId + index));
     for (const BlockDescriptor& descriptor : chunks[index]) append_structures(writer_, descriptor);
   }
 }
@@ -324,11 +340,11 @@ Task<> Connection::execute_block_status(Request request) {
 void Connection::send_error(const Request& request, const RequestError& error) {
   const uint32_t number = std::to_underlying(error.number);
   if (!export_.features.has_structured_replies) {
-    return append_structures(writer_, SimpleReply{.error = number, .cookie = request.cookie});
+    return replies_.append_header(SimpleReply{.error = number, .cookie = request.cookie});
   }
   const std::string message = sanitize_message(error.message);
-  append_structures(writer_, make_final_chunk(request, ChunkType::kError, sizeof(ErrorChunk) + message.size()),
-                    ErrorChunk{number, static_cast<uint16_t>(message.size())});
+  replies_.append_header(make_final_chunk(request, ChunkType::kError, sizeof(ErrorChunk) + message.size()));
+  append_structures(writer_, ErrorChunk{number, static_cast<uint16_t>(message.size())});
   append_text(writer_, message);
 }
 

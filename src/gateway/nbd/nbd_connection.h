@@ -8,13 +8,16 @@
 
 #include "gateway/nbd/large_write_batcher.h"
 #include "gateway/nbd/nbd_handshake.h"
+#include "gateway/nbd/reply_stream.h"
 
 namespace strew::nbd {
 
 class Connection {
  public:
+  // transport is the socket under a TLS socket.
   Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
-             const NbdSettings& settings, std::optional<NbdNegotiation> negotiation = {});
+             const NbdSettings& settings, std::optional<NbdNegotiation> negotiation = {},
+             const Socket* transport = nullptr);
 
   // Returns when the socket can be closed. Setting is_stopping asks for an orderly close.
   Task<> run(Event& is_stopping);
@@ -35,6 +38,7 @@ class Connection {
   Task<Result<Buffer>> receive_payload(size_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
   Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
+  void release_request(const Request& request);
 
   void send_success(const Request& request);
   void send_data(const Request& request, BufferChain data);
@@ -51,6 +55,7 @@ class Connection {
   AccountedSocket reply_socket_;
   StreamReader reader_;
   StreamWriter writer_;
+  ReplyStream replies_;
   Export export_;
   LargeWriteBatcher large_writes_;
 

@@ -67,7 +67,8 @@ Task<Result<NbdNegotiation>> TlsConnection::start_tls(std::unique_ptr<Socket> tr
 Task<> TlsConnection::serve_client(NbdNegotiation negotiation, Event& is_stopping) {
   Event ended;
   VolumeAccess::Client client(access_, sessions_, socket_->get_peer_name(), ended);
-  Connection connection(runtime_, *socket_, client, admission_, settings_, std::move(negotiation));
+  Connection connection(runtime_, *socket_, client, admission_, settings_, std::move(negotiation),
+                        &socket_->get_transport());
   TaskScope scope(runtime_);
   scope.spawn([&]() -> Task<> {
     co_await connection.run(is_stopping);

@@ -88,6 +88,7 @@ bool OwnedVolume::has_abandoned_write(BlockRange blocks, uint64_t end_token) con
     if (write.token >= end_token) break;
     if (!write.blocks.overlaps(blocks) || write.client == nullptr) continue;
     if (write.client->get_peer_state() != PeerState::kConnected) return true;
+    if (write.detector != nullptr && write.detector->may_hide_close()) return true;
   }
   return false;
 }
@@ -132,8 +133,8 @@ Task<Result<>> OwnedVolume::wait_for_older_writes(BlockRange blocks, uint64_t en
 }
 
 Task<Result<>> OwnedVolume::write_local(WriteRequest request, uint64_t session, const Socket* client,
-                                        TimePoint deadline) {
-  LocalWrite write{{}, get_touched_blocks(request.offset, request.size_bytes), take_token(session), client};
+                                        const CloseDetector* detector, TimePoint deadline) {
+  LocalWrite write{{}, get_touched_blocks(request.offset, request.size_bytes), take_token(session), client, detector};
   local_writes_.push_back(write);
   const ScopeExit end_write([&] { older_write_ended_.notify_all(); });
   // The later tokens are this session's own, so a sole writer scans nothing.

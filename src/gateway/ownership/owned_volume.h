@@ -5,7 +5,7 @@
 //
 // Invariants:
 // - A write starts only when each overlapping write with an earlier token has ended or has lost its token. Only a local
-//   write whose client is still connected is not waited for: it is concurrent.
+//   write whose client is certainly connected is not waited for: it is concurrent.
 // - After a fence, no session opens until the writes of the fenced sessions have taken effect or never will.
 #pragma once
 
@@ -13,6 +13,7 @@
 #include <memory>
 #include <optional>
 
+#include "gateway/close_detector.h"
 #include "gateway/io_limiter.h"
 #include "protocol/volume_fence.h"
 #include "volume/volume_writer.h"
@@ -44,8 +45,9 @@ class OwnedVolume {
   // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
   Task<Result<>> open_session(uint32_t rollback_count, uint32_t fence_count, TimePoint deadline);
 
-  // client may be null.
-  Task<Result<>> write_local(WriteRequest request, uint64_t session, const Socket* client, TimePoint deadline);
+  // client and detector may be null.
+  Task<Result<>> write_local(WriteRequest request, uint64_t session, const Socket* client,
+                             const CloseDetector* detector, TimePoint deadline);
   // Returns kConflict, and changes nothing, if the token was revoked.
   Task<Result<>> write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline);
 
@@ -63,6 +65,7 @@ class OwnedVolume {
     BlockRange blocks;
     uint64_t token = 0;
     const Socket* client = nullptr;
+    const CloseDetector* detector = nullptr;
   };
 
   uint64_t take_token(uint64_t session);

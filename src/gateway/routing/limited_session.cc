@@ -9,6 +9,7 @@ class LimitedSession final : public Session {
       : session_(std::move(session)), routed_(routed) {}
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  void set_close_detector(CloseDetector& detector) override { session_->set_close_detector(detector); }
   void record_disconnect_request() override { session_->record_disconnect_request(); }
   void remove_write_timeout() override { session_->remove_write_timeout(); }
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }

@@ -90,6 +90,17 @@ Result<> RoutedSession::check_not_abandoned(uint64_t foreign_token) {
   return {};
 }
 
+bool RoutedSession::needs_probe(uint64_t foreign_token) const {
+  return checked_foreign_token_ != foreign_token && close_detector_ != nullptr && close_detector_->may_hide_close();
+}
+
+Task<Result<>> RoutedSession::probe_client(TimePoint deadline) {
+  Result<> result = co_await await_with_deadline(close_detector_->confirm_open(), deadline);
+  if (has_error(result, ErrorCode::kSessionEnded)) runtime_.count_event("gateway.abandoned_write_dropped");
+  if (!has_error(result, ErrorCode::kTimeout)) co_return result;
+  co_return make_error(ErrorCode::kTooFewHomes, "the write timed out behind earlier requests of its connection");
+}
+
 bool RoutedSession::has_ended(TimePoint now) {
   router_.check_for_pause(now);
   return end_.event.is_set();
@@ -167,6 +178,7 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
         return destination.local != nullptr ? write_local(*destination.local, request, deadline)
                                             : forward_write(destination.remote_address, request, deadline);
       });
+  if (result) last_write_time_ = runtime_.now();
   // An unreachable owner is as retryable as unreachable disks.
   if (has_error(result, ErrorCode::kUnavailable)) result.error().code = ErrorCode::kTooFewHomes;
   if (has_error(result, ErrorCode::kTooFewHomes)) runtime_.count_event("gateway.write_refused_too_few_homes");
@@ -176,8 +188,24 @@ Task<Result<>> RoutedSession::route_write(WriteRequest request) {
 
 // The caller awaits the task at once, so the write gets its token with no suspension after the check.
 Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline) {
+  if (needs_probe(owned.get_foreign_token(id_))) return write_local_after_probe(owned, request, deadline);
   Result<> checked = check_not_abandoned(owned.get_foreign_token(id_));
-  return checked ? owned.write_local(request, id_, client_, deadline) : return_result(std::move(checked));
+  return checked ? owned.write_local(request, id_, client_, close_detector_, deadline)
+                 : return_result(std::move(checked));
+}
+
+Task<Result<>> RoutedSession::write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline) {
+  const uint64_t token = owned.issue_token(id_, request.offset, request.size_bytes);
+  const uint64_t foreign_token = owned.get_foreign_token(id_);
+  const TimePoint start_time = runtime_.now();
+  // The probe may wait for the reply to an earlier write, whose own deadline bounds that.
+  CO_RETURN_IF_ERROR(co_await probe_client(kNoDeadline));
+  CO_RETURN_IF_ERROR(check_not_abandoned(foreign_token));
+  deadline += std::max(last_write_time_, start_time) - start_time;
+  request.may_extend_deadline = true;
+  Result<> result = co_await owned.write_forwarded(std::move(request), token, deadline);
+  if (has_error(result, ErrorCode::kConflict)) result.error().code = ErrorCode::kNotOwner;
+  co_return result;
 }
 
 Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
@@ -266,6 +294,8 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
       const auto token,
       co_await forward_query(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
                              runtime_.now() + kTokenTimeout));
+  if (route_->waits_without_limit) deadline = runtime_.now() + kUnlimitedTimeout;  // The reply may have changed it.
+  if (needs_probe(token.body.foreign_token())) CO_RETURN_IF_ERROR(co_await probe_client(deadline));
   const TimePoint now = runtime_.now();
   if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
   CO_RETURN_IF_ERROR(check_not_abandoned(token.body.foreign_token()));

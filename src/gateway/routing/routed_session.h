@@ -25,6 +25,7 @@ class RoutedSession final : public Session {
   Task<Result<>> open_at_owner(TimePoint deadline);
 
   Task<Result<>> attach_client(const Socket& socket) override;
+  void set_close_detector(CloseDetector& detector) override { close_detector_ = &detector; }
   void record_disconnect_request() override { has_disconnect_request_ = true; }
   void remove_write_timeout() override { has_write_timeout_ = false; }
   uint64_t get_size_bytes() const override { return size_bytes_; }
@@ -52,6 +53,10 @@ class RoutedSession final : public Session {
   Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline);
   // Returns kSessionEnded if the write with foreign_token may have been sent after the client closed its connection.
   Result<> check_not_abandoned(uint64_t foreign_token);
+  // True if probe_client must precede check_not_abandoned. The write holds a token meanwhile.
+  bool needs_probe(uint64_t foreign_token) const;
+  Task<Result<>> probe_client(TimePoint deadline);
+  Task<Result<>> write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline);
   Task<Result<>> route_write(WriteRequest request);
   Task<Result<>> write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline);
   Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
@@ -75,10 +80,12 @@ class RoutedSession final : public Session {
   uint64_t id_;
   ClientRegistry::Key client_key_;
   const Socket* client_ = nullptr;
+  CloseDetector* close_detector_ = nullptr;
   std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
   bool has_disconnect_request_ = false;
   bool has_write_timeout_ = true;
   bool has_served_request_ = false;
+  TimePoint last_write_time_;  // Of a success. Waiting behind such writes extends a deadline.
   TimePoint throttled_until_;
   SessionEnd end_;
 };

@@ -1,33 +1,65 @@
 """A write whose client has closed its connection to a paused gateway does not replace a later write."""
 
 import contextlib
+import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
 
 from bench.fault_injection import pause_processes
 from bench.local_cluster import KIB, MIB
-from known_defect import mark_known_defect
 from raw_nbd import RawNbdClient
 from support import connect_nbd
-from volume_io import assert_content, make_data, write_volume
+from volume_io import assert_content, make_data, run_requests, write_volume
 
 
-@mark_known_defect("the client's FIN waits behind unsent data, so its write is executed", depends_on_timing=True)
+def close_behind_unsent_data(client):
+    client.socket.settimeout(0.3)
+    with contextlib.suppress(TimeoutError):
+        while True:
+            client.send_write(MIB, make_data("filler", 64 * KIB))
+    client.close()
+
+
 def test_abandoned_write_behind_a_full_socket_does_not_replace_a_later_write(start_cluster):
     cluster = start_cluster(gateway_count=2)
     uri = cluster.create_volume("volume", 16 * MIB, "gateway1")
     owner_handle = connect_nbd(uri)
     owner_handle.pwrite(make_data("first"), 0)
     client = RawNbdClient(cluster.get_uri("volume", "gateway0"))
-    data, filler = make_data("acknowledged"), make_data("filler", 64 * KIB)
+    data = make_data("acknowledged")
 
     with pause_processes(cluster, ["gateway0"]):
         time.sleep(0.1)
         client.send_write(0, make_data("abandoned"))
-        client.socket.settimeout(0.3)
-        with contextlib.suppress(TimeoutError):
-            while True:
-                client.send_write(MIB, filler)
-        client.close()
+        close_behind_unsent_data(client)
         write_volume(cluster, "volume", data, gateway="gateway1")
     time.sleep(3)  # gateway0 executes what it has received.
     assert_content(uri, [data])
+
+
+@pytest.mark.parametrize("transport, has_structured_replies", [("tcp", False), ("tcp", True), ("tls", True)])
+def test_probes_leave_the_replies_of_live_clients_intact(start_cluster, transport, has_structured_replies):
+    cluster = start_cluster(gateway_count=2, settings=(f"local.nbd_transport={transport}",))
+    cluster.create_volume("volume", 24 * MIB)
+    uris = [cluster.get_uri("volume", gateway) for gateway in ("gateway0", "gateway0", "gateway1")]
+    data = make_data("volume", 24 * MIB)
+
+    def write_part(index):
+        handle = nbd.NBD()
+        handle.set_request_structured_replies(has_structured_replies)
+        handle.set_uri_allow_local_file(True)
+        handle.connect_uri(uris[index])
+        barrier.wait()
+        return run_requests(handle, lambda offset: handle.aio_pwrite(data[offset:offset + 16 * KIB], offset),
+                            range(index * 8 * MIB, (index + 1) * 8 * MIB, 16 * KIB), queue_depth=16)
+
+    barrier = threading.Barrier(len(uris), timeout=60)
+    with ThreadPoolExecutor(len(uris)) as executor:
+        assert all(executor.map(write_part, range(len(uris))))
+    assert_content(uris[0], [data])
+    cluster.end_processes(["gateway0"], signal.SIGTERM)
+    assert "nbd.client_probed" in cluster.get_log_path("gateway0").read_text()
