@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "gateway/nbd/nbd_stream.h"
+#include "protocol/volume_name.h"
 
 namespace strew::nbd {
 namespace {
@@ -99,6 +100,7 @@ Task<> Connection::receive_input() {
     co_return drop_requests();
   }
   export_ = std::move(*negotiated);
+  memory_.set_volume(strip_export_suffix(strip_snapshot_name(export_.name)));
   if (export_.features.has_structured_replies) replies_.enable_structured_replies();
   export_.session->set_close_detector(replies_);
   runtime_.count_event("nbd.session_opened");
@@ -159,9 +161,9 @@ Task<Result<>> Connection::receive_requests() {
     const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
     if (!error) replies_.add_request(request);
-    if (!try_reserve_capacity(transfer_bytes)) co_await reserve_capacity(transfer_bytes);
-
     const bool has_payload = request.get_command() == Command::kWrite;
+    if (!try_reserve_capacity(transfer_bytes, has_payload)) co_await reserve_capacity(transfer_bytes, has_payload);
+
     if (error) {
       if (has_payload) CO_RETURN_IF_ERROR(co_await discard_input(request.size_bytes));
       runtime_.count_event("nbd.invalid_request");
@@ -180,7 +182,7 @@ Task<Result<>> Connection::receive_requests() {
     std::unique_ptr<AdmissionQueue::Grant> grant;
     if (!session.is_throttled()) {
       AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
-      grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, transfer_bytes));
+      grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, transfer_bytes));
     }
     if (is_closing_.is_set() || session.get_end_event().is_set()) {
       release_request(request);
@@ -216,21 +218,22 @@ Task<> Connection::release_buffer_when_idle() {
 }
 
 // A request above the byte limit runs alone.
-bool Connection::try_reserve_capacity(uint64_t size_bytes) {
+bool Connection::try_reserve_capacity(uint64_t size_bytes, bool is_write) {
   const uint64_t used_bytes = memory_.get_request_bytes() + writer_.get_unsent_bytes();
   return requests_.get_task_count() < settings_.max_request_count &&
-         (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes) && memory_.try_reserve(size_bytes);
+         (used_bytes == 0 || used_bytes + size_bytes <= settings_.max_request_bytes) &&
+         memory_.try_reserve(size_bytes, is_write);
 }
 
-Task<> Connection::reserve_capacity(uint64_t size_bytes) {
+Task<> Connection::reserve_capacity(uint64_t size_bytes, bool is_write) {
   runtime_.count_event("nbd.back_pressure");
-  while (!try_reserve_capacity(size_bytes)) {
+  while (!try_reserve_capacity(size_bytes, is_write)) {
     if (writer_.get_unsent_bytes() > 0) {
       co_await writer_.drain(writer_.get_unsent_bytes() - 1);
     } else if (requests_.get_task_count() > 0) {
       co_await requests_.join(requests_.get_task_count() - 1);
     } else {
-      co_return co_await memory_.wait_and_reserve(size_bytes);
+      co_return co_await memory_.wait_and_reserve(size_bytes, is_write);
     }
   }
 }

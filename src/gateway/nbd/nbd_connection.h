@@ -33,8 +33,8 @@ class Connection {
   Task<Result<>> receive_requests();
   Task<Result<>> receive_header();
   Task<> release_buffer_when_idle();
-  bool try_reserve_capacity(uint64_t size_bytes);
-  Task<> reserve_capacity(uint64_t size_bytes);
+  bool try_reserve_capacity(uint64_t size_bytes, bool is_write);
+  Task<> reserve_capacity(uint64_t size_bytes, bool is_write);
   Task<Result<Buffer>> receive_payload(size_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
   Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);

@@ -7,8 +7,11 @@ AdmissionQueue::AdmissionQueue(Executor& executor, AdmissionSettings settings)
   tasks_.spawn(expire_grants());
 }
 
-Semaphore::Awaiter AdmissionQueue::acquire_permit(bool is_first, uint64_t size_bytes) {
-  Semaphore& budget = is_first ? first_request_budget_ : further_request_budget_;
+Semaphore::Awaiter AdmissionQueue::acquire_permit(const RequestMemory::Account& account, bool is_first,
+                                                  uint64_t size_bytes) {
+  const bool has_busy_volume =
+      size_bytes > settings_.min_charged_bytes && account.get_sibling_bytes() >= settings_.budget_bytes;
+  Semaphore& budget = is_first && !has_busy_volume ? first_request_budget_ : further_request_budget_;
   return budget.acquire(std::max(size_bytes, settings_.min_charged_bytes));
 }
 

@@ -5,7 +5,8 @@
 // - A request takes its permit once its payload has arrived, so no permit waits for a client.
 // - A connection waits for one permit at a time, in FIFO order, so connections are served round robin.
 // - Reads and writes have separate budgets, so writes that cannot complete delay no other connection's reads.
-// - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1.
+// - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1. That
+//   ends when the other connections of its volume hold a whole budget.
 // - A permit is old once an expiry interval has ended after its grant. At the end of an interval in which no request
 //   with an old permit has succeeded, old permits expire: their requests are blocked, not queued behind other work.
 #pragma once
@@ -42,8 +43,8 @@ class AdmissionQueue {
 
   AdmissionQueue(Executor& executor, AdmissionSettings settings);
 
-  // is_first tells that the connection has no request in progress.
-  Semaphore::Awaiter acquire_permit(bool is_first, uint64_t size_bytes);
+  // is_first tells that the connection of account has no request in progress.
+  Semaphore::Awaiter acquire_permit(const RequestMemory::Account& account, bool is_first, uint64_t size_bytes);
   // Starts the permit's expiry period.
   std::unique_ptr<Grant> make_grant(Semaphore::Permit permit);
 

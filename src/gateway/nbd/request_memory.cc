@@ -1,5 +1,7 @@
 #include "gateway/nbd/request_memory.h"
 
+#include "base/scope_exit.h"
+
 namespace strew::nbd {
 namespace {
 
@@ -29,8 +31,11 @@ Task<> RequestMemory::release_pages_after_peaks(std::function<void()> release_fr
   }
 }
 
-bool RequestMemory::has_free_bytes(uint64_t account_bytes) const {
-  return used_bytes_ + kFreeBytesPerHeldByte * account_bytes <= limit_bytes_;
+RequestMemory::Waiter* RequestMemory::find_oldest_waiter() {
+  for (Waiter& waiter : waiters_) {
+    if (!holds_most_memory(*waiter.volume)) return &waiter;
+  }
+  return nullptr;
 }
 
 void RequestMemory::evict_stalled_account() {
@@ -54,16 +59,54 @@ void RequestMemory::Account::set_usage(uint64_t request_bytes, uint64_t reply_by
   reply_bytes_ = reply_bytes;
 }
 
-bool RequestMemory::Account::try_reserve(uint64_t size_bytes) {
-  if (size_bytes == 0) return true;
+RequestMemory::Account::Account(RequestMemory& memory, std::function<void()> evict)
+    : memory_(memory), volume_(memory.volumes_.try_emplace("").first), evict_(std::move(evict)) {
+  ++volume_->second.account_count;
+}
+
+RequestMemory::Account::~Account() {
+  set_usage(0, 0);
+  leave_volume();
+}
+
+void RequestMemory::Account::set_volume(const std::string& name) {
+  leave_volume();
+  volume_ = memory_.volumes_.try_emplace(name).first;
+  ++volume_->second.account_count;
+}
+
+void RequestMemory::Account::leave_volume() {
+  if (--volume_->second.account_count == 0) memory_.volumes_.erase(volume_);
+}
+
+// It ignores the queue of the account's own volume.
+bool RequestMemory::Account::can_reserve(uint64_t size_bytes, bool is_write) const {
+  const VolumeShare& volume = volume_->second;
   const uint64_t account_bytes = get_total_bytes() + size_bytes;
-  if (memory_.queue_lock_.get_available() == 0 && account_bytes >= memory_.bypass_limit_bytes_) return false;
-  if (!memory_.has_free_bytes(account_bytes)) return false;
+  uint64_t needed_bytes = kFreeBytesPerHeldByte * account_bytes;
+  const Waiter* oldest = memory_.find_oldest_waiter();
+  if (oldest != nullptr && oldest->volume == &volume) oldest = nullptr;
+  if (oldest != nullptr && account_bytes >= oldest->size_bytes) return false;
+  if (account_bytes >= kSmallAccountBytes) {
+    if (oldest != nullptr && oldest->is_overdue && volume.used_bytes >= kSmallAccountBytes) return false;
+    needed_bytes = std::max({needed_bytes, std::min(volume.used_bytes, memory_.limit_bytes_ / 4),
+                             is_write ? memory_.limit_bytes_ / 16 : 0});
+  }
+  return memory_.used_bytes_ + needed_bytes <= memory_.limit_bytes_;
+}
+
+bool RequestMemory::Account::try_reserve(uint64_t size_bytes, bool is_write) {
+  if (size_bytes == 0) return true;
+  if (const Waiter* head = volume_->second.head) {
+    const uint64_t account_bytes = get_total_bytes() + size_bytes;
+    if (account_bytes >= head->size_bytes || (head->is_overdue && account_bytes >= kSmallAccountBytes)) return false;
+  }
+  if (!can_reserve(size_bytes, is_write)) return false;
   set_usage(request_bytes_ + size_bytes, reply_bytes_);
   return true;
 }
 
-Task<> RequestMemory::Account::wait_and_reserve(uint64_t size_bytes) {
+Task<> RequestMemory::Account::wait_and_reserve(uint64_t size_bytes, bool is_write) {
   Runtime& runtime = memory_.runtime_;
   runtime.count_event("nbd.memory_wait");
   if (runtime.now() >= memory_.next_log_time_) {
@@ -71,13 +114,26 @@ Task<> RequestMemory::Account::wait_and_reserve(uint64_t size_bytes) {
     runtime.get_logger().warn("nbd_request_waits_for_memory size_bytes={} used_bytes={} limit_bytes={}", size_bytes,
                               memory_.used_bytes_, memory_.limit_bytes_);
   }
-  const Semaphore::Permit lock = co_await memory_.queue_lock_.acquire();
+  VolumeShare& volume = volume_->second;
+  const Semaphore::Permit lock = co_await volume.queue_lock.acquire();
+  Waiter waiter;
+  waiter.volume = &volume;
+  waiter.size_bytes = size_bytes;
+  volume.head = &waiter;
+  memory_.waiters_.push_back(waiter);
+  const ScopeExit leave_queue([&] {
+    volume.head = nullptr;
+    waiter.unlink();
+    if (Waiter* oldest = memory_.find_oldest_waiter()) oldest->is_oldest.notify_all();
+  });
   const TimePoint bypass_deadline = runtime.now() + kMaxBypassTime;
-  while (!memory_.has_free_bytes(size_bytes)) {
+  while (!can_reserve(size_bytes, is_write)) {
     const TimePoint now = runtime.now();
-    memory_.bypass_limit_bytes_ = now < bypass_deadline ? size_bytes : std::min(size_bytes, kSmallAccountBytes);
-    memory_.evict_stalled_account();
-    co_await memory_.released_.wait(now + kStallCheckInterval);
+    waiter.is_overdue = now >= bypass_deadline;
+    // A release wakes at most two waiters.
+    const bool is_next = memory_.holds_most_memory(volume) || memory_.find_oldest_waiter() == &waiter;
+    if (is_next) memory_.evict_stalled_account();
+    co_await (is_next ? memory_.released_ : waiter.is_oldest).wait(now + kStallCheckInterval);
   }
   set_usage(request_bytes_ + size_bytes, reply_bytes_);
 }

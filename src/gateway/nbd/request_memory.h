@@ -4,12 +4,17 @@
 // Invariants:
 // - After a reservation, its connection holds at most a quarter of what was free. Connections that hold much therefore
 //   always leave memory for those that need less.
-// - Only a connection that holds nothing waits in the queue, which is FIFO. Smaller reservations pass its head, until
+// - Requests may wait without limit, for a rate limit or a quorum. So one volume leaves a quarter of the limit to the
+//   others, and writes leave a sixteenth to reads. Small accounts are exempt.
+// - Only a connection that holds nothing waits, in its volume's FIFO queue. Smaller reservations pass the head, until
 //   that has waited for kMaxBypassTime.
+// - The oldest head restricts other volumes likewise, unless its own volume holds most of the used memory. A volume
+//   that holds little may still pass it with a smaller reservation.
 // - While a connection waits, those whose client is stalled are evicted, the largest first. Otherwise none is.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
@@ -17,6 +22,21 @@
 namespace strew::nbd {
 
 class RequestMemory {
+  struct Waiter;
+  struct VolumeShare {
+    size_t account_count = 0;
+    uint64_t used_bytes = 0;
+    Semaphore queue_lock{1};  // Held by the head of the volume's queue.
+    const Waiter* head = nullptr;
+  };
+  struct Waiter : ListHook {
+    VolumeShare* volume = nullptr;
+    uint64_t size_bytes = 0;
+    bool is_overdue = false;  // It has waited for kMaxBypassTime.
+    Condition is_oldest;
+  };
+  using VolumeShares = std::map<std::string, VolumeShare>;
+
  public:
   static constexpr uint64_t kMinLimitBytes = 256 * kMiB;
   // A client is stalled once the transfer of one slice has taken kStallTimeout.
@@ -28,17 +48,21 @@ class RequestMemory {
   class Account {
    public:
     // evict must lead to the account's destruction, after it has returned.
-    Account(RequestMemory& memory, std::function<void()> evict) : memory_(memory), evict_(std::move(evict)) {}
+    Account(RequestMemory& memory, std::function<void()> evict);
     Account(const Account&) = delete;
     Account& operator=(const Account&) = delete;
-    ~Account() { set_usage(0, 0); }
+    ~Account();
 
+    // Requires that the account holds nothing, and is not waiting.
+    void set_volume(const std::string& name);
+    // What the other accounts of the volume hold.
+    uint64_t get_sibling_bytes() const { return volume_->second.used_bytes - get_total_bytes(); }
     uint64_t get_request_bytes() const { return request_bytes_; }
     uint64_t get_total_bytes() const { return request_bytes_ + reply_bytes_; }
 
-    bool try_reserve(uint64_t size_bytes);
+    bool try_reserve(uint64_t size_bytes, bool is_write);
     // Requires that the account holds nothing.
-    Task<> wait_and_reserve(uint64_t size_bytes);
+    Task<> wait_and_reserve(uint64_t size_bytes, bool is_write);
     // Ends a reservation. unsent_bytes is the size of all unsent replies, including that of this request.
     void finish_request(uint64_t size_bytes, uint64_t unsent_bytes) {
       set_usage(request_bytes_ - size_bytes, unsent_bytes);
@@ -51,8 +75,11 @@ class RequestMemory {
     friend class RequestMemory;
 
     void set_usage(uint64_t request_bytes, uint64_t reply_bytes);
+    void leave_volume();
+    bool can_reserve(uint64_t size_bytes, bool is_write) const;
 
     RequestMemory& memory_;
+    VolumeShares::iterator volume_;
     std::function<void()> evict_;
     uint64_t request_bytes_ = 0;
     uint64_t reply_bytes_ = 0;
@@ -72,16 +99,17 @@ class RequestMemory {
   RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<void()> release_free_pages);
 
  private:
-  bool has_free_bytes(uint64_t account_bytes) const;
+  bool holds_most_memory(const VolumeShare& volume) const { return 2 * volume.used_bytes > used_bytes_; }
+  Waiter* find_oldest_waiter();
   void evict_stalled_account();
   Task<> release_pages_after_peaks(std::function<void()> release_free_pages);
 
   Runtime& runtime_;
   uint64_t limit_bytes_;
   uint64_t used_bytes_ = 0;
-  uint64_t max_used_bytes_ = 0;      // In the current interval of release_pages_after_peaks.
-  Semaphore queue_lock_{1};          // Held by the head of the queue.
-  uint64_t bypass_limit_bytes_ = 0;  // An account that stays below it passes the queue.
+  uint64_t max_used_bytes_ = 0;  // In the current interval of release_pages_after_peaks.
+  VolumeShares volumes_;
+  IntrusiveList<Waiter> waiters_;  // The heads of the volumes' queues, oldest first.
   Condition released_;
   IntrusiveList<Transfer> transfers_;  // Oldest first.
   TimePoint next_log_time_ = TimePoint::min();

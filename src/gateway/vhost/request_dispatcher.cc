@@ -26,6 +26,7 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, DeviceState& device, Sess
       memory_(admission.memory, [] {}),  // No transfer waits for the guest, so it is never evicted.
       requests_(runtime),
       loops_(runtime) {
+  memory_.set_volume(device_.volume_name);
   device_.capacity.size_bytes = std::max(device_.capacity.size_bytes, session_.get_size_bytes());
   for (auto& [index, queue] : device_.queues) {
     if (queue.ring) queue.ring->interrupt_pending();
@@ -67,9 +68,10 @@ Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head) {
   }
   const uint64_t size_bytes = request->get_buffer_bytes();
   while (requests_.get_task_count() >= kMaxRequestCount ||
-         memory_.get_request_bytes() + size_bytes > kMaxRequestBytes || !memory_.try_reserve(size_bytes)) {
+         memory_.get_request_bytes() + size_bytes > kMaxRequestBytes ||
+         !memory_.try_reserve(size_bytes, !request->is_read())) {
     if (requests_.get_task_count() == 0) {
-      co_await memory_.wait_and_reserve(size_bytes);
+      co_await memory_.wait_and_reserve(size_bytes, !request->is_read());
       break;
     }
     co_await requests_.join(requests_.get_task_count() - 1);
@@ -77,7 +79,7 @@ Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head) {
   std::unique_ptr<nbd::AdmissionQueue::Grant> grant;
   if (!session_.is_throttled()) {
     nbd::AdmissionQueue& queue = request->is_read() ? admission_.reads : admission_.writes;
-    grant = queue.make_grant(co_await queue.acquire_permit(requests_.get_task_count() == 0, size_bytes));
+    grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, size_bytes));
   }
   requests_.spawn(execute_request(&ring, head, std::move(*request), std::move(grant)));
 }

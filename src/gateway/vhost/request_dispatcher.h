@@ -27,6 +27,7 @@ struct DeviceQueue {
 
 // What outlives a session.
 struct DeviceState {
+  std::string volume_name;
   std::string serial_number;
   Capacity capacity;
   GuestMemory memory;

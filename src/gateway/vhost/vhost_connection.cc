@@ -10,6 +10,7 @@
 #include "gateway/vhost/request_dispatcher.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_protocol.h"
+#include "protocol/volume_name.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace strew::vhost {
@@ -42,6 +43,7 @@ class DeviceConnection {
  public:
   DeviceConnection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket)
       : services_(std::move(services)), export_name_(std::move(export_name)), socket_(std::move(socket)) {
+    device_.volume_name = strip_export_suffix(export_name_);
     device_.serial_number = get_serial_number(export_name_);
   }
 
