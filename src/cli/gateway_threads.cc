@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -15,6 +16,9 @@ namespace {
 
 // Clients choose the names, so beyond this many the hash alone selects the thread.
 constexpr size_t kMaxCachedNameCount = 1 << 20;
+constexpr Duration kThreadReplyTimeout = 1s;
+// Each connection has several descriptors, and may have a process.
+constexpr size_t kMaxVhostConnectionsPerExport = 64;
 
 Result<std::string> add_to_port(const std::string& address, uint32_t increment) {
   ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
@@ -29,10 +33,15 @@ Result<std::string> add_to_port(const std::string& address, uint32_t increment) 
 
 Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySettings& settings, uint32_t thread_count) {
   std::vector<GatewaySettings> threads(thread_count, settings);
+  rlimit descriptor_limit{.rlim_cur = RLIM_INFINITY};
+  ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  // The other half is for the connections to nodes and controllers.
+  const size_t max_connection_count = std::max<size_t>(descriptor_limit.rlim_cur / 2 / thread_count, 1);
   for (uint32_t index = 0; index < thread_count; ++index) {
     GatewaySettings& thread = threads[index];
     thread.volume.index_memory_bytes /= thread_count;
     thread.nbd.admission.memory_bytes /= thread_count;
+    thread.nbd.max_connection_count = std::min(thread.nbd.max_connection_count, max_connection_count);
     if (index == 0) continue;
     thread.name = fmt::format("{}/{}", settings.name, index);
     thread.nbd_listen_address.clear();
@@ -53,6 +62,9 @@ bool GatewayThreads::join(size_t thread_index, LinuxRuntime* runtime, Gateway* g
   clockid_t cpu_clock{};
   ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
   if (runtime != nullptr) members_[thread_index] = {runtime->get_mailbox(), cpu_clock, runtime, gateway};
+  if (gateway != nullptr && members_.size() > 1) {
+    gateway->set_thread_lookup(std::bind_front(&GatewayThreads::locate_in_threads, this, thread_index));
+  }
   joined_.arrive_and_wait();
   return std::ranges::all_of(members_, [](const Member& member) { return member.mailbox != nullptr; });
 }
@@ -65,6 +77,28 @@ std::vector<Duration> GatewayThreads::read_cpu_times() const {
     cpu_times.push_back(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
   }
   return cpu_times;
+}
+
+Task<VolumeLocation> GatewayThreads::locate_in_threads(size_t thread_index, wire::LocateVolumeRequest request) {
+  struct Reply {
+    VolumeLocation location;
+    Event has_arrived;
+  };
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (index == thread_index) continue;
+    const auto reply = std::make_shared<Reply>();
+    post(index, [this, index, thread_index, request, weak_reply = std::weak_ptr(reply)] {
+      post(thread_index, [weak_reply, location = members_[index].gateway->locate_owned_volume(request)] {
+        const std::shared_ptr<Reply> awaited = weak_reply.lock();
+        if (awaited == nullptr) return;
+        awaited->location = location;
+        awaited->has_arrived.set();
+      });
+    });
+    co_await reply->has_arrived.wait(members_[thread_index].runtime->now() + kThreadReplyTimeout);
+    if (reply->location) co_return reply->location;
+  }
+  co_return std::nullopt;
 }
 
 // A volume that a thread already serves, as after a takeover, stays there.
@@ -100,7 +134,7 @@ Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string expo
 
 Task<> GatewayThreads::serve_vhost(size_t thread_index, std::string directory) {
   Member& member = members_[thread_index];
-  TaskScope connections(*member.runtime);
+  std::map<std::string, TaskScope> connections;
   member.vhost_connections = &connections;
   const ScopeExit refuse_connections([&] { member.vhost_connections = nullptr; });
   std::optional<vhost::SocketDirectory> sockets;
@@ -115,14 +149,19 @@ Task<> GatewayThreads::assign_vhost_connection(std::string directory, std::strin
                                                std::unique_ptr<Socket> socket) {
   size_t index = 0;
   if (settings_.size() > 1) index = co_await choose_thread(0, export_name);
-  post(index, [&target = members_[index], directory, name = std::move(export_name),
-               owned = std::move(socket)]() mutable {
-    if (target.vhost_connections == nullptr) return;
-    vhost::GatewayServices services{*target.runtime, target.gateway->get_session_provider(),
-                                    target.gateway->get_admission(), vhost::get_socket_path(directory, name),
-                                    std::bind_front(&Gateway::find_volume_size, target.gateway)};
-    target.vhost_connections->spawn(vhost::serve_connection(std::move(services), std::move(name), std::move(owned)));
-  });
+  post(index,
+       [&target = members_[index], directory, name = std::move(export_name), owned = std::move(socket)]() mutable {
+         if (target.vhost_connections == nullptr) return;
+         std::erase_if(*target.vhost_connections, [](const auto& entry) { return entry.second.get_task_count() == 0; });
+         vhost::GatewayServices services{*target.runtime, target.gateway->get_session_provider(),
+                                         target.gateway->get_admission(), vhost::get_socket_path(directory, name),
+                                         std::bind_front(&Gateway::find_volume_size, target.gateway)};
+         TaskScope& connections = target.vhost_connections->try_emplace(name, *target.runtime).first->second;
+         if (connections.get_task_count() >= kMaxVhostConnectionsPerExport) {
+           return target.runtime->count_event("vhost.connection_refused");
+         }
+         connections.spawn(vhost::serve_connection(std::move(services), std::move(name), std::move(owned)));
+       });
 }
 
 }  // namespace strew

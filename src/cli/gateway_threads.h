@@ -8,6 +8,7 @@
 
 #include <ctime>
 #include <latch>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -41,10 +42,11 @@ class GatewayThreads {
     clockid_t cpu_clock{};
     LinuxRuntime* runtime = nullptr;  // Only its own thread follows these pointers.
     Gateway* gateway = nullptr;
-    TaskScope* vhost_connections = nullptr;
+    std::map<std::string, TaskScope>* vhost_connections = nullptr;
   };
 
   std::vector<Duration> read_cpu_times() const;
+  Task<VolumeLocation> locate_in_threads(size_t thread_index, wire::LocateVolumeRequest request);
   Task<size_t> choose_thread(size_t thread_index, std::string export_name);
   Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, NbdNegotiation negotiation);
   Task<> assign_vhost_connection(std::string directory, std::string export_name, std::unique_ptr<Socket> socket);

@@ -39,7 +39,8 @@ struct Gateway::Components {
   std::unique_ptr<JournalOwner> owner;
   VolumeRouter router{services, settings, owner, meter};
   RpcServer server{runtime, settings.cluster_key, rpc_settings};
-  VolumeAccess access{runtime, controller, settings.cluster_key};
+  VolumeAccess access{runtime, controller, settings.cluster_key,
+                      std::bind_front(&VolumeRouter::locate_without_controller, &router)};
   NbdServer nbd{runtime, router, settings.nbd, &access};
   TaskScope tasks{runtime};
   BulkThreads threads{runtime, 1};
@@ -86,6 +87,8 @@ Task<> Gateway::Components::own_journals() {
 Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWrapper& wrap_store)
     : components_(std::make_unique<Components>(runtime, std::move(settings), wrap_store)) {
   add_gateway_handlers(components_->server, components_->owner, components_->router);
+  components_->server.add_handler(kCheckCredentials,
+                                  std::bind_front(&VolumeAccess::confirm_revocation, &components_->access));
   components_->nbd.set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }
 
@@ -117,6 +120,7 @@ Task<> Gateway::shut_down() {
 }
 
 Task<std::string> Gateway::find_serving_address(std::string export_name) {
+  if (!validate_volume_reference(export_name)) co_return "";
   wire::LocateVolumeRequest request;
   request.set_name(export_name);
   const auto location = co_await components_->controller.call(kLocateVolume, request, kLocateTimeout);
@@ -127,6 +131,12 @@ void Gateway::resume_connection(std::unique_ptr<Socket> socket, NbdNegotiation n
   components_->runtime.count_event("nbd.connection_moved");
   components_->nbd.serve_connection(std::move(socket), std::move(negotiation));
 }
+
+VolumeLocation Gateway::locate_owned_volume(const wire::LocateVolumeRequest& request) const {
+  return components_->router.locate_owned_volume(request);
+}
+
+void Gateway::set_thread_lookup(VolumeLookup lookup) { components_->router.set_thread_lookup(std::move(lookup)); }
 
 SessionProvider& Gateway::get_session_provider() { return components_->router; }
 

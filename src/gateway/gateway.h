@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "gateway/routing/volume_location.h"
 #include "gateway/session.h"
 #include "gateway/settings.h"
 
@@ -31,6 +32,9 @@ class Gateway {
 
   // Sessions are destroyed before the gateway.
   SessionProvider& get_session_provider();
+  VolumeLocation locate_owned_volume(const wire::LocateVolumeRequest& request) const;
+  // lookup asks the other threads of the process.
+  void set_thread_lookup(VolumeLookup lookup);
   // The limits that all frontends share.
   nbd::RequestAdmission& get_admission();
   // Returns the export's size from a controller if it may ask one, or else from this gateway if it owns the volume.

@@ -12,6 +12,12 @@ constexpr Duration kCheckInterval = 500ms;
 // How long after its last connection a credential is still accepted without a controller.
 constexpr Duration kUnusedGrantTimeout = std::chrono::hours(24);
 
+wire::LocateVolumeRequest make_locate_request(uint32_t volume) {
+  wire::LocateVolumeRequest request;
+  request.set_volume(volume);
+  return request;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::string export_name) {
@@ -37,13 +43,42 @@ std::optional<Secret> VolumeAccess::find_key(std::string_view username) const {
   return credential->derive_key(cluster_key_);
 }
 
+// The reply is newer than every revocation that this gateway has confirmed.
+Task<Result<wire::LocateVolumeResponse>> VolumeAccess::locate_volume(uint32_t volume) {
+  while (true) {
+    const uint64_t previous_count = confirmation_count_;
+    auto location = co_await controller_.call(kLocateVolume, make_locate_request(volume), kCallTimeout);
+    if (!location || confirmation_count_ == previous_count) co_return location;
+  }
+}
+
+Task<Result<Message<wire::CheckCredentialsResponse>>> VolumeAccess::confirm_revocation(
+    Message<wire::CheckCredentialsRequest> request) {
+  ++confirmation_count_;
+  for (const auto& entry : request.body.credentials()) {
+    std::vector<VolumeCredential> granted;
+    for (auto grant = grants_.lower_bound({entry.volume(), 0}); grant != grants_.end(); ++grant) {
+      if (grant->first.volume != entry.volume()) break;
+      granted.push_back(grant->first);
+    }
+    if (granted.empty()) continue;
+    CO_ASSIGN_OR_RETURN(const wire::LocateVolumeResponse location, co_await locate_volume(entry.volume()));
+    for (const VolumeCredential credential : granted) {
+      if (!credential.is_valid_for(location.volume())) remove_grant(credential);
+    }
+  }
+  co_return Message<wire::CheckCredentialsResponse>{};
+}
+
 Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential credential) {
-  wire::LocateVolumeRequest request;
-  request.set_volume(credential.volume);
   const TimePoint deadline = runtime_.now() + kLookupTimeout;
-  Result<wire::LocateVolumeResponse> location = co_await controller_.call(kLocateVolume, request, kCallTimeout);
+  Result<wire::LocateVolumeResponse> location = co_await locate_volume(credential.volume);
   while (!location && location.error().code != ErrorCode::kNotFound) {
+    VolumeLocation known;
+    if (locate_locally_) known = co_await locate_locally_(make_locate_request(credential.volume));
     if (const auto entry = grants_.find(credential); entry != grants_.end()) {
+      wire::VolumeRecord& volume = entry->second.volume;
+      if (known && known->volume().fence_count() >= volume.fence_count()) volume = known->volume();
       runtime_.count_event("nbd.access_without_controller");
       co_return &entry->second;
     }
@@ -51,7 +86,7 @@ Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential cre
       co_return make_error(ErrorCode::kUnavailable, "no controller is available to confirm the credentials");
     }
     co_await sleep_for(kRetryDelay);
-    location = co_await controller_.call(kLocateVolume, request, kCallTimeout);
+    location = co_await locate_volume(credential.volume);
   }
   if (!location || !credential.is_valid_for(location->volume())) {
     remove_grant(credential);

@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "gateway/routing/volume_location.h"
 #include "gateway/session.h"
 #include "protocol/controller_client.h"
 #include "protocol/volume_credential.h"
@@ -37,11 +38,20 @@ class VolumeAccess {
     Event& revoked_;
   };
 
-  VolumeAccess(Runtime& runtime, ControllerClient& controller, const ClusterKey& cluster_key)
-      : runtime_(runtime), controller_(controller), cluster_key_(cluster_key), tasks_(runtime) {}
+  // locate_locally gives a volume's current names while no controller answers.
+  VolumeAccess(Runtime& runtime, ControllerClient& controller, const ClusterKey& cluster_key,
+               VolumeLookup locate_locally = {})
+      : runtime_(runtime),
+        controller_(controller),
+        cluster_key_(cluster_key),
+        locate_locally_(std::move(locate_locally)),
+        tasks_(runtime) {}
 
   // Returns the pre-shared key of any well-formed username, revoked or not.
   std::optional<Secret> find_key(std::string_view username) const;
+  // From the controller. It succeeds once no revoked credential of the request's volumes has a grant or a connection.
+  Task<Result<Message<wire::CheckCredentialsResponse>>> confirm_revocation(
+      Message<wire::CheckCredentialsRequest> request);
 
  private:
   using Version = std::pair<uint64_t, uint64_t>;  // The controller's term and revocation count.
@@ -56,6 +66,7 @@ class VolumeAccess {
 
   // Returns null if the credential is not valid. The pointer is valid until the caller suspends.
   Task<Result<Grant*>> find_grant(VolumeCredential credential);
+  Task<Result<wire::LocateVolumeResponse>> locate_volume(uint32_t volume);
   void remove_grant(VolumeCredential credential);
   Task<> follow_revocations();
   Task<> check_grants();
@@ -63,6 +74,8 @@ class VolumeAccess {
   Runtime& runtime_;
   ControllerClient& controller_;
   ClusterKey cluster_key_;
+  VolumeLookup locate_locally_;
+  uint64_t confirmation_count_ = 0;  // Calls of confirm_revocation.
   std::map<VolumeCredential, Grant> grants_;
   Version latest_version_;
   TaskScope tasks_;

@@ -109,11 +109,13 @@ Task<> JournalOwner::attach_detached_volume(uint32_t id) {
   catalog_changed_.set();
 }
 
+bool JournalOwner::has_recent_heartbeat() const {
+  return services_.runtime.now() - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval();
+}
+
 void JournalOwner::offer_handoff(const std::shared_ptr<OwnedVolume>& owned) {
-  const TimePoint now = services_.runtime.now();
-  if (owned->is_handoff_allowed(now) && now - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval()) {
+  if (owned->is_handoff_allowed(services_.runtime.now()) && has_recent_heartbeat())
     tasks_.spawn(hand_off_volume(owned));
-  }
 }
 
 void JournalOwner::release_all() {

@@ -30,6 +30,7 @@ class JournalOwner {
 
   JournalId get_journal_id() { return engine_.get_journal().get_id(); }
   bool is_writable();
+  bool has_recent_heartbeat() const;
   // Returns null unless the volume is served here.
   std::shared_ptr<OwnedVolume> find_volume(VolumeId id) const;
   std::shared_ptr<OwnedVolume> find_volume(const std::string& name) const;

@@ -261,6 +261,7 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const 
       has_error(reply, ErrorCode::kBusy)) {
     reply.error().code = ErrorCode::kNotOwner;
   }
+  if (reply) route_->last_reply_time = runtime_.now();
   if (reply) route_->has_limits = reply->body.has_limits();
   if (reply) route_->waits_without_limit = reply->body.waits_without_limit();
   co_return reply;

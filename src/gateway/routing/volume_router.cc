@@ -12,8 +12,10 @@ constexpr Duration kOpenTimeout = 45s;
 constexpr Duration kLookupTimeout = 1s;
 constexpr Duration kLookupInterval = 50ms;
 constexpr Duration kRouteRetention = 10min;
+constexpr int kRouteRefreshesPerPoll = 4;
 constexpr Duration kMaxPause = 4s;
 constexpr Duration kPauseCheckInterval = 500ms;
+constexpr Duration kRouteRefreshInterval = 1s;
 
 }  // namespace
 
@@ -33,6 +35,56 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
       expire_routes(services_.runtime.now());
     }
   });
+  tasks_.spawn(refresh_idle_routes());
+}
+
+// In an outage of the controllers, the next request of an idle session can go only to the last known owner.
+Task<> VolumeRouter::refresh_idle_routes() {
+  while (true) {
+    co_await sleep_for(kRouteRefreshInterval);
+    std::vector<VolumeId> ids;
+    for (const auto& [id, route] : routes_) {
+      if (route->sessions.empty() || (route->local != nullptr && !route->local->is_closed())) continue;
+      if (services_.runtime.now() - route->last_reply_time > kRouteRefreshInterval) ids.push_back(id);
+    }
+    for (const VolumeId id : ids) {
+      wire::LocateVolumeRequest request;
+      request.set_volume(std::to_underlying(id));
+      const auto location = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+      if (has_error(location, ErrorCode::kUnavailable)) break;
+      const auto entry = routes_.find(id);
+      if (location && entry != routes_.end()) {
+        entry->second->waits_without_limit = location->volume().limits().waits_without_limit();
+        const std::string& address = location->serving_address();
+        if (!address.empty() && address != settings_.advertised_address) entry->second->remote_address = address;
+      }
+      co_await sleep_for(services_.controller.get_poll_interval() / kRouteRefreshesPerPoll);
+    }
+  }
+}
+
+VolumeLocation VolumeRouter::locate_owned_volume(const wire::LocateVolumeRequest& request) const {
+  if (owner_ == nullptr) return std::nullopt;
+  const std::shared_ptr<OwnedVolume> owned =
+      request.name().empty() ? owner_->find_volume(VolumeId{request.volume()}) : owner_->find_volume(request.name());
+  if (owned == nullptr) return std::nullopt;
+  wire::LocateVolumeResponse location;
+  *location.mutable_volume() = owned->get_record();
+  location.set_serving_address(settings_.advertised_address);
+  return location;
+}
+
+Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeRequest request) {
+  VolumeLocation location = locate_owned_volume(request);
+  if (!location && locate_in_threads_) location = co_await locate_in_threads_(request);
+  if (location) co_return location;
+  // The newest comes first, because a deleted volume of the same name may still have a route.
+  for (const auto& [id, route] : std::views::reverse(routes_)) {
+    if (id != VolumeId{request.volume()} && !has_name(route->record, request.name())) continue;
+    *location.emplace().mutable_volume() = route->record;
+    break;
+  }
+  co_return location;
 }
 
 void VolumeRouter::expire_routes(TimePoint now) {
@@ -84,11 +136,7 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
     if (location) co_return location->volume();
     if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
     // An attached volume accepts connections while no controller answers.
-    if (const auto owned = owner_ == nullptr ? nullptr : owner_->find_volume(name)) co_return owned->get_record();
-    // The newest comes first, because a deleted volume of the same name may still have a route.
-    for (const auto& [id, route] : std::views::reverse(routes_)) {
-      if (has_name(route->record, name)) co_return route->record;
-    }
+    if (const VolumeLocation known = co_await locate_without_controller(request)) co_return known->volume();
     if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
     co_await sleep_for(4 * kLookupInterval);
   }
@@ -96,6 +144,10 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
 
 Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string export_name) {
   if (export_name.contains(kSnapshotSeparator)) co_return co_await snapshots_.open_session(export_name);
+  // A controller closes the connection over a name that is not UTF-8.
+  if (const Result<> valid = validate_volume_reference(export_name); !valid) {
+    co_return make_error(ErrorCode::kNotFound, "{}", valid.error().message);
+  }
   const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
   CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
   CO_RETURN_IF_ERROR(check_export_name(record, export_name));
@@ -117,8 +169,12 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
 Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
   wire::LocateVolumeRequest request;
   request.set_volume(route.record.id());
-  CO_ASSIGN_OR_RETURN(wire::LocateVolumeResponse location,
-                      co_await services_.controller.call(kLocateVolume, request, kLookupTimeout));
+  Result<wire::LocateVolumeResponse> reply = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+  if (has_error(reply, ErrorCode::kUnavailable) && locate_in_threads_) {
+    if (const VolumeLocation known = co_await locate_in_threads_(request))
+      route.remote_address = known->serving_address();
+  }
+  CO_ASSIGN_OR_RETURN(wire::LocateVolumeResponse location, std::move(reply));
   route.remote_address.clear();
   // The address may be this gateway's own, under an earlier journal.
   if (location.volume().journal() != 0 && location.serving_address() != settings_.advertised_address) {

@@ -7,6 +7,7 @@
 #include "gateway/ownership/journal_owner.h"
 #include "gateway/routing/client_registry.h"
 #include "gateway/routing/snapshot_exports.h"
+#include "gateway/routing/volume_location.h"
 #include "gateway/session.h"
 
 namespace strew {
@@ -32,6 +33,7 @@ struct Route {
   TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;
   TimePoint last_use_time;
+  TimePoint last_reply_time;  // From remote_address.
 };
 
 // Exactly one is set.
@@ -51,6 +53,11 @@ class VolumeRouter final : public SessionProvider {
   // Returns kNotFound if the volume was deleted, and kUnavailable at the deadline.
   Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
 
+  VolumeLocation locate_owned_volume(const wire::LocateVolumeRequest& request) const;
+  // Also searches the other threads of the process, and the routes. A route gives no serving_address.
+  Task<VolumeLocation> locate_without_controller(wire::LocateVolumeRequest request);
+  void set_thread_lookup(VolumeLookup lookup) { locate_in_threads_ = std::move(lookup); }
+
   // Called when the journal is fenced, before its owner is destroyed.
   void end_local_sessions();
   void end_fenced_sessions(VolumeId volume, uint32_t fence_count);
@@ -58,7 +65,7 @@ class VolumeRouter final : public SessionProvider {
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
 
-  bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable(); }
+  bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable() && owner_->has_recent_heartbeat(); }
   ClientRegistry& get_clients() { return clients_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }
@@ -66,6 +73,7 @@ class VolumeRouter final : public SessionProvider {
  private:
   Task<Result<wire::VolumeRecord>> find_record(const std::string& name, TimePoint deadline);
   Task<Result<>> look_up_owner(Route& route);
+  Task<> refresh_idle_routes();
   void expire_routes(TimePoint now);
   // owned is null for a volume that is not attached here.
   void end_sessions(bool (*should_end)(const OwnedVolume* owned));
@@ -77,6 +85,7 @@ class VolumeRouter final : public SessionProvider {
   ClientRegistry clients_;
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
+  VolumeLookup locate_in_threads_;
   TimePoint last_running_time_;
   TaskScope tasks_;
 };

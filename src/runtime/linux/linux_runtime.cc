@@ -114,8 +114,16 @@ Task<> LinuxRuntime::run_posted_functions() {
 }
 
 Task<int> LinuxRuntime::wait_for_signal(sigset_t signals) {
-  const auto source = std::make_shared<FileDescriptor>(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  STREW_CHECK(source->is_open());
+  const auto source = std::make_shared<FileDescriptor>();
+  while (true) {
+    *source = FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    if (source->is_open()) break;
+    // It polls while the process has no free descriptor.
+    const timespec timeout{};
+    if (const int signal_number = ::sigtimedwait(&signals, nullptr, &timeout); signal_number > 0)
+      co_return signal_number;
+    co_await sleep_for(100ms);
+  }
   signalfd_siginfo signal{};
   while (::read(source->get(), &signal, sizeof(signal)) < 0) co_await wait_until_readable(source, source->get());
   co_return static_cast<int>(signal.ssi_signo);

@@ -1,0 +1,15 @@
+// The lookup of a volume in what a gateway knows itself, for when no controller answers.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "protocol/controller.pb.h"
+#include "runtime/sync.h"
+
+namespace strew {
+
+using VolumeLocation = std::optional<wire::LocateVolumeResponse>;
+using VolumeLookup = std::function<Task<VolumeLocation>(wire::LocateVolumeRequest)>;
+
+}  // namespace strew
