@@ -12,6 +12,7 @@ namespace {
 constexpr int kChunksPerPage = 262144;
 constexpr Duration kCaptureStartTimeout = 1s;
 constexpr Duration kFenceTimeout = 400ms;
+constexpr Duration kControllerCheckTimeout = 250ms;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
 
@@ -126,6 +127,27 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   co_return reply;
 }
 
+// Without a controller a release cannot end, and the volume serves nothing meanwhile. So one must answer just before.
+Task<Result<ForwardReply>> serve_after_controller_check(const std::unique_ptr<JournalOwner>& owner,
+                                                        VolumeRouter& router, Message<wire::ForwardRequest> request) {
+  ClusterServices& services = router.get_services();
+  wire::LocateVolumeRequest lookup;
+  lookup.set_volume(request.body.volume());
+  const auto location = co_await await_with_deadline(services.controller.call(kLocateVolume, lookup),
+                                                     services.runtime.now() + kControllerCheckTimeout);
+  request.body.set_declines_handoff(!location);
+  co_return co_await serve_forwarded(owner.get(), router.get_settings(), std::move(request));
+}
+
+bool would_start_handoff(const JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
+  const bool is_io = request.operation() == wire::ForwardRequest::READ ||
+                     request.operation() == wire::ForwardRequest::WRITE ||
+                     request.operation() == wire::ForwardRequest::GET_ALLOCATION;
+  if (!is_io || request.declines_handoff() || owner == nullptr || !owner->has_recent_heartbeat()) return false;
+  const std::shared_ptr<OwnedVolume> owned = owner->find_volume(VolumeId{request.volume()});
+  return owned != nullptr && owned->is_handoff_allowed(now);
+}
+
 Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* owner, wire::ListChunksRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
   Volume& volume = owned->get_volume();
@@ -178,6 +200,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
       [&](Message<wire::ForwardRequest> request) {
         if (request.body.operation() == wire::ForwardRequest::FENCE) {
           return serve_fence(owner.get(), router, std::move(request.body));
+        }
+        if (would_start_handoff(owner.get(), request.body, router.get_services().runtime.now())) {
+          return serve_after_controller_check(owner, router, std::move(request));
         }
         return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
       },

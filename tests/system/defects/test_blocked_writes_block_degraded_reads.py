@@ -9,7 +9,7 @@ import nbd
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import list_nodes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import RawNbdClient
 from support import connect_nbd
 from volume_io import EXTENT_BYTES, make_data, poll_for_reply, write_volume
@@ -34,7 +34,6 @@ def send_in_background(client, payload):
         client.close()
 
 
-@mark_known_defect("requests reserve memory before their wait, in one queue", depends_on_timing=True)
 def test_writes_without_a_quorum_block_no_degraded_read(cluster):
     uri, data = cluster.create_volume("reader", 64 * MIB), make_data("acknowledged", EXTENT_BYTES)
     write_volume(cluster, "reader", data)

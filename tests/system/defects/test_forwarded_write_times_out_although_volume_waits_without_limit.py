@@ -5,12 +5,11 @@ import time
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB
 from cluster_control import list_nodes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd, wait_for_command
 from volume_io import make_data, try_request, write_volume
 
 
-@mark_known_defect("a forwarding gateway learns the setting only from a reply", depends_on_timing=True)
 def test_forwarded_write_waits_without_limit_once_that_is_set(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=3s",))
     uri = cluster.create_volume("vm", 64 * MIB, "gateway1")

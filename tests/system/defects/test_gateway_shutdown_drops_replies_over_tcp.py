@@ -7,14 +7,13 @@ import time
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import send_signal
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import READ, RawNbdClient
 from volume_io import make_data, write_volume
 
 QUEUE_DEPTH, READ_BYTES = 16, 256 * KIB
 
 
-@mark_known_defect("closing a socket with unread requests resets the connection", depends_on_timing=True)
 def test_replies_arrive_after_sigterm_at_a_fixed_queue_depth(cluster):
     client = RawNbdClient(cluster.create_volume("volume", 16 * MIB))
     write_volume(cluster, "volume", make_data("acknowledged", READ_BYTES))

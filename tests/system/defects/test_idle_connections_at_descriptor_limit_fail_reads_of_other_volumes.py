@@ -2,11 +2,10 @@
 
 from bench.local_cluster import MIB
 from descriptor_limit import DATA, exhaust_descriptors
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import try_read, try_request
 
 
-@mark_known_defect("NBD connections take the descriptors that calls to nodes need", depends_on_timing=True)
 def test_earlier_client_is_served_at_the_descriptor_limit(cluster):
     with exhaust_descriptors(cluster) as handle:
         assert_promise(try_read(handle, len(DATA)) == DATA, "the read of an earlier client failed")

@@ -7,12 +7,11 @@ import time
 
 from bench.local_cluster import MIB
 from cluster_control import poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import run_in_background
 from volume_io import make_data, try_request, write_volume
 
 
-@mark_known_defect("the name resets the gateway's controller connections for 45 s", depends_on_timing=True)
 def test_export_name_in_latin1_is_refused_and_blocks_no_other_open(cluster):
     def open_volume_and_check_clients():
         name = f"vm{next(volume_indexes)}"

@@ -4,13 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from bench.local_cluster import MIB, wait_until
 from cluster_control import CONTROLLERS, poll_for_stable_health
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, write_volume
 
 VOLUME_NAMES = [f"vm{index}" for index in range(12)]
 
 
-@mark_known_defect("a connection goes to a thread that does not have the volume", depends_on_timing=True)
 def test_gateway_with_threads_opens_adopted_volumes_in_a_control_outage(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.threads=4",))
     uris = {name: cluster.create_volume(name, 16 * MIB, "gateway1") for name in VOLUME_NAMES}

@@ -2,12 +2,11 @@
 
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import CONTROLLERS, ETCD_MEMBERS, get_volume, poll_until, wait_for_stable_health
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, open_uri, try_read, try_request
 
 
-@mark_known_defect("a gateway finds the new owner only through a controller", depends_on_timing=True)
 def test_idle_connection_works_in_a_control_outage_after_a_handoff(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=15s",))
     handle, data = connect_nbd(cluster.create_volume("volume", 16 * MIB, "gateway0")), make_data("acknowledged")

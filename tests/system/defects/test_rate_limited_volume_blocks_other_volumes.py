@@ -4,13 +4,12 @@ import contextlib
 import time
 
 from bench.local_cluster import GIB, KIB, MIB
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import READ, RawNbdClient
 from support import connect_nbd
 from volume_io import make_data, poll_for_reply
 
 
-@mark_known_defect("requests reserve memory before their wait, in one queue", depends_on_timing=True)
 def test_reads_at_a_bandwidth_limit_block_no_other_volume(cluster):
     limited_uri, other_uri = cluster.create_volume("limited", GIB), cluster.create_volume("other", 64 * MIB)
     cluster.run_command("volume", "limit", "limited", "--bandwidth", MIB)

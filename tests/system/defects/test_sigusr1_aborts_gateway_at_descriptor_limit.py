@@ -7,10 +7,9 @@ import nbd
 
 from bench.local_cluster import open_processes
 from descriptor_limit import DATA, exhaust_descriptors
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("each signal needs a new signalfd", depends_on_timing=True)
 def test_gateway_survives_sigusr1_at_the_descriptor_limit(cluster):
     with exhaust_descriptors(cluster) as handle, open_processes(["gateway0"], cluster.get_pids) as gateway:
         handle.aio_pread(nbd.Buffer(len(DATA)), 0)  # Its connects take any descriptor that becomes free.

@@ -2,11 +2,9 @@
 
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS, wait_for_stable_health
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, write_volume
 
 
-@mark_known_defect("the gateway caches credentials by export name", depends_on_timing=True)
 def test_tls_client_opens_a_fenced_volume_in_a_control_outage(start_cluster):
     cluster = start_cluster(settings=("local.nbd_transport=tls",))
     cluster.create_volume("vm", 16 * MIB)

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import READ, RawNbdClient
 from support import connect_nbd
 from volume_io import EXTENT_BYTES, write_extents
@@ -25,7 +25,6 @@ def measure_max_latency(handle, duration_seconds):
 
 
 @pytest.mark.long
-@mark_known_defect("one volume's requests can take all request memory", depends_on_timing=True)
 def test_unread_replies_do_not_delay_a_small_read_of_another_volume(cluster):
     busy_uri, other_uri = cluster.create_volume("busy", READ_BYTES), cluster.create_volume("other", EXTENT_BYTES)
     write_extents(busy_uri, READ_BYTES // EXTENT_BYTES)

@@ -4,12 +4,11 @@ import time
 
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import CONTROLLERS, poll_until, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, try_request
 
 
-@mark_known_defect("the owner releases the volume to a gateway that cannot attach it", depends_on_timing=True)
 def test_migration_destination_without_controllers_keeps_writing(start_cluster):
     cluster = start_cluster(gateway_count=3, settings=("gateway.write_timeout=10s",))
     source, data = connect_nbd(cluster.create_volume("volume", 16 * MIB, "gateway0")), make_data("acknowledged")

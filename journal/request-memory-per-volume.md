@@ -1,0 +1,14 @@
+# One volume's waiting requests blocked other volumes
+
+**Found by** an independent test of memory limits. Reads at one volume's I/O limit, or writes without a quorum, delayed other volumes' requests of 256 KiB by over 30 s.
+Unread large replies delayed a neighbor's small request by over 1 s.
+
+**Cause.** All connections waited in one queue, and after 4 s nothing of 256 KiB could pass its head. That assumed that the memory is about to be released.
+Every connection's first request also had the admission budget that is meant for clients of queue depth 1.
+
+**Fix.** Each volume has its own queue, and a volume that holds little can always pass another's head with a smaller request. One volume leaves a quarter of the memory free, and writes a sixteenth.
+The connections of a volume that already holds a whole budget use the budget of deep queues.
+
+**Cost.** One volume with many connections gets about three quarters of the memory. Blocked writes of many volumes can still delay a read of more than a 64th of the memory, 16 MiB by default.
+
+**Test.** `test_rate_limited_volume_blocks_other_volumes.py`, `test_blocked_writes_block_degraded_reads.py` and `test_unread_replies_delay_other_volumes.py`.
