@@ -190,9 +190,10 @@ class HolderProcess {
   bool hand_over() const {
     const FileDescriptor gateway(::socket(AF_UNIX, SOCK_STREAM, 0));
     const bool is_started = connection_.queue_count > 0 && !is_stopping_;
-    const uint64_t is_new_client = connection_.is_new_client && connection_.queue_count == 0 ? 1 : 0;
+    const HandoverState handover{connection_.is_new_client && connection_.queue_count == 0,
+                                 connection_.is_suspended && is_started};
     if (::connect(gateway.get(), reinterpret_cast<const sockaddr*>(&state_.address), sizeof(state_.address)) != 0 ||
-        !send_value(gateway.get(), MessageType::kBeginHandover, is_new_client, {&control_, 1}) ||
+        !send_value(gateway.get(), MessageType::kBeginHandover, handover, {&control_, 1}) ||
         !send_configuration(gateway.get(), connection_, is_started) ||
         !send_value(gateway.get(), MessageType::kFinishHandover, uint64_t{0})) {
       return false;

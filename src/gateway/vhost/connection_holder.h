@@ -35,6 +35,7 @@ struct SavedConnection {
   uint64_t features = 0;
   bool is_new_client = false;
   // The others are set only during a migration.
+  bool is_suspended = false;
   MemoryTable memory_table;
   std::array<int, kMaxRegionCount> region_files{};
   LogDescription log;

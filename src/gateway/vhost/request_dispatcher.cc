@@ -51,6 +51,7 @@ Task<> RequestDispatcher::dispatch_requests() {
 }
 
 std::optional<uint16_t> RequestDispatcher::take_request(DeviceQueue& queue) const {
+  if (device_.is_suspended) return std::nullopt;
   // When QEMU reconnects during a migration, it sends the log after it has started the queues.
   if (!queue.ring || (device_.requires_log && !device_.memory.has_log())) return std::nullopt;
   if (const std::optional<uint16_t> head = queue.ring->take_interrupted()) return head;

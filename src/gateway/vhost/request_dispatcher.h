@@ -20,6 +20,7 @@ struct DeviceQueue {
   RingAddresses addresses;
   bool is_enabled = false;
   bool is_stopping = false;
+  uint16_t initial_available_index = 0;
   std::optional<Virtqueue> ring;  // While the queue is started. It is reset only without pending requests.
   std::shared_ptr<FileDescriptor> kick_event;
   FileDescriptor interrupt_event;
@@ -33,6 +34,8 @@ struct DeviceState {
   GuestMemory memory;
   std::map<uint32_t, DeviceQueue> queues;  // None is ever erased.
   bool requires_log = false;
+  // No request starts, because the guest may have migrated and completed them elsewhere.
+  bool is_suspended = false;
   bool requires_enabling = false;  // Otherwise a queue's is_enabled is ignored.
   Event has_work;                  // Set after every change that may let a request start.
   Condition request_completed;

@@ -142,6 +142,7 @@ class DeviceConnection {
   Result<> set_features(uint64_t features) {
     RETURN_IF_ERROR(check_features(features, kFeatures));
     const bool requires_log = (features & kLogFeature) != 0;
+    device_.is_suspended = requires_log && (device_.is_suspended || !log_file_.is_open());
     if (std::exchange(device_.requires_log, requires_log) && !requires_log) device_.memory.remove_log();
     device_.requires_enabling = (features & kProtocolFeature) != 0;
     features_ = features;
@@ -231,6 +232,7 @@ class DeviceConnection {
       ASSIGN_OR_RETURN(Virtqueue ring, Virtqueue::open(device_.memory, queue.addresses, queue.size));
       RETURN_IF_ERROR(check_guest_memory(ring));
       queue.ring = std::move(ring);
+      queue.initial_available_index = queue.ring->load_available_index();
       queue.ring->set_log_state(get_log_state());
       if (is_new_client_ && queue.ring->has_served_requests()) capacity_tracker_.require_interrupt();
       if (queue.ring->has_pending()) {
@@ -242,7 +244,7 @@ class DeviceConnection {
     queue.is_stopping = false;
     queue.send_interrupt();
     kick_readers_.erase(index);
-    kick_readers_.try_emplace(index, runtime_).first->second.spawn(close_after(receive_kicks(kick_event)));
+    kick_readers_.try_emplace(index, runtime_).first->second.spawn(close_after(receive_kicks(queue, kick_event)));
     return {};
   }
 
@@ -255,10 +257,13 @@ class DeviceConnection {
                       "disconnected: stop this QEMU and continue the source, or reset the guest");
   }
 
-  Task<Result<>> receive_kicks(std::shared_ptr<FileDescriptor> kick_event) {
+  Task<Result<>> receive_kicks(const DeviceQueue& queue, std::shared_ptr<FileDescriptor> kick_event) {
     while (true) {
       co_await wait_until_readable(kick_event);
       CO_RETURN_IF_ERROR(reset_event(kick_event->get()));
+      if (device_.is_suspended && queue.ring && queue.ring->load_available_index() != queue.initial_available_index) {
+        device_.is_suspended = false;
+      }
       device_.has_work.set();
     }
   }
@@ -268,7 +273,7 @@ class DeviceConnection {
     CO_ASSIGN_OR_RETURN(DeviceQueue* const queue, find_queue(index));
     if (!queue->ring) co_return send_reply(message, RingValue{index, 0});
     queue->is_stopping = true;
-    while (queue->ring->has_pending()) {
+    while (!device_.is_suspended && queue->ring->has_pending()) {
       if (socket_->get_peer_state() != PeerState::kConnected) {
         co_return make_error(ErrorCode::kClosed, "the peer closed the connection while queue {} drained", index);
       }
@@ -282,7 +287,8 @@ class DeviceConnection {
     is_new_client_ = false;
     kick_readers_.erase(index);
     // QEMU frees the log of a stopped device.
-    if (kick_readers_.empty()) device_.memory.remove_log();
+    if (is_stopped()) device_.memory.remove_log();
+    if (is_stopped()) device_.is_suspended = false;
     co_return send_reply(message, base);
   }
 
@@ -328,7 +334,9 @@ class DeviceConnection {
     }
     socket_ = static_cast<LinuxRuntime&>(runtime_).adopt_socket(take_descriptor(message));
     client_control_ = duplicate_socket();
-    is_new_client_ = message.get_payload<uint64_t>() != 0;
+    const auto handover = message.get_payload<HandoverState>();
+    is_new_client_ = handover.is_new_client != 0;
+    device_.is_suspended = handover.is_suspended != 0;
     return {};
   }
 
@@ -391,6 +399,7 @@ class DeviceConnection {
   SavedConnection save_connection() const {
     SavedConnection saved{control_->get(), backend_channel_.get(), features_, is_new_client_};
     if (!is_logging()) return saved;
+    saved.is_suspended = device_.is_suspended;
     saved.memory_table = memory_table_;
     std::ranges::transform(region_files_, saved.region_files.begin(), &FileDescriptor::get);
     saved.log = log_;

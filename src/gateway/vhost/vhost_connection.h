@@ -5,7 +5,9 @@
 // - The end of a session closes the connection, as over NBD, so that only a client that reconnects has its requests
 //   repeated. But QEMU sees no close while the device is stopping or stopped, or while the guest migrates: a new
 //   session follows, and a ConnectionHolder outlives this process.
-// - GET_VRING_BASE is answered when the queue has no pending request, so no write follows a guest's migration.
+// - GET_VRING_BASE is answered when the queue has no running request, so no write follows a guest's migration.
+// - A QEMU whose guest has migrated still starts the queues when it reconnects, and its log stays on. So queues that
+//   start with the log on are suspended, until the guest adds a request, the log ends or the device stops.
 #pragma once
 
 #include "gateway/nbd/request_admission.h"

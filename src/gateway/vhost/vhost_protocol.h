@@ -32,7 +32,7 @@ enum class MessageType : uint32_t {
   kSetBackendChannel = 21,
   kGetConfig = 24,
   // Not part of vhost-user. A ConnectionHolder sends them before and after its copy of QEMU's configuration.
-  kBeginHandover = 0x5354'0001,  // It has QEMU's connection, and SavedConnection::is_new_client as its payload.
+  kBeginHandover = 0x5354'0001,  // It has QEMU's connection, and HandoverState as its payload.
   kFinishHandover = 0x5354'0002,
 };
 // On the back end's channel.
@@ -49,6 +49,11 @@ inline constexpr uint64_t kVersion1Feature = uint64_t{1} << 32;
 
 inline constexpr size_t kMaxRegionCount = 8;
 inline constexpr uint16_t kMaxQueueCount = 256;
+
+struct HandoverState {
+  uint32_t is_new_client = 0;
+  uint32_t is_suspended = 0;
+};
 
 struct ControlHeader {
   MessageType type = MessageType::kGetFeatures;

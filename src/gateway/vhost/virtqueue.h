@@ -94,6 +94,7 @@ class Virtqueue {
 
   bool has_pending() const { return !pending_.empty(); }
   uint16_t get_used_index() const { return used_index_; }
+  uint16_t load_available_index() const { return load_available_word(1); }
   bool has_served_requests() const { return used_index_ != 0 || load_used_word(get_entry_word(0) + 1) != 0; }
   LogState get_log_state() const { return log_state_; }
   void set_log_state(LogState state);

@@ -5,6 +5,7 @@ Only the device writes the guest's page cache and its O_DIRECT buffer, so only t
 
 import contextlib
 import hashlib
+import itertools
 import signal
 import time
 from pathlib import Path
@@ -158,10 +159,12 @@ def test_guest_continues_when_its_migration_is_cancelled_without_a_gateway(clust
 
 
 def test_guest_keeps_its_data_when_it_reconnects_during_the_migration(cluster, source, destination):
+    offsets = itertools.count(0, 64 * KIB)
     read_late_in_migration(source, destination)
     kill_gateway_and_holder(cluster)
     cluster.start_processes(["gateway0"])
-    assert try_write(source, 32 * MIB)
+    # A write from before the reconnect waits until the next one shows that the guest still runs on the source.
+    wait_until(lambda: try_write(source, 32 * MIB + next(offsets), timeout_seconds=2), "QEMU has reconnected")
     finish_migration(source, destination)
     assert_memory_is_intact(destination)
     assert_promise(try_write(destination, 32 * MIB), "a write on the destination did not succeed")
