@@ -1,0 +1,13 @@
+"""After the upgrade from 0.1.0, a volume whose client has yet to reconnect is not deleted without `--force`."""
+
+from cluster_control import poll_for_stable_health
+from cluster_image import run_restored_image
+from known_defect import assert_promise, mark_known_defect
+
+
+@mark_known_defect("0.1.0 recorded no clients, so an attached volume seems to have none", depends_on_timing=True)
+def test_volume_that_had_a_client_under_0_1_0_is_not_deleted_without_force(strew_binary, data_directory):
+    with run_restored_image("0.1.0", strew_binary, data_directory / "cluster") as cluster:
+        cluster.start()
+        poll_for_stable_health(cluster, 60, 5)
+        assert_promise(cluster.try_command("volume", "delete", "clone").returncode != 0, "the volume was deleted")
