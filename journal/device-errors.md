@@ -26,7 +26,7 @@ being written unreadable, on many disks together. As zeros it is a torn end, unl
 The catalog has one copy, and was read only at a start. Bad sectors could accumulate there for months and appear together after
 a power loss. A second copy would double the catalog's writes, which are on the path of every fragment. Instead the node reads the
 catalog back, every 2 hours on a full 8 TB disk, and writes a checkpoint from memory if it is damaged. What remains is a sector that goes bad
-between the last such read and the next start: it still fails that disk.
+between the last such read and the next start: see [damaged-catalog-sector.md](damaged-catalog-sector.md).
 
 ## No space under a sparse file
 

@@ -4,6 +4,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <optional>
 
+#include "node/catalog/catalog_redundancy.h"
 #include "node/catalog/incomplete_fragments.h"
 #include "runtime/thread.h"
 
@@ -16,6 +17,8 @@ constexpr uint64_t kCheckpointStepSectors = 16;
 // A log's records are in random order, so each takes about this much longer to load than a checkpoint's.
 constexpr uint64_t kLogToCheckpointCostRatio = 32;
 constexpr size_t kFragmentsPerStep = 65'536;  // Between two yields.
+constexpr Duration kMirrorDelay = 1s;
+constexpr uint64_t kMirrorStepSectors = 64;
 constexpr Duration kMinScrubInterval = 60s;
 constexpr Duration kScrubTimePerSector = 50ms;  // A full 8 TB disk reads its catalog every 2 hours.
 
@@ -79,10 +82,12 @@ Task<Result<>> Catalog::open(size_t disk_index) {
   CO_ASSIGN_OR_RETURN(const auto incomplete, co_await thread.run([=, this] { return load_state(superblock); }));
   // They fit in the next commit. A crash before that leaves the last commit as it is, to be verified again.
   for (const FragmentRecord& record : incomplete) append(record);
+  if (is_damaged_) replace_damaged_catalog("a sector had to be restored");
 
   co_await preallocate_regions();
   scope_.spawn(io_.fail_on_error(write_log(), progress_made_));
   scope_.spawn(io_.fail_on_error(run_scrub(), progress_made_));
+  scope_.spawn(io_.fail_on_error(mirror_log(), progress_made_));
   scope_.spawn(discarder_.run(settings_.discard_interval));
   if (superblock.is_other_log_in_use != 0) {
     io_.get_runtime().count_event("catalog.checkpoint_restarted");
@@ -92,32 +97,40 @@ Task<Result<>> Catalog::open(size_t disk_index) {
 }
 
 Task<Result<std::vector<FragmentRecord>>> Catalog::load_state(Superblock superblock) {
-  DiskExtent checkpoint_area = areas_.checkpoints[superblock.checkpoint_slot];
-  checkpoint_area.sector_count = std::min(checkpoint_area.sector_count, superblock.checkpoint.sector_count);
+  const DiskExtent slot = areas_.checkpoints[superblock.checkpoint_slot];
+  const uint64_t sector_count = superblock.checkpoint.sector_count;
+  const CommitRegion checkpoint{
+      .extents = {{slot.first_sector, std::min(slot.sector_count, sector_count)}},
+      .nonce = superblock.checkpoint.nonce,
+      .restore_sectors = std::bind_front(restore_from_parity, std::ref(io_), slot, sector_count)};
   Buffer last_commit;
-  CO_RETURN_IF_ERROR(
-      co_await replay_region(checkpoint_area, superblock.checkpoint, kMaxCheckpointCommitSectors, last_commit));
+  CO_RETURN_IF_ERROR(co_await replay_region(checkpoint, sector_count, kMaxCheckpointCommitSectors, last_commit));
   last_commit = {};  // A checkpoint is in use only after its sync.
   for (uint32_t index = 0; index <= superblock.is_other_log_in_use; ++index) {
     log_slot_ = superblock.checkpoint_slot ^ index;
     log_record_bytes_ = 0;
-    CO_ASSIGN_OR_RETURN(log_, co_await replay_region(areas_.logs[log_slot_], superblock.logs[log_slot_],
-                                                     kMaxLogCommitSectors, last_commit));
+    const CommitRegion log{
+        .extents = {areas_.logs[log_slot_]},
+        .nonce = superblock.logs[log_slot_].nonce,
+        .restore_sectors = std::bind_front(restore_from_mirror, std::ref(io_), areas_.logs[log_slot_ ^ 1])};
+    CO_ASSIGN_OR_RETURN(
+        log_, co_await replay_region(log, superblock.logs[log_slot_].sector_count, kMaxLogCommitSectors, last_commit));
   }
   CO_RETURN_IF_ERROR(co_await rebuild_allocator());
   co_return co_await find_incomplete_fragments(io_, state_.fragments, last_commit);
 }
 
-Task<Result<CommitRegion>> Catalog::replay_region(DiskExtent area, Superblock::Region stored,
+Task<Result<CommitRegion>> Catalog::replay_region(CommitRegion region, uint64_t min_sector_count,
                                                   uint64_t max_commit_sectors, Buffer& last_commit) {
-  CommitRegion region{.extents = {area}, .nonce = stored.nonce};
   const Result<> replayed =
-      co_await replay_commits(io_, region, stored.sector_count, max_commit_sectors, [&](const Commit& commit) {
+      co_await replay_commits(io_, region, min_sector_count, max_commit_sectors, [&](const Commit& commit) {
         last_commit = commit.payload;
         log_record_bytes_ += commit.payload.size();
         return state_.replay(commit.payload, areas_.data);
       });
   if (!replayed) co_return make_error(replayed.error().code, "cannot load the catalog: {}", replayed.error().message);
+  is_damaged_ |= region.restored_sector_count != 0;
+  region.restore_sectors = nullptr;
   co_return region;
 }
 
@@ -204,11 +217,14 @@ Task<Result<>> Catalog::switch_log_if_needed() {
   if (!std::exchange(is_damaged_, false) && !is_due) co_return {};
 
   const uint64_t nonce = io_.generate_nonce();
+  is_switching_log_ = true;
+  while (is_writing_mirror_) co_await progress_made_.wait();
   CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
     record_log_length(superblock);
     superblock.logs[log_slot_ ^ 1] = {.nonce = nonce};
     superblock.is_other_log_in_use = 1;
   }));
+  is_switching_log_ = false;
   log_slot_ ^= 1;
   log_record_bytes_ = 0;
   log_ = {.extents = {areas_.logs[log_slot_]}, .nonce = nonce};
@@ -217,7 +233,10 @@ Task<Result<>> Catalog::switch_log_if_needed() {
 }
 
 Task<Result<>> Catalog::write_checkpoint() {
-  CommitRegion region{.extents = {areas_.checkpoints[log_slot_]}, .nonce = io_.generate_nonce()};
+  CheckpointParity parity;
+  CommitRegion region{.extents = {areas_.checkpoints[log_slot_]},
+                      .nonce = io_.generate_nonce(),
+                      .observe_sectors = std::bind_front(&CheckpointParity::add_sectors, &parity)};
   const std::vector<CatalogRecord> snapshot = state_.make_snapshot_without_fragments();
   auto next_record = snapshot.begin();
   for (std::optional<FragmentKey> cursor = FragmentKey{}; cursor;) {
@@ -236,6 +255,7 @@ Task<Result<>> Catalog::write_checkpoint() {
     }
     CO_RETURN_IF_ERROR(co_await append_payload(region, records, wire::TRAFFIC_FLUSH, WriteMode::kUnsynced));
   }
+  co_await parity.write_to_slot(io_, areas_.checkpoints[log_slot_]);
   CO_RETURN_IF_ERROR(co_await io_.sync());  // Also covers the data of the fragments that it has captured.
   CO_RETURN_IF_ERROR(co_await superblock_.update([&](Superblock& superblock) {
     superblock.checkpoint = {region.nonce, region.end_sector};
@@ -289,14 +309,46 @@ Task<Result<>> Catalog::run_scrub() {
       io_.get_runtime().count_event("catalog.reused_during_scrub");
       continue;
     }
-    io_.get_runtime().count_event("catalog.damage_found");
-    io_.get_runtime().get_logger().warn("catalog_damaged disk={} cause={:?}", superblock.disk_id,
-                                        result.error().message);
-    is_damaged_ = true;
-    // An empty commit starts the checkpoint on an idle disk.
-    batches_.emplace_back();
-    ++batch_count_;
-    batch_added_.notify_all();
+    replace_damaged_catalog(result.error().message);
+  }
+}
+
+void Catalog::replace_damaged_catalog(std::string_view cause) {
+  io_.get_runtime().count_event("catalog.damage_found");
+  io_.get_runtime().get_logger().warn("catalog_damaged disk={} cause={:?}", superblock_.get().disk_id, cause);
+  is_damaged_ = true;
+  // An empty commit starts the checkpoint on an idle disk.
+  batches_.emplace_back();
+  ++batch_count_;
+  batch_added_.notify_all();
+}
+
+// Copies the durable commits to the same sectors of the unused log.
+Task<Result<>> Catalog::mirror_log() {
+  const auto is_other_log_free = [this] { return !is_switching_log_ && superblock_.get().is_other_log_in_use == 0; };
+  for (RegionPosition next;;) {
+    if (next.nonce != log_.nonce) next = {.nonce = log_.nonce};
+    if (next.sector == log_.end_sector || !is_other_log_free()) {
+      co_await progress_made_.wait();
+      co_await sleep_for(kMirrorDelay);
+      continue;
+    }
+    const uint64_t sector_count = std::min(log_.end_sector - next.sector, kMirrorStepSectors);
+    CO_ASSIGN_OR_RETURN(
+        const Buffer sectors,
+        co_await io_.read_with_zero_fill(slice_extents(log_.extents, next.sector, sector_count), wire::TRAFFIC_FLUSH));
+    if (next.nonce != log_.nonce || !is_other_log_free()) continue;
+    // Damaged sectors must not replace an earlier mirror. run_scrub finds them.
+    if (are_sectors_valid(next, sectors)) {
+      const DiskExtents mirror = slice_extents({areas_.logs[log_slot_ ^ 1]}, next.sector, sector_count);
+      is_writing_mirror_ = true;
+      // Any other error than kNoSpace has failed the disk.
+      (void)co_await io_.write(mirror, BufferChain{sectors}, wire::TRAFFIC_FLUSH, WriteMode::kDurable);
+      is_writing_mirror_ = false;
+      progress_made_.notify_all();
+    }
+    next.sector += sector_count;
+    if (sector_count < kMirrorStepSectors) co_await sleep_for(kMirrorDelay);
   }
 }
 

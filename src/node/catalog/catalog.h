@@ -9,6 +9,7 @@
 // - A checkpoint starts after the switch to the other log, and replaces the previous one only when it is complete. It
 //   captures the fragments while they change, which the replay of that log corrects, and all else at one instant.
 // - The stored catalog is read back periodically and replaced if it is damaged, while memory still has the state.
+// - The unused log mirrors the current one. No write of the mirror overlaps a switch of the logs in time.
 #pragma once
 
 #include <deque>
@@ -67,7 +68,7 @@ class Catalog {
 
   // Returns the incomplete fragments. It runs on a bulk thread, while nothing else uses the catalog.
   Task<Result<std::vector<FragmentRecord>>> load_state(Superblock superblock);
-  Task<Result<CommitRegion>> replay_region(DiskExtent area, Superblock::Region region, uint64_t max_commit_sectors,
+  Task<Result<CommitRegion>> replay_region(CommitRegion region, uint64_t min_sector_count, uint64_t max_commit_sectors,
                                            Buffer& last_commit);
   Task<Result<>> rebuild_allocator();
   Task<Result<>> write_log();
@@ -76,7 +77,9 @@ class Catalog {
   Task<Result<>> write_checkpoint();
   Task<Result<>> append_payload(CommitRegion& region, Bytes payload, wire::TrafficClass traffic_class, WriteMode mode);
   Task<> preallocate_regions();
+  Task<Result<>> mirror_log();
   Task<Result<>> run_scrub();
+  void replace_damaged_catalog(std::string_view cause);
   Task<Result<>> verify_region(DiskExtent area, Superblock::Region stored, uint64_t max_commit_sectors);
   uint64_t get_record_budget_bytes() const;
 
@@ -97,6 +100,8 @@ class Catalog {
   uint64_t batch_count_ = 0;
   uint64_t durable_batch_count_ = 0;
   bool is_damaged_ = false;  // Until the next checkpoint starts.
+  bool is_switching_log_ = false;
+  bool is_writing_mirror_ = false;
   Condition batch_added_;
   Condition progress_made_;
   TaskScope scope_;

@@ -111,6 +111,13 @@ Buffer encode_commit(RegionPosition position, uint32_t tag, std::span<const Byte
   return sectors;
 }
 
+bool are_sectors_valid(RegionPosition position, Bytes sectors) {
+  for (size_t index = 0; index < sectors.size() / kUnitBytes; ++index) {
+    if (classify_unit(position, sectors, index) != UnitState::kValid) return false;
+  }
+  return true;
+}
+
 CommitScan scan_commits(RegionPosition position, Bytes sectors) {
   CommitScan scan{.end_sector = position.sector};
   while (sectors.size() >= kSectorBytes) {

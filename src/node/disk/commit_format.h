@@ -41,6 +41,9 @@ struct RegionPosition {
 // the same position never combine into one commit.
 Buffer encode_commit(RegionPosition position, uint32_t tag, std::span<const Bytes> pieces);
 
+// Whether all units of the sectors, which start at position, are valid.
+bool are_sectors_valid(RegionPosition position, Bytes sectors);
+
 struct Commit {
   uint64_t first_sector = 0;
   Buffer payload;

@@ -20,6 +20,10 @@ Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sec
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
         co_await io.read_with_zero_fill(slice_extents(region.extents, first_sector, window_sectors), traffic_class));
+    if (region.restore_sectors) {
+      CO_ASSIGN_OR_RETURN(const size_t count, co_await region.restore_sectors({region.nonce, first_sector}, sectors));
+      region.restored_sector_count += count;
+    }
     const CommitScan scan = scan_commits({region.nonce, first_sector}, sectors);
     size_t bytes_since_yield = 0;
     for (const Commit& commit : scan.commits) {
@@ -47,11 +51,12 @@ Task<Result<>> replay_commits(DiskIo& io, CommitRegion& region, uint64_t min_sec
 Task<Result<>> append_commit(DiskIo& io, CommitRegion& region, std::span<const Bytes> pieces,
                              wire::TrafficClass traffic_class, WriteMode mode) {
   const auto tag = static_cast<uint32_t>(io.get_runtime().generate_random());
-  Buffer sectors = encode_commit({region.nonce, region.end_sector}, tag, pieces);
+  const Buffer sectors = encode_commit({region.nonce, region.end_sector}, tag, pieces);
   const uint64_t sector_count = sectors.size() / kSectorBytes;
   STREW_CHECK(sector_count <= region.get_free_sector_count());
   CO_RETURN_IF_ERROR(co_await io.write(slice_extents(region.extents, region.end_sector, sector_count),
-                                       BufferChain{std::move(sectors)}, traffic_class, mode));
+                                       BufferChain{sectors}, traffic_class, mode));
+  if (region.observe_sectors) region.observe_sectors(sectors);
   region.end_sector += sector_count;
   co_return {};
 }

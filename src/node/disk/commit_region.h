@@ -13,6 +13,11 @@ struct CommitRegion {
   DiskExtents extents;
   uint64_t nonce = 0;
   uint64_t end_sector = 0;  // Of the written commits.
+  // Both are optional. replay_commits lets restore_sectors correct what it has read, and append_commit passes what it
+  // has written to observe_sectors.
+  std::function<Task<Result<size_t>>(RegionPosition, Buffer)> restore_sectors;
+  std::function<void(Bytes)> observe_sectors;
+  size_t restored_sector_count = 0;
 
   uint64_t get_free_sector_count() const { return count_sectors(extents) - end_sector; }
 };

@@ -6,7 +6,7 @@ from bench.local_cluster import MIB
 from cluster_control import list_nodes, poll_until, run_local_command, wait_for_stable_health
 from disk_catalog import FIRST_LOG_SECTOR, SECTOR_BYTES
 from inspection import find_disk
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import assert_extents_readable, write_extents
 
 LOG_SECTOR_COUNT = 2 * 32  # Both logs of a small disk.
@@ -19,7 +19,6 @@ def list_written_log_sectors(disk_path):
         return [FIRST_LOG_SECTOR + index for index in range(LOG_SECTOR_COUNT) if any(disk.read(SECTOR_BYTES))]
 
 
-@mark_known_defect("a disk does not open with an unreadable sector in its catalog", depends_on_timing=True)
 def test_disk_with_an_unreadable_catalog_sector_stays_in_use(start_cluster):
     cluster = start_cluster(machine_count=13)
     uri = cluster.create_volume("db", 32 * MIB)

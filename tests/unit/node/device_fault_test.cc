@@ -70,9 +70,44 @@ TEST_F(DeviceFaultTest, UnreadableSectorAfterTheEndOfTheCatalogLogIsIgnored) {
 
 TEST_F(DeviceFaultTest, UnreadableCatalogIsNotLoadedWithoutItsRecords) {
   ASSERT_TRUE(write_fragment(make_chunk(1)) && write_fragment(make_chunk(2)));
-  disk.make_unreadable((areas.logs[0].first_sector + 1) * kSectorBytes);
+  for (const DiskExtent& log : areas.logs) disk.make_unreadable((log.first_sector + 1) * kSectorBytes);
   restart_node();
   EXPECT_THAT(get_report().failure(), HasSubstr("cannot load the catalog"));
+}
+
+// Each start replaces the damaged catalog, so the damage does not accumulate.
+TEST_F(DeviceFaultTest, AnyOneDamagedSectorOfTheCatalogIsRestoredAtTheNextStart) {
+  uint32_t fragment_count = 0;
+  for (size_t log_commit_count = 0; fragment_count < 200 || log_commit_count != 3; ++log_commit_count) {
+    const uint64_t checkpoint_count = simulator.get_event_count("catalog.checkpoint_written");
+    ASSERT_TRUE(write_fragment(make_chunk(++fragment_count)));
+    if (simulator.get_event_count("catalog.checkpoint_written") != checkpoint_count) log_commit_count = 0;
+  }
+  simulator.run_for(3s);
+  node_process.crash();
+  const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  const size_t slot = simulator.get_event_count("catalog.checkpoint_written") % 2;
+  const uint64_t log_sector = areas.logs[slot].first_sector;
+  const uint64_t checkpoint_sector = areas.checkpoints[slot].first_sector;
+  uint64_t damage_count = 0;
+  for (const uint64_t sector : {log_sector, log_sector + 1, log_sector + 2, checkpoint_sector, checkpoint_sector + 1}) {
+    for (const bool is_unreadable : {false, true}) {
+      if (is_unreadable && sector == checkpoint_sector) continue;  // It would stay unreadable for the next case.
+      node_process.crash();
+      disk.restore_snapshot(snapshot);
+      if (is_unreadable) {
+        disk.make_unreadable(sector * kSectorBytes);
+      } else {
+        disk.flip_bit(sector * kSectorBytes + 700);
+      }
+      restart_node();
+      restart_node();
+      ASSERT_EQ(get_report().failure(), "") << sector;
+      ASSERT_EQ(simulator.get_event_count("catalog.damage_found"), ++damage_count) << sector;
+      for (uint32_t sequence = 1; sequence <= fragment_count; ++sequence)
+        ASSERT_TRUE(check_fragment(make_chunk(sequence)));
+    }
+  }
 }
 
 TEST_F(DeviceFaultTest, UnreadableCatalogIsReplacedFromMemoryBeforeTheNextStart) {

@@ -21,7 +21,7 @@ class DiskTest : public NodeTest {
 };
 
 TEST_F(DiskTest, RegistrationAndGenerationAreDurable) {
-  EXPECT_LE(disk.take_snapshot().size(), 3);
+  EXPECT_LE(disk.take_snapshot().size(), 4);  // Two superblocks, one commit and its mirror.
   const uint64_t first_generation = get_report().generation();
   simulator.run_for(10s);
   restart_node();
@@ -188,7 +188,9 @@ TEST_F(DiskTest, BitFlipInLastCatalogCommitFailsTheDisk) {
 TEST_F(DiskTest, ErasedEndOfCatalogLogFailsTheDisk) {
   ASSERT_TRUE(recover_lane(1));
   simulator.run_for(5s);
-  disk.write_bytes((areas.logs[0].first_sector + 1) * kSectorBytes, Buffer::allocate_zeroed(kSectorBytes));
+  for (const DiskExtent& log : areas.logs) {  // The second is the mirror.
+    disk.write_bytes((log.first_sector + 1) * kSectorBytes, Buffer::allocate_zeroed(kSectorBytes));
+  }
   expect_failure_after_restart("were recorded");
 }
 
@@ -197,6 +199,7 @@ TEST_F(DiskTest, BitFlipInCheckpointFailsTheDisk) {
     ASSERT_TRUE(write_fragment(make_chunk(sequence)));
   }
   disk.flip_bit(areas.checkpoints[1].first_sector * kSectorBytes + 700);
+  disk.flip_bit((areas.checkpoints[1].first_sector + 1) * kSectorBytes + 800);  // The parity restores only one.
   expect_failure_after_restart("cannot load the catalog");
 }
 
