@@ -11,6 +11,7 @@ const MIN_SHOWN_WAIT_SECONDS = 1;
 // Rates and percentiles cover this many polls.
 const WINDOW_SAMPLE_COUNT = 5;
 const LARGE_DISK_COUNT = 400;
+const MAX_TOKEN_LENGTH = 1024;
 
 const samples = [];
 const cellsByDiskId = new Map();
@@ -44,13 +45,17 @@ async function fetchResource(name) {
   return body;
 }
 
-// Sums the growth of the gateways' counters. A gateway that has restarted within the window is left out.
+// Sums the growth of the gateways' counters. A gateway that has restarted within the window is left out,
+// like one without a report.
 function sumClientRequests(first, last, operation) {
   const earlierTotals = new Map(first.gateways.map((gateway) => [gateway.name, gateway[operation]]));
-  const sum = {requestCount: 0, byteCount: 0, buckets: new Map()};
+  const sum = {requestCount: 0, byteCount: 0, buckets: new Map(), isComplete: first !== last};
   for (const gateway of last.gateways) {
     const [before, after] = [earlierTotals.get(gateway.name), gateway[operation]];
-    if (!before || !after || after.request_count < before.request_count) continue;
+    if (!before || !after || after.request_count < before.request_count) {
+      sum.isComplete = false;
+      continue;
+    }
     sum.requestCount += after.request_count - before.request_count;
     sum.byteCount += after.total_bytes - before.total_bytes;
     after.latency_buckets.forEach((bucket, index) => {
@@ -93,7 +98,8 @@ function drawClients(first, last, seconds) {
     const sum = sumClientRequests(first, last, operation);
     const isIdle = sum.requestCount === 0;
     const symptom = formatSymptom(last.gateways.flatMap((gateway) => gateway[operation] ?? []));
-    setText(operation, symptom || (isIdle ? "idle" : `p99 ${formatPercentile(sum, 0.99)}`));
+    const idleText = sum.isComplete ? "idle" : "unknown";
+    setText(operation, symptom || (isIdle ? idleText : `p99 ${formatPercentile(sum, 0.99)}`));
     getElement(operation).classList.toggle("failing", Boolean(symptom));
     setText(`${operation}-detail`, isIdle ? "" : `p50 ${formatPercentile(sum, 0.5)}, ` +
         `${Math.round(sum.requestCount / seconds)} IOPS, ${formatBytes(sum.byteCount / seconds)}/s`);
@@ -179,6 +185,8 @@ function drawHealth() {
 async function refreshPage() {
   const [status, repair, disks, gateways, topVolumes] =
       await Promise.all(["status", "repair", "disks", "gateways", "top-volumes"].map(fetchResource));
+  // The window must not reach back across an outage.
+  if (pollError || performance.now() - samples.at(-1)?.timeMs > MAX_DATA_AGE_MS) samples.length = 0;
   samples.push({timeMs: performance.now(), health: status.health, disks, gateways});
   if (samples.length > WINDOW_SAMPLE_COUNT + 1) samples.shift();
   const [first, last] = [samples[0], samples.at(-1)];
@@ -200,15 +208,20 @@ async function pollCluster() {
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }
 
+// The server refuses an overlong header before it checks the token, and so not with status 401.
+function storeToken(token) {
+  sessionStorage.setItem("token", encodeURIComponent(token).slice(0, MAX_TOKEN_LENGTH));
+}
+
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", encodeURIComponent(getElement("token").value.trim()));
+  storeToken(getElement("token").value.trim());
 });
 
 // A browser never sends the fragment to the server.
 const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
 if (fragmentToken) {
-  sessionStorage.setItem("token", encodeURIComponent(fragmentToken));
+  storeToken(fragmentToken);
   history.replaceState(null, "", location.pathname);
 }
 setInterval(drawHealth, AGE_CHECK_INTERVAL_MS);

@@ -12,7 +12,7 @@ from bench.local_cluster import MIB, wait_until
 from browser import open_page
 from cluster_control import CONTROLLERS, list_nodes, poll_until, start_partition
 from inspection import get_api_url
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
 def wait_for_text(page, selector, pattern):
@@ -34,7 +34,6 @@ def run_reads(cluster, page):
         yield run
 
 
-@mark_known_defect("the page's window includes samples from before an outage", depends_on_timing=True)
 def test_page_shows_no_latency_from_before_an_outage_of_its_controller(cluster, page):
     with run_reads(cluster, page) as run, kill_and_restart(cluster, ["controller0"]):
         wait_for_text(page, "#health", "^unknown$")
@@ -44,14 +43,12 @@ def test_page_shows_no_latency_from_before_an_outage_of_its_controller(cluster, 
     assert_promise("p99" not in (text := page.get_text("#reads")), f"the page shows {text!r} without a recent read")
 
 
-@mark_known_defect("the page takes a gateway without a report for an idle one", depends_on_timing=True)
 def test_page_does_not_show_idle_while_the_reports_of_a_busy_gateway_are_missing(cluster, page):
     with run_reads(cluster, page):
         start_partition(cluster, ["gateway0"], CONTROLLERS)
         assert_promise(not poll_until(lambda: page.get_text("#reads") == "idle", 12), "the page shows reads as idle")
 
 
-@mark_known_defect("the list of problems scrolls after 6 lines, and starts with the causes")
 def test_page_shows_the_worst_problem_without_scrolling(cluster, page):
     cluster.kill_processes(list_nodes(5))
     wait_until(lambda: all(text in page.get_text("#problems") for text in [*list_nodes(5), "reads need 8"]),
@@ -62,7 +59,6 @@ def test_page_shows_the_worst_problem_without_scrolling(cluster, page):
         """), "the problem that stops reads is scrolled out of view")
 
 
-@mark_known_defect("the page keeps a token that the server refuses without status 401")
 def test_page_asks_for_the_token_again_after_an_overlong_one(cluster, data_directory):
     def submit_token(token):
         page.evaluate_script(f"document.getElementById('token').value = '{token}';"
