@@ -55,6 +55,10 @@ bool ChunkClient::has_unreported_damage() const {
   return components_->context.reporter.has_unreported_damage() || components_->writer.has_stalled_writes();
 }
 
+bool ChunkClient::has_overdue_damage() const {
+  return components_->context.reporter.has_overdue_damage() || components_->writer.has_stalled_writes();
+}
+
 uint64_t ChunkClient::get_missed_delete_count() const { return components_->context.deleter.get_missed_count(); }
 
 }  // namespace strew

@@ -22,6 +22,7 @@ class ChunkClient final : public ChunkStore {
   void delete_chunk(const ChunkId& id) override;
   void request_check(const ChunkId& id) override;
   bool has_unreported_damage() const override;
+  bool has_overdue_damage() const override;
   uint64_t get_first_unchecked_serial(VolumeId volume) const override;
   Result<> check_writable(wire::TrafficClass traffic_class) override;
   Code get_code() const override;

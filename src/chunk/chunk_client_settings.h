@@ -37,7 +37,7 @@ struct ChunkClientSettings {
   // repair.
   uint64_t max_straggler_bytes = 128 * kMiB;
 
-  // Beyond this many chunks, damage is left to the controller's background pass.
+  // Beyond this many chunks, damage is reported by intervals of the ring instead of by chunk.
   size_t max_unreported_chunks = 65536;
   // Beyond this many chunks for one disk, at 16 bytes each, deletes are left to sweep.
   size_t max_queued_deletes = 2'000'000;

@@ -36,6 +36,8 @@ class ChunkStore {
 
   // Whether a chunk lacks a fragment and the controller has not recorded that yet.
   virtual bool has_unreported_damage() const = 0;
+  // As has_unreported_damage, but only for requested checks, and for reports that take longer than usual.
+  virtual bool has_overdue_damage() const = 0;
 
   // Returns the lowest serial of the volume's chunks that may lack a fragment without the controller having recorded
   // that, or UINT64_MAX. It covers the chunks that write_chunk has returned, and requested checks.

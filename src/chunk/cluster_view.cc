@@ -35,7 +35,9 @@ Task<Result<>> ClusterView::refresh() {
   const Semaphore::Permit permit = co_await fetch_lock_.acquire();
   if (last_finished_fetch_ < needed_fetch) {
     ++started_fetch_count_;
+    const TimePoint start_time = runtime_.now();
     last_fetch_result_ = co_await fetch_changes();
+    if (last_fetch_result_) refresh_time_ = start_time;
     last_finished_fetch_ = started_fetch_count_;
   }
   co_return last_fetch_result_;

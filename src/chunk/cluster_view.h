@@ -20,6 +20,8 @@ class ClusterView {
   bool is_loaded() const { return is_loaded_.is_set(); }
   // Fetches every change that was committed before the call. Concurrent calls share their requests.
   Task<Result<>> refresh();
+  // The view has every change that was committed before this time.
+  TimePoint get_refresh_time() const { return refresh_time_; }
 
   // The pointer stays valid for the view's life, and shows later changes.
   const wire::DiskInfo* find_disk(DiskId id) const;
@@ -51,6 +53,7 @@ class ClusterView {
   uint64_t started_fetch_count_ = 0;
   uint64_t last_finished_fetch_ = 0;
   Result<> last_fetch_result_;
+  TimePoint refresh_time_ = TimePoint::min();
 };
 
 }  // namespace strew

@@ -1,5 +1,7 @@
 #include "chunk/damage_reporter.h"
 
+#include <algorithm>
+
 #include "protocol/conversions.h"
 
 namespace strew {
@@ -9,6 +11,11 @@ constexpr size_t kMaxBatchReports = 256;
 // Each report may cost the controller a write to its store, so reports are batched.
 constexpr Duration kBatchInterval = 100ms;
 constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kUsualReportDelay = 500ms;
+// Divides the ring into 65,536 intervals.
+constexpr RingPosition kPositionsPerInterval = 1 << 16;
+
+bool is_interval_key(const ChunkId& id) { return id.volume == VolumeId{}; }
 
 }  // namespace
 
@@ -17,18 +24,27 @@ DamageReporter::DamageReporter(Runtime& runtime, ControllerClient& controller, c
   tasks_.spawn(send_reports());
 }
 
-void DamageReporter::add_damage(const ChunkId& id, FragmentSet fragments, bool is_corrupt) {
-  if (unreported_.size() >= settings_.max_unreported_chunks && !unreported_.contains(id)) {
-    return runtime_.count_event("chunk.damage_report_dropped");
-  }
-  Damage& damage = unreported_[id];
-  damage.fragments |= fragments;
-  damage.is_corrupt |= is_corrupt;
+void DamageReporter::add_damage(const ChunkId& id, const Damage& added) {
+  const bool is_over_limit = unreported_.size() >= settings_.max_unreported_chunks && !unreported_.contains(id);
+  if (is_over_limit) runtime_.count_event("chunk.damage_report_merged");
+  Damage& damage = unreported_[is_over_limit ? ChunkId{.position = id.position / kPositionsPerInterval} : id];
+  damage.fragments |= added.fragments;
+  damage.is_corrupt |= added.is_corrupt;
+  damage.needs_check |= added.needs_check;
+  damage.start_time = damage.revision == 0 ? added.start_time : std::min(damage.start_time, added.start_time);
+  damage.first = std::min(damage.first, id.position);
+  damage.last = std::max(damage.last, id.position);
   damage.revision = ++last_revision_;
   damage_added_.notify_all();
 }
 
+bool DamageReporter::has_overdue_damage() const {
+  const TimePoint max_start_time = runtime_.now() - kUsualReportDelay;
+  return std::ranges::any_of(unreported_, [&](const auto& entry) { return entry.second.start_time < max_start_time; });
+}
+
 uint64_t DamageReporter::get_first_unreported_serial(VolumeId volume) const {
+  if (!unreported_.empty() && is_interval_key(unreported_.begin()->first)) return 0;
   const auto first = unreported_.lower_bound({.volume = volume});
   return first != unreported_.end() && first->first.volume == volume ? first->first.get_serial() : UINT64_MAX;
 }
@@ -54,9 +70,12 @@ Task<Result<>> DamageReporter::send_batch() {
     if (next == unreported_.end()) next = unreported_.begin();
     const auto& [id, damage] = *next++;
     wire::DamageReport& report = *request.add_reports();
-    report.set_position(id.position);
+    report.set_position(damage.first);
+    report.set_last_position(damage.last);
+    report.set_needs_check(damage.needs_check);
+    report.set_needs_scrub(damage.is_corrupt && is_interval_key(id));
     report.set_fragment_mask(damage.fragments.to_ulong());
-    if (damage.is_corrupt) *report.add_corrupt_chunks() = to_wire(id);
+    if (damage.is_corrupt && !is_interval_key(id)) *report.add_corrupt_chunks() = to_wire(id);
     sent_revisions.emplace_back(id, damage.revision);
   }
   if (sent_revisions.empty()) co_return {};

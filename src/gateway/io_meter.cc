@@ -29,10 +29,12 @@ class IoMeter::MeteredSession final : public Session {
     clients_.report.set_connection_count(clients_.report.connection_count() - 1);
     meter_.unreported_volumes_.insert(volume_);
     if (clients_.report.connection_count() != 0) return;
+    meter_.changed_.set();
+    // close_window removes the volume once its failures are no longer recent.
+    if (clients_.reads.recent_failure_count + clients_.writes.recent_failure_count != 0) return;
     meter_.add_traffic(volume_, clients_);
     meter_.active_volumes_.erase(volume_);
     meter_.volumes_.erase(volume_);
-    meter_.changed_.set();
   }
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
@@ -143,6 +145,7 @@ void IoMeter::close_window() {
     clients.is_active |= take_rates(clients.writes, *clients.report.mutable_writes());
     if (clients.is_active) active_volumes_.insert(id);
     unreported_volumes_.insert(id);
+    if (!clients.is_active && clients.report.connection_count() == 0) volumes_.erase(id);
   }
 }
 

@@ -281,8 +281,13 @@ void Journal::truncate(uint64_t watermark) {
   STREW_CHECK(watermark <= first_unacknowledged_);
   if (watermark <= lanes_.get_truncation()) return;
   offsets_.erase(offsets_.begin(), offsets_.begin() + static_cast<ptrdiff_t>(watermark - lanes_.get_truncation()));
+  const bool was_degraded = is_degraded();
   incomplete_batches_.erase(incomplete_batches_.begin(), incomplete_batches_.lower_bound(watermark));
   lanes_.set_truncation(watermark);
+  if (!was_degraded || is_degraded()) return;
+  // The content of the degraded batches may have moved to batches that are incomplete too. They count without a delay.
+  const TimePoint overdue_time = services_.runtime.now() - kStragglerThreshold - Duration(1);
+  for (auto& [sequence, batch] : incomplete_batches_) batch.acknowledgement_time = overdue_time;
 }
 
 bool Journal::is_degraded() const {

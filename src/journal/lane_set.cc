@@ -16,6 +16,7 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kReplacementDelay = 2s;
 // An update that timed out may add a lane at any later time. Only a lane that the owner knows is ever retired.
 constexpr Duration kRecordRefreshInterval = 20s;
+constexpr std::tuple kBestQuality(kFragmentCount, true, kFragmentCount);
 
 }  // namespace
 
@@ -58,6 +59,28 @@ void LaneSet::adopt_record(const wire::JournalRecord& record) {
     }
   }
   retiring_ = std::move(still_retiring);
+  observe_restarts();
+}
+
+void LaneSet::record_reopening(Lane::Member& member, uint64_t end_sequence) {
+  member.reopened_end_sequence = std::max(member.reopened_end_sequence, end_sequence);
+  reopened_end_sequence_ = std::max(reopened_end_sequence_, end_sequence);
+}
+
+void LaneSet::observe_restarts() {
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    for (Lane::Member& member : lane->members) {
+      const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+      if (disk == nullptr || std::exchange(member.start_id, disk->start_id()) == disk->start_id()) continue;
+      record_reopening(member, lane->end_sequence);
+    }
+  }
+}
+
+void LaneSet::set_lanes_over_rack_limit(std::span<const uint64_t> lane_ids) {
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    lane->exceeds_rack_limit = std::ranges::count(lane_ids, std::to_underlying(lane->id)) != 0;
+  }
 }
 
 bool LaneSet::is_healthy(const Lane::Member& member, TimePoint now) const {
@@ -96,12 +119,14 @@ size_t LaneSet::count_failed(const Lane& lane) const {
   });
 }
 
+std::tuple<size_t, bool, size_t> LaneSet::get_quality(const Lane& lane) const {
+  return {count_healthy(lane), !lane.exceeds_rack_limit, count_fast(lane)};
+}
+
 void LaneSet::select_active() {
-  const auto get_rank = [&](const Lane& lane) {
-    return std::tuple(lane.has_write_quorum(), count_healthy(lane), count_fast(lane));
-  };
+  const auto get_rank = [&](const Lane& lane) { return std::pair(lane.has_write_quorum(), get_quality(lane)); };
   auto best_rank = get_rank(*active_);
-  if (best_rank == std::tuple(true, kFragmentCount, kFragmentCount)) return;
+  if (best_rank == std::pair(true, kBestQuality)) return;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     const auto rank = get_rank(*lane);
     if (rank <= best_rank) continue;
@@ -151,18 +176,23 @@ uint64_t LaneSet::get_evacuation_target() const {
   const size_t active_failed_count = count_failed(*active_);
   uint64_t target = 0;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
-    if (lane->end_sequence > truncation_ && count_failed(*lane) > active_failed_count) {
+    if (lane->end_sequence <= truncation_) continue;
+    if (count_failed(*lane) > active_failed_count ||
+        (lane->exceeds_rack_limit && !active_->exceeds_rack_limit && count_healthy(*active_) == kFragmentCount)) {
       target = std::max(target, lane->end_sequence);
     }
   }
   return target;
 }
 
-std::set<DiskId> LaneSet::get_needed_disks() const {
-  std::set<DiskId> disks;
+std::map<DiskId, uint64_t> LaneSet::get_needed_disks() const {
+  std::map<DiskId, uint64_t> disks;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     if (lane->end_sequence <= truncation_) continue;
-    for (const Lane::Member& member : lane->members) disks.insert(DiskId{member.target.disk()});
+    for (const Lane::Member& member : lane->members) {
+      uint64_t& start_id = disks.try_emplace(DiskId{member.target.disk()}, member.start_id).first->second;
+      if (member.reopened_end_sequence > truncation_) start_id = 0;
+    }
   }
   return disks;
 }
@@ -200,7 +230,7 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
         if (reply && member.open_id != reply->body.open_id()) {
           // A first reply says nothing about the batches that were sent before its request.
           const uint64_t end_sequence = member.open_id == 0 ? request.unsent_sequence() : lane->end_sequence;
-          reopened_end_sequence_ = std::max(reopened_end_sequence_, end_sequence);
+          record_reopening(member, end_sequence);
           member.open_id = reply->body.open_id();
         }
       }
@@ -230,8 +260,8 @@ Task<> LaneSet::renew_periodically() {
 wire::UpdateLanesRequest LaneSet::plan_update() {
   const TimePoint now = services_.runtime.now();
   // Health depends on the clock, and a sort whose keys change reads out of bounds.
-  std::map<LaneId, std::pair<size_t, size_t>> ranks;
-  for (const std::shared_ptr<Lane>& lane : lanes_) ranks[lane->id] = {count_healthy(*lane), count_fast(*lane)};
+  std::map<LaneId, std::tuple<size_t, bool, size_t>> ranks;
+  for (const std::shared_ptr<Lane>& lane : lanes_) ranks[lane->id] = get_quality(*lane);
   std::ranges::stable_sort(lanes_, std::greater(), [&](const auto& lane) { return ranks.at(lane->id); });
   for (size_t index = lanes_.size(); index-- > kPreferredLaneCount;) {
     if (lanes_[index] == active_ || lanes_[index]->end_sequence > truncation_) continue;
@@ -247,14 +277,17 @@ wire::UpdateLanesRequest LaneSet::plan_update() {
 
   const Lane& weakest = *lanes_[std::min(kPreferredLaneCount, lanes_.size()) - 1];
   const size_t weakest_count = count_healthy(weakest);
-  if (weakest_count == kFragmentCount && count_fast(weakest) == kFragmentCount) last_healthy_time_ = now;
+  if (get_quality(weakest) == kBestQuality) last_healthy_time_ = now;
   const bool is_urgent = count_failed(*active_) > 0 || count_healthy(*active_) < kWriteQuorum;
   if (lanes_.size() >= kMaxLaneCount || now - last_healthy_time_ < (is_urgent ? kUpdateInterval : kReplacementDelay)) {
     return request;
   }
   last_healthy_time_ = now;
   request.set_min_up_count(std::clamp(weakest_count + 1, kLeaseQuorum, kFragmentCount));
-  if (weakest_count == kFragmentCount) request.set_min_fast_count(count_fast(weakest) + 1);
+  if (weakest_count == kFragmentCount) {
+    request.set_requires_rack_limit(true);
+    if (!weakest.exceeds_rack_limit) request.set_min_fast_count(count_fast(weakest) + 1);
+  }
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     for (const Lane::Member& member : lane->members) {
       const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
@@ -271,6 +304,7 @@ Task<> LaneSet::run() {
   TimePoint refresh_time = services_.runtime.now() + kRecordRefreshInterval;
   while (true) {
     co_await sleep_for(kUpdateInterval);
+    observe_restarts();
     select_active();
     const wire::UpdateLanesRequest request = plan_update();
     if (request.retired_lanes().empty() && request.min_up_count() == 0 && services_.runtime.now() < refresh_time)

@@ -9,8 +9,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "journal/cluster_services.h"
@@ -31,6 +33,8 @@ struct Lane {
     bool is_reachable = false;
     TimePoint probe_time = TimePoint::min();
     uint64_t open_id = 0;
+    uint64_t start_id = 0;               // As last seen in the view.
+    uint64_t reopened_end_sequence = 0;  // The disk has been opened again since the batches below this were sent.
   };
 
   // A batch that is sent without this can be neither acknowledged nor, perhaps, discarded by a takeover.
@@ -39,6 +43,7 @@ struct Lane {
   LaneId id{};
   std::array<Member, kFragmentCount> members;
   uint64_t end_sequence = 0;  // Above every batch that was sent on the lane.
+  bool exceeds_rack_limit = false;
 };
 
 // Requires a lane with 12 members.
@@ -76,14 +81,20 @@ class LaneSet {
   uint64_t get_evacuation_target() const;
   // A member that may have held a batch below this sequence has been opened again, which can hide a rollback.
   uint64_t get_reopened_end_sequence() const { return reopened_end_sequence_; }
-  // The disks of the lanes that hold needed batches.
-  std::set<DiskId> get_needed_disks() const;
+  // The disks of the lanes that hold needed batches, each with its entry of journal_disk_start_ids (controller.proto).
+  std::map<DiskId, uint64_t> get_needed_disks() const;
+  void set_lanes_over_rack_limit(std::span<const uint64_t> lane_ids);
   uint64_t get_min_disk_capacity() const;
 
  private:
   bool is_healthy(const Lane::Member& member, TimePoint now) const;
   size_t count_fast(const Lane& lane) const;
   size_t count_failed(const Lane& lane) const;
+  // Compares greater for a better lane.
+  std::tuple<size_t, bool, size_t> get_quality(const Lane& lane) const;
+  void record_reopening(Lane::Member& member, uint64_t end_sequence);
+  // Finds the restarts of members that this process cannot reach.
+  void observe_restarts();
   void adopt_record(const wire::JournalRecord& record);
   Task<> renew_periodically();
   Task<> renew_lease(std::shared_ptr<Lane> lane);

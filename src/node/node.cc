@@ -59,6 +59,8 @@ Node::Node(Runtime& runtime, NodeSettings settings) {
 
 Node::~Node() = default;
 
+const DiskSet& Node::get_disks() const { return state_->disks; }
+
 Task<Result<>> Node::run() {
   State& state = *state_;
   state.disk_service.add_handlers(state.server);

@@ -8,6 +8,8 @@
 
 namespace strew {
 
+class DiskSet;
+
 // Owns everything in its process. Destroying it stops the node.
 class Node {
  public:
@@ -16,6 +18,7 @@ class Node {
 
   // Returns only on a fatal error. A failed disk is not one.
   Task<Result<>> run();
+  const DiskSet& get_disks() const;
 
  private:
   struct State;

@@ -58,7 +58,9 @@ std::vector<PlannedPiece> cut_range(const MoveRequest& request, std::vector<Meas
 // One fragment index of one piece.
 struct RepairPlanner::Demand {
   bool allows_machine(MachineId machine) const {
-    return std::ranges::count(other_machines, machine) == 0 &&
+    const bool has_other_source =
+        request.source_machines[fragment_index] != machine && std::ranges::count(request.source_machines, machine) != 0;
+    return std::ranges::count(other_machines, machine) == 0 && !(avoids_sources && has_other_source) &&
            (rack_ring == nullptr || rack_ring->is_within_rack_limit(machine, other_machines));
   }
   bool allows_disk(DiskId disk) const {
@@ -74,6 +76,7 @@ struct RepairPlanner::Demand {
   size_t fragment_index;
   std::array<MachineId, kFragmentCount> other_machines;
   const Ring* rack_ring;  // Null if the rack limit does not apply.
+  bool avoids_sources = true;
 };
 
 RepairPlanner::RepairPlanner(const Ring& ring, const std::vector<TargetState>& targets, uint64_t total_bytes,
@@ -167,6 +170,11 @@ bool RepairPlanner::assign_next_piece() {
     if (!target) target = find_least_loaded_target(demand);
     // Redundancy matters more than the rack limit.
     if (!target && std::exchange(demand.rack_ring, nullptr) != nullptr) target = find_least_loaded_target(demand);
+    // A second fragment on the machine of a copy's source counts once that copy is complete.
+    if (!target && !request.is_rebalance && request.source_machines != decltype(request.source_machines){}) {
+      demand.avoids_sources = false;
+      target = find_least_loaded_target(demand);
+    }
     if (!target) continue;
     machines[index] = ring_.get_disks()[*target].machine;
     set_target(piece, demand, *target);

@@ -37,10 +37,12 @@ struct MeasuredFragment {
 struct MoveRequest {
   Range range;
   std::array<MachineId, kFragmentCount> machines{};  // Of range.layout.
-  FragmentSet fragments;                             // The indexes to move.
-  bool is_rebalance = false;                         // No fragment is lost, so the repair reserve is not available.
-  uint64_t stored_bytes = 0;                         // Of one fragment index.
-  std::vector<MeasuredFragment> chunks;              // Needed only above get_max_piece_bytes().
+  // By fragment index: the machine of a former home that still has the older chunks, or MachineId{}.
+  std::array<MachineId, kFragmentCount> source_machines{};
+  FragmentSet fragments;                 // The indexes to move.
+  bool is_rebalance = false;             // No fragment is lost, so the repair reserve is not available.
+  uint64_t stored_bytes = 0;             // Of one fragment index.
+  std::vector<MeasuredFragment> chunks;  // Needed only above get_max_piece_bytes().
   double read_amplification = kReedSolomonReadAmplification;  // Weights the load on the target's link.
 };
 

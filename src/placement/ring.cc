@@ -21,6 +21,17 @@ RingPosition hash_probe(uint64_t key, size_t fragment_index, uint32_t attempt) {
 
 }  // namespace
 
+bool can_meet_rack_limit(std::span<const RingDisk> disks) {
+  absl::btree_map<MachineId, RackId> racks;
+  for (const RingDisk& disk : disks) racks[disk.machine] = std::max(racks[disk.machine], disk.rack);
+  size_t max_fragment_count = racks.size();
+  std::map<RackId, size_t> machine_counts;
+  for (const auto& [machine, rack] : racks) {
+    if (rack != RackId{} && ++machine_counts[rack] > kMaxFragmentsPerRack) --max_fragment_count;
+  }
+  return !machine_counts.empty() && max_fragment_count >= kFragmentCount;
+}
+
 Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
   double mean_weight = 0;
   for (const RingDisk& disk : disks_) mean_weight += static_cast<double>(disk.weight);
@@ -37,26 +48,21 @@ Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
     }
   }
   machine_count_ = machines.size();
-  size_t max_fragment_count = machine_count_;
-  std::map<RackId, size_t> machine_counts;
-  for (const auto& [machine, rack] : racks_) {
-    if (++machine_counts[rack] > kMaxFragmentsPerRack) --max_fragment_count;
-  }
-  has_rack_limit_ = !racks_.empty() && max_fragment_count >= kFragmentCount;
+  has_rack_limit_ = can_meet_rack_limit(disks_);
   std::ranges::sort(points_, {}, [](const Point& point) { return uint64_t{point.position} << 32 | point.disk_index; });
   bucket_offsets_.assign(points_.size() + 1, 0);
   for (const Point& point : points_) ++bucket_offsets_[get_bucket(point.position, points_.size()) + 1];
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
 }
 
-bool Ring::is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines) const {
+bool Ring::is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines, size_t limit) const {
   const auto rack = has_rack_limit_ ? racks_.find(machine) : racks_.end();
   if (rack == racks_.end()) return true;
   const auto is_in_rack = [&](MachineId other) {
     const auto other_rack = racks_.find(other);
     return other_rack != racks_.end() && other_rack->second == rack->second;
   };
-  return std::cmp_less(std::ranges::count_if(other_machines, is_in_rack), kMaxFragmentsPerRack);
+  return std::cmp_less(std::ranges::count_if(other_machines, is_in_rack), limit);
 }
 
 uint32_t Ring::probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const {

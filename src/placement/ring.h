@@ -33,6 +33,9 @@ constexpr uint64_t hash_pair(uint64_t left, uint64_t right) {
   return value ^ (value >> 31);
 }
 
+// Whether there are rack labels, and enough racks for 12 fragments with at most kMaxFragmentsPerRack in each.
+bool can_meet_rack_limit(std::span<const RingDisk> disks);
+
 class Ring {
  public:
   Ring() = default;
@@ -43,10 +46,10 @@ class Ring {
   size_t get_machine_count() const { return machine_count_; }
   // Numbers the machines from 0. disk_index is an index into get_disks().
   uint32_t get_machine_index(uint32_t disk_index) const { return machine_indexes_[disk_index]; }
-  // Whether there are rack labels, and enough racks for 12 fragments with at most kMaxFragmentsPerRack in each.
   bool has_rack_limit() const { return has_rack_limit_; }
   // Whether the rack limit allows a fragment on machine beside those on other_machines.
-  bool is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines) const;
+  bool is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines,
+                            size_t limit = kMaxFragmentsPerRack) const;
 
   // Returns an index into get_disks(), which must not be empty. Each attempt hashes to an independent position.
   uint32_t probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const;

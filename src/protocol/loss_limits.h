@@ -6,5 +6,7 @@ namespace strew {
 // For each list of serials.
 inline constexpr int kMaxListedLostChunks = 2048;
 inline constexpr int kMaxListedLostRanges = 256;
+// In one ReconcileResponse.
+inline constexpr int kMaxListedUnrecoverableChunks = 64;
 
 }  // namespace strew

@@ -23,6 +23,7 @@ class ReadOnlyChunkStore final : public ChunkStore {
   void delete_chunk(const ChunkId&) override { std::abort(); }
   void request_check(const ChunkId&) override { std::abort(); }
   bool has_unreported_damage() const override { std::abort(); }
+  bool has_overdue_damage() const override { std::abort(); }
   uint64_t get_first_unchecked_serial(VolumeId) const override { std::abort(); }
   Result<> check_writable(wire::TrafficClass) override { std::abort(); }
   Code get_code() const override { return Code::kReedSolomon; }

@@ -555,7 +555,7 @@ TEST_P(UndecidedBlocksTest, DetachedVolumeGetsNoSnapshotBeforeTheDecision) {
   ASSERT_EQ(locate_volume(0).journal(), 0);
   EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
   expect_values_after_decision("bbbb", "aaaa");
-  EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "first"}}));
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "second"}}));
 }
 
 TEST_P(UndecidedBlocksTest, DiscardedOverwriteLeavesTheEarlierBatchToBeDecided) {

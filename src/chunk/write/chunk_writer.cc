@@ -78,15 +78,17 @@ Task<> ChunkWriter::finish_attempt(std::unique_ptr<WriteAttempt> attempt) {
   const auto entry = finishing_.insert(finishing_.end(), attempt.get());
   const ScopeExit remove_entry([&] { finishing_.erase(entry); });
   const ChunkId id = attempt->get_chunk().id;
+  const TimePoint quorum_time = context_.runtime.now();
   FragmentSet reported;
   while (!context_.deleter.was_deleted(id)) {
     if (const FragmentSet unreported = attempt->get_missing() & ~reported; unreported.any()) {
       context_.runtime.count_event("chunk.fragment_not_written", unreported.count());
-      context_.reporter.report_missing(id, unreported);
+      context_.reporter.report_missing(id, unreported, context_.runtime.now() - quorum_time);
       reported |= unreported;
     }
     if (attempt->get_pending_bytes() == 0) {
-      if (attempt->has_shared_machine()) context_.reporter.request_check(id);
+      if (attempt->has_shared_machine() || attempt->may_have_missed_restart_check())
+        context_.reporter.request_check(id);
       break;
     }
     co_await attempt->wait_for_change();

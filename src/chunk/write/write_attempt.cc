@@ -3,6 +3,7 @@
 #include "base/scope_exit.h"
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
+#include "protocol/restart_check.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
@@ -80,6 +81,7 @@ void WriteAttempt::abandon_pending() {
 
 Task<> WriteAttempt::write_fragment(size_t index, Buffer fragment) {
   const DiskId disk = range_.layout[index];
+  start_ids_[index] = context_.view.find_disk(disk)->start_id();
   const Result<wire::WriteFragmentResponse> reply = co_await send_fragment(index, std::move(fragment));
   if (!reply) {
     context_.monitor.record_error(disk, reply.error());
@@ -130,6 +132,15 @@ void WriteAttempt::record_failure(size_t index, const Error& error) {
   last_failure_ = fmt::format("disk {}: {}", disk, error.message);
   pending_.reset(index);
   changed_.notify_all();
+}
+
+bool WriteAttempt::may_have_missed_restart_check() const {
+  const TimePoint checked_time = context_.runtime.now() - kRestartCheckDelay;
+  if (start_time_ < checked_time && context_.view.get_refresh_time() < checked_time) return true;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (durable_[index] && context_.view.find_disk(range_.layout[index])->start_id() != start_ids_[index]) return true;
+  }
+  return false;
 }
 
 // A node that does not know its machine ID yet answers 0, and does not count.

@@ -30,6 +30,8 @@ class WriteAttempt {
   // Whether fragments are pending long after the quorum.
   bool is_stalled() const { return pending_.any() && context_.runtime.now() >= stall_time_; }
   bool has_shared_machine() const { return count_machines() < durable_.count(); }
+  // Whether a disk may have lost its fragment in a restart that the controller has checked already.
+  bool may_have_missed_restart_check() const;
 
  private:
   Task<> write_fragment(size_t index, Buffer fragment);
@@ -47,6 +49,7 @@ class WriteAttempt {
   FragmentSet durable_;
   FragmentSet full_;
   std::array<MachineId, kFragmentCount> machines_{};  // As the nodes themselves state, for the durable fragments.
+  std::array<uint64_t, kFragmentCount> start_ids_{};  // From the view, when the writes began.
   std::string last_failure_;
   Condition changed_;
   TaskScope writes_;

@@ -72,7 +72,7 @@ ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> 
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal)) continue;
     is_complete_ &= journal.clients.is_complete();
-    const auto& table = journal.clients.get_clients();
+    const auto& table = journal.clients.get_reports();
     const auto [first, end] = volume ? table.equal_range(*volume) : std::pair(table.begin(), table.end());
     for (auto entry = first; entry != end; ++entry)
       clients_[entry->first][journal.record.gateway_name()] = entry->second;
@@ -82,7 +82,9 @@ ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> 
 std::vector<std::string> ClientReports::list_gateways(VolumeId volume) const {
   std::vector<std::string> names;
   if (!clients_.contains(volume)) return names;
-  for (const auto& [name, clients] : clients_.at(volume)) names.push_back(name);
+  for (const auto& [name, clients] : clients_.at(volume)) {
+    if (clients.connection_count() != 0) names.push_back(name);
+  }
   return names;
 }
 
@@ -171,7 +173,7 @@ Json describe_gateway_io(const wire::GatewayHeartbeatRequest& report, const Clie
   uint64_t connection_count = 0;
   RateSum reads;
   RateSum writes;
-  for (const auto& [volume, clients] : table.get_clients()) {
+  for (const auto& [volume, clients] : table.get_reports()) {
     connection_count += clients.connection_count();
     reads.add(clients.reads());
     writes.add(clients.writes());

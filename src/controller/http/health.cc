@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "controller/http/client_reports.h"
+#include "controller/http/redundancy_bound.h"
 #include "controller/journals/recovery_remedy.h"
 #include "controller/repair/repair_assessment.h"
 #include "protocol/control_log.h"
@@ -18,9 +19,11 @@ namespace {
 constexpr size_t kMaxProblemsPerGroup = 50;
 constexpr size_t kMaxListedDiskCount = 12;
 constexpr size_t kParityCount = kFragmentCount - kDataFragmentCount;
-// A gateway's report, which comes every 250 ms, confirms redundancy for this long.
-constexpr Duration kMaxReportAge = 1s;
 constexpr Duration kMaxRequestWait = 3s;
+
+std::string describe_names(std::string_view first_name, size_t count) {
+  return count > 1 ? fmt::format("{} and {} more", first_name, count - 1) : std::string(first_name);
+}
 
 class HealthAssessment {
  public:
@@ -39,6 +42,7 @@ class HealthAssessment {
     }
     check_machine_counts();
     check_tolerated_failures();
+    check_unchecked_volumes();
     check_control_log();
     check_placement();
     for (const auto& [id, machine] : state_.registry.get_machines()) check_machine(id, machine);
@@ -91,6 +95,12 @@ class HealthAssessment {
   std::string describe_disk(DiskId id) const {
     const DiskRegistry::Disk& disk = state_.registry.get_disks().at(id);
     return fmt::format("disk {} ({} on {})", id, disk.record.path(), state_.disks.get_machine(disk.get_machine()).name);
+  }
+
+  // No grace period runs during a mass silence.
+  std::string describe_grace(fmt::format_string<double> format, auto id) const {
+    if (state_.detector.is_mass_silence()) return "";
+    return fmt::format(format, to_seconds(state_.detector.get_remaining_grace(id)));
   }
 
   void check_machine_counts() {
@@ -156,6 +166,10 @@ class HealthAssessment {
     } else if (!summary_.is_fully_redundant) {
       add_consequence(Health::kDegraded, "full redundancy is not confirmed for all ranges: see `strew repair status`");
     }
+    if (summary_.over_rack_limit_range_count > 0) {
+      add_consequence(Health::kDegraded, "{} ranges have more than {} fragments in one rack until they are rebalanced",
+                      summary_.over_rack_limit_range_count, kMaxFragmentsPerRack);
+    }
     if (summary_.is_short_of_space) {
       add_consequence(Health::kDegraded, "repair is short of space: add a disk, or trim or delete volumes");
     }
@@ -196,8 +210,8 @@ class HealthAssessment {
     if (machine.record.is_silent()) {
       const Health health = get_health_without(remaining_disks);
       remaining_disks.resize(std::min(remaining_disks.size(), kMaxListedDiskCount));
-      add_problem(health, "machine {} (disks {}) is silent: restart its node, or its disks fail in {:.0f} s", name,
-                  fmt::join(remaining_disks, ", "), to_seconds(state_.detector.get_remaining_grace(id)));
+      add_problem(health, "machine {} (disks {}) is silent: restart its node{}", name, fmt::join(remaining_disks, ", "),
+                  describe_grace(", or its disks fail in {:.0f} s", id));
       return;
     }
     if (!state_.detector.has_reported(id)) {
@@ -221,9 +235,8 @@ class HealthAssessment {
         continue;
       }
       const char* silence = registered.record.start_id() == machine.record.start_id() ? "hung" : "not open yet";
-      add_problem(get_health_without({disk}), "{} is {}: check the device; it fails in {:.0f} s without progress",
-                  describe_disk(disk), entry.is_silent ? silence : "slow",
-                  to_seconds(state_.detector.get_remaining_grace(disk)));
+      add_problem(get_health_without({disk}), "{} is {}: check the device{}", describe_disk(disk),
+                  entry.is_silent ? silence : "slow", describe_grace("; it fails in {:.0f} s without progress", disk));
     }
   }
 
@@ -248,6 +261,11 @@ class HealthAssessment {
     }
     const bool has_volumes = state_.catalog.has_volumes(journal.get_id());
     if (!state_.journals.is_gateway_up(journal)) return;
+    const auto exceeds_rack_limit = [&](const wire::Lane& lane) { return state_.journals.exceeds_rack_limit(lane); };
+    if (has_volumes && std::ranges::any_of(journal.record.lanes(), exceeds_rack_limit)) {
+      add_consequence(Health::kDegraded, "the journal of gateway {} has a lane with more than {} disks in one rack",
+                      name, kMaxFragmentsPerRack);
+    }
     if (!journal.report) {
       if (has_volumes) add_problem(Health::kDegraded, "gateway {} has not reported to the new leader yet", name);
       return;
@@ -278,7 +296,7 @@ class HealthAssessment {
   void check_requests(const JournalTable::Journal& journal, std::string_view operation,
                       const wire::IoRates& (wire::VolumeClients::*get_rates)() const) {
     std::map<std::string, std::vector<std::string_view>> names_by_symptom;
-    for (const auto& [id, clients] : journal.clients.get_clients()) {
+    for (const auto& [id, clients] : journal.clients.get_reports()) {
       const wire::IoRates& rates = (clients.*get_rates)();
       const bool has_failed = rates.recent_failure_count() > 0;
       if (!has_failed && rates.longest_wait_seconds() < to_seconds(kMaxRequestWait)) continue;
@@ -289,9 +307,8 @@ class HealthAssessment {
       }
     }
     for (const auto& [symptom, names] : names_by_symptom) {
-      add_consequence(Health::kDegraded, "{} of volume {}{} on gateway {} {}", operation, names.front(),
-                      names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
-                      journal.record.gateway_name(), symptom);
+      add_consequence(Health::kDegraded, "{} of volume {} on gateway {} {}", operation,
+                      describe_names(names.front(), names.size()), journal.record.gateway_name(), symptom);
     }
   }
 
@@ -351,31 +368,23 @@ class HealthAssessment {
     check_group("etcd member", members, members.member_count / 2 + 1);
   }
 
-  // Without a current report, any lane of a journal with volumes may hold a needed batch.
-  size_t count_max_lost_slices(const JournalTable::Journal& journal) const {
-    if (!state_.catalog.has_volumes(journal.get_id())) return 0;
-    const auto* report = journal.report && state_.journals.is_gateway_up(journal) ? &*journal.report : nullptr;
-    const auto is_needed = [&](const wire::Lane::Member& member) {
-      return report == nullptr || std::ranges::count(report->journal_disks(), member.disk()) != 0;
-    };
-    const auto is_lost = [&](const wire::Lane::Member& member) {
-      const DiskEntry& disk = *state_.disks.find_disk(DiskId{member.disk()});
-      return !is_reachable(disk) || disk.incarnation != member.incarnation();
-    };
-    size_t max_count = report != nullptr ? report->max_missing_slice_count() : 0;
-    for (const wire::Lane& lane : journal.record.lanes()) {
-      const size_t lost_count = std::ranges::count_if(lane.members(), is_lost);
-      if (lost_count > max_count && std::ranges::all_of(lane.members(), is_needed)) max_count = lost_count;
+  void check_unchecked_volumes() {
+    if (const std::set<VolumeId>& ids = state_.catalog.get_unchecked_volumes(); !ids.empty()) {
+      add_consequence(Health::kDegraded,
+                      "the last writes of volume {} may lack fragments until a gateway has checked them",
+                      describe_names(state_.catalog.find_volume(*ids.begin())->get_record().name(), ids.size()));
     }
-    return max_count;
+    if (const auto volumes = state_.losses.list_suspected_volumes(); !volumes.empty()) {
+      add_consequence(
+          Health::kDegraded,
+          "repair has found undecodable chunks of volume {}, and a gateway is to check whether they are in use",
+          describe_names(volumes.front()->get_record().name(), volumes.size()));
+    }
   }
 
   void check_tolerated_failures() {
     if (!summary_.has_map) return;
-    size_t lost_count = summary_.max_lost_count;
-    for (const auto& [id, journal] : state_.journals.get_journals())
-      lost_count = std::max(lost_count, count_max_lost_slices(journal));
-    if (!state_.losses.list_damaged_volumes().empty()) lost_count = std::max(lost_count, kParityCount);
+    const size_t lost_count = count_max_lost_fragments(state_, summary_);
     const size_t count = report_.tolerated_failure_count = kParityCount - std::min(lost_count, kParityCount);
     if (lost_count == 0 || summary_.max_unavailable_count > kParityCount) return;
     add_consequence(Health::kDegraded, "the worst stripe survives {} more {}{}", count,

@@ -204,6 +204,7 @@ Result<wire::JournalRecord> JournalTable::update_lanes(const wire::UpdateLanesRe
   }
   if (request.min_up_count() > 0 && record.lanes_size() < kMaxLaneCount) {
     LaneRequirements requirements{.min_up_count = request.min_up_count(), .min_fast_count = request.min_fast_count()};
+    requirements.requires_rack_limit = request.requires_rack_limit();
     for (const uint32_t disk : request.avoided_disks()) requirements.avoided_disks.insert(DiskId{disk});
     has_changed |= add_lane(record, requirements);
   }
@@ -293,6 +294,9 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
     has_changes |= catalog_.has_changes(id, request.catalog_cursor());
   }
   response.set_has_catalog_changes(has_changes);
+  for (const wire::Lane& lane : journal->record.lanes()) {
+    if (exceeds_rack_limit(lane)) response.add_lanes_over_rack_limit(lane.id());
+  }
   response.set_needs_all_clients(!journal->clients.is_complete());
   if (request.is_writable()) {
     for (const VolumeId id : catalog_.get_detached_volumes().take_due_volumes(runtime_.now())) {

@@ -69,6 +69,7 @@ class JournalTable {
   bool is_gateway_up(const Journal& journal) const;
   // Whether a lane of any journal, open or not, has the disk.
   bool uses_disk(DiskId disk) const { return lanes_.has_live_lane(disk); }
+  bool exceeds_rack_limit(const wire::Lane& lane) const { return lanes_.exceeds_rack_limit(lane); }
 
  private:
   using RenewalTimes = absl::flat_hash_map<JournalId, Duration>;

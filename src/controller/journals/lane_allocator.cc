@@ -64,6 +64,7 @@ std::optional<wire::Lane> LaneAllocator::draw_lane(uint64_t lane_id, const wire:
     member.set_disk(std::to_underlying(candidate.disk));
     member.set_incarnation(disks_.find_disk(candidate.disk)->incarnation);
   }
+  if (requirements.requires_rack_limit && exceeds_rack_limit(lane)) return std::nullopt;
   return lane;
 }
 
@@ -101,13 +102,13 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
 
   std::vector<Candidate> members;
   std::vector<MachineId> used_machines;
-  // A working disk matters more than the rack limit.
-  for (const bool applies_rack_limit : {true, false}) {
+  // A working disk matters more than the rack limit, which is raised as little as possible.
+  for (size_t limit = kMaxFragmentsPerRack; limit <= kFragmentCount; ++limit) {
     for (const Candidate& candidate : candidates) {
-      if (members.size() == kFragmentCount || (applies_rack_limit && candidate.rank >= DiskRank::kAvoided)) break;
+      if (members.size() == kFragmentCount || (limit < kFragmentCount && candidate.rank >= DiskRank::kAvoided)) break;
       const MachineId machine = disks_.find_disk(candidate.disk)->machine;
       if (std::ranges::count(used_machines, machine) != 0) continue;
-      if (applies_rack_limit && !ring_.is_within_rack_limit(machine, used_machines)) continue;
+      if (!ring_.is_within_rack_limit(machine, used_machines, limit)) continue;
       used_machines.push_back(machine);
       members.push_back(candidate);
     }

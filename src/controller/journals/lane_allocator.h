@@ -9,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "controller/membership/disk_table.h"
+#include "controller/membership/rack_limit.h"
 #include "placement/ring.h"
 
 namespace strew {
@@ -18,6 +18,7 @@ struct LaneRequirements {
   size_t min_up_count = kDataFragmentCount;  // Of up disks that are not avoided.
   size_t min_fast_count = 0;                 // Of those that are not slow either.
   std::set<DiskId> avoided_disks;
+  bool requires_rack_limit = false;
 };
 
 class LaneAllocator {
@@ -32,6 +33,7 @@ class LaneAllocator {
 
   void add_lane(const wire::Lane& lane);
   void remove_lane(const wire::Lane& lane);
+  bool exceeds_rack_limit(const wire::Lane& lane) const { return rack_limit_.is_exceeded_by(lane); }
   const absl::btree_set<uint64_t>& get_live_lanes(DiskId disk) { return lanes_by_disk_[disk]; }
   bool has_live_lane(DiskId disk) const { return lanes_by_disk_.contains(disk) && !lanes_by_disk_.at(disk).empty(); }
 
@@ -44,6 +46,7 @@ class LaneAllocator {
                                         const LaneRequirements& requirements);
 
   const DiskTable& disks_;
+  RackLimit rack_limit_{disks_};
   Ring ring_;
   uint64_t ring_change_count_ = 0;
   absl::node_hash_map<DiskId, absl::btree_set<uint64_t>> lanes_by_disk_;

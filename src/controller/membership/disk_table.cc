@@ -21,6 +21,7 @@ wire::DiskInfo DiskTable::get_disk_info(DiskId id) const {
   info.set_weight_bytes(disk.weight_bytes);
   info.set_is_removed(disk.is_removed);
   info.set_is_slow(disk.is_slow);
+  info.set_start_id(disk.start_id);
   return info;
 }
 

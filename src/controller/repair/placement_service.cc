@@ -86,10 +86,9 @@ void PlacementService::start_rebalance() { state_->coordinator.start_rebalance()
 bool PlacementService::has_map() const { return state_->placement.has_map(); }
 
 PlacementSummary PlacementService::get_summary() const {
-  PlacementSummary summary = state_->coordinator.get_summary();
   // A sync() does not cover a commit that is not staged yet.
-  summary.is_fully_redundant &= !state_->placement.has_unstaged_updates();
-  return summary;
+  state_->placement.flush();
+  return state_->coordinator.get_summary();
 }
 
 bool PlacementService::holds_data(DiskId disk) const { return state_->placement.is_disk_referenced(disk); }

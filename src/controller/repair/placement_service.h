@@ -22,6 +22,7 @@ struct PlacementSummary {
   size_t max_lost_count = 0;        // An upper bound on the fragments that any chunk lacks, damaged ones included.
   bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
   uint64_t degraded_range_count = 0;
+  uint64_t over_rack_limit_range_count = 0;
   bool is_short_of_space = false;     // A repair waits because no eligible disk has enough free space.
   bool is_short_of_machines = false;  // A repair waits because every machine with an up disk is in the layout.
 };
@@ -42,13 +43,13 @@ class PlacementService {
   const PlacementMap& stage_map();
   // Stages what is new in the reports. The reply must follow a sync().
   void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
-  // The observer is called for the chunks that have fewer than 8 fragments although all of their disks have answered.
+  // The observer is called for the chunks that have fewer than 8 fragments although at most 2 disks have not answered.
   void set_unrecoverable_chunk_observer(std::function<void(const ChunkId&)> observer);
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
 
   bool has_map() const;
-  // Its cost grows with the number of disks.
+  // Its cost grows with the number of disks. Any reply from it must follow a sync().
   PlacementSummary get_summary() const;
   // Whether any range has the disk in its layout or as a former home.
   bool holds_data(DiskId disk) const;

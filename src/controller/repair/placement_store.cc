@@ -159,7 +159,7 @@ void PlacementStore::update_range(Range& range) {
 }
 
 void PlacementStore::flush() {
-  if (!has_unstaged_updates()) return;
+  if (unstaged_.ranges().empty()) return;
   log_versions_.push_back(unstaged_.ranges(0).version());
   log_range_count_ += unstaged_.ranges_size();
   store_.stage_put(make_numbered_key(kLogPrefix, log_versions_.back()), unstaged_);

@@ -42,7 +42,6 @@ class PlacementStore {
   void update_range(Range& range);
   // Stages the updates as one log entry.
   void flush();
-  bool has_unstaged_updates() const { return !unstaged_.ranges().empty(); }
 
  private:
   Task<> build_page(InitialMapBuilder& builder);

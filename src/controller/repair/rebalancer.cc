@@ -6,6 +6,8 @@ namespace strew {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// A range stays over the rack limit while the other racks lack space.
+constexpr Duration kRackRetryInterval = 60s;
 constexpr size_t kRangesPerMeasurement = 8192;
 constexpr size_t kStepsPerYield = 256;
 // Enough to keep every node's task slots full between two polls.
@@ -26,11 +28,11 @@ uint64_t count_moved_bytes(const MeasuredRange& range, const Layout& targets) {
 }  // namespace
 
 Rebalancer::Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
-                       std::function<bool()> is_fully_redundant)
+                       std::function<PlacementSummary()> get_summary)
     : context_(context),
       queue_(queue),
       planning_(planning),
-      is_fully_redundant_(std::move(is_fully_redundant)),
+      get_summary_(std::move(get_summary)),
       unsettled_disks_(context.store, "placement/unsettled/"),
       changed_at_(context.runtime.now()) {}
 
@@ -69,16 +71,29 @@ void Rebalancer::mark_unused_disks() {
   }
 }
 
+// A rebuild exceeds the limit if it has no other target.
+void Rebalancer::enforce_rack_limit() {
+  const PlacementSummary summary = get_summary_();
+  if (summary.over_rack_limit_range_count == 0) {
+    rack_retry_time_ = TimePoint::min();
+  } else if (summary.is_fully_redundant && unsettled_disks_.get_disks().empty() &&
+             context_.runtime.now() >= rack_retry_time_) {
+    rack_retry_time_ = context_.runtime.now() + context_.settings.rebalance_delay + kRackRetryInterval;
+    mark_all_disks();
+  }
+}
+
 std::string_view Rebalancer::get_state_name() const {
   if (unsettled_disks_.get_disks().empty()) return "idle";
-  return is_moving_ && is_fully_redundant_() ? "moving" : "waiting";
+  return is_moving_ && is_fully_redundant() ? "moving" : "waiting";
 }
 
 Task<> Rebalancer::run() {
   for (;; co_await sleep_for(kPollInterval)) {
     if (std::exchange(may_have_unused_disk_, false)) mark_unused_disks();
+    enforce_rack_limit();
     const bool is_due = context_.runtime.now() >= changed_at_ + context_.settings.rebalance_delay;
-    if (unsettled_disks_.get_disks().empty() || !is_due || !is_fully_redundant_()) continue;
+    if (unsettled_disks_.get_disks().empty() || !is_due || !is_fully_redundant()) continue;
     is_plan_outdated_ = false;
     const bool is_complete = co_await run_round() && !is_plan_outdated_;
     is_moving_ = false;
@@ -150,7 +165,7 @@ Task<bool> Rebalancer::execute_plan(const RebalancePlanner& planner) {
   auto next = planner.get_targets().begin();
   while (next != planner.get_targets().end() || !queued_indexes.empty()) {
     if (is_plan_outdated_) co_return false;
-    const bool may_queue = is_fully_redundant_();
+    const bool may_queue = is_fully_redundant();
     for (; may_queue && next != planner.get_targets().end() && queued_indexes.size() < kMaxQueuedRangeCount; ++next) {
       const MeasuredRange& measured = planner.get_range(next->first);
       const std::optional<Range> range = context_.placement.get_map().find_range(measured.first);

@@ -1,14 +1,16 @@
 // Fills new disks and applies changed weights and rack labels, by giving the repair queue copies to make.
 //
 // Invariants:
-// - Only a change of membership or an operator starts it. A disk is marked as unsettled durably, until a plan that
-//   covers it has been executed in full. Plans are in memory only, and are made again from what the disks hold.
+// - Only a change of membership, a range over the rack limit or an operator starts it. A disk is marked as unsettled
+//   durably, until a plan that covers it has been executed in full. Plans are in memory only, and are made again from
+//   what the disks hold.
 // - A move is queued only while every range has full redundancy.
 #pragma once
 
 #include <deque>
 #include <functional>
 
+#include "controller/repair/placement_service.h"
 #include "controller/repair/repair_disk_markers.h"
 #include "controller/repair/repair_planning.h"
 #include "placement/rebalance_planner.h"
@@ -18,7 +20,7 @@ namespace strew {
 class Rebalancer {
  public:
   Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
-             std::function<bool()> is_fully_redundant);
+             std::function<PlacementSummary()> get_summary);
 
   Task<Result<>> load() { return unsettled_disks_.load(); }
   Task<> run();
@@ -34,6 +36,8 @@ class Rebalancer {
   void mark_disk(DiskId disk);
   void note_change();
   void mark_unused_disks();
+  void enforce_rack_limit();
+  bool is_fully_redundant() const { return get_summary_().is_fully_redundant; }
   Ring make_ring() const;
   // Each returns false if it was interrupted, and has to be repeated.
   Task<bool> run_round();
@@ -45,9 +49,10 @@ class Rebalancer {
   const PlacementContext& context_;
   RepairQueue& queue_;
   RepairPlanning& planning_;
-  std::function<bool()> is_fully_redundant_;
+  std::function<PlacementSummary()> get_summary_;
   DiskMarkers unsettled_disks_;
   TimePoint changed_at_;
+  TimePoint rack_retry_time_ = TimePoint::min();
   bool may_have_unused_disk_ = true;
   bool is_plan_outdated_ = false;
   bool is_moving_ = false;

@@ -33,10 +33,15 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
     const DiskEntry& disk = disks.get_disk(home.disk);
     // The later homes of an index are targets that were replaced before they had all fragments.
     if (!result.moving[home.fragment_index] && !is_reachable(disk)) result.rebuilding.set(home.fragment_index);
+    if (!result.moving[home.fragment_index] && is_reachable(disk)) machines[home.fragment_index] = disk.machine;
     result.moving.set(home.fragment_index);
     if (is_reachable(disk)) reachable_homes.set(home.fragment_index);
     if (disk.state != wire::DISK_DRAINING && !(home.is_copy_source && is_reachable(disk)))
       other_homes.set(home.fragment_index);
+  }
+  for (size_t index = 1; index < kFragmentCount && result.moving.any(); ++index) {
+    result.colocated_sources[index] =
+        machines[index] != MachineId{} && std::count(machines.begin(), machines.begin() + index, machines[index]) != 0;
   }
   result.copying = result.moving & ~other_homes;
   result.sources = result.reachable | reachable_homes;

@@ -45,6 +45,8 @@ struct RangeAssessment {
   FragmentSet impaired;  // Slow or silent.
   FragmentSet draining;
   FragmentSet colocated;  // A lower index is on the same machine.
+  // The same, but by the disks that have the older chunks: until its commit, that is the source of a copy.
+  FragmentSet colocated_sources;
 
   FragmentSet moving;      // A move is recorded and not committed.
   FragmentSet copying;     // It is moving, and every former home is draining or a reachable copy source.

@@ -33,7 +33,7 @@ RepairCoordinator::RepairCoordinator(const PlacementContext& context)
       queue_(context, damage_log_, cleaner_),
       scanner_(context, queue_, damage_log_),
       planning_(context, queue_),
-      rebalancer_(context, queue_, planning_, [this] { return get_summary().is_fully_redundant; }) {}
+      rebalancer_(context, queue_, planning_, [this] { return get_summary(); }) {}
 
 Task<Result<>> RepairCoordinator::load() {
   CO_RETURN_IF_ERROR(co_await cleaner_.load());
@@ -75,7 +75,11 @@ Task<Result<>> RepairCoordinator::run() {
 Task<> RepairCoordinator::run_task(RepairDispatch task) {
   uint64_t counted_bytes = 0;
   uint64_t moved_bytes = 0;
-  const ScopeExit remove_moved_bytes([&] { partial_bytes_ -= moved_bytes; });
+  uint64_t unwritten_bytes = 0;
+  const ScopeExit remove_moved_bytes([&] {
+    partial_bytes_ -= moved_bytes;
+    unwritten_bytes_ -= unwritten_bytes;
+  });
   while (const std::optional<wire::TrafficClass> traffic_class = queue_.get_traffic_class(task)) {
     task.request.set_traffic_class(*traffic_class);
     for (wire::DiskInfo& disk : *task.request.mutable_disks()) {
@@ -99,9 +103,18 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
     period_.written_bytes += written_bytes - std::exchange(counted_bytes, written_bytes);
     if (!reply->body.is_running()) {
       scrub_scheduler_.record_result(task.request, reply->body);
+      if (reply->body.damaged_mask() != 0) {
+        queue_.add_interval_damage(
+            {task.first, task.request.range().last()},
+            {.fragments = reply->body.damaged_mask(), .needs_scrub = reply->body.has_corrupt_fragment()});
+        damage_log_.flush();
+      }
       queue_.finish_task(task, std::move(reply->body));
+      scanner_.note_layout(*context_.placement.get_map().find_range(task.first));
       co_return;
     }
+    unwritten_bytes_ -= std::exchange(unwritten_bytes, reply->body.partial_bytes());
+    unwritten_bytes_ += unwritten_bytes;
     if (queue_.get_traffic_class(task)) {
       queue_.record_progress(task, reply->body);
       const RepairItem& item = *queue_.find_item(task.first);
@@ -181,8 +194,9 @@ void RepairCoordinator::observe_disk(const DiskEntry* previous, const DiskEntry&
 
 void RepairCoordinator::report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports) {
   for (const wire::DamageReport& report : reports) {
-    queue_.add_damage(*context_.placement.get_map().find_range(report.position()),
-                      decode_damage(report.fragment_mask(), report.corrupt_chunks()));
+    RangeDamage damage = decode_damage(report.fragment_mask(), report.corrupt_chunks());
+    damage.merge({.needs_check = report.needs_check(), .needs_scrub = report.needs_scrub()});
+    queue_.add_interval_damage({report.position(), std::max(report.position(), report.last_position())}, damage);
     context_.runtime.count_event("repair.damage_reported");
   }
   damage_log_.flush();
@@ -221,7 +235,7 @@ void RepairCoordinator::update_progress() {
 size_t RepairCoordinator::count_max_lost_fragments() const {
   size_t max_count = scanner_.get_result().max_silent_count;
   for (size_t count = max_count; count <= kFragmentCount; ++count) {
-    if (queue_.get_totals().by_lost_count[count] != 0) max_count = count;
+    if (queue_.get_totals().by_max_lost_count[count] != 0) max_count = count;
   }
   if (scanner_.is_current()) return max_count;
   std::set<MachineId> machines;
@@ -238,13 +252,15 @@ PlacementSummary RepairCoordinator::get_summary() const {
   for (size_t count = max_unavailable_count; count <= kFragmentCount; ++count) {
     if (totals.by_unavailable_count[count] != 0) max_unavailable_count = count;
   }
+  const size_t unchecked_machine_count = restart_checker_.count_unchecked_machines();
   return {.has_map = context_.placement.has_map(),
           .is_fully_redundant = scanner_.is_current() && totals.degraded_count == 0 && scan.max_silent_count == 0 &&
-                                !restart_checker_.has_unchecked_disks(),
+                                unchecked_machine_count == 0,
           .max_unavailable_count = static_cast<uint32_t>(max_unavailable_count),
-          .max_lost_count = count_max_lost_fragments(),
+          .max_lost_count = count_max_lost_fragments() + unchecked_machine_count,
           .has_writable_range = scan.has_writable_range,
           .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
+          .over_rack_limit_range_count = scanner_.count_ranges_over_rack_limit(),
           .is_short_of_space = totals.short_of_space_count != 0,
           .is_short_of_machines = totals.short_of_machines_count != 0};
 }
@@ -253,8 +269,8 @@ nlohmann::json RepairCoordinator::describe_progress() {
   const RepairTotals& totals = queue_.get_totals();
   const double elapsed_seconds =
       to_seconds((period_.is_active ? context_.runtime.now() : period_.end_time) - period_.start_time);
-  const auto written_bytes = static_cast<double>(period_.written_bytes);
-  const double rate = elapsed_seconds > 0 ? written_bytes / elapsed_seconds : 0;
+  const auto rebuilt_bytes = static_cast<double>(period_.written_bytes + (period_.is_active ? unwritten_bytes_ : 0));
+  const double rate = elapsed_seconds > 0 ? rebuilt_bytes / elapsed_seconds : 0;
 
   nlohmann::json by_lost_count = nlohmann::json::object();
   for (size_t count = 1; count <= kFragmentCount; ++count) {

@@ -57,7 +57,8 @@ class RepairCoordinator {
   bool has_impairment_changed_ = true;
   RepairPeriod period_;
   RepairProgress progress_{context_.runtime, context_.store};
-  uint64_t partial_bytes_ = 0;  // The part of the queue's remaining_bytes that running tasks have written.
+  uint64_t partial_bytes_ = 0;    // The part of the queue's remaining_bytes that running tasks have written.
+  uint64_t unwritten_bytes_ = 0;  // The sum of the running tasks' ReconcileResponse.partial_bytes.
 };
 
 }  // namespace strew

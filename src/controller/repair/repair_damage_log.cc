@@ -16,6 +16,7 @@ constexpr int kMaxIntervalCount = 512;
 void RangeDamage::merge(const RangeDamage& other) {
   fragments |= other.fragments;
   needs_check |= other.needs_check;
+  restarted |= other.restarted;
   corrupt_chunks.insert(corrupt_chunks.end(), other.corrupt_chunks.begin(), other.corrupt_chunks.end());
   std::ranges::sort(corrupt_chunks);
   corrupt_chunks.erase(std::unique(corrupt_chunks.begin(), corrupt_chunks.end()), corrupt_chunks.end());

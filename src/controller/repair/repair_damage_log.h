@@ -23,6 +23,7 @@ struct RangeDamage {
   bool needs_check = false;             // Any fragment may be missing.
   bool needs_scrub = false;             // More chunks are corrupt than corrupt_chunks can list.
   std::vector<ChunkId> corrupt_chunks;  // Ascending.
+  FragmentSet restarted;                // With needs_check: their disks may have been rolled back. It is not stored.
 
   bool operator==(const RangeDamage&) const = default;
 };

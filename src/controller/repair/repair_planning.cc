@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "protocol/space_reserve.h"
@@ -201,6 +202,11 @@ std::optional<MoveRequest> RepairPlanning::make_request(RingPosition first) cons
   }
   for (size_t index = 0; index < kFragmentCount; ++index) {
     request.machines[index] = context_.disks.get_disk(item->range.layout[index]).machine;
+  }
+  // The first former home of an index has its older chunks.
+  for (const FormerHome& home : std::views::reverse(item->range.former_homes)) {
+    const DiskEntry& disk = context_.disks.get_disk(home.disk);
+    request.source_machines[home.fragment_index] = is_reachable(disk) ? disk.machine : MachineId{};
   }
   return request;
 }

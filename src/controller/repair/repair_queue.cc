@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/loss_limits.h"
 
 namespace strew {
 namespace {
@@ -56,6 +57,13 @@ FragmentSet find_optional_members(const RepairItem& item, const RangeAssessment&
   const RangeDamage& damage = item.active_damage;
   if (damage.needs_check || damage.needs_scrub || item.is_scrub_due || !item.is_degraded) return {};
   return ~(assessment.moving | damage.fragments);
+}
+
+// A chunk that awaits its check may have only the fragments of a write quorum.
+uint8_t count_max_lost_fragments(const RepairItem& item, FragmentSet colocated, bool needs_check) {
+  const size_t count = (item.lost | item.damage.restarted | item.active_damage.restarted).count() + colocated.count() +
+                       (needs_check ? kFragmentCount - kWriteQuorum : 0);
+  return static_cast<uint8_t>(std::min(count, kFragmentCount));
 }
 
 void drop_planned_copies(RepairItem& item) {
@@ -124,8 +132,9 @@ void RepairQueue::index_item(const RepairItem& item, bool is_added) {
 
 void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
   totals_.by_lost_count[item.lost.count()] += increment;
+  totals_.by_max_lost_count[item.max_lost_count] += increment;
   totals_.by_phase[std::to_underlying(item.phase)] += increment;
-  if (!item.is_known_empty) totals_.by_unavailable_count[item.unavailable.count()] += increment;
+  if (item.may_have_data) totals_.by_unavailable_count[item.unavailable.count()] += increment;
   if (item.is_degraded) totals_.degraded_count += increment;
   if (item.is_scrub_due) totals_.scrub_count += increment;
   if (item.is_held) totals_.held_count += increment;
@@ -138,6 +147,10 @@ void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
 }
 
 bool RepairQueue::needs_item(const RangeAssessment& assessment) const {
+  return needs_repair(assessment) || (assessment.silent.count() > kParityFragmentCount && assessment.reachable.any());
+}
+
+bool RepairQueue::needs_repair(const RangeAssessment& assessment) const {
   return (assessment.get_required_moves() | assessment.moving).any() ||
          (assessment.silent.count() >= kUrgentLostCount && context_.disk_table.is_silence_trusted());
 }
@@ -151,7 +164,9 @@ bool RepairQueue::derive_state(RepairItem& item) {
   item.incoming = assessment.moving & ~item.settled;
   item.unavailable = ~assessment.sources | (assessment.rebuilding & ~item.settled);
   item.lost = ~assessment.reachable | item.unavailable | item.damage.fragments | item.active_damage.fragments;
-  item.is_degraded = (item.lost | assessment.colocated | (item.incoming & ~assessment.copying)).any() || needs_check;
+  const FragmentSet colocated = assessment.colocated | assessment.colocated_sources;
+  item.is_degraded = (item.lost | colocated | (item.incoming & ~assessment.copying)).any() || needs_check;
+  item.max_lost_count = count_max_lost_fragments(item, colocated, needs_check);
 
   item.to_move = assessment.get_required_moves() | item.full | find_replaced_targets(item, assessment);
   if ((item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount && !item.is_known_empty &&
@@ -293,6 +308,7 @@ void RepairQueue::add_damage(const Range& range, const RangeDamage& damage, uint
   update_item(range, [&](RepairItem& item) {
     item.damage.merge(damage);
     item.is_known_empty = false;
+    item.may_have_data = true;
     if (item.is_held) item.retry_time = {};
     const RangeDamage previous = item.recorded_damage;
     item.recorded_damage.merge(damage);
@@ -303,6 +319,11 @@ void RepairQueue::add_damage(const Range& range, const RangeDamage& damage, uint
       item.damage_records.push_back(damage_log_.append(range, damage));
     }
   });
+}
+
+void RepairQueue::add_interval_damage(Interval interval, const RangeDamage& damage, uint64_t record_id) {
+  for (const Range& range : list_ranges_in(context_.placement.get_map(), interval))
+    add_damage(range, damage, record_id);
 }
 
 void RepairQueue::add_scrub(const Range& range) {
@@ -339,6 +360,7 @@ void RepairQueue::set_measurement(const Range& range, const std::optional<Interv
     item.stored_bytes = usage ? usage->stored_bytes : 0;
     if (usage) item.read_amplification = usage->read_amplification;
     item.is_known_empty = usage && usage->stored_bytes == 0 && item.damage_records.empty();
+    item.may_have_data = !usage || usage->stored_bytes != 0;
   });
 }
 
@@ -543,16 +565,22 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
   item.is_held =
       !response.unrecoverable_chunks().empty() && std::ranges::any_of(response.unreachable_disks(), may_return);
   damage.needs_check = item.is_held;
+  damage.restarted.reset();
   if (damage.fragments.none()) damage = {.needs_check = item.is_held};
   if (!response.unrecoverable_chunks().empty()) context_.runtime.count_event("repair.unrecoverable_chunk_found");
+  // An acknowledged chunk had 10 fragments. With at most 2 disks unreachable, one that lacks 8 is garbage unless it has
+  // had other damage. Only its volume's owner can tell, and health is degraded until that has answered.
+  const bool is_passed_to_owner =
+      !item.is_held || std::cmp_less_equal(response.unreachable_disks_size(), kWriteQuorum - kDataFragmentCount);
+  for (const wire::ChunkId& id : response.unrecoverable_chunks()) {
+    if (is_passed_to_owner) context_.observe_unrecoverable_chunk(from_wire(id));
+  }
   if (item.is_held) {
-    // An acknowledged chunk has 10 fragments. With at most 2 disks unreachable, one that lacks 8 is garbage.
-    const bool is_garbage = std::cmp_less_equal(response.unreachable_disks_size(), kWriteQuorum - kDataFragmentCount);
-    item.settled = is_garbage ? complete : item.settled & complete;
+    const bool is_list_complete = response.unrecoverable_chunks_size() < kMaxListedUnrecoverableChunks;
+    item.settled = is_passed_to_owner && is_list_complete ? complete : item.settled & complete;
     context_.runtime.count_event("repair.commit_held");
     return false;
   }
-  for (const wire::ChunkId& id : response.unrecoverable_chunks()) context_.observe_unrecoverable_chunk(from_wire(id));
   item.settled.reset();
   item.rebuilt |= assessment.rebuilding & complete;
   commit_moves(item, complete);

@@ -52,6 +52,7 @@ struct RepairItem {
   std::optional<uint64_t> stored_bytes;                       // Of one fragment index.
   double read_amplification = kReedSolomonReadAmplification;  // If only one fragment is lost.
   bool is_known_empty = false;
+  bool may_have_data = false;  // By its last measurement or damage report. False before the first.
   Layout targets{};
   FragmentSet planned_copies;  // The target is the rebalancer's. It is dropped as soon as the range needs repair.
   FragmentSet full;            // The disk in the layout has no free space.
@@ -74,7 +75,9 @@ struct RepairItem {
   bool needs_plan = false;
   bool is_degraded = false;
   FragmentSet unavailable;
-  FragmentSet lost;      // Unavailable or damaged.
+  FragmentSet lost;  // Unavailable or damaged.
+  // An upper bound on how many fewer machine failures a chunk survives than with full redundancy.
+  uint8_t max_lost_count = 0;
   FragmentSet to_move;   // Should leave the disk in the layout.
   FragmentSet incoming;  // Moving, and not complete.
   uint8_t priority = 0;
@@ -91,6 +94,7 @@ struct RepairDispatch {
 // Sums over all items.
 struct RepairTotals {
   std::array<int64_t, kFragmentCount + 1> by_lost_count{};
+  std::array<int64_t, kFragmentCount + 1> by_max_lost_count{};
   std::array<int64_t, kFragmentCount + 1> by_unavailable_count{};  // Without the ranges known to be empty.
   std::array<int64_t, std::to_underlying(RepairPhase::kRunning) + 1> by_phase{};
   int64_t degraded_count = 0;
@@ -107,11 +111,15 @@ class RepairQueue {
   RepairQueue(const PlacementContext& context, DamageLog& damage_log, RepairCleaner& cleaner);
 
   // Whether a range without damage needs an item.
+  bool needs_repair(const RangeAssessment& assessment) const;
+  // An unreadable range also has an item, whose measurement shows whether it holds data.
   bool needs_item(const RangeAssessment& assessment) const;
   // Evaluates the range again because the state of one of its disks has changed.
   void reassess_range(const Range& range);
   // With record_id 0, appends what is new to the damage log, which the caller flushes. Otherwise retains that record.
   void add_damage(const Range& range, const RangeDamage& damage, uint64_t record_id = 0);
+  // As above, for each range that overlaps the interval.
+  void add_interval_damage(Interval interval, const RangeDamage& damage, uint64_t record_id = 0);
   void add_scrub(const Range& range);
   // Copies fragments to targets, which has DiskId{} where one stays. Does nothing if the range needs other work.
   void add_copies(const Range& range, const Layout& targets, uint64_t stored_bytes);

@@ -1,17 +1,29 @@
 #include "controller/repair/repair_scanner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace strew {
 namespace {
+
+// Bounds the work of a mass silence. Further unreadable ranges are assumed to hold data.
+constexpr size_t kMaxMeasuredUnreadableRanges = 16'384;
 
 enum DiskFlag : uint8_t { kChanged = 1, kSilent = 2 };
 
 // A slow disk still holds its fragments, so it is the same as one that is up.
 auto get_relevant_state(const DiskEntry& disk) {
   const wire::DiskState state = disk.state == wire::DISK_SUSPECT ? wire::DISK_UP : disk.state;
-  return std::tuple(state, disk.is_removed, disk.is_silent, disk.is_briefly_silent, disk.machine, disk.incarnation);
+  return std::tuple(state, disk.is_removed, disk.is_silent, disk.is_briefly_silent, disk.machine, disk.rack,
+                    disk.incarnation);
+}
+
+// Until the commit of a move, the first former home of its index has the older chunks.
+Layout get_source_layout(const Range& range) {
+  Layout layout = range.layout;
+  for (const FormerHome& home : std::views::reverse(range.former_homes)) layout[home.fragment_index] = home.disk;
+  return layout;
 }
 
 }  // namespace
@@ -33,9 +45,7 @@ Task<Result<>> RepairScanner::load() {
       if (!context_.placement.has_map()) {
         co_return make_error(ErrorCode::kCorrupt, "damage record {} has no placement map", record.id());
       }
-      for (const Range& range : list_ranges_in(context_.placement.get_map(), {interval.first(), interval.last()})) {
-        queue_.add_damage(range, damage, record.id());
-      }
+      queue_.add_interval_damage({interval.first(), interval.last()}, damage, record.id());
     }
     co_await yield_to_io();
   }
@@ -53,7 +63,8 @@ void RepairScanner::observe_disk(const DiskEntry* previous, const DiskEntry& cur
 }
 
 bool RepairScanner::needs_scan() const {
-  return is_first_scan_ || !changed_disks_.empty() || was_silence_trusted_ != context_.disk_table.is_silence_trusted();
+  return is_first_scan_ || !changed_disks_.empty() || has_rack_limit_changed() ||
+         was_silence_trusted_ != context_.disk_table.is_silence_trusted();
 }
 
 Task<> RepairScanner::scan() {
@@ -71,8 +82,11 @@ Task<> RepairScanner::scan() {
   };
 
   is_scanning_ = true;
+  was_rack_limit_in_force_ = rack_limit_.is_in_force();
   ScanResult result;
+  size_t unreadable_count = 0;
   co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
+    check_rack_limit(range);
     uint8_t range_flags = 0;
     for (const DiskId disk : range.layout) range_flags |= get_flags(disk);
     for (const FormerHome& home : range.former_homes) range_flags |= get_flags(home.disk);
@@ -81,12 +95,13 @@ Task<> RepairScanner::scan() {
       return;
     }
     const RangeAssessment assessment = assess_range(range, context_.disks);
-    const bool needs_item = queue_.needs_item(assessment);
+    const bool needs_item = queue_.needs_repair(assessment) ||
+                            (queue_.needs_item(assessment) && ++unreadable_count <= kMaxMeasuredUnreadableRanges);
     result.has_writable_range |= assessment.reachable.count() >= kWriteQuorum;
     // The item of a range with 3 or more silent disks knows whether it holds data.
     const size_t silent_limit = needs_item ? kUrgentLostCount - 1 : kFragmentCount;
     result.max_silent_count = std::max(result.max_silent_count, std::min(assessment.silent.count(), silent_limit));
-    if ((range_flags & kChanged) == 0) return;
+    if ((range_flags & kChanged) == 0 && (!needs_item || queue_.find_item(range.first) != nullptr)) return;
     add_rollback_damage(range, rolled_back_disks);
     if (needs_item || queue_.find_item(range.first) != nullptr) queue_.reassess_range(range);
   });
@@ -101,6 +116,16 @@ Task<> RepairScanner::scan() {
 
 void RepairScanner::note_layout(const Range& range) {
   result_.has_writable_range |= assess_range(range, context_.disks).reachable.count() >= kWriteQuorum;
+  check_rack_limit(range);
+}
+
+void RepairScanner::check_rack_limit(const Range& range) {
+  if (was_rack_limit_in_force_ &&
+      rack_limit_.count_max_members_per_rack(get_source_layout(range)) > kMaxFragmentsPerRack) {
+    ranges_over_rack_limit_.insert(range.first);
+  } else {
+    ranges_over_rack_limit_.erase(range.first);
+  }
 }
 
 void RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks) {
@@ -108,6 +133,9 @@ void RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskI
   for (const DiskId disk : rolled_back_disks) {
     const auto* const member = std::ranges::find(range.layout, disk);
     if (member != range.layout.end()) damage.fragments.set(member - range.layout.begin());
+  }
+  for (const FormerHome& home : range.former_homes) {
+    if (rolled_back_disks.contains(home.disk)) damage.fragments.set(home.fragment_index);
   }
   if (damage.is_empty()) return;
   context_.runtime.count_event("repair.rolled_back_range_queued");

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/membership/rack_limit.h"
 #include "controller/repair/repair_disk_markers.h"
 #include "controller/repair/repair_queue.h"
 
@@ -26,14 +27,19 @@ class RepairScanner {
   // Whether a pass must begin.
   bool needs_scan() const;
   // Whether the queue and the result reflect every change so far.
-  bool is_current() const { return !is_first_scan_ && !is_scanning_ && changed_disks_.empty(); }
+  bool is_current() const {
+    return !is_first_scan_ && !is_scanning_ && changed_disks_.empty() && !has_rack_limit_changed();
+  }
   Task<> scan();
 
   const ScanResult& get_result() const { return result_; }
   // Called for a layout that has changed since the pass.
   void note_layout(const Range& range);
+  size_t count_ranges_over_rack_limit() const { return ranges_over_rack_limit_.size(); }
 
  private:
+  bool has_rack_limit_changed() const { return was_rack_limit_in_force_ != rack_limit_.is_in_force(); }
+  void check_rack_limit(const Range& range);
   void add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks);
 
   const PlacementContext& context_;
@@ -44,6 +50,9 @@ class RepairScanner {
   bool is_first_scan_ = true;
   bool is_scanning_ = false;
   bool was_silence_trusted_ = false;
+  RackLimit rack_limit_{context_.disk_table};
+  bool was_rack_limit_in_force_ = false;
+  absl::btree_set<RingPosition> ranges_over_rack_limit_;
   ScanResult result_{.has_writable_range = true};  // Only a finished pass shows that no range is writable.
 };
 

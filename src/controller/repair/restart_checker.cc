@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "protocol/restart_check.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
-// Longer than a gateway tries to complete one chunk.
 constexpr Duration kSecondPassDelay = 30s;
 constexpr Duration kRequestTimeout = 5s;
 // The attempts span about two minutes, in which a restarted cluster loads its catalogs. Repair then takes the ranges.
@@ -25,21 +25,25 @@ RestartChecker::RestartChecker(const PlacementContext& context, RepairQueue& que
 
 Task<Result<>> RestartChecker::load() {
   CO_RETURN_IF_ERROR(co_await markers_.load());
-  for (const DiskId disk : markers_.get_disks()) checks_[disk] = {};
+  for (const DiskId disk : markers_.get_disks())
+    checks_[disk] = {.due_time = context_.runtime.now() + kRestartCheckDelay};
   co_return {};
 }
 
 void RestartChecker::add_restarted_disk(DiskId disk) {
   if (!context_.placement.is_disk_referenced(disk)) return;
   markers_.insert(disk);
-  checks_[disk] = {};
+  checks_[disk] = {.due_time = context_.runtime.now() + kRestartCheckDelay};
   disk_added_.set();
 }
 
-bool RestartChecker::has_unchecked_disks() const {
-  return std::ranges::any_of(checks_, [this](const auto& entry) {
-    return entry.second.is_first_pass && is_reachable(context_.disks.get_disk(entry.first));
-  });
+size_t RestartChecker::count_unchecked_machines() const {
+  std::set<MachineId> machines;
+  for (const auto& [id, check] : checks_) {
+    const DiskEntry& disk = context_.disks.get_disk(id);
+    if (check.is_first_pass && is_reachable(disk)) machines.insert(disk.machine);
+  }
+  return machines.size();
 }
 
 Task<> RestartChecker::run() {
@@ -57,7 +61,10 @@ Task<> RestartChecker::run() {
         const auto has_check = [&](DiskId disk) {
           return std::to_underlying(disk) < is_checked.size() && is_checked[std::to_underlying(disk)];
         };
-        if (std::ranges::any_of(range.layout, has_check)) ranges.push_back(std::move(range));
+        if (std::ranges::any_of(range.layout, has_check) ||
+            std::ranges::any_of(range.former_homes, has_check, &FormerHome::disk)) {
+          ranges.push_back(std::move(range));
+        }
       }
       if (ranges.size() < kRangesPerBatch && position < kRingPositionCount) continue;
       co_await check_ranges(ranges);
@@ -128,9 +135,7 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
     const RangeDamage damage = compare_members(range, usages);
     if (damage.is_empty()) continue;
     context_.runtime.count_event("repair.restarted_range_queued");
-    for (const Range& current : list_ranges_in(context_.placement.get_map(), {range.first, range.last})) {
-      queue_.add_damage(current, damage);
-    }
+    queue_.add_interval_damage({range.first, range.last}, damage);
   }
   damage_log_.flush();
 }
@@ -157,6 +162,14 @@ RangeDamage RestartChecker::compare_members(const Range& range, const MemberUsag
       damage.needs_check |= !range.former_homes.empty() ||
                             count_answers([&](const auto& peer) { return peer.chunk_digest != own->chunk_digest; }) > 0;
     }
+  }
+  for (size_t index = 0; index < kFragmentCount && damage.needs_check; ++index) {
+    damage.restarted[index] = find_running_check(range.layout[index]) != nullptr;
+  }
+  // A former home has no peer with the same chunks, so its index counts as damaged until the target is complete.
+  for (const FormerHome& home : range.former_homes) {
+    const PendingCheck* check = find_running_check(home.disk);
+    if (check != nullptr && check->is_first_pass) damage.fragments.set(home.fragment_index);
   }
   return damage;
 }

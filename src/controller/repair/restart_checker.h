@@ -3,8 +3,8 @@
 //
 // Invariants:
 // - A restarted disk is marked durably before its registration commits, and stays marked until both passes are done.
-// - The first pass decides whether the disk is whole. The second finds the chunks whose other fragments were still in
-//   flight during the first.
+// - The first pass decides whether the disk is whole. A write that ends after it requests its own check
+//   (protocol/restart_check.h). The second pass covers writers whose clocks have stood still.
 #pragma once
 
 #include <map>
@@ -23,8 +23,8 @@ class RestartChecker {
   Task<Result<>> load();
   Task<> run();
   void add_restarted_disk(DiskId disk);
-  // Whether a reachable disk awaits its first pass.
-  bool has_unchecked_disks() const;
+  // The machines with a reachable disk that awaits its first pass.
+  size_t count_unchecked_machines() const;
 
  private:
   struct PendingCheck {

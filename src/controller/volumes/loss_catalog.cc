@@ -45,6 +45,11 @@ void LossCatalog::index_loss(VolumeId id, const wire::VolumeLoss& loss) {
   } else {
     damaged_ids_.erase(id);
   }
+  if (loss.suspect_serials().empty()) {
+    suspected_ids_.erase(id);
+  } else {
+    suspected_ids_.insert(id);
+  }
 }
 
 void LossCatalog::add_suspect(const ChunkId& id) {
@@ -160,6 +165,15 @@ std::string describe_pending_rewrite(const VolumeCatalog::Volume& volume) {
       "volume {} refers to {} chunks without redundancy: their blocks are being copied, which needs free space; "
       "flatten or delete the clones of its damaged snapshots",
       volume.get_record().name(), count_replaceable_chunks(volume.get_record().loss().report()));
+}
+
+std::vector<const VolumeCatalog::Volume*> LossCatalog::list_suspected_volumes() const {
+  std::vector<const VolumeCatalog::Volume*> volumes = find_volumes(suspected_ids_);
+  // A detached volume without a root refers to no chunk, and is offered to no gateway.
+  std::erase_if(volumes, [](const VolumeCatalog::Volume* volume) {
+    return volume->get_record().journal() == 0 && volume->get_record().root().empty();
+  });
+  return volumes;
 }
 
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {

@@ -26,6 +26,8 @@ class LossCatalog {
   std::vector<const VolumeCatalog::Volume*> list_affected_volumes() const;
   // The volumes that still refer to a chunk with fewer than 8 fragments, also in a snapshot, in ID order.
   std::vector<const VolumeCatalog::Volume*> list_damaged_volumes() const;
+  // The volumes whose owners have not yet checked whether an undecodable chunk is garbage, in ID order.
+  std::vector<const VolumeCatalog::Volume*> list_suspected_volumes() const;
 
  private:
   std::vector<const VolumeCatalog::Volume*> find_volumes(const std::set<VolumeId>& ids) const;
@@ -37,8 +39,9 @@ class LossCatalog {
   Runtime& runtime_;
   VolumeCatalog& catalog_;
   JournalTable& journals_;
-  std::set<VolumeId> affected_ids_;  // It may have deleted volumes.
-  std::set<VolumeId> damaged_ids_;   // Likewise.
+  std::set<VolumeId> affected_ids_;   // It may have deleted volumes.
+  std::set<VolumeId> damaged_ids_;    // Likewise.
+  std::set<VolumeId> suspected_ids_;  // Likewise.
   std::set<ChunkId> recent_suspects_;
   TimePoint recent_suspects_start_time_ = runtime_.now();
 };

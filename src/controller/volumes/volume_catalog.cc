@@ -56,6 +56,7 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
   co_await yield_to_io();
   for (const Volume* volume : loaded_volumes) {
     add_to_indexes(*volume);
+    if (volume->get_record().has_unchecked_chunks()) unchecked_ids_.insert(volume->get_id());
     if (volume->durable.change_cursor() == 0) continue;
     uint64_t& journal_cursor = change_cursors_[JournalId{volume->get_record().journal()}];
     journal_cursor = std::max(journal_cursor, volume->durable.change_cursor());
@@ -243,6 +244,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
   attachments_.forget_volume(VolumeId{id});
   remove_from_indexes(*volume);
   volumes_.erase(VolumeId{id});
+  unchecked_ids_.erase(VolumeId{id});
   sweep_records_.add_deleted_volumes(id, id);
   record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
   store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id))));
@@ -305,6 +307,12 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   } else {
     attachments_.save_attachment(volume.durable);
   }
+  const bool is_adoption = move.from_journal() != 0 && move.to_journal() != 0;
+  if (is_adoption || record.has_unchecked_chunks()) {
+    unchecked_ids_.insert(volume.get_id());
+  } else {
+    unchecked_ids_.erase(volume.get_id());
+  }
   add_to_indexes(volume);
 }
 
@@ -312,6 +320,8 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
   const auto found = volumes_.find(VolumeId{usage.volume()});
   if (found == volumes_.end() || JournalId{found->second.get_record().journal()} != reporter) return;
   found->second.is_usage_reported = true;
+  // The reporter serves the volume, so has_unchecked_chunks of its heartbeats covers it from now on.
+  unchecked_ids_.erase(found->first);
   // The index counts an overwritten block twice until it has read the page of the old one.
   (*found->second.durable.mutable_usage() = usage)
       .set_live_bytes(std::min(usage.live_bytes(), found->second.get_record().size_bytes()));
@@ -357,7 +367,7 @@ void VolumeCatalog::add_to_indexes(const Volume& volume) {
   if (volume.durable.parent_volume() != 0) clones_[get_parent(volume)].insert(record.name());
   if (record.journal() != 0) {
     ids_by_journal_[JournalId{record.journal()}].insert(id);
-  } else if (!record.root().empty()) {
+  } else if (!record.root().empty() || record.has_unchecked_chunks()) {
     detached_volumes_.add_volume(id, runtime_.now());
   }
 }

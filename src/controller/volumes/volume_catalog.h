@@ -90,6 +90,9 @@ class VolumeCatalog {
   wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;
 
   DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
+  // The volumes that a former owner may have left with chunks of only 10 fragments, and that no heartbeat has covered
+  // since.
+  const std::set<VolumeId>& get_unchecked_volumes() const { return unchecked_ids_; }
 
   // Advances with each change that an owner must learn of. It stays valid in later terms.
   uint64_t get_cursor() const { return cursor_; }
@@ -122,6 +125,7 @@ class VolumeCatalog {
   const std::set<std::string> no_clones_;
   std::set<std::string> retired_names_;
   DetachedVolumeQueue detached_volumes_;
+  std::set<VolumeId> unchecked_ids_;
   uint64_t cursor_ = 0;
   uint64_t loaded_deletion_cursor_ = 0;  // The journals of the volumes that earlier terms deleted are unknown.
   std::map<JournalId, uint64_t> change_cursors_;

@@ -92,8 +92,8 @@ void JournalOwner::start_serving(const OwnedVolume& owned) {
 
 Task<> JournalOwner::load_attached_volume(wire::VolumeRecord record) {
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch());
-  if (!co_await load_root(owned, record.root(), {})) co_return;
   if (!record.has_unchecked_chunks()) owned->get_volume().set_inherited_chunks_checked();
+  if (!co_await load_root(owned, record.root(), {})) co_return;
   start_serving(*owned);
   services_.runtime.get_logger().info("volume_attached volume={} epoch={}", record.name(), record.epoch());
 }
@@ -174,9 +174,14 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     return entry.second->get_phase() != Volume::Phase::kLoading && entry.second->has_unchecked_chunks();
   };
   request.set_max_missing_slice_count(journal.count_max_missing_slices());
+  request.set_has_unchecked_chunks(services_.chunks.has_overdue_damage() ||
+                                   std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
   request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
-                          std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
-  for (const DiskId disk : lanes.get_needed_disks()) request.add_journal_disks(std::to_underlying(disk));
+                          request.has_unchecked_chunks());
+  for (const auto& [disk, start_id] : lanes.get_needed_disks()) {
+    request.add_journal_disks(std::to_underlying(disk));
+    request.add_journal_disk_start_ids(start_id);
+  }
   request.set_is_writable(is_writable());
   request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
   request.set_term(term_);
@@ -213,6 +218,8 @@ void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& respons
     engine_.get_sweep_publisher().republish_all();
   }
   catalog_cursor_ = response.catalog_cursor();
+  const auto& lane_ids = response.lanes_over_rack_limit();
+  engine_.get_journal().get_lanes().set_lanes_over_rack_limit(std::span(lane_ids.data(), lane_ids.size()));
   if (response.needs_all_clients()) meter_.request_all_clients();
   if (response.has_catalog_changes()) catalog_changed_.set();
   if (is_stopping_) return;

@@ -105,7 +105,8 @@ Task<Result<>> release_volume(Volume& volume) {
   Move move = make_move(std::to_underlying(volume.get_id()), std::to_underlying(context.journal.get_id()),
                         volume.get_epoch(), JournalId{});
   move.set_root(std::string(to_string_view(root->span())));
-  move.set_has_unchecked_chunks(volume.get_settled_serial() < volume.get_next_serial());
+  move.set_has_unchecked_chunks(volume.has_unchecked_chunks() ||
+                                context.services.chunks.get_first_unchecked_serial(volume.get_id()) != UINT64_MAX);
   (void)co_await complete_move(
       context, [&] { return request_move(context.services.controller, context.journal.get_id(), move); });
   context.services.runtime.count_event("volume.released");

@@ -41,6 +41,7 @@ class FragmentStore {
   // Scans all fragments and deletes the garbage. It does not wait for the device.
   Task<> sweep(const SweepBatch& batch);
 
+  const FragmentIndex& get_index() const { return catalog_.get_state().fragments; }
   uint64_t get_used_bytes() const {
     if (io_.is_out_of_space()) return catalog_.get_capacity_bytes();
     return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();
@@ -62,7 +63,6 @@ class FragmentStore {
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);
   // Returns the key to resume from if the task's step ends before the interval.
   std::optional<FragmentKey> visit_step(FragmentKey first, RingPosition last, MaintenanceTask& task, auto visit) const;
-  const FragmentIndex& get_index() const { return catalog_.get_state().fragments; }
   const FenceMap& get_fences() const { return catalog_.get_state().fences; }
 
   DiskIo& io_;

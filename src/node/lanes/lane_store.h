@@ -33,6 +33,13 @@ class LaneStore {
   Task<Result<Message<wire::RecoverLaneResponse>>> recover(const wire::RecoverLaneRequest& request);
 
   std::vector<JournalId> list_journals_renewed_since(TimePoint time) const;
+  bool has_slice(LaneId lane, uint64_t sequence) const {
+    return lanes_.contains(lane) && lanes_.at(lane).slices.contains(sequence);
+  }
+  // Whether the disk has been told that the batch is no longer needed.
+  bool is_truncated(LaneId lane, uint64_t sequence) const {
+    return lanes_.contains(lane) ? sequence < lanes_.at(lane).record.truncation : floor_.is_retired(lane);
+  }
 
  private:
   struct Lane {

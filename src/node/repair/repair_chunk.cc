@@ -71,6 +71,7 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
 
 Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub, std::function<void(size_t size_bytes)> on_read) {
   on_read_ = std::move(on_read);
+  is_scrub_ = is_scrub;
   if (is_scrub) require_reads(FragmentSet().set());
   co_await obtain_targets();
   collect_fragments();
@@ -136,6 +137,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
     context_.record_unreachable_disk(disk);
     source.has_unreachable_copy = true;
     result_.unreachable_disks.insert(DiskId{disk.id()});
+    if (is_scrub_ && layout_[index] == DiskId{disk.id()}) result_.unverified.set(index);
     return;
   }
   if (code == ErrorCode::kCorrupt) {
@@ -143,8 +145,8 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
     context_.get_runtime().get_logger().warn("fragment_corrupt disk={} position={} fragment_index={}", disk.id(),
                                              chunk_.id.position, index);
   }
-  if (layout_[index] != DiskId{disk.id()} || !writable_[index]) return;
-  add_target(index);
+  if (layout_[index] != DiskId{disk.id()}) return;
+  if (writable_[index]) add_target(index);
   result_.corrupt[index] = code == ErrorCode::kCorrupt;
 }
 

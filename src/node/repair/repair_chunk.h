@@ -22,6 +22,7 @@ struct RebuiltChunk {
   StoredFragments fragments;  // Those to write to their layout members.
   FragmentSet corrupt;        // The layout member holds a copy that failed its checksum.
   FragmentSet unavailable;    // Needed and not obtained now, although the sources may answer later.
+  FragmentSet unverified;     // A scrub could not read the layout member's copy.
   bool is_unrecoverable = false;
   uint64_t partial_bytes = 0;  // Its part of RepairScope::partial_bytes.
   std::set<DiskId> unreachable_disks;
@@ -61,6 +62,7 @@ class ChunkRebuilder final : private Reconstruction {
   std::function<void(size_t)> on_read_;
   const Chunk& chunk_;
   FragmentSet writable_;
+  bool is_scrub_ = false;
   std::array<Source, kFragmentCount> sources_;
   TimePoint start_time_;
   size_t extra_decode_bytes_;  // What decoding from 8 whole fragments would read beyond the current plan.

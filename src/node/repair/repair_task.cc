@@ -5,11 +5,11 @@
 #include "chunk/fragment_requests.h"
 #include "node/scrub/range_scrub.h"
 #include "protocol/conversions.h"
+#include "protocol/loss_limits.h"
 
 namespace strew {
 namespace {
 
-constexpr int kMaxReportedChunks = 64;
 // Bounds the number of small chunks in progress.
 constexpr size_t kMinChunkCostBytes = 256 * kKiB;
 // All reads of a batch go to 11 disks, so a link needs this many batches in progress.
@@ -77,6 +77,9 @@ Task<Result<>> RepairTask::repair_range() {
 
 Task<Result<>> RepairTask::repair_damaged_chunks(const RangeInventory& inventory) {
   ScrubFindings findings = co_await scrub_range(context_, range_, scope_->disks, inventory);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (findings.unreachable_disks.contains(range_.layout[index])) incomplete_.set(index);
+  }
   unreachable_disks_.merge(findings.unreachable_disks);
   RangeInventory damaged{.fenced_disks = inventory.fenced_disks};
   for (const auto& entry : inventory.chunks) {
@@ -118,6 +121,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
         if (find_stored_fragments(entry).count() < kDataFragmentCount) unrecoverable_chunks_.insert(id);
         continue;
       }
+      missing_ |= missing & writable_;
       const size_t cost_bytes =
           std::max(estimate_read_bytes(entry.chunk, needs_scrub(id) ? FragmentSet() : missing), kMinChunkCostBytes);
       if (!jobs.empty() && batch_bytes + cost_bytes > max_batch_bytes) break;
@@ -163,7 +167,8 @@ Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reserv
   for (size_t rank = 0; rank < jobs.size(); ++rank) {
     const Chunk& chunk = jobs[rank].inventory.chunk;
     RebuiltChunk& rebuilt = results[rank];
-    incomplete_ |= rebuilt.unavailable;
+    incomplete_ |= rebuilt.unavailable | rebuilt.unverified;
+    if (!rebuilt.is_unrecoverable) corrupt_ |= rebuilt.corrupt;
     unreachable_disks_.merge(rebuilt.unreachable_disks);
     if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);
     for (size_t index = 0; index < kFragmentCount; ++index) {
@@ -214,8 +219,15 @@ wire::ReconcileResponse RepairTask::make_response() const {
   for (const DiskId disk : unreachable_disks_) response.add_unreachable_disks(std::to_underlying(disk));
   for (const DiskId disk : full_disks_) response.add_full_disks(std::to_underlying(disk));
   for (const ChunkId& id : unrecoverable_chunks_) {
-    if (response.unrecoverable_chunks_size() < kMaxReportedChunks) *response.add_unrecoverable_chunks() = to_wire(id);
+    if (response.unrecoverable_chunks_size() < kMaxListedUnrecoverableChunks)
+      *response.add_unrecoverable_chunks() = to_wire(id);
   }
+  // The controller knows that the target of a move lacks fragments.
+  FragmentSet missing = missing_;
+  for (const FormerHome& home : range_.former_homes) missing.reset(home.fragment_index);
+  const FragmentSet unfinished = ~writable_ | incomplete_;
+  response.set_damaged_mask(((missing | corrupt_) & unfinished).to_ulong());
+  response.set_has_corrupt_fragment((corrupt_ & unfinished).any());
   response.set_written_bytes(written_bytes_);
   return response;
 }

@@ -44,7 +44,9 @@ class RepairTask {
   std::set<ChunkId> scrub_chunks_;
 
   FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.
-  FragmentSet incomplete_;                      // A fragment could not be obtained.
+  FragmentSet incomplete_;                      // A fragment could not be obtained or verified.
+  FragmentSet missing_;                         // A fragment was found missing on the layout member.
+  FragmentSet corrupt_;
   bool is_superseded_ = false;
   bool is_relisting_ = false;
   std::set<ChunkId> unfinished_batches_;  // The first chunk of each.

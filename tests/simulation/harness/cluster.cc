@@ -1,5 +1,7 @@
 #include "tests/simulation/harness/cluster.h"
 
+#include "base/scope_exit.h"
+
 namespace strew {
 namespace {
 
@@ -164,13 +166,18 @@ void SimulatedCluster::observe_disk(const ClusterMember& node, size_t disk_index
 }
 
 Result<nlohmann::json> SimulatedCluster::call_api(std::string method, std::string path, const nlohmann::json& body) {
+  return admin_.run(send_api_request(std::move(method), std::move(path), body));
+}
+
+Task<Result<nlohmann::json>> SimulatedCluster::send_api_request(std::string method, std::string path,
+                                                                nlohmann::json body) {
   wire::ApiRequest request;
   request.set_method(std::move(method));
   request.set_path(std::move(path));
   request.set_request_id(admin_.generate_random());
   if (!body.is_null()) request.set_json(body.dump());
-  ASSIGN_OR_RETURN(const wire::ApiResponse response, admin_.run(admin_controller_.call(kApi, request)));
-  return nlohmann::json::parse(response.json());
+  CO_ASSIGN_OR_RETURN(const wire::ApiResponse response, co_await admin_controller_.call(kApi, request));
+  co_return nlohmann::json::parse(response.json());
 }
 
 Result<> SimulatedCluster::wait_until(const std::function<Result<>()>& check, Duration timeout, Duration interval) {
@@ -225,6 +232,8 @@ Task<> SimulatedCluster::run_node(ClusterMember& member) {
   if (member.rename_count != 0) settings.name += fmt::format(".{}", member.rename_count);
   settings.bulk_thread_count = 1 + member.process.index % 2;
   Node node(member.process, std::move(settings));
+  member.node = &node;
+  const ScopeExit clear_node([&] { member.node = nullptr; });
   handle_exit(member, co_await node.run());
 }
 

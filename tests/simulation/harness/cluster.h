@@ -49,7 +49,8 @@ struct ClusterMember {
   Role role;
   SimulatedProcess& process;
   bool is_running = false;
-  uint32_t rename_count = 0;  // A renamed node has the machine name "PROCESS_NAME.COUNT".
+  uint32_t rename_count = 0;   // A renamed node has the machine name "PROCESS_NAME.COUNT".
+  const Node* node = nullptr;  // While a node runs.
 };
 
 // Tests that drive sessions themselves listen on the advertised port.
@@ -89,6 +90,7 @@ class SimulatedCluster {
   // Exchanges the first disks of two stopped nodes.
   void swap_disks(ClusterMember& first_node, ClusterMember& second_node);
 
+  Task<Result<nlohmann::json>> send_api_request(std::string method, std::string path, nlohmann::json body = {});
   Result<nlohmann::json> call_api(std::string method, std::string path, const nlohmann::json& body = {});
   // Runs the simulation until the check succeeds. Returns its last error after the timeout, or the first violation.
   Result<> wait_until(const std::function<Result<>()>& check, Duration timeout, Duration interval = 1s);

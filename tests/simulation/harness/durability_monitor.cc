@@ -64,6 +64,8 @@ void DurabilityMonitor::observe_request(size_t machine_index, uint16_t method_nu
   if (method_number == kAppendSlice.number) {
     wire::AppendSliceRequest request;
     STREW_CHECK(request.ParseFromArray(body.data(), static_cast<int>(body.size())));
+    slice_targets_[{JournalId{request.target().journal()}, request.sequence()}].emplace(
+        DiskId{request.target().disk()}, LaneId{request.target().lane()});
     if (request.is_spare()) return;
     Stripe& stripe = batches_[{request.target().journal(), request.sequence(), request.target().lane()}];
     if (stripe.is_complete) return;
@@ -136,6 +138,7 @@ Result<> DurabilityMonitor::check_stripes_complete(Duration start_time) const {
 }
 
 void DurabilityMonitor::check_durable_chunk(VolumeId volume, const ChunkId& chunk) {
+  committed_chunks_.insert(chunk);
   const size_t machine_count = count_durable_machines(sent_fragments_[chunk]);
   if (machine_count >= kPromisedMachineCount) return;
   report_violation_(fmt::format("P1 violated: volume={} refers to chunk serial={}, durable on {} machines", volume,
@@ -155,6 +158,8 @@ void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
     return;
   }
   for (const Record& record : batch.decode_records()) {
+    if (record.type == RecordType::kData || record.type == RecordType::kMapping)
+      committed_batches_.emplace(stripe.journal, stripe.sequence);
     process_durable_record(record, first_send_times_.at({stripe.journal, stripe.sequence}));
   }
 }

@@ -44,6 +44,15 @@ class DurabilityMonitor {
   // Succeeds if every batch and chunk that was first sent since start_time has been durable on 12 machines.
   Result<> check_stripes_complete(Duration start_time) const;
 
+  // The durable batches with client data, and the chunks that durable batches refer to. The caller may remove those
+  // that are no longer needed.
+  using BatchKey = std::pair<JournalId, uint64_t>;
+  std::set<BatchKey>& get_committed_batches() { return committed_batches_; }
+  std::set<ChunkId>& get_committed_chunks() { return committed_chunks_; }
+  const std::set<std::pair<DiskId, LaneId>>& get_slice_targets(const BatchKey& batch) const {
+    return slice_targets_.at(batch);
+  }
+
  private:
   // A batch on one lane.
   struct Stripe {
@@ -93,6 +102,9 @@ class DurabilityMonitor {
   RequestObserver request_observer_;
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
+  std::map<BatchKey, std::set<std::pair<DiskId, LaneId>>> slice_targets_;
+  std::set<BatchKey> committed_batches_;
+  std::set<ChunkId> committed_chunks_;
   std::map<ChunkId, std::vector<SentFragment>> sent_fragments_;
   // Repair may write a fragment before the gateway's request for it arrives, so all writes are remembered.
   absl::flat_hash_set<FragmentSignature> durable_fragments_;

@@ -3,6 +3,7 @@
 #include "tests/simulation/harness/fault_schedule.h"
 #include "tests/simulation/harness/recovery_checks.h"
 #include "tests/simulation/harness/snapshot_workload.h"
+#include "tests/simulation/harness/status_monitor.h"
 
 namespace strew {
 namespace {
@@ -109,6 +110,7 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
   const auto snapshots = random.generate_bool(0.5) ? std::make_unique<SnapshotWorkload>(cluster) : nullptr;
   Workload workload(cluster, generate_workload_settings(random, cluster_settings.volume_count));
   FaultSchedule faults(cluster, excluded_kinds, settings.fault_density);
+  StatusMonitor status_monitor(cluster);
 
   return make_run_report(run_phases(cluster, workload, snapshots.get(), faults, random), cluster.get_simulator());
 }

@@ -108,7 +108,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "checkpoint.load_retried",
         "checkpoint.runs_rewritten",
         "chunk.checksum_mismatch",
-        "chunk.damage_report_dropped",
+        "chunk.damage_report_merged",
         "controller.metadata_rolled_back",
         "controller.resigned",
         "controller.stale_heartbeat_refused",

@@ -20,24 +20,6 @@ Result<std::vector<VolumeId>> list_volume_ids(SimulatedCluster& cluster) {
   return ids;
 }
 
-Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume, std::set<ChunkId>& chunks) {
-  wire::LocateVolumeRequest locate_request;
-  locate_request.set_volume(std::to_underlying(volume));
-  CO_ASSIGN_OR_RETURN(const auto location, co_await cluster.get_admin_controller().call(kLocateVolume, locate_request));
-  if (location.serving_address().empty() && location.volume().root().empty()) co_return {};
-  wire::ListChunksRequest request;
-  request.set_volume(std::to_underlying(volume));
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto page,
-                        co_await cluster.get_admin_rpc().call(kListChunks, location.serving_address(), request));
-    for (const wire::Chunk& chunk : page.body.chunks()) {
-      chunks.insert(from_wire(chunk.id()));
-      request.set_first_serial(from_wire(chunk.id()).get_serial() + 1);
-    }
-    if (!page.body.has_more()) co_return {};
-  }
-}
-
 // A loop that retries indefinitely need not show in the health.
 Result<> check_no_retries(SimulatedCluster& cluster) {
   constexpr Duration kObservationPeriod = 2s;
@@ -59,6 +41,24 @@ Result<> check_rebalanced(SimulatedCluster& cluster) {
 }
 
 }  // namespace
+
+Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume, std::set<ChunkId>& chunks) {
+  wire::LocateVolumeRequest locate_request;
+  locate_request.set_volume(std::to_underlying(volume));
+  CO_ASSIGN_OR_RETURN(const auto location, co_await cluster.get_admin_controller().call(kLocateVolume, locate_request));
+  if (location.serving_address().empty() && location.volume().root().empty()) co_return {};
+  wire::ListChunksRequest request;
+  request.set_volume(std::to_underlying(volume));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await cluster.get_admin_rpc().call(kListChunks, location.serving_address(), request));
+    for (const wire::Chunk& chunk : page.body.chunks()) {
+      chunks.insert(from_wire(chunk.id()));
+      request.set_first_serial(from_wire(chunk.id()).get_serial() + 1);
+    }
+    if (!page.body.has_more()) co_return {};
+  }
+}
 
 Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& disk, FragmentHolders& holders) {
   wire::FenceRangeRequest request;

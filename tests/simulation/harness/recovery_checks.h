@@ -8,6 +8,7 @@ namespace strew {
 // The fragment index and the disk ID of each stored fragment.
 using FragmentHolders = std::map<ChunkId, std::set<std::pair<size_t, uint32_t>>>;
 
+Task<Result<>> list_referenced_chunks(SimulatedCluster& cluster, VolumeId volume, std::set<ChunkId>& chunks);
 // Adds the disk's fragments to holders, and checks that they account for its used space.
 Task<Result<>> list_fragments(SimulatedCluster& cluster, const nlohmann::json& disk, FragmentHolders& holders);
 

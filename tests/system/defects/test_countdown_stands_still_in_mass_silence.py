@@ -4,10 +4,9 @@ import re
 
 from cluster_control import list_nodes, poll_until
 from inspection import wait_for_problem
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("the grace period restarts continuously, and is still shown")
 def test_status_has_no_countdown_while_5_machines_are_silent(cluster):
     def list_countdowns():
         return [problem for problem in cluster.api.get("/v1/status")["problems"]

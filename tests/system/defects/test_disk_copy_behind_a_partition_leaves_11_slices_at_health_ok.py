@@ -7,7 +7,6 @@ from bench.local_cluster import KIB, MIB
 from cluster_control import (heal_partition, list_nodes, poll_until, start_partition, wait_for_redundancy_claim,
                              wait_for_stable_health)
 from disk_damage import get_disk_path, restore_disk_copies, save_disk_copies
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
@@ -17,7 +16,6 @@ def read_generation(cluster, node):
         return disk.read(128)[120:]
 
 
-@mark_known_defect("a gateway that cannot reach a restarted node keeps counting its slices", depends_on_timing=True)
 def test_four_failures_after_a_disk_rollback_behind_a_partition_lose_nothing(start_cluster):
     cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2, settings=("gateway.read_timeout=15s",))
     handle = connect_nbd(cluster.create_volume("volume", 8 * MIB, "gateway0"))

@@ -3,13 +3,12 @@
 from bench.local_cluster import MIB, wait_until
 from cluster_control import wait_for_stable_health
 from disk_damage import list_machine_disks
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, write_extents
 
 EXTENT_COUNT = 48
 
 
-@mark_known_defect("a range that is being moved counts as unconfirmed", depends_on_timing=True)
 def test_status_reports_full_redundancy_throughout_a_machine_drain(start_cluster):
     def is_drained():
         problems = cluster.api.get("/v1/status")["problems"]

@@ -2,11 +2,10 @@
 
 from bench.local_cluster import MIB
 from cluster_control import list_nodes, poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import make_data, open_uri, try_request
 
 
-@mark_known_defect("a gateway reports failures only for volumes with clients", depends_on_timing=True)
 def test_failed_write_is_reported_after_its_client_has_disconnected(start_cluster):
     def count_recent_failures():
         return cluster.api.get("/v1/gateways")[0].get("writes", {}).get("recent_failure_count")

@@ -3,7 +3,6 @@
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, poll_for_stable_health, run_until_success, wait_for_stable_health
 from disk_damage import corrupt_data, get_disk_path
-from known_defect import mark_known_defect
 from volume_io import EXTENT_BYTES, LABEL_BYTES, assert_content, make_data, write_volume
 
 DATA = b"".join(make_data("block of the chunk")[:LABEL_BYTES] + make_data(f"block{index}")[LABEL_BYTES:]
@@ -11,7 +10,6 @@ DATA = b"".join(make_data("block of the chunk")[:LABEL_BYTES] + make_data(f"bloc
 MARKER = DATA[:LABEL_BYTES]
 
 
-@mark_known_defect("repair takes an undecodable chunk for garbage", depends_on_timing=True)
 def test_health_is_not_ok_while_a_rebuilt_range_has_an_undecodable_chunk(start_cluster):
     cluster = start_cluster(machine_count=14, disk_size_bytes=64 * MIB,
                             settings=("gateway.read_timeout=4s", "controller.scrub_period=10s"))

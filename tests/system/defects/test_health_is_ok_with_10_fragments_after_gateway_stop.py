@@ -4,11 +4,9 @@ import signal
 
 from bench.local_cluster import MIB
 from cluster_control import heal_partition, list_nodes, start_partition, wait_for_stable_health
-from known_defect import mark_known_defect
 from volume_io import EXTENT_BYTES, assert_content, make_data, write_volume
 
 
-@mark_known_defect("inherited chunks that are not yet checked do not count in health", depends_on_timing=True)
 def test_four_failures_at_health_ok_after_a_gateway_stop_lose_nothing(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))
     uri = cluster.create_volume("volume", 64 * MIB, "gateway0")

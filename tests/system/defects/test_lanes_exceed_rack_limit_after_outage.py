@@ -6,7 +6,6 @@ import time
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import poll_until, wait_for_stable_health
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, open_uri, write_volume
 
 MACHINE_COUNT, RACK_COUNT = 30, 6
@@ -35,7 +34,6 @@ def write_and_count_lane_disks(cluster, uri, data):
     return count_disks() or collections.Counter(["rack0"])
 
 
-@mark_known_defect("a lane that was drawn in a rack outage is never replaced", depends_on_timing=True)
 def test_loss_of_one_rack_after_a_rack_outage_loses_no_write(start_cluster):
     cluster = start_cluster(machine_count=MACHINE_COUNT, disk_size_bytes=128 * MIB, gateway_count=2,
                             settings=(f"local.racks={RACK_COUNT}", "gateway.read_timeout=15s"))

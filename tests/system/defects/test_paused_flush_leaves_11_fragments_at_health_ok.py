@@ -6,7 +6,6 @@ from bench.fault_injection import kill_and_restart, pause_processes
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB
 from cluster_control import heal_partition, list_nodes, start_partition, wait_for_stable_health
 from disk_damage import restore_disk_copies, save_disk_copies
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
@@ -18,7 +17,6 @@ def write_blocks(handle, data):
         handle.pwrite(data[offset:offset + BLOCK_BYTES], offset)
 
 
-@mark_known_defect("a flush completes a chunk after the last check of a restarted disk", depends_on_timing=True)
 def test_four_failures_after_a_disk_rollback_in_a_paused_flush_lose_nothing(start_cluster):
     def sleep_until(seconds_after_write):
         time.sleep(max(0, write_time + seconds_after_write - time.monotonic()))

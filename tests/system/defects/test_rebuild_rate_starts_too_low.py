@@ -2,13 +2,12 @@
 
 from bench.local_cluster import MIB, wait_until
 from cluster_control import wait_for_stable_health
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, write_extents
 
 EXTENT_COUNT = 96
 
 
-@mark_known_defect("the rate counts only the bytes of finished ranges", depends_on_timing=True)
 def test_first_reported_rate_of_a_rebuild_is_near_its_mean(start_cluster):
     def record_rate():
         repair = cluster.api.get("/v1/repair")

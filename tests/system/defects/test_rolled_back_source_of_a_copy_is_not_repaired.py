@@ -4,14 +4,12 @@ from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB
 from cluster_control import heal_partition, list_nodes, poll_until, wait_for_redundancy_claim
 from disk_damage import restore_disk_copies, save_disk_copies
-from known_defect import mark_known_defect
 from rebalance_steps import stall_rebalance
 from volume_io import EXTENT_BYTES, assert_extents_readable, write_extents
 
 EXTENT_COUNT = 100
 
 
-@mark_known_defect("the check of a rolled-back disk ignores the sources of pending copies", depends_on_timing=True)
 def test_four_failures_after_the_rollback_of_a_copy_source_lose_nothing(start_cluster):
     cluster = start_cluster(disk_size_bytes=128 * MIB, settings=("gateway.read_timeout=5s",))
     uri = cluster.create_volume("volume", EXTENT_COUNT * EXTENT_BYTES)

@@ -3,14 +3,12 @@
 from bench.local_cluster import MIB
 from cluster_control import heal_partition, list_nodes, wait_for_redundancy_claim
 from inspection import find_disk, wait_for_disk_state
-from known_defect import mark_known_defect
 from rebalance_steps import stall_rebalance
 from volume_io import EXTENT_BYTES, assert_extents_readable, write_extents
 
 EXTENT_COUNT = 48
 
 
-@mark_known_defect("a rebuild chooses the machine of a pending copy's source", depends_on_timing=True)
 def test_four_failures_after_a_rebuild_beside_a_stalled_copy_lose_nothing(start_cluster):
     cluster = start_cluster(disks_per_machine=2, disk_size_bytes=128 * MIB, settings=("gateway.read_timeout=5s",))
     uri = cluster.create_volume("volume", EXTENT_COUNT * EXTENT_BYTES)

@@ -3,11 +3,10 @@
 from bench.local_cluster import MIB, wait_until
 from cluster_control import list_holder_machines, poll_until, wait_for_stable_health
 from disk_catalog import list_fragments
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, assert_extents_readable, write_extents
 
 
-@mark_known_defect("an empty range with 5 unavailable disks counts as unreadable data", depends_on_timing=True)
 def test_status_reports_no_unreadable_data_while_all_of_it_is_readable(start_cluster):
     def list_claims():
         return [problem for problem in cluster.api.get("/v1/status")["problems"] if "data cannot be read" in problem]

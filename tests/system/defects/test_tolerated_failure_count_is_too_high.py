@@ -6,12 +6,10 @@ import pytest
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import CONTROLLERS, heal_partition, list_nodes, start_partition
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
 
-@mark_known_defect("a missing report of a gateway counts as no damage", depends_on_timing=True)
 @pytest.mark.parametrize("write_bytes", [64 * KIB, MIB], ids=["journal", "chunk"])
 def test_tolerated_failures_lose_no_write_of_an_unreported_gateway(start_cluster, write_bytes):
     cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))

@@ -120,6 +120,10 @@ TEST_F(JournalTableTest, RestartedGatewayRecoversDecidesAndAdoptsItsFormerJourna
   EXPECT_THAT(get_recoveries(restarted), IsEmpty());
   EXPECT_EQ(decide(1, 3, 10).value().state(), wire::JOURNAL_DECIDED);
   EXPECT_THAT(get_live_lanes(), ElementsAre(4, 5, 6, 7, 8, 9));
+  EXPECT_EQ(get_health(), "degraded") << "no heartbeat has covered the adopted volume";
+  wire::GatewayHeartbeatRequest heartbeat = restarted.heartbeat;
+  heartbeat.add_usages()->set_volume(1);
+  ASSERT_TRUE(call(kGatewayHeartbeat, heartbeat));
   EXPECT_EQ(get_health(), "ok") << get_problems();
 }
 

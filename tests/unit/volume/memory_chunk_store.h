@@ -32,6 +32,7 @@ class MemoryChunkStore final : public ChunkStore {
   void delete_chunk(const ChunkId& id) override { chunks_.erase(id); }
   void request_check(const ChunkId& /*id*/) override {}
   bool has_unreported_damage() const override { return false; }
+  bool has_overdue_damage() const override { return false; }
   uint64_t get_first_unchecked_serial(VolumeId /*volume*/) const override { return UINT64_MAX; }
   Result<> check_writable(wire::TrafficClass /*traffic_class*/) override { return {}; }
   Code get_code() const override { return Code::kReedSolomon; }

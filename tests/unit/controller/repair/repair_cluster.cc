@@ -249,7 +249,8 @@ Task<> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request, wire
   const Range range = *from_wire(request.range());
   FragmentSet complete;
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    complete[index] = is_reachable(disks_.at(range.layout[index]).entry);
+    const ModelDisk& disk = disks_.at(range.layout[index]);
+    complete[index] = is_reachable(disk.entry) && !disk.is_cut_off;
   }
   const std::map<RingPosition, FragmentSet> chunks = list_fragments(range, response);
   task_starts_.push_back({simulator_.get_time(), request.traffic_class(), node.machine, range, chunks.size()});

@@ -24,6 +24,7 @@ class RepairCluster {
     uint64_t written_count = 0;
     uint64_t read_count = 0;  // If nodes follow avoided_source_mask.
     bool is_full = false;
+    bool is_cut_off = false;  // The controller reaches it, and no task does.
   };
   struct TaskStart {
     Duration time;

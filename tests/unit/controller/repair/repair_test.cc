@@ -365,5 +365,95 @@ TEST(RepairTest, RandomFaultsEndInFullRedundancyAndOneStoredMap) {
   }
 }
 
+// Machine 13 has joined, and the copies to it are recorded and do not complete.
+class StalledCopyTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kTargetDisk = 25;
+
+  void SetUp() override {
+    for (const uint32_t id : {kTargetDisk, kTargetDisk + 1}) cluster.fail_disk(id);
+    ASSERT_TRUE(cluster.run_until_redundant());
+    cluster.write_chunks(300);
+    cluster.get_disk(kTargetDisk).is_cut_off = true;
+    cluster.update_disk(kTargetDisk, [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+    cluster.get_simulator().run_for(30s);
+    for (const Range& range : cluster.fetch_map().list_ranges(0, SIZE_MAX)) {
+      if (!range.former_homes.empty()) copied_ranges.push_back(range);
+    }
+    ASSERT_FALSE(copied_ranges.empty());
+    ASSERT_TRUE(cluster.get_service().get_summary().is_fully_redundant);
+  }
+
+  // The ranges in which a machine has the source of a copy, and another fragment.
+  size_t count_colocated_sources() {
+    return std::ranges::count_if(cluster.fetch_map().list_ranges(0, SIZE_MAX), [&](const Range& range) {
+      const auto get_machine = [&](DiskId id) { return cluster.get_disk(std::to_underlying(id)).entry.machine; };
+      return std::ranges::any_of(range.former_homes, [&](const FormerHome& home) {
+        return std::ranges::count(range.layout, get_machine(home.disk), get_machine) != 0;
+      });
+    });
+  }
+  uint32_t get_source_disk() const { return std::to_underlying(copied_ranges.front().former_homes.front().disk); }
+  // A disk that stays in the first of copied_ranges.
+  uint32_t get_staying_disk() const {
+    const Range& range = copied_ranges.front();
+    return std::to_underlying(range.layout[(range.former_homes.front().fragment_index + 1) % kFragmentCount]);
+  }
+
+  RepairCluster cluster{13, 2, kSmallMap};
+  std::vector<Range> copied_ranges;
+};
+
+TEST_F(StalledCopyTest, RebuildAvoidsTheMachineOfTheSource) {
+  cluster.fail_disk(get_staying_disk());
+  cluster.get_simulator().run_for(60s);
+  const Range range = *cluster.fetch_map().find_range(copied_ranges.front().first);
+  EXPECT_EQ(std::ranges::count(range.layout, DiskId{get_staying_disk()}), 0);
+  for (const Range& copied : copied_ranges) {
+    const DiskId source = copied.former_homes.front().disk;
+    if (source == DiskId{get_staying_disk()}) continue;
+    const Layout layout = cluster.fetch_map().find_range(copied.first)->layout;
+    for (const DiskId disk : layout) {
+      EXPECT_NE(cluster.get_disk(std::to_underlying(disk)).entry.machine,
+                cluster.get_disk(std::to_underlying(source)).entry.machine);
+    }
+  }
+}
+
+TEST_F(StalledCopyTest, FragmentOnTheMachineOfTheSourceCountsOnlyAfterTheCopy) {
+  // The source's machine is then the only target.
+  const uint32_t first_disk = (get_staying_disk() - 1) / 2 * 2 + 1;
+  for (const uint32_t id : {first_disk, first_disk + 1}) cluster.fail_disk(id);
+  cluster.get_simulator().run_for(60s);
+  ASSERT_GT(count_colocated_sources(), 0);
+  const PlacementSummary summary = cluster.get_service().get_summary();
+  const nlohmann::json repair = cluster.get_service().describe_repair();
+  size_t lost_range_count = 0;
+  for (const auto& count : repair.at("ranges_by_fragments_lost")) lost_range_count += count.get<size_t>();
+  EXPECT_GT(summary.degraded_range_count, lost_range_count);
+  cluster.get_disk(kTargetDisk).is_cut_off = false;
+  cluster.get_simulator().run_for(60s);
+  expect_full_recovery(cluster);
+}
+
+TEST_F(StalledCopyTest, RolledBackSourceIsDamaged) {
+  cluster.get_disk(get_source_disk()).fragments.clear();
+  cluster.update_disk(get_source_disk(), [](DiskEntry& disk) { ++disk.incarnation; });
+  EXPECT_FALSE(cluster.run_until_redundant(60s));
+  EXPECT_EQ(cluster.get_service().get_summary().max_lost_count, 1);
+  cluster.get_disk(kTargetDisk).is_cut_off = false;
+  cluster.get_simulator().run_for(60s);
+  expect_full_recovery(cluster);
+}
+
+TEST_F(StalledCopyTest, RestartedSourceIsDamaged) {
+  cluster.get_disk(get_source_disk()).fragments.clear();
+  cluster.update_disk(get_source_disk(), [](DiskEntry& disk) { ++disk.start_id; });
+  EXPECT_FALSE(cluster.run_until_redundant(60s));
+  cluster.get_disk(kTargetDisk).is_cut_off = false;
+  cluster.get_simulator().run_for(60s);
+  expect_full_recovery(cluster);
+}
+
 }  // namespace
 }  // namespace strew

@@ -509,5 +509,30 @@ TEST_F(RepairWorkerTest, InvalidRequestDoesNotReplaceTheRunningTask) {
   EXPECT_TRUE(is_fully_stored());
 }
 
+TEST_F(RepairWorkerTest, MemberWhoseFragmentAScrubCannotReadIsNotComplete) {
+  const ChunkId id = add_chunk();
+  corrupt_fragment(id, 3);
+  get_member(3).read_latency = 1h;
+  wire::ReconcileRequest request = make_request();
+  *request.add_scrub_chunks() = to_wire(id);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete & ~0b1000U);
+  request.clear_scrub_chunks();
+  request.set_scrub(true);
+  EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete & ~0b1000U);
+}
+
+TEST_F(RepairWorkerTest, DamageThatAScrubCannotRewriteIsReported) {
+  corrupt_fragment(add_chunk(), 3);
+  get_member(5).fragments.erase(add_chunk());
+  get_member(3).is_full = get_member(5).is_full = true;
+  wire::ReconcileRequest request = make_request(wire::TRAFFIC_SCRUB);
+  request.set_scrub(true);
+  const wire::ReconcileResponse response = reconcile(request);
+  EXPECT_EQ(response.damaged_mask(), 0b10'1000);
+  EXPECT_TRUE(response.has_corrupt_fragment());
+  get_member(3).is_full = get_member(5).is_full = false;
+  EXPECT_EQ(reconcile(request).damaged_mask(), 0);
+}
+
 }  // namespace
 }  // namespace strew

@@ -1,0 +1,15 @@
+# `tolerated_failure_count` was 4 while writes had 10 fragments
+
+**Found by** an independent check of client histories.
+
+**Symptom.** A gateway was cut off from the controllers and from 2 nodes. Status tolerated 4 failures, and 4 failures made its writes unreadable.
+
+**Cause.** The count summed known damage, so a missing report counted as none. Neither did it count pending checks, restarted disks, fragments
+that share a machine, or a journal that is kept for undecided blocks.
+
+**Fix.** `redundancy_bound.cc` computes an upper bound of the damage. What is unreported or unchecked counts as a write quorum of 10, and each restarted
+machine as one more loss until its check.
+
+**Cost.** The count is more often too low, because unknown and known damage are added although they may be the same fragments.
+
+**Tests.** `test_tolerated_failure_count_is_too_high.py`, `RedundancyTest.GatewayWithoutAReportMayHaveWrittenOnlyTenFragments`.

@@ -1,0 +1,15 @@
+# Health was `ok` after repair had found an acknowledged chunk undecodable
+
+**Found by** an independent test of repair.
+
+**Symptom.** With 3 fragments corrupt and 2 on failed machines, reads returned EIO at health `ok` with 4 tolerated failures.
+
+**Cause.** With at most 2 disks unreachable, the repair queue took a chunk below 8 fragments for garbage, because an acknowledged one has 10. That ignores
+corruption and rollbacks.
+
+**Fix.** Only the volume's owner can tell, so the chunk is passed to it also while its range is held. Health is `degraded`, with 0 tolerated failures,
+until it has answered. A reply whose list of undecodable chunks is full settles nothing.
+
+**Cost.** Garbage that repair finds makes health `degraded` until the owner's audit. In a held range that repeats once a minute until the garbage is swept.
+
+**Tests.** `test_health_is_ok_after_rebuild_finds_undecodable_chunk.py`, `SpareMachineRedundancyTest.UndecodableChunkOfAHeldRange*`.

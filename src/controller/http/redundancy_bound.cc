@@ -1,0 +1,69 @@
+#include "controller/http/redundancy_bound.h"
+
+#include <algorithm>
+
+#include "controller/repair/repair_assessment.h"
+
+namespace strew {
+namespace {
+
+// A write can be acknowledged without this many fragments, and only its gateway knows whether it was.
+constexpr size_t kMaxUnwrittenCount = kFragmentCount - kWriteQuorum;
+
+// Returns null unless the report describes the journal's recent writes.
+const wire::GatewayHeartbeatRequest* find_current_report(const ControlState& state,
+                                                         const JournalTable::Journal& journal) {
+  const bool is_recent = state.detector.get_observed_time() - journal.heartbeat_at < kMaxReportAge;
+  return journal.is_open() && journal.report && is_recent ? &*journal.report : nullptr;
+}
+
+// Without a report, any lane may hold a needed batch.
+size_t count_lost_slices(const DiskTable& disks, const wire::Lane& lane, const wire::GatewayHeartbeatRequest* report) {
+  size_t unreachable_count = 0;
+  size_t unverified_count = 0;  // Reopened, rolled back, or on the machine of another member.
+  std::vector<MachineId> machines;
+  for (const wire::Lane::Member& member : lane.members()) {
+    const DiskEntry& disk = *disks.find_disk(DiskId{member.disk()});
+    bool is_reopened = false;
+    if (report != nullptr) {
+      const auto index =
+          static_cast<int>(std::ranges::find(report->journal_disks(), member.disk()) - report->journal_disks().begin());
+      if (index == report->journal_disks_size()) return 0;
+      is_reopened =
+          index >= report->journal_disk_start_ids_size() || report->journal_disk_start_ids(index) != disk.start_id;
+    }
+    if (!is_reachable(disk)) {
+      ++unreachable_count;
+    } else if (is_reopened || disk.incarnation != member.incarnation() ||
+               std::ranges::count(machines, disk.machine) != 0) {
+      ++unverified_count;
+    } else {
+      machines.push_back(disk.machine);
+    }
+  }
+  if (report == nullptr) return unreachable_count + unverified_count + kMaxUnwrittenCount;
+  // The gateway's count includes the members that it knows to be unreachable.
+  return std::max<size_t>(unreachable_count, report->max_missing_slice_count()) + unverified_count;
+}
+
+}  // namespace
+
+size_t count_max_lost_fragments(const ControlState& state, const PlacementSummary& summary) {
+  if (!state.losses.list_suspected_volumes().empty() || !state.losses.list_damaged_volumes().empty()) {
+    return kParityFragmentCount;
+  }
+  bool has_unchecked_chunks = !state.catalog.get_unchecked_volumes().empty();
+  size_t max_slice_count = 0;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    // A decided journal without volumes exists only for the undecided blocks of adopted ones.
+    if (!state.catalog.has_volumes(id) && journal.record.state() != wire::JOURNAL_DECIDED) continue;
+    const wire::GatewayHeartbeatRequest* report = find_current_report(state, journal);
+    has_unchecked_chunks |= report == nullptr || report->has_unchecked_chunks();
+    for (const wire::Lane& lane : journal.record.lanes()) {
+      max_slice_count = std::max(max_slice_count, count_lost_slices(state.disks, lane, report));
+    }
+  }
+  return std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0));
+}
+
+}  // namespace strew

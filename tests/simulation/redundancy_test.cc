@@ -1,0 +1,269 @@
+// Status counts as damaged what the controller does not know. No scrub runs, so nothing else finds the damage.
+#include <gmock/gmock.h>
+
+#include "chunk/cluster_view.h"
+#include "tests/simulation/harness/status_monitor.h"
+#include "tests/simulation/harness/stripe_corruptor.h"
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kChunkBlockCount = 64;
+
+class RedundancyTest : public SessionFixture {
+ protected:
+  explicit RedundancyTest(ClusterSettings settings = {.machine_count = 12})
+      : SessionFixture(complete_settings(std::move(settings))) {}
+
+  // A merge rewrites chunks, which would hide the damage.
+  static ClusterSettings complete_settings(ClusterSettings settings) {
+    settings.volume_count = 1;
+    settings.gateway.volume.merge_bytes_per_second = 0;
+    settings.gateway.volume.idle_timeout = 1h;
+    settings.controller.machine_grace_period = 300s;
+    return settings;
+  }
+
+  void SetUp() override {
+    SessionFixture::SetUp();
+    ASSERT_TRUE(is_success(write_blocks(0, 1000, 'z')));
+    simulator.run_for(2s);
+    ASSERT_EQ(get_status().at("health"), "ok");
+  }
+
+  nlohmann::json get_status() { return cluster.call_api("GET", "/v1/status").value(); }
+  SimulatedDisk& get_disk(size_t node_index) { return SimulatedCluster::get_disk(cluster.get_node(node_index), 0); }
+  void partition_from_nodes(const SimulatedProcess& process, std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) simulator.get_network().partition(process, cluster.get_node(index).process);
+  }
+  void roll_back_disk(size_t node_index, SimulatedDisk::Snapshot snapshot) {
+    crash_nodes({node_index});
+    get_disk(node_index).restore_snapshot(std::move(snapshot));
+    start_nodes({node_index});
+  }
+
+  void expect_degraded_for(Duration duration, size_t max_tolerated_count) {
+    for (const Duration end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
+      const nlohmann::json status = get_status();
+      ASSERT_NE(status.at("health"), "ok");
+      ASSERT_LE(status.at("tolerated_failure_count"), max_tolerated_count) << status.at("problems");
+      simulator.run_for(50ms);
+    }
+  }
+  Result<> wait_for_first_ok() {
+    const auto check_ok = [&]() -> Result<> {
+      const nlohmann::json status = get_status();
+      if (status.at("health") == "ok") return {};
+      return make_error(ErrorCode::kUnavailable, "{}", status.dump());
+    };
+    return cluster.wait_until(check_ok, 120s, 10ms);
+  }
+  size_t count_fragments(const ChunkId& chunk) {
+    FragmentHolders holders;
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) {
+      EXPECT_TRUE(is_success(cluster.get_admin().run(list_fragments(cluster, disk, holders))));
+    }
+    return holders[chunk].size();
+  }
+
+  StatusMonitor status_monitor{cluster};
+};
+
+TEST_F(RedundancyTest, ReleasedVolumeIsDegradedUntilItsLastChunksAreComplete) {
+  StripeCorruptor observer(cluster);
+  partition_from_nodes(get_gateway(0), {0, 1});
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "s"}}));
+  // A rollback releases the volume, and the snapshot keeps the chunk.
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/s/rollback"));
+  ASSERT_EQ(locate_volume(0).journal(), 0);
+  crash_gateway(0);
+  simulator.get_network().heal();
+  cluster.start_all();
+  expect_degraded_for(1s, 2);
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  EXPECT_EQ(count_fragments(observer.get_chunks().begin()->first), kFragmentCount);
+}
+
+TEST_F(RedundancyTest, GatewayWithoutAReportMayHaveWrittenOnlyTenFragments) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  partition_from_controllers(get_gateway(0));
+  partition_from_nodes(get_gateway(0), {0, 1});
+  ASSERT_TRUE(get_gateway(0).run(session->write(0, make_block('a', kChunkBlockCount))));
+  simulator.run_for(1s);
+  expect_degraded_for(10s, 2);
+  crash_nodes({2});
+  simulator.run_for(4s);
+  expect_degraded_for(1s, 1);
+}
+
+TEST_F(RedundancyTest, RollbackOfADiskThatTheGatewayCannotReachDegradesItsBatches) {
+  SimulatedDisk::Snapshot snapshot = get_disk(0).take_snapshot();
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  simulator.run_for(300ms);
+  partition_from_nodes(get_gateway(0), {0});
+  roll_back_disk(0, std::move(snapshot));
+  simulator.run_for(1s);
+  expect_degraded_for(10s, 3);
+  EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
+  simulator.get_network().heal();
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  crash_gateway(0);
+  crash_nodes({1, 2, 3, 4});
+  simulator.run_for(10s);
+  EXPECT_EQ(read_block(1, 0), 'a');
+}
+
+TEST_F(RedundancyTest, ChunkWriteThatSpansARollbackOfOneOfItsDisksIsChecked) {
+  ASSERT_TRUE(is_success(write_blocks(0, 512, 'y', kChunkBlockCount)));  // Opens the connections.
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  StripeCorruptor observer(cluster);
+  SimulatedDisk::Snapshot snapshot = get_disk(0).take_snapshot();
+  for (size_t index = 1; index < kFragmentCount; ++index) {
+    simulator.get_network().set_link_delay(get_gateway(0), cluster.get_node(index).process, 3s);
+  }
+  Result<> written = make_error(ErrorCode::kTimeout, "the write has not ended");
+  get_gateway(0).spawn([&]() -> Task<> { written = co_await session->write(0, make_block('a', kChunkBlockCount)); });
+  simulator.run_for(200ms);
+  roll_back_disk(0, std::move(snapshot));
+  ASSERT_TRUE(wait_for_event("repair.restarted_disk_checked"));
+  simulator.get_network().heal();
+  ASSERT_TRUE(simulator.run_until([&] { return written.has_value(); }, 10s));
+  simulator.run_for(1s);
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  EXPECT_EQ(count_fragments(observer.get_chunks().begin()->first), kFragmentCount);
+  EXPECT_LT(simulator.get_time(), 30s);  // The second pass of the restart check has not run.
+}
+
+class ReportLimitTest : public RedundancyTest {
+ protected:
+  ReportLimitTest() : RedundancyTest(make_settings()) {}
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings{.machine_count = 12};
+    settings.gateway.chunk_client.max_unreported_chunks = 1;
+    return settings;
+  }
+};
+
+TEST_F(ReportLimitTest, DamageBeyondTheLimitIsRepairedBeforeHealthIsOk) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  partition_from_controllers(get_gateway(0));
+  partition_from_nodes(get_gateway(0), {0});
+  for (size_t index = 0; index < 8; ++index) {
+    const Buffer data = make_block('a', kChunkBlockCount);
+    ASSERT_TRUE(get_gateway(0).run(session->write(index * data.size(), data)));
+  }
+  simulator.run_for(15s);
+  simulator.get_network().heal();
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
+class SpareMachineRedundancyTest : public RedundancyTest {
+ protected:
+  SpareMachineRedundancyTest() : RedundancyTest({.machine_count = 14}) {}
+};
+
+TEST_F(SpareMachineRedundancyTest, UndecodableChunkOfAHeldRangeIsReportedAsLost) {
+  StripeCorruptor corruptor(cluster);
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  simulator.run_for(1s);
+  const ChunkId chunk = corruptor.get_chunks().begin()->first;
+  FragmentHolders holders;
+  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+  for (const nlohmann::json& disk : disks) ASSERT_TRUE(cluster.get_admin().run(list_fragments(cluster, disk, holders)));
+  ASSERT_TRUE(corruptor.corrupt_chunk(chunk, 0b1110'0000'0000));
+  for (const auto& [index, disk_id] : holders.at(chunk)) {
+    if (index >= 2) break;
+    const auto disk =
+        std::ranges::find(disks, disk_id, [](const auto& entry) { return entry.at("id").template get<uint32_t>(); });
+    SimulatedCluster::get_disk(cluster.find_member(get_process_name(*disk)), 0).set_faults({.is_missing = true});
+  }
+  ASSERT_TRUE(wait_for_event("repair.commit_held"));
+  expect_degraded_for(30s, 4);
+  EXPECT_THAT(get_status().at("problems").dump(), HasSubstr("volume0"));
+}
+
+TEST_F(SpareMachineRedundancyTest, MachineDrainLeavesHealthOk) {
+  for (size_t index = 0; index < 8; ++index)
+    ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+  simulator.run_for(1s);
+  ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node0", {{"is_draining", true}}));
+  simulator.run_for(1ms);
+  for (bool is_drained = false; !is_drained;) {
+    const nlohmann::json status = get_status();
+    is_drained = status.at("disk_counts").at("drained") == 1;
+    // The scan that follows the command takes a few iterations of the leader's loop.
+    if (simulator.get_event_count("repair.move_recorded") > 0)
+      ASSERT_EQ(status.at("health"), "ok") << status.at("problems");
+    ASSERT_LT(simulator.get_time(), 120s);
+  }
+}
+
+class RackRedundancyTest : public RedundancyTest {
+ protected:
+  static constexpr size_t kRackCount = 6;
+  static constexpr size_t kMachineCount = 30;
+
+  RackRedundancyTest() : RedundancyTest({.machine_count = kMachineCount, .rack_count = kRackCount}) {}
+
+  std::map<uint32_t, std::string> get_racks() {
+    std::map<uint32_t, std::string> racks;
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) racks[disk.at("id")] = disk.at("rack");
+    return racks;
+  }
+  void crash_racks(size_t rack_count) {
+    for (size_t index = 0; index < kMachineCount; ++index) {
+      if (index % kRackCount < rack_count) crash_nodes({index});
+    }
+  }
+};
+
+TEST_F(RackRedundancyTest, LanesThatWereDrawnInARackOutageAreReplacedBeforeHealthIsOk) {
+  crash_racks(3);
+  simulator.run_for(15s);
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  cluster.start_all();
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  const std::map<uint32_t, std::string> racks = get_racks();
+  // A request for another revision changes nothing, and returns the record.
+  wire::UpdateLanesRequest request;
+  request.set_journal(locate_volume(0).journal());
+  const wire::JournalRecord record =
+      cluster.get_admin().run(cluster.get_admin_controller().call(kUpdateLanes, request)).value();
+  ASSERT_GE(record.lanes_size(), 3);
+  for (const wire::Lane& lane : record.lanes()) {
+    std::map<std::string, size_t> member_counts;
+    for (const wire::Lane::Member& member : lane.members()) ++member_counts[racks.at(member.disk())];
+    EXPECT_THAT(member_counts, testing::Each(testing::Pair(testing::_, 2)));
+  }
+  EXPECT_EQ(read_block(0, 0), 'a');
+}
+
+TEST_F(RackRedundancyTest, RangesThatWereRebuiltInARackOutageAreMovedBeforeHealthIsOk) {
+  // Only the silent machines of its own rack could take the fragments of node0 within the limit.
+  crash_racks(1);
+  simulator.run_for(5s);
+  ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node0", {{"is_failed", true}}));
+  simulator.run_for(20s);
+  ASSERT_GT(simulator.get_event_count("repair.move_committed"), 0);
+  start_nodes({6, 12, 18, 24});
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+  ClusterView view(cluster.get_admin(), cluster.get_admin_rpc(), cluster.get_admin_controller());
+  ASSERT_TRUE(is_success(cluster.get_admin().run(view.refresh())));
+  const std::map<uint32_t, std::string> racks = get_racks();
+  for (const Range& range : view.get_map().list_ranges(0, SIZE_MAX)) {
+    std::map<std::string, size_t> member_counts;
+    for (const DiskId disk : range.layout) ++member_counts[racks.at(std::to_underlying(disk))];
+    ASSERT_THAT(member_counts, testing::Each(testing::Pair(testing::_, 2)));
+  }
+}
+
+}  // namespace
+}  // namespace strew
