@@ -1,18 +1,21 @@
 #include "cli/api_server.h"
 
+#include <absl/strings/ascii.h>
 #include <httplib.h>
 #include <openssl/crypto.h>
 
 #include <cctype>
 #include <future>
+#include <semaphore>
 
+#include "base/scope_exit.h"
 #include "base/version.h"
 #include "cli/dashboard/files.h"
 #include "cli/http_listener.h"
 #include "cli/key_file.h"
 #include "cli/metrics.h"
 #include "cli/output.h"
-#include "protocol/controller_client.h"
+#include "controller/http/api_caller.h"
 #include "runtime/tls/tls_context.h"
 
 namespace strew {
@@ -20,11 +23,10 @@ namespace {
 
 constexpr size_t kMaxBodyBytes = HttpListener::kMaxBodyBytes;
 constexpr size_t kMaxLoggedBytes = 256;
-constexpr Duration kControllerTimeout = 3s;
-// Longer than an election, so that a change of leader is only a delay.
-constexpr Duration kLeaderSearchTimeout = 8s;
-constexpr Duration kTakeoverTimeout = 24s;
-constexpr Duration kLeaderSearchInterval = 100ms;
+// The other connections remain for ping, status and recovery.
+constexpr size_t kMaxPendingRequestCount = HttpListener::kMaxConnectionCount - 128;
+// Bounds the memory for replies that grow with the cluster.
+constexpr ptrdiff_t kMaxListRequestCount = 16;
 constexpr Duration kStopPollInterval = 50ms;
 constexpr const char* kJsonType = "application/json";
 constexpr const char* kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
@@ -116,6 +118,28 @@ bool is_volume_list_request(const httplib::Request& request) {
   return request.method == "GET" && request.path == "/v1/volumes";
 }
 
+// The library takes an invalid value for 0, which would drop the body.
+bool has_valid_content_length(const httplib::Request& request) {
+  const std::string value = request.get_header_value("Content-Length");
+  return request.get_header_value_count("Content-Length") <= 1 && std::ranges::all_of(value, absl::ascii_isdigit);
+}
+
+Task<bool> probe_peer(std::shared_ptr<Mailbox> mailbox, std::shared_ptr<HttpPeer> peer) {
+  struct Answer {
+    Event received;
+    bool is_waiting = false;
+  };
+  const auto answer = std::make_shared<Answer>();
+  peer->probe([mailbox, answer](bool is_waiting) {
+    mailbox->post([answer, is_waiting] {
+      answer->is_waiting = is_waiting;
+      answer->received.set();
+    });
+  });
+  co_await answer->received.wait();
+  co_return answer->is_waiting;
+}
+
 }  // namespace
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
@@ -157,12 +181,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     server_->Get(std::string(kPingPath), [](const httplib::Request&, httplib::Response& response) {
       response.set_content(serialize_json({{"version", get_version()}}), kJsonType);
     });
-    server_->Get("/metrics(/volumes)?", [this](const httplib::Request& request, httplib::Response& response) {
-      const Result<std::string> text = request.path == "/metrics" ? fetch_cluster_metrics() : fetch_volume_metrics();
-      if (!text) return set_error(response, get_http_status(text.error().code), text.error().message);
-      response.set_content(*text, kMetricsType);
-    });
-    const httplib::Server::Handler handler = std::bind_front(&State::handle_request, this);
+    const httplib::Server::Handler handler = std::bind_front(&State::handle_within_limits, this);
     const std::string pattern = "/.{0,1024}";
     server_->Get(pattern, handler).Post(pattern, handler).Put(pattern, handler).Patch(pattern, handler);
     server_->Delete(pattern, handler);
@@ -178,8 +197,14 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
       set_error(response, kForbidden, "the bearer token is read-only, and allows only GET requests");
     } else if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
       set_error(response, kLengthRequired, "a request body needs a Content-Length and no encoding");
+    } else if (!has_valid_content_length(request)) {
+      set_error(response, kBadRequest, "Content-Length must be one decimal number");
+    } else if (request.is_multipart_form_data()) {
+      set_error(response, kBadRequest, "the body must be JSON, and not a multipart form");
     } else if (request.get_header_value<uint64_t>("Content-Length") > kMaxBodyBytes) {
       set_error(response, kContentTooLarge, fmt::format("a request body has at most {} bytes", kMaxBodyBytes));
+    } else if (request.method == "GET" && request.get_header_value<uint64_t>("Content-Length") > 0) {
+      set_error(response, kBadRequest, "a GET request takes no body");
     } else if (!request.params.empty() && !is_volume_list_request(request)) {
       set_error(response, kBadRequest,
                 fmt::format("unknown query parameter '{}'; arguments are fields of the JSON body",
@@ -191,6 +216,26 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   }
 
   // Runs on an HTTP thread.
+  void handle_within_limits(const httplib::Request& request, httplib::Response& response) {
+    const std::string& path = request.path;
+    if (path == "/v1/status" || path == "/v1/recovery") return handle_request(request, response);
+    const ScopeExit end_request([this] { --pending_request_count_; });
+    if (++pending_request_count_ > kMaxPendingRequestCount) {
+      return set_error(response, kServiceUnavailable,
+                       fmt::format("this controller has {} requests in progress", kMaxPendingRequestCount));
+    }
+    const bool is_metrics_request = request.method == "GET" && (path == "/metrics" || path == "/metrics/volumes");
+    if (!is_metrics_request && !is_volume_list_request(request) && path != "/v1/disks") {
+      return handle_request(request, response);
+    }
+    list_permits_.acquire();
+    const ScopeExit release_permit([this] { list_permits_.release(); });
+    if (!is_metrics_request) return handle_request(request, response);
+    const Result<std::string> text = path == "/metrics" ? fetch_cluster_metrics() : fetch_volume_metrics();
+    if (!text) return set_error(response, get_http_status(text.error().code), text.error().message);
+    response.set_content(*text, kMetricsType);
+  }
+
   void handle_request(const httplib::Request& request, httplib::Response& response) {
     if (!is_utf8(request.path) || !is_utf8(request.body)) {
       return set_error(response, kBadRequest, "the path and the body must be UTF-8");
@@ -204,7 +249,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
         request.method, request.path, is_volume_list_request(request) ? serialize_json(query) : request.body,
         request.method == "GET" ? ""
                                 : fmt::format("caller={:?} user={:?}", request.remote_addr,
-                                              request.get_header_value("From").substr(0, kMaxLoggedBytes)));
+                                              redact_for_log(request.get_header_value("From"))));
     if (!reply) return set_error(response, get_http_status(reply.error().code), reply.error().message);
     response.set_content(reply->json(), kJsonType);
   }
@@ -224,13 +269,14 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   }
 
   Result<std::string> fetch_volume_metrics() {
-    ASSIGN_OR_RETURN(const Json volumes, fetch_json("/v1/volumes"));
-    return format_volume_metrics(volumes);
+    ASSIGN_OR_RETURN(const wire::ApiResponse reply, wait_for_leader("GET", "/v1/volumes", ""));
+    return format_volume_metrics(reply.json());
   }
 
   // Runs on an HTTP thread.
   Reply wait_for_leader(const std::string& method, const std::string& path, const std::string& body,
                         const std::string& caller = "") {
+    if (is_stopping_) return make_error(ErrorCode::kUnavailable, "the controller is stopping");
     wire::ApiRequest call;
     call.set_caller(caller);
     call.set_method(method);
@@ -239,8 +285,10 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     call.set_unix_seconds(std::time(nullptr));
     const auto promise = std::make_shared<std::promise<Reply>>();
     std::future<Reply> future = promise->get_future();
-    runtime_.get_mailbox()->post([weak_state = weak_from_this(), call = std::move(call), promise]() mutable {
-      if (const auto state = weak_state.lock()) state->scope_.spawn(state->call_leader(std::move(call), promise));
+    runtime_.get_mailbox()->post([weak_state = weak_from_this(), call = std::move(call),
+                                  peer = HttpRouter::get_current_peer(), promise]() mutable {
+      if (const auto state = weak_state.lock())
+        state->scope_.spawn(state->call_leader(std::move(call), std::move(peer), promise));
     });
     while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
       if (is_stopping_) return make_error(ErrorCode::kUnavailable, "the controller is stopping");
@@ -248,16 +296,10 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     return future.get();
   }
 
-  Task<> call_leader(wire::ApiRequest call, std::shared_ptr<std::promise<Reply>> promise) {
-    call.set_request_id(runtime_.generate_random());
-    const bool may_need_takeover = call.path().ends_with("/fence") || call.path().ends_with("/rollback");
-    const TimePoint deadline = runtime_.now() + (may_need_takeover ? kTakeoverTimeout : kLeaderSearchTimeout);
-    Reply reply = co_await controller_.call(kApi, call, kControllerTimeout);
-    while ((has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kBusy)) &&
-           runtime_.now() < deadline) {
-      co_await sleep_for(kLeaderSearchInterval);
-      reply = co_await controller_.call(kApi, call, kControllerTimeout);
-    }
+  Task<> call_leader(wire::ApiRequest call, std::shared_ptr<HttpPeer> peer,
+                     std::shared_ptr<std::promise<Reply>> promise) {
+    const api::ClientProbe probe = std::bind_front(probe_peer, runtime_.get_mailbox(), std::move(peer));
+    Reply reply = co_await api::call_leader(runtime_, controller_, call, probe);
     if (!call.caller().empty()) {
       runtime_.get_logger().info("api_change method={} path={:?} body={:?} {} result={:?}", call.method(),
                                  redact_for_log(call.path()), redact_for_log(call.json()), call.caller(),
@@ -272,6 +314,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   RpcClient rpc_;
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<size_t> pending_request_count_ = 0;
+  std::counting_semaphore<> list_permits_{kMaxListRequestCount};
   std::unique_ptr<HttpRouter> server_ = std::make_unique<HttpRouter>();
   TaskScope scope_;
   HttpListener listener_;  // Last, because its threads use the other members.

@@ -2,6 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 
 #include <future>
 
@@ -13,8 +16,6 @@
 namespace strew {
 namespace {
 
-constexpr size_t kWorkerCount = 16;
-constexpr size_t kMaxConnectionCount = 1024;
 constexpr size_t kMaxHeaderBytes = 32 * kKiB;
 constexpr size_t kMaxUnsentBytes = 512 * kMiB;
 constexpr size_t kSendSliceBytes = 256 * kKiB;
@@ -22,6 +23,11 @@ constexpr size_t kSendSliceBytes = 256 * kKiB;
 constexpr Duration kClientTimeout = 10s;
 constexpr Duration kLogInterval = 10s;
 constexpr std::string_view kHeaderEnd = "\r\n\r\n";
+// Every response starts with it.
+constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
+constexpr Duration kMaxAcknowledgementPollInterval = 20ms;
+
+thread_local std::shared_ptr<HttpPeer> current_peer;
 
 class MemoryStream final : public httplib::Stream {
  public:
@@ -91,13 +97,40 @@ Task<Result<>> wait_for_peer_close(Socket& transport) {
   while (true) CO_RETURN_IF_ERROR(co_await transport.receive(discarded));
 }
 
+// Returns once the peer's kernel has acknowledged all that was sent. A closed socket answers with a reset instead.
+Task<Result<>> wait_for_acknowledgement(const Socket& transport) {
+  for (Duration interval = 100us;; interval = std::min(2 * interval, kMaxAcknowledgementPollInterval)) {
+    int unacknowledged_bytes = 0;
+    pollfd request{.fd = transport.get_descriptor()};
+    if (::ioctl(request.fd, SIOCOUTQ, &unacknowledged_bytes) != 0 || ::poll(&request, 1, 0) > 0) {
+      co_return make_error(ErrorCode::kClosed, "the client has closed its connection");
+    }
+    if (unacknowledged_bytes == 0) co_return {};
+    co_await sleep_for(interval);
+  }
+}
+
+// What a handler's thread and the loop exchange. Only probe() is called outside the loop.
+struct PendingResponse final : HttpPeer, std::enable_shared_from_this<PendingResponse> {
+  explicit PendingResponse(std::shared_ptr<Mailbox> loop_mailbox) : mailbox(std::move(loop_mailbox)) {}
+
+  void probe(Callback callback) override {
+    mailbox->post([self = shared_from_this(), callback = std::move(callback)]() mutable {
+      self->probe_callback = std::move(callback);
+      self->changed.notify_all();
+    });
+  }
+
+  const std::shared_ptr<Mailbox> mailbox;
+  Callback probe_callback;
+  std::optional<std::string> bytes;
+  Condition changed;
+};
+
 class HttpConnectionSet {
  public:
   HttpConnectionSet(LinuxRuntime& runtime, std::optional<TlsContext> tls_context, HttpRouter& router)
       : runtime_(runtime), tls_context_(std::move(tls_context)), router_(router), connections_(runtime) {}
-  HttpConnectionSet(const HttpConnectionSet&) = delete;
-  HttpConnectionSet& operator=(const HttpConnectionSet&) = delete;
-  ~HttpConnectionSet() { workers_.shutdown(); }
 
   Task<> run(Listener& listener, Event& should_stop) {
     TaskScope scope(runtime_);
@@ -106,7 +139,7 @@ class HttpConnectionSet {
   }
 
  private:
-  // It is in waiting_clients_ except while its request is at the workers.
+  // It is in waiting_clients_ except while its request is at its handler.
   struct HttpClient : ListHook {
     Event ended;
     size_t response_bytes = 0;
@@ -116,7 +149,7 @@ class HttpConnectionSet {
     while (true) {
       Result<std::unique_ptr<Socket>> socket = co_await listener.accept();
       if (socket) connections_.spawn(serve_connection(std::move(*socket)));
-      if (socket && connections_.get_task_count() <= kMaxConnectionCount) continue;
+      if (socket && connections_.get_task_count() <= HttpListener::kMaxConnectionCount) continue;
       evict_client(0, socket ? "the limit of connections is reached" : socket.error().message);
     }
   }
@@ -156,25 +189,45 @@ class HttpConnectionSet {
     Socket& socket = tls_socket ? *tls_socket : transport;
     CO_ASSIGN_OR_RETURN(std::string request, co_await apply_timeout(receive_request(socket)));
     client.unlink();
-    std::string response = co_await route_on_worker(std::move(request), transport.get_peer_identity());
+    CO_ASSIGN_OR_RETURN(std::string response, co_await route_on_thread(std::move(request), socket, transport));
     CO_RETURN_IF_ERROR(co_await send_response(client, socket, std::move(response)));
     if (tls_socket) CO_RETURN_IF_ERROR(co_await apply_timeout(tls_socket->shut_down()));
     co_return co_await apply_timeout(wait_for_peer_close(transport));
   }
 
-  Task<std::string> route_on_worker(std::string request, std::string peer_host) {
-    struct RoutedResponse {
-      std::string bytes;
-      Event finished;
-    };
-    const Semaphore::Permit worker = co_await idle_workers_.acquire();
-    auto response = std::make_shared<RoutedResponse>();
-    workers_.enqueue([this, response, request = std::move(request), peer_host = std::move(peer_host)]() mutable {
-      response->bytes = router_.route_request(request, peer_host);
-      runtime_.get_mailbox()->post([response = std::move(response)] { response->finished.set(); });
-    });
-    co_await response->finished.wait();
-    co_return std::move(response->bytes);
+  // Returns the part of the response that no probe has sent.
+  Task<Result<std::string>> route_on_thread(std::string request, Socket& socket, const Socket& transport) {
+    const auto response = std::make_shared<PendingResponse>(runtime_.get_mailbox());
+    std::jthread thread;
+    try {
+      thread = std::jthread([this, response, request = std::move(request), host = transport.get_peer_identity()] {
+        response->mailbox->post([response, bytes = router_.route_request(request, host, response)]() mutable {
+          response->bytes = std::move(bytes);
+          response->changed.notify_all();
+        });
+      });
+    } catch (const std::system_error& error) {
+      evict_client(0, "no thread can be started");
+      co_return make_error(ErrorCode::kBusy, "{}", error.what());
+    }
+    size_t sent_bytes = 0;
+    while (!response->bytes) {
+      if (HttpPeer::Callback callback = std::exchange(response->probe_callback, nullptr)) {
+        callback(co_await probe_client(socket, transport, sent_bytes));
+      } else {
+        co_await response->changed.wait();
+      }
+    }
+    co_return std::move(response->bytes->erase(0, sent_bytes));
+  }
+
+  // Sends one byte of the response early. The absence of a FIN proves less, because a FIN can be lost, and a client
+  // that has only finished sending sends one too.
+  Task<bool> probe_client(Socket& socket, const Socket& transport, size_t& sent_bytes) {
+    if (sent_bytes == kResponsePrefix.size()) co_return transport.get_peer_state() == PeerState::kConnected;
+    const Buffer byte = Buffer::copy_from(to_bytes(kResponsePrefix.substr(sent_bytes++, 1)));
+    if (!co_await apply_timeout(socket.send({byte}))) co_return false;
+    co_return (co_await apply_timeout(wait_for_acknowledgement(transport))).has_value();
   }
 
   // A response above kMaxUnsentBytes is sent alone.
@@ -203,8 +256,6 @@ class HttpConnectionSet {
   LinuxRuntime& runtime_;
   std::optional<TlsContext> tls_context_;
   HttpRouter& router_;
-  httplib::ThreadPool workers_{kWorkerCount};
-  Semaphore idle_workers_{kWorkerCount};
   IntrusiveList<HttpClient> waiting_clients_;  // Oldest first.
   size_t unsent_bytes_ = 0;
   TimePoint next_log_time_ = TimePoint::min();
@@ -213,13 +264,18 @@ class HttpConnectionSet {
 
 }  // namespace
 
-std::string HttpRouter::route_request(std::string_view request, std::string_view peer_host) {
+std::string HttpRouter::route_request(std::string_view request, std::string_view peer_host,
+                                      std::shared_ptr<HttpPeer> peer) {
+  current_peer = std::move(peer);
+  const ScopeExit forget_peer([] { current_peer.reset(); });
   std::string response;
   MemoryStream stream(request, response, peer_host);
   bool is_closed = false;
   process_request(stream, /*close_connection=*/true, is_closed, nullptr);
   return response;
 }
+
+std::shared_ptr<HttpPeer> HttpRouter::get_current_peer() { return current_peer; }
 
 HttpListener::~HttpListener() {
   if (mailbox_ != nullptr) mailbox_->post([this] { should_stop_.set(); });

@@ -1,10 +1,10 @@
 // Serves HTTP with httplib's parser and router, but does all socket I/O on an event loop of its own.
 //
 // Invariants:
-// - A worker thread gets only a complete request and returns a complete response, so it never waits for a client.
+// - Each complete request gets a thread of its own, which returns a complete response. So it waits neither for another
+//   request nor for a slow client.
 // - Connections and unsent responses are bounded. At either limit, the connection that has waited longest for its
-// client
-//   is closed.
+//   client is closed.
 // - A connection carries one request.
 #pragma once
 
@@ -19,17 +19,31 @@
 
 namespace strew {
 
+// The sender of a request that is being handled. Thread-safe.
+class HttpPeer {
+ public:
+  using Callback = std::move_only_function<void(bool is_waiting)>;
+
+  virtual ~HttpPeer() = default;
+  // Finds out whether the sender's socket is open at some time after this call. callback runs on the listener's thread,
+  // unless the request has been answered. Precondition: the previous callback has run.
+  virtual void probe(Callback callback) = 0;
+};
+
 // Only its handlers are used. It opens no socket.
 class HttpRouter : public httplib::Server {
  public:
   // Returns the bytes of the response, or none if request is empty.
-  std::string route_request(std::string_view request, std::string_view peer_host);
+  std::string route_request(std::string_view request, std::string_view peer_host, std::shared_ptr<HttpPeer> peer);
+  // For a handler.
+  static std::shared_ptr<HttpPeer> get_current_peer();
 };
 
 class HttpListener {
  public:
   // The router gets a request with a larger Content-Length without its body.
   static constexpr size_t kMaxBodyBytes = 64 * kKiB;
+  static constexpr size_t kMaxConnectionCount = 1024;
 
   HttpListener() = default;
   HttpListener(const HttpListener&) = delete;

@@ -10,6 +10,7 @@
 #include "cli/local/local_commands.h"
 #include "cli/loss_commands.h"
 #include "cli/membership_commands.h"
+#include "cli/quantities.h"
 #include "cli/recover_command.h"
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
@@ -25,6 +26,17 @@ namespace strew {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+
+// CLI11 would read 010 as octal.
+CLI::Validator make_decimal_validator() {
+  const auto normalize_number = [](std::string& text) -> std::string {
+    const Result<uint32_t> number = parse_count(text, 0, UINT32_MAX);
+    if (!number) return number.error().message;
+    text = std::to_string(*number);
+    return {};
+  };
+  return {normalize_number, ""};
+}
 
 class CommandLine {
  public:
@@ -173,9 +185,12 @@ class CommandLine {
         add_local_command(local, "degrade", "Slow down one node; without options, restore it", degrade_local_node);
     degrade.add_option("NODE", local_.node_name, "A name as in `strew local list`")->required();
     degrade.add_option("--link-bandwidth", local_.link_bandwidth, "Per second and direction")->type_name("SIZE");
-    degrade.add_option("--loss-percent", local_.loss_percent, "Of its packets")->check(CLI::Range(0, 100));
+    degrade.add_option("--loss-percent", local_.loss_percent, "Of its packets")
+        ->transform(make_decimal_validator())
+        ->check(CLI::Range(0, 100));
     degrade.add_option("--max-packet-size", local_.max_packet_size, "Larger packets are dropped")->type_name("SIZE");
     degrade.add_option("--processor-percent", local_.processor_percent, "The share of the time in which it runs")
+        ->transform(make_decimal_validator())
         ->check(CLI::Range(1, 100));
   }
 
@@ -325,7 +340,9 @@ class CommandLine {
     CLI::App& disk = *add_command(app_, "disk", "Manage disks").require_subcommand(0, 1);
     const auto add_by_id = [&](const char* name, const char* description, auto function) -> CLI::App& {
       CLI::App& command = add_command(disk, name, description, bind_config(function, membership_, format_));
-      command.add_option("DISK_ID", membership_.disk_id, "An ID from `strew disk list`")->required();
+      command.add_option("DISK_ID", membership_.disk_id, "An ID from `strew disk list`")
+          ->transform(make_decimal_validator())
+          ->required();
       return command;
     };
     add_command(disk, "list", "List the disks", bind_config(list_disks, format_));
@@ -374,6 +391,7 @@ class CommandLine {
     add_command(app_, "verify", "Read all fragments of all volumes from the disks and check them",
                 bind_config(verify_cluster, thread_count_, format_))
         .add_option("--threads", thread_count_, "Threads that read and check")
+        ->transform(make_decimal_validator())
         ->capture_default_str()
         ->check(CLI::Range(1, 256));
   }
@@ -457,6 +475,7 @@ class CommandLine {
     gateway
         .add_option("--benchmark-disks", role_.benchmark_disks,
                     "For benchmarks: write chunks only into the placement ranges that contain these disks")
+        ->transform(make_decimal_validator())
         ->delimiter(',')
         ->type_name("ID,...");
     add_gateway_commands(gateway);

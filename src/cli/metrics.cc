@@ -94,6 +94,8 @@ Labels add_label(Labels labels, std::string name, std::string value) {
   return labels;
 }
 
+constexpr size_t kVolumesPerBatch = 1000;
+
 class MetricSet {
  public:
   void add_value(const std::string& name, const char* help, Labels labels, double value) {
@@ -136,11 +138,21 @@ class MetricSet {
     histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
   }
 
+  // Converts the samples to text, which needs less memory.
+  void flush_samples() {
+    for (auto& [name, family] : std::exchange(families_, {})) {
+      const std::string text = prometheus::TextSerializer().Serialize({std::move(family)});
+      std::string& family_text = family_texts_[name];
+      const size_t header_bytes = text.find('\n', text.find("# TYPE")) + 1;
+      family_text.append(text, family_text.empty() ? 0 : header_bytes);
+    }
+  }
+
   std::string serialize() && {
-    std::vector<prometheus::MetricFamily> families;
-    families.reserve(families_.size());
-    for (auto& [name, family] : families_) families.push_back(std::move(family));
-    return prometheus::TextSerializer().Serialize(families);
+    flush_samples();
+    std::string text;
+    for (auto& [name, family_text] : family_texts_) text += std::exchange(family_text, {});
+    return text;
   }
 
  private:
@@ -152,6 +164,7 @@ class MetricSet {
   }
 
   std::map<std::string, prometheus::MetricFamily> families_;
+  std::map<std::string, std::string> family_texts_;
 };
 
 }  // namespace
@@ -199,16 +212,21 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
   return std::move(metrics).serialize();
 }
 
-std::string format_volume_metrics(const Json& volumes) {
+std::string format_volume_metrics(const std::string& volumes_json) {
   MetricSet metrics;
-  for (const Json& volume : volumes) {
+  size_t volume_count = 0;
+  const auto consume_volume = [&](int depth, Json::parse_event_t event, const Json& volume) {
+    if (depth != 1 || event != Json::parse_event_t::object_end) return true;
     const Labels labels = {{"volume", get_text(volume, "name")}};
     metrics.add_fields(volume, kVolumeMetrics, labels);
     if (get_field(volume, "is_usage_current") == true) metrics.add_fields(volume, kVolumeUsageMetrics, labels);
     for (const auto& [operation, field] : kOperations) {
       metrics.add_fields(get_field(volume, field), kVolumeIoMetrics, add_label(labels, "operation", operation));
     }
-  }
+    if (++volume_count % kVolumesPerBatch == 0) metrics.flush_samples();
+    return false;
+  };
+  std::ignore = Json::parse(volumes_json, consume_volume, /*allow_exceptions=*/false);
   return std::move(metrics).serialize();
 }
 

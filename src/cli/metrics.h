@@ -10,6 +10,7 @@ namespace strew {
 // Each argument is the body of the GET route of that name.
 std::string format_cluster_metrics(const Json& status, const Json& repair, const Json& machines, const Json& disks,
                                    const Json& gateways);
-std::string format_volume_metrics(const Json& volumes);
+// Takes the text of the body, because a million volumes need too much memory as parsed JSON.
+std::string format_volume_metrics(const std::string& volumes_json);
 
 }  // namespace strew

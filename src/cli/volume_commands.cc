@@ -10,6 +10,7 @@ namespace strew {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kListTimeout = 3min;  // For a million volumes.
 
 Result<Json> make_limit_fields(const VolumeOptions& options) {
   Json fields = Json::object();
@@ -37,7 +38,7 @@ Result<> list_volumes(const Config& config, const VolumeOptions& options, Output
   for (const auto& [name, value] : options.list_parameters) {
     query += fmt::format("{}{}={}", query.empty() ? '?' : '&', name, escape_url_component(value));
   }
-  ASSIGN_OR_RETURN(Json volumes, ApiClient(config).get("/v1/volumes" + query));
+  ASSIGN_OR_RETURN(Json volumes, ApiClient(config, kListTimeout).get("/v1/volumes" + query));
   for (Json& volume : volumes) {
     if (format != OutputFormat::kTable) break;
     const auto sum_rates = [&](const char* name) {
@@ -88,13 +89,15 @@ Result<> flatten_volume(const Config& config, const VolumeOptions& options, Outp
   ProgressPrinter progress;
   for (auto reply_time = std::chrono::steady_clock::now();;) {
     const Result<Json> reply = api.call("POST", path + "/flatten", Json::object());
-    if (has_error(reply, ErrorCode::kUnavailable) &&
+    if ((has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kTimeout)) &&
         std::chrono::steady_clock::now() < reply_time + ApiClient::kOutageTimeout) {
       std::this_thread::sleep_for(kRetryDelay);
       continue;
     }
     RETURN_IF_ERROR(reply);
-    if (get_field(*reply, "is_complete") == true) return print_reply(api.get(path), format);
+    if (get_field(*reply, "is_complete") == true) {
+      return print_reply(api.get("/v1/volumes/" + get_text(*reply, "export_name")), format);
+    }
     reply_time = std::chrono::steady_clock::now();
     progress.report(fmt::format("Copied {}", format_size(get_count(*reply, "copied_bytes"))));
   }

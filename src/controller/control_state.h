@@ -3,10 +3,12 @@
 
 #include "controller/control_log/holder_manager.h"
 #include "controller/control_log/state_verifier.h"
+#include "controller/http/command_order.h"
 #include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
 #include "controller/membership/slowness_detector.h"
 #include "controller/repair/placement_service.h"
+#include "controller/store/command_log.h"
 #include "controller/view/view_publisher.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
@@ -63,6 +65,8 @@ struct ControlState {
   PlacementService placement;
   ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement.ranges_per_page};
   ControlPlaneMonitor control_plane;
+  CommandLog command_log{runtime, store};
+  CommandOrder command_order;
 };
 
 }  // namespace strew

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/http/api.h"
+#include "controller/http/recovery_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
 #include "runtime/loop_delay.h"
@@ -36,6 +37,13 @@ std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
     if (const DiskRegistry::Disk* disk = registry.find_disk(report.uuid())) return disk->get_machine();
   }
   return std::nullopt;
+}
+
+// They show the operator which processes an unverified leader waits for.
+bool is_diagnostic_query(const wire::ApiRequest& request) {
+  const std::set<std::string_view> paths = {"/v1/machines", "/v1/disks", "/v1/gateways", "/v1/repair",
+                                            "/v1/top-volumes"};
+  return request.method() == "GET" && paths.contains(request.path());
 }
 
 }  // namespace
@@ -145,6 +153,28 @@ Task<Result<>> LeaderTerm::admit_request(RequestKind kind) {
                        state_.settings.initial_machine_count, state_.disks.get_machines().size());
 }
 
+// After the loss of etcd no machine can register, because its disks belong to another cluster.
+bool LeaderTerm::is_new_cluster() const {
+  const auto is_foreign = [&](const auto& entry) {
+    return !entry.second.cluster_id.empty() && entry.second.cluster_id != state_.registry.get_cluster_id();
+  };
+  return !has_map() && !state_.disks.get_machines().empty() &&
+         std::ranges::none_of(state_.nodes.list_nodes(), is_foreign);
+}
+
+Task<Result<>> LeaderTerm::wait_for_verified_state(const wire::ApiRequest& request) {
+  if (classify_request(request) == RequestKind::kStatus || api::is_recovery_request(request)) co_return {};
+  if (has_map()) {
+    if (is_diagnostic_query(request)) co_return {};
+    const bool is_verified = co_await state_.verifier.get_verified_event().wait(runtime_.now() + kHolderQuorumTimeout);
+    CO_RETURN_IF_ERROR(state_.store.check_current());
+    if (is_verified) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "{}", state_.verifier.describe_missing_proof());
+  }
+  if (is_new_cluster()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "etcd holds no cluster that the nodes have joined: see `strew status`");
+}
+
 Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind) {
   if (kind == RequestKind::kStatus || kind == RequestKind::kQuery) {
     if (co_await state_.store.confirm_leadership(kQueryQuorumTimeout)) co_return {};
@@ -161,6 +191,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();
+  CO_RETURN_IF_ERROR(co_await state_.command_log.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
   co_return co_await state_.placement.load(std::move(decoded.map));
 }
@@ -397,7 +428,13 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& r
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
   Result<wire::ApiResponse> response = co_await api::handle_request(state_, request);
   if (request.method() == "GET") co_return response;
-  if (request.method() == "DELETE") deletion_replies_.reconcile_reply(request.request_id(), response);
+  if (request.method() == "DELETE" && request.binding_timeout_ms() == 0) {
+    if (const wire::ApiResponse* first_reply = deletion_replies_.find_reply(request.request_id())) {
+      response = *first_reply;
+    } else if (response && !response->is_binding_stale()) {
+      deletion_replies_.add_reply(request.request_id(), *response);
+    }
+  }
   co_return co_await confirm_response(std::move(response));
 }
 

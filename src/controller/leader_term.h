@@ -4,6 +4,7 @@
 // Invariants:
 // - A reply, an error too, is sent only after everything that was staged before it is committed and copied. The API's
 //   GET requests wait only briefly for that, so that the operator can see why it does not happen.
+// - Until the state is proved current, the API changes nothing and answers only diagnostic queries and recovery.
 // - A state without a placement map may be an erased etcd. It tells gateways nothing, and gives its cluster ID to no
 //   disk before 12 machines have registered.
 #pragma once
@@ -43,6 +44,9 @@ class LeaderTerm {
     tasks_.spawn([&]() -> Task<> {
       const ScopeExit notify([&] { finished.set(); });
       Result<> permission = co_await admit_request(classify_request(request));
+      if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
+        if (permission) permission = co_await wait_for_verified_state(request);
+      }
       if (permission) {
         Result<Response> uncommitted = co_await handle(request);
         // kUnavailable says nothing about the state.
@@ -75,6 +79,8 @@ class LeaderTerm {
   bool has_map() const { return state_.placement.has_map(); }
   bool is_request_slice_used();
   Task<Result<>> admit_request(RequestKind kind);
+  Task<Result<>> wait_for_verified_state(const wire::ApiRequest& request);
+  bool is_new_cluster() const;
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind);
   Task<> verify_and_lead();
   Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);

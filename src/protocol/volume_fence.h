@@ -13,11 +13,13 @@ inline bool has_name(const wire::VolumeRecord& record, const std::string& name) 
   return record.export_name() == name || record.name() == name;
 }
 
+inline std::string strip_fence_count(const std::string& export_name) {
+  return export_name.substr(0, export_name.find('.', export_name.find(kExportSeparator)));
+}
+
 // Also changes the export name, to NAME~ID-CLUSTER.FENCE_COUNT.
 inline void set_fence_count(wire::VolumeRecord& record, uint32_t fence_count) {
-  const std::string& name = record.export_name();
-  record.set_export_name(
-      fmt::format("{}.{}", name.substr(0, name.find('.', name.find(kExportSeparator))), fence_count));
+  record.set_export_name(fmt::format("{}.{}", strip_fence_count(record.export_name()), fence_count));
   record.set_fence_count(fence_count);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/version.h"
 #include "controller/http/client_reports.h"
+#include "controller/http/command_routes.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/health.h"
 #include "controller/http/loss_api.h"
@@ -14,8 +15,6 @@
 
 namespace strew::api {
 namespace {
-
-constexpr std::string_view kGatewayPathPrefix = "/v1/gateways/";
 
 Json describe_status(const ControlState& state) {
   const HealthReport report = assess_health(state);
@@ -68,41 +67,31 @@ Json describe_gateways(const ControlState& state) {
   return gateways;
 }
 
-Task<Result<Json>> route_request(ControlState& state, const wire::ApiRequest& request) {
-  const std::string& method = request.method();
+Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& request) {
   const std::string& path = request.path();
-  if (method == "GET" && path == "/v1/status") co_return describe_status(state);
-  if (method == "GET" && path == "/v1/repair") co_return state.placement.describe_repair();
-  if (method == "GET" && path == "/v1/gateways") co_return describe_gateways(state);
-  if (method == "DELETE" && path.starts_with(kGatewayPathPrefix)) {
-    CO_RETURN_IF_ERROR(state.journals.remove_gateway(path.substr(kGatewayPathPrefix.size())));
-    co_return Json::object();
-  }
-  if (method == "GET" && path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
+  if (path == "/v1/status") co_return describe_status(state);
+  if (path == "/v1/repair") co_return state.placement.describe_repair();
+  if (path == "/v1/gateways") co_return describe_gateways(state);
+  if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
+  if (path == "/v1/losses") co_return describe_losses(state);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
-  if (method == "POST" && path == "/v1/volumes") co_return create_volume(state, request);
-  if (path.starts_with(kVolumePathPrefix)) co_return co_await handle_volume_request(state, request);
-  if (path.starts_with(kSnapshotPathPrefix)) co_return co_await handle_snapshot_request(state, request);
-  if (path.starts_with(kCredentialsPathPrefix)) co_return handle_credentials_request(state, request);
-  if ((method == "GET" || method == "PATCH") && path.starts_with(kMachinePathPrefix)) {
-    co_return co_await handle_machine_request(state, request);
-  }
-  if (std::optional<Result<Json>> reply = route_loss_request(state, request)) co_return *reply;
-  if (std::optional<Result<Json>> reply = route_membership_request(state, request)) co_return *reply;
-  co_return make_route_error(request);
+  if (path.starts_with(kVolumePathPrefix)) co_return handle_volume_query(state, request);
+  if (path.starts_with(kSnapshotPathPrefix)) co_return handle_snapshot_query(state, request);
+  if (path.starts_with(kCredentialsPathPrefix)) co_return handle_credentials_query(state, request);
+  co_return co_await handle_membership_query(state, request);
 }
 
 }  // namespace
 
 Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request) {
+  if (request.method() != "GET" && !is_recovery_request(request)) co_return co_await handle_command(state, request);
   wire::ApiResponse response;
-  if (request.method() == "GET" && request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);
-  if (request.method() == "GET" && request.path() == "/v1/volumes") {
-    CO_ASSIGN_OR_RETURN(*response.mutable_json(), co_await serialize_volumes(state, request.json()));
-  } else if (request.method() == "GET" && request.path() == "/v1/disks") {
+  if (request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);
+  if (request.path() == "/v1/volumes") co_return co_await serialize_volumes(state, request);
+  if (request.path() == "/v1/disks") {
     response.set_json(co_await serialize_disks(state));
   } else {
-    CO_ASSIGN_OR_RETURN(const Json body, co_await route_request(state, request));
+    CO_ASSIGN_OR_RETURN(const Json body, co_await route_query(state, request));
     response.set_json(serialize(body));
   }
   co_return response;

@@ -15,8 +15,17 @@ Result<Json> parse_body(const std::string& text, const std::set<std::string>& fi
     return make_error(ErrorCode::kInvalidArgument, "the body has {} bytes; the limit is {}", text.size(),
                       kMaxBodyBytes);
   }
-  Json body = text.empty() ? Json::object() : Json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!body.is_object()) return make_error(ErrorCode::kInvalidArgument, "the body is not a JSON object");
+  size_t field_count = 0;
+  const auto count_field = [&](int depth, Json::parse_event_t event, const Json& /*value*/) {
+    if (depth == 1 && event == Json::parse_event_t::key) ++field_count;
+    return true;
+  };
+  Json body = text.empty() ? Json::object() : Json::parse(text, count_field, /*allow_exceptions=*/false);
+  // The parser takes a null byte for the end of the text.
+  if (!body.is_object() || text.contains('\0')) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is not a JSON object");
+  }
+  if (field_count != body.size()) return make_error(ErrorCode::kInvalidArgument, "the body repeats a field");
   for (const auto& field : body.items()) {
     if (field_names.contains(field.key())) continue;
     return make_error(ErrorCode::kInvalidArgument, "field {} is not valid in this request", serialize(field.key()));
@@ -30,9 +39,8 @@ Result<std::optional<bool>> get_boolean_field(const Json& body, const std::strin
   return body.at(name).get<bool>();
 }
 
-Result<std::string> get_name_field(const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"name"}));
-  if (body["name"].is_string()) return body["name"].get<std::string>();
+Result<std::string> get_name_field(const Json& body) {
+  if (body.contains("name") && body.at("name").is_string()) return body.at("name").get<std::string>();
   return make_error(ErrorCode::kInvalidArgument, "name must be a string");
 }
 

@@ -1,14 +1,16 @@
 // The API's routes for the TLS credentials of volumes (docs/api.md).
 #pragma once
 
-#include "controller/control_state.h"
-#include "controller/http/api_json.h"
+#include "controller/http/command.h"
 
 namespace strew::api {
 
 inline constexpr std::string_view kCredentialsPathPrefix = "/v1/credentials/";
 
 // request.path() starts with kCredentialsPathPrefix.
-Result<Json> handle_credentials_request(ControlState& state, const wire::ApiRequest& request);
+Result<Json> handle_credentials_query(const ControlState& state, const wire::ApiRequest& request);
+
+Task<Result<Json>> handle_credential_issue(ControlState& state, Command& command);
+Task<Result<Json>> handle_credential_revocation(ControlState& state, Command& command);
 
 }  // namespace strew::api

@@ -1,27 +1,25 @@
-// The replies to a term's latest successful deletions. The HTTP server repeats a request whose change was applied but
-// not yet copied to the holders, and the repetition no longer finds the object.
+// The replies to a term's latest successful DELETE requests. The HTTP server repeats a request whose change was applied
+// but not yet copied to the holders, and the repetition no longer finds what was deleted or accepted.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 
-#include "base/result.h"
 #include "protocol/controller.pb.h"
 
 namespace strew::api {
 
 class DeletionReplyCache {
  public:
-  // Stores a successful reply, and replaces kNotFound by the stored one. A request_id of 0 is never a repetition.
-  void reconcile_reply(uint64_t request_id, Result<wire::ApiResponse>& reply) {
-    if (request_id == 0) return;
-    if (reply) {
-      if (entries_.size() == kMaxEntryCount) entries_.pop_front();
-      entries_.push_back({request_id, *reply});
-    } else if (reply.error().code == ErrorCode::kNotFound) {
-      const auto found = std::ranges::find(entries_, request_id, &Entry::request_id);
-      if (found != entries_.end()) reply = found->reply;
-    }
+  // A request_id of 0 is never a repetition.
+  const wire::ApiResponse* find_reply(uint64_t request_id) const {
+    const auto found = std::ranges::find(entries_, request_id, &Entry::request_id);
+    return request_id == 0 || found == entries_.end() ? nullptr : &found->reply;
+  }
+
+  void add_reply(uint64_t request_id, const wire::ApiResponse& reply) {
+    if (entries_.size() == kMaxEntryCount) entries_.pop_front();
+    entries_.push_back({request_id, reply});
   }
 
  private:

@@ -56,11 +56,6 @@ Task<> notify_forwarders(ControlState& state, const Volume& volume) {
 
 }  // namespace
 
-Result<const Volume*> find_volume_by_id(const ControlState& state, VolumeId id) {
-  if (const Volume* volume = state.catalog.find_volume(id)) return volume;
-  return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", id);
-}
-
 Result<std::string> find_owner_address(const ControlState& state, const Volume& volume) {
   const JournalId id{volume.get_record().journal()};
   const JournalTable::Journal* journal = state.journals.find_serving_journal(id);
@@ -68,14 +63,18 @@ Result<std::string> find_owner_address(const ControlState& state, const Volume& 
   return make_error(ErrorCode::kBusy, "it is being taken over");
 }
 
-Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_id) {
-  CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
-  state.catalog.fence_volume(*volume, request_id);
+Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step) {
+  CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+  const auto record_fence = [&]() -> Result<> {
+    state.catalog.fence_volume(*volume, command.get_request().request_id());
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(record_fence, step));
   const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;
   while (true) {
     const Result<> confirmed = co_await fence_at_owner(state, *volume);
     if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
-    CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+    CO_ASSIGN_OR_RETURN(volume, command.find_volume());
     if (confirmed) break;
     if (state.runtime.now() >= deadline) {
       co_return make_error(ErrorCode::kBusy, "volume {} has a new export name, but its old clients may still write: {}",

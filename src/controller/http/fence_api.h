@@ -1,21 +1,19 @@
 // Fencing a volume, and the check that no client uses it.
 #pragma once
 
-#include "controller/control_state.h"
+#include "controller/http/command.h"
 
 namespace strew::api {
 
 inline constexpr Duration kOwnerRetryDelay = 50ms;
 inline constexpr Duration kOwnerCallTimeout = 500ms;
 
-// For use after a suspension, when the volume's names may have changed or may belong to a successor.
-Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);
 // Requires an attached volume. Returns kBusy during a takeover.
 Result<std::string> find_owner_address(const ControlState& state, const VolumeCatalog::Volume& volume);
 
-// Records a fence, once for each request_id. Succeeds when no request of an earlier session can take effect any more.
+// Records a fence, once for each request. Succeeds when no request of an earlier session can take effect any more.
 // Until then it returns kBusy, and the HTTP server repeats it.
-Task<Result<>> fence_volume(ControlState& state, VolumeId id, uint64_t request_id);
+Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step);
 
 struct IgnoredClients {
   bool fenced = false;  // Connections from before a fence.

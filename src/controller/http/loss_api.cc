@@ -3,8 +3,6 @@
 namespace strew::api {
 namespace {
 
-constexpr std::string_view kLossPathPrefix = "/v1/losses/";
-
 Json describe_ranges(const google::protobuf::RepeatedPtrField<wire::LossReport::ByteRange>& ranges) {
   Json array = Json::array();
   for (const wire::LossReport::ByteRange& range : ranges) {
@@ -12,6 +10,8 @@ Json describe_ranges(const google::protobuf::RepeatedPtrField<wire::LossReport::
   }
   return array;
 }
+
+}  // namespace
 
 Json describe_losses(const ControlState& state) {
   Json losses = Json::array();
@@ -30,29 +30,34 @@ Json describe_losses(const ControlState& state) {
   return losses;
 }
 
-Json accept_losses(ControlState& state, const std::vector<const VolumeCatalog::Volume*>& volumes) {
+Task<Result<Json>> handle_loss_acceptance(ControlState& state, Command& command) {
   std::vector<std::string> names;
-  for (const VolumeCatalog::Volume* volume : volumes) {
-    if (state.losses.accept_loss(*volume)) names.push_back(volume->get_record().name());
-  }
-  return {{"accepted", names}};
+  const auto accept_losses = [&]() -> Result<> {
+    std::vector<const VolumeCatalog::Volume*> volumes;
+    if (command.get_parameters().volume) {
+      ASSIGN_OR_RETURN(volumes.emplace_back(), command.find_volume());
+    } else {
+      state.journals.clear_possible_losses();
+      volumes = state.losses.list_affected_volumes();
+    }
+    for (const VolumeCatalog::Volume* volume : volumes) {
+      if (state.losses.accept_loss(*volume)) names.push_back(volume->get_record().name());
+    }
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(accept_losses));
+  co_return Json{{"accepted", names}};
 }
 
-}  // namespace
-
-std::optional<Result<Json>> route_loss_request(ControlState& state, const wire::ApiRequest& request) {
-  const std::string& path = request.path();
-  if (request.method() == "GET" && path == "/v1/losses") return describe_losses(state);
-  if (request.method() != "DELETE") return std::nullopt;
-  if (path == "/v1/possible-losses") state.journals.allow_old_data();
-  if (path == "/v1/losses" || path == "/v1/possible-losses") {
+// Unlike an acceptance, it deletes none of the chunks that are kept for a loss.
+Task<Result<Json>> handle_loss_revert(ControlState& state, Command& command) {
+  const auto revert_losses = [&]() -> Result<> {
+    state.journals.allow_old_data();
     state.journals.clear_possible_losses();
-    // Only the first path may delete the chunks that are kept for a loss.
-    return path == "/v1/losses" ? accept_losses(state, state.losses.list_affected_volumes()) : Json::object();
-  }
-  if (!path.starts_with(kLossPathPrefix)) return std::nullopt;
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(path.substr(kLossPathPrefix.size())));
-  return accept_losses(state, {volume});
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(revert_losses));
+  co_return Json::object();
 }
 
 }  // namespace strew::api

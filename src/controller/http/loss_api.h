@@ -1,12 +1,14 @@
 // The routes of the HTTP API that list and accept losses (docs/api.md).
 #pragma once
 
-#include "controller/control_state.h"
-#include "controller/http/api_json.h"
+#include "controller/http/command.h"
 
 namespace strew::api {
 
-// Returns nothing for a request of another route.
-std::optional<Result<Json>> route_loss_request(ControlState& state, const wire::ApiRequest& request);
+Json describe_losses(const ControlState& state);
+
+// For one volume, or for all if the path names none.
+Task<Result<Json>> handle_loss_acceptance(ControlState& state, Command& command);
+Task<Result<Json>> handle_loss_revert(ControlState& state, Command& command);
 
 }  // namespace strew::api

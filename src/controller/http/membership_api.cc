@@ -16,6 +16,7 @@ using Machine = DiskRegistry::Machine;
 using LaneIndexes = std::map<DiskId, std::vector<int>>;
 
 constexpr std::string_view kDiskPathPrefix = "/v1/disks/";
+constexpr std::string_view kMachinePathPrefix = "/v1/machines/";
 constexpr Duration kConfirmationTimeout = 1500ms;
 constexpr Duration kConfirmationPollInterval = 50ms;
 constexpr size_t kMaxDevicePathBytes = 512;
@@ -103,8 +104,7 @@ Result<> check_drain_is_possible(const ControlState& state, const std::set<DiskI
   return {};
 }
 
-Result<> change_disk(ControlState& state, const DiskEntry& disk, const std::string& text) {
-  ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_draining", "weight_bytes"}));
+Result<> change_disk(ControlState& state, const DiskEntry& disk, const Json& body) {
   ASSIGN_OR_RETURN(const std::optional<bool> is_draining, get_boolean_field(body, "is_draining"));
   if (disk.is_removed) return make_error(ErrorCode::kConflict, "disk {} was removed, which is final", disk.id);
   const Json weight = body.value("weight_bytes", Json(disk.weight_bytes));
@@ -124,8 +124,7 @@ Result<> change_disk(ControlState& state, const DiskEntry& disk, const std::stri
   return {};
 }
 
-Result<> remove_disk(ControlState& state, const DiskEntry& disk, const std::string& text) {
-  ASSIGN_OR_RETURN(const Json body, parse_body(text, {"force"}));
+Result<> remove_disk(ControlState& state, const DiskEntry& disk, const Json& body) {
   ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
   if (disk.is_removed) return {};
   const bool is_dead = disk.state == wire::DISK_FAILED || disk.is_silent;
@@ -142,17 +141,17 @@ Result<> remove_disk(ControlState& state, const DiskEntry& disk, const std::stri
   return {};
 }
 
-Result<Json> handle_disk_request(ControlState& state, const wire::ApiRequest& request, const std::string& id_text) {
+Result<const DiskEntry*> get_disk(const ControlState& state, const std::string& id_text) {
   uint32_t id = 0;
   const DiskEntry* disk = absl::SimpleAtoi(id_text, &id) ? state.disks.find_disk(DiskId{id}) : nullptr;
-  if (disk == nullptr) {
-    return make_error(ErrorCode::kNotFound, "there is no disk {}", serialize(id_text.substr(0, kMaxQuotedNameBytes)));
-  }
-  if (request.method() == "PATCH") RETURN_IF_ERROR(change_disk(state, *disk, request.json()));
-  if (request.method() == "DELETE") RETURN_IF_ERROR(remove_disk(state, *disk, request.json()));
+  if (disk != nullptr) return disk;
+  return make_error(ErrorCode::kNotFound, "there is no disk {}", serialize(id_text.substr(0, kMaxQuotedNameBytes)));
+}
+
+Json describe_single_disk(ControlState& state, const DiskEntry& disk) {
   state.registry.record_progress();
-  Json description = describe_disk(state, disk->id, list_lane_indexes(state)[disk->id]);
-  if (disk->is_removed) description["erasure"] = describe_erasure(state, state.registry.get_disks().at(disk->id));
+  Json description = describe_disk(state, disk.id, list_lane_indexes(state)[disk.id]);
+  if (disk.is_removed) description["erasure"] = describe_erasure(state, state.registry.get_disks().at(disk.id));
   return description;
 }
 
@@ -228,63 +227,53 @@ Task<std::vector<std::string>> list_stop_objections(const ControlState& state, c
   co_return report.problems;
 }
 
-Task<Result<>> change_machine(ControlState& state, const Machine& machine, const std::string& text) {
-  const std::string name = machine.record.name();
-  CO_ASSIGN_OR_RETURN(const Json body, parse_body(text, {"is_in_maintenance", "is_failed", "is_draining", "force"}));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_draining, get_boolean_field(body, "is_draining"));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_in_maintenance, get_boolean_field(body, "is_in_maintenance"));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> is_failed, get_boolean_field(body, "is_failed"));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
-  if (is_failed == false) co_return make_error(ErrorCode::kInvalidArgument, "is_failed ends when the machine returns");
-  if (is_in_maintenance == true && !machine.record.is_in_maintenance() && force != true) {
-    const std::vector<std::string> objections = co_await list_stop_objections(state, machine);
-    if (!objections.empty()) {
-      co_return make_error(ErrorCode::kConflict, "machine {} cannot be stopped safely: {}", name, objections.front());
-    }
+struct MachineChange {
+  std::optional<bool> is_draining;
+  std::optional<bool> is_in_maintenance;
+  std::optional<bool> is_failed;
+};
+
+Result<> change_machine(ControlState& state, const Machine& machine, const MachineChange& change) {
+  const std::string& name = machine.record.name();
+  if (change.is_failed && !machine.record.is_silent()) {
+    return make_error(ErrorCode::kConflict, "machine {} answers: drain its disks, or stop its node first", name);
   }
-  if (is_failed && !machine.record.is_silent()) {
-    co_return make_error(ErrorCode::kConflict, "machine {} answers: drain its disks, or stop its node first", name);
+  if (change.is_draining == true) RETURN_IF_ERROR(check_drain_is_possible(state, machine.disks, "machine " + name));
+  if (change.is_draining) {
+    for (const DiskId disk : machine.disks) state.registry.set_draining(disk, *change.is_draining);
   }
-  if (is_draining == true) CO_RETURN_IF_ERROR(check_drain_is_possible(state, machine.disks, "machine " + name));
-  if (is_draining) {
-    for (const DiskId disk : machine.disks) state.registry.set_draining(disk, *is_draining);
-  }
-  if (is_in_maintenance) state.registry.set_maintenance(MachineId{machine.record.id()}, *is_in_maintenance);
-  if (!is_failed) co_return {};
+  if (change.is_in_maintenance)
+    state.registry.set_maintenance(MachineId{machine.record.id()}, *change.is_in_maintenance);
+  if (!change.is_failed) return {};
   for (const DiskId disk : machine.disks) state.registry.fail_disk(disk, "an operator declared its machine failed");
-  co_return {};
+  return {};
 }
 
-Result<Json> handle_device_request(ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(Json body, parse_body(request.json(), {"machine", "path"}));
-  if (!body["machine"].is_string() || !body["path"].is_string()) {
-    return make_error(ErrorCode::kInvalidArgument, "machine and path must be strings");
-  }
-  ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, body["machine"]));
-  const MachineId machine_id{machine->record.id()};
-  const std::string path = body["path"];
+Result<> change_device(ControlState& state, const Machine& machine, const std::string& path,
+                       const wire::ApiRequest& request) {
+  const MachineId machine_id{machine.record.id()};
   if (!path.starts_with('/') || path.size() > kMaxDevicePathBytes || std::ranges::any_of(path, absl::ascii_iscntrl)) {
     return make_error(ErrorCode::kInvalidArgument, "path must be absolute, printable and at most {} bytes long",
                       kMaxDevicePathBytes);
   }
-  const auto working_disk = std::ranges::find_if(machine->disks, [&](DiskId id) {
+  const auto working_disk = std::ranges::find_if(machine.disks, [&](DiskId id) {
     const DiskRegistry::Disk& disk = state.registry.get_disks().at(id);
     return disk.record.path() == path && !disk.is_failed();
   });
-  if (working_disk != machine->disks.end()) {
-    return make_error(ErrorCode::kAlreadyExists, "{} on machine {} is in use as disk {}", path, machine->record.name(),
+  if (working_disk != machine.disks.end()) {
+    return make_error(ErrorCode::kAlreadyExists, "{} on machine {} is in use as disk {}", path, machine.record.name(),
                       *working_disk);
   }
   if (request.method() == "DELETE") {
     state.registry.withdraw_device(machine_id, path);
-  } else if (machine->record.is_silent()) {
-    return make_error(ErrorCode::kConflict, "machine {} is silent: start its node", machine->record.name());
-  } else if (machine->record.added_devices_size() >= kMaxAddedDeviceCount) {
+  } else if (machine.record.is_silent()) {
+    return make_error(ErrorCode::kConflict, "machine {} is silent: start its node", machine.record.name());
+  } else if (machine.record.added_devices_size() >= kMaxAddedDeviceCount) {
     return make_error(ErrorCode::kNoSpace, "a machine has at most {} added devices", kMaxAddedDeviceCount);
   } else {
     state.registry.add_device(machine_id, path, request.request_id());
   }
-  return describe_machine(*machine);
+  return {};
 }
 
 }  // namespace
@@ -313,12 +302,15 @@ std::string get_disk_state_name(const ControlState& state, const DiskEntry& disk
   return absl::AsciiStrToLower(wire::DiskState_Name(disk.state).substr(std::string_view("DISK_").size()));
 }
 
-Task<Result<Json>> handle_machine_request(ControlState& state, const wire::ApiRequest& request) {
-  CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, request.path().substr(kMachinePathPrefix.size())));
-  if (request.method() == "PATCH") {
-    CO_RETURN_IF_ERROR(co_await change_machine(state, *machine, request.json()));
-    co_return describe_machine(*machine);
+Task<Result<Json>> handle_membership_query(ControlState& state, const wire::ApiRequest& request) {
+  const std::string& path = request.path();
+  if (path == "/v1/machines") co_return describe_machines(state);
+  if (path.starts_with(kDiskPathPrefix)) {
+    CO_ASSIGN_OR_RETURN(const DiskEntry* disk, get_disk(state, path.substr(kDiskPathPrefix.size())));
+    co_return describe_single_disk(state, *disk);
   }
+  if (!path.starts_with(kMachinePathPrefix)) co_return make_route_error(request);
+  CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, path.substr(kMachinePathPrefix.size())));
   const std::vector<std::string> objections = co_await list_stop_objections(state, *machine);
   Json description = describe_machine(*machine);
   description["can_stop"] = objections.empty();
@@ -326,19 +318,59 @@ Task<Result<Json>> handle_machine_request(ControlState& state, const wire::ApiRe
   co_return description;
 }
 
-std::optional<Result<Json>> route_membership_request(ControlState& state, const wire::ApiRequest& request) {
-  const std::string& method = request.method();
-  const std::string& path = request.path();
-  if (method == "GET" && path == "/v1/machines") return describe_machines(state);
-  if ((method == "POST" || method == "DELETE") && path == "/v1/devices") return handle_device_request(state, request);
-  if ((method == "GET" || method == "PATCH" || method == "DELETE") && path.starts_with(kDiskPathPrefix)) {
-    return handle_disk_request(state, request, path.substr(kDiskPathPrefix.size()));
+Task<Result<Json>> handle_disk_command(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const DiskEntry* disk, get_disk(state, command.get_parameters().name));
+  const auto change = command.get_request().method() == "DELETE" ? remove_disk : change_disk;
+  CO_RETURN_IF_ERROR(command.apply([&] { return change(state, *disk, command.get_body()); }));
+  co_return describe_single_disk(state, *disk);
+}
+
+Task<Result<Json>> handle_device_command(ControlState& state, Command& command) {
+  Json body = command.get_body();
+  if (!body["machine"].is_string() || !body["path"].is_string()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "machine and path must be strings");
   }
-  if (method == "POST" && path == "/v1/rebalance") {
+  CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, body["machine"]));
+  CO_RETURN_IF_ERROR(
+      command.apply([&] { return change_device(state, *machine, body["path"], command.get_request()); }));
+  co_return describe_machine(*machine);
+}
+
+Task<Result<Json>> handle_machine_change(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, command.get_parameters().name));
+  const Json& body = command.get_body();
+  MachineChange change;
+  CO_ASSIGN_OR_RETURN(change.is_draining, get_boolean_field(body, "is_draining"));
+  CO_ASSIGN_OR_RETURN(change.is_in_maintenance, get_boolean_field(body, "is_in_maintenance"));
+  CO_ASSIGN_OR_RETURN(change.is_failed, get_boolean_field(body, "is_failed"));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
+  if (change.is_failed == false) {
+    co_return make_error(ErrorCode::kInvalidArgument, "is_failed ends when the machine returns");
+  }
+  if (change.is_in_maintenance == true && !machine->record.is_in_maintenance() && force != true &&
+      !command.is_applied()) {
+    const std::vector<std::string> objections = co_await list_stop_objections(state, *machine);
+    if (!objections.empty()) {
+      co_return make_error(ErrorCode::kConflict, "machine {} cannot be stopped safely: {}", machine->record.name(),
+                           objections.front());
+    }
+  }
+  CO_RETURN_IF_ERROR(command.apply([&] { return change_machine(state, *machine, change); }));
+  co_return describe_machine(*machine);
+}
+
+Task<Result<Json>> handle_rebalance_request(ControlState& state, Command& command) {
+  const auto start_rebalance = [&]() -> Result<> {
     state.placement.start_rebalance();
-    return state.placement.describe_repair();
-  }
-  return std::nullopt;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(start_rebalance));
+  co_return state.placement.describe_repair();
+}
+
+Task<Result<Json>> handle_gateway_removal(ControlState& state, Command& command) {
+  CO_RETURN_IF_ERROR(command.apply([&] { return state.journals.remove_gateway(command.get_parameters().name); }));
+  co_return Json::object();
 }
 
 }  // namespace strew::api

@@ -73,9 +73,37 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   co_return {};
 }
 
-Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& request, VolumeId id) {
+Task<Result<>> request_handoff(ControlState& state, const Volume& volume) {
+  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
+  wire::ForwardRequest request;
+  request.set_volume(volume.get_record().id());
+  request.set_operation(wire::ForwardRequest::HAND_OFF);
+  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
+  co_return {};
+}
+
+Json describe_with_clones(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
+  Json description = describe_snapshot(state, volume, snapshot);
+  description["clones"] = state.catalog.get_clones(volume.get_id(), snapshot.name());
+  return description;
+}
+
+// A client may have written since the other rollback, which this request's caller cannot have meant to discard.
+Result<> check_no_other_rollback(const Command& command) {
+  ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+  if (command.is_applied() || volume->get_record().rollback_count() == command.get_binding().rollback_count())
+    return {};
+  return make_error(ErrorCode::kConflict, "another request has rolled volume {} back meanwhile",
+                    volume->get_record().name());
+}
+
+}  // namespace
+
+Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& command) {
+  const wire::ApiRequest& request = command.get_request();
+  const VolumeId id = command.get_volume_id();
   stored::Snapshot snapshot;
-  CO_ASSIGN_OR_RETURN(*snapshot.mutable_name(), get_name_field(request));
+  CO_ASSIGN_OR_RETURN(*snapshot.mutable_name(), get_name_field(command.get_body()));
   snapshot.set_request_id(request.request_id());
   snapshot.set_created_unix_seconds(request.unix_seconds());
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
@@ -85,12 +113,17 @@ Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& 
         existing && request.request_id() != 0 && (*existing)->request_id() == request.request_id()) {
       co_return describe_snapshot(state, *volume, **existing);
     }
+    if (command.is_applied()) {
+      co_return make_error(ErrorCode::kConflict, "snapshot {} was taken, and another request has deleted it",
+                           snapshot.name());
+    }
     CO_RETURN_IF_ERROR(SnapshotCatalog::check_new_snapshot(*volume, snapshot.name()));
     const Result<> captured = co_await capture_volume(state, *volume, snapshot);
     CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+    if (command.is_applied()) continue;
     if (captured) {
       snapshot.set_size_bytes(volume->get_record().size_bytes());
-      CO_RETURN_IF_ERROR(state.snapshots.add_snapshot(*volume, snapshot));
+      CO_RETURN_IF_ERROR(command.apply([&] { return state.snapshots.add_snapshot(*volume, snapshot); }));
       co_return describe_snapshot(state, *volume, snapshot);
     }
     const bool is_full = captured.error().code == ErrorCode::kNoSpace;
@@ -103,33 +136,32 @@ Task<Result<Json>> create_snapshot(ControlState& state, const wire::ApiRequest& 
   }
 }
 
-Task<Result<>> request_handoff(ControlState& state, const Volume& volume) {
-  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
-  wire::ForwardRequest request;
-  request.set_volume(volume.get_record().id());
-  request.set_operation(wire::ForwardRequest::HAND_OFF);
-  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
-  co_return {};
-}
-
 // Only a detached volume is rolled back, so that no gateway holds the content that is replaced.
-Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest& request, VolumeId id,
-                                    std::string snapshot_name) {
-  CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
+Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command) {
+  const uint64_t request_id = command.get_request().request_id();
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
-  if (force == true) CO_RETURN_IF_ERROR(co_await fence_volume(state, id, request.request_id()));
+  CO_RETURN_IF_ERROR(command.find_snapshot());
+  CO_RETURN_IF_ERROR(check_no_other_rollback(command));
+  if (force == true) CO_RETURN_IF_ERROR(co_await fence_volume(state, command, Command::Step::kFence));
   while (true) {
-    const Result<> unused = co_await check_no_clients(state, id, {.fenced = force == true});
-    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+    const Result<> unused = co_await check_no_clients(state, command.get_volume_id(), {.fenced = force == true});
+    CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
     const std::string name = volume->get_record().name();
-    CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, snapshot_name));
+    CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
     Json description = describe_snapshot(state, *volume, *snapshot);
     description["export_name"] = volume->get_record().export_name();
-    if (is_repeated_request(volume->durable.rollback_request_ids(), request.request_id())) co_return description;
+    if (command.is_applied() || is_repeated_request(volume->durable.rollback_request_ids(), request_id)) {
+      co_return description;
+    }
+    CO_RETURN_IF_ERROR(check_no_other_rollback(command));
     CO_RETURN_IF_ERROR(unused);
     if (volume->get_record().journal() == 0) {
-      state.snapshots.roll_back_volume(*volume, *snapshot, request.request_id());
+      const auto roll_back = [&]() -> Result<> {
+        state.snapshots.roll_back_volume(*volume, *snapshot, request_id);
+        return {};
+      };
+      CO_RETURN_IF_ERROR(command.apply(roll_back));
       co_return description;
     }
     const Result<> requested = co_await request_handoff(state, *volume);
@@ -142,35 +174,35 @@ Task<Result<Json>> roll_back_volume(ControlState& state, const wire::ApiRequest&
   }
 }
 
-Result<Json> clone_snapshot(ControlState& state, const wire::ApiRequest& request, const Volume& volume,
-                            const stored::Snapshot& snapshot) {
-  ASSIGN_OR_RETURN(const std::string name, get_name_field(request));
-  ASSIGN_OR_RETURN(const Volume* clone, state.catalog.create_clone(name, volume, snapshot, request.request_id()));
-  return describe_volume(state, *clone);
+Task<Result<Json>> handle_clone_request(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
+  const auto create_clone = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+    ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
+    RETURN_IF_ERROR(state.catalog.create_clone(name, *volume, *snapshot, command.get_request().request_id()));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(create_clone));
+  co_return describe_created_volume(state, command);
 }
 
-}  // namespace
+Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+  CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
+  const std::string name = snapshot->name();
+  Json description = describe_with_clones(state, *volume, *snapshot);
+  CO_RETURN_IF_ERROR(command.apply(
+      [&] { return state.snapshots.delete_snapshot(*volume, name, command.get_request().request_id()); }));
+  co_return description;
+}
 
-Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiRequest& request) {
+Result<Json> handle_snapshot_query(const ControlState& state, const wire::ApiRequest& request) {
   const std::vector<std::string> parts = absl::StrSplit(request.path().substr(kSnapshotPathPrefix.size()), '/');
-  const std::string& method = request.method();
-  CO_ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(parts[0]));
-  if (parts.size() == 1 && method == "GET") co_return list_snapshots(state, *volume);
-  if (parts.size() == 1 && method == "POST") co_return co_await create_snapshot(state, request, volume->get_id());
-  if (parts.size() == 1) co_return make_route_error(request);
-  CO_ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parts[1]));
-  if (parts.size() == 2 && (method == "GET" || method == "DELETE")) {
-    Json description = describe_snapshot(state, *volume, *snapshot);
-    description["clones"] = state.catalog.get_clones(volume->get_id(), parts[1]);
-    if (method == "DELETE") {
-      CO_RETURN_IF_ERROR(state.snapshots.delete_snapshot(*volume, parts[1], request.request_id()));
-    }
-    co_return description;
-  }
-  if (parts.size() != 3 || method != "POST") co_return make_route_error(request);
-  if (parts[2] == "rollback") co_return co_await roll_back_volume(state, request, volume->get_id(), parts[1]);
-  if (parts[2] == "clones") co_return clone_snapshot(state, request, *volume, *snapshot);
-  co_return make_route_error(request);
+  if (parts.size() > 2) return make_route_error(request);
+  ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(parts[0]));
+  if (parts.size() == 1) return list_snapshots(state, *volume);
+  ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parts[1]));
+  return describe_with_clones(state, *volume, *snapshot);
 }
 
 }  // namespace strew::api

@@ -1,13 +1,18 @@
 // The API's routes for snapshots, rollbacks and clones (docs/api.md).
 #pragma once
 
-#include "controller/control_state.h"
-#include "controller/http/api_json.h"
+#include "controller/http/command.h"
 
 namespace strew::api {
 
 inline constexpr std::string_view kSnapshotPathPrefix = "/v1/snapshots/";
 
-Task<Result<Json>> handle_snapshot_request(ControlState& state, const wire::ApiRequest& request);
+// request.path() starts with kSnapshotPathPrefix.
+Result<Json> handle_snapshot_query(const ControlState& state, const wire::ApiRequest& request);
+
+Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& command);
+Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& command);
+Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command);
+Task<Result<Json>> handle_clone_request(ControlState& state, Command& command);
 
 }  // namespace strew::api

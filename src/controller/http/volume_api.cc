@@ -1,16 +1,18 @@
 #include "controller/http/volume_api.h"
 
+#include <ranges>
+
 #include "controller/http/client_reports.h"
 #include "controller/http/fence_api.h"
 #include "controller/http/flatten_api.h"
 #include "controller/http/limits_api.h"
 #include "controller/http/volume_query.h"
-#include "controller/store/request_history.h"
 
 namespace strew::api {
 namespace {
 
 constexpr size_t kVolumesPerYield = 1000;
+constexpr size_t kVolumesPerPage = 5000;
 
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
@@ -42,14 +44,12 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   return description;
 }
 
-Result<uint64_t> get_size_field(Json& body) {
-  if (body["size_bytes"].is_number_unsigned()) return body["size_bytes"].get<uint64_t>();
+Result<uint64_t> get_size_field(const Json& body) {
+  if (body.value("size_bytes", Json()).is_number_unsigned()) return body.at("size_bytes").get<uint64_t>();
   return make_error(ErrorCode::kInvalidArgument, "size_bytes must be a positive integer");
 }
 
-Result<> change_volume(ControlState& state, const wire::ApiRequest& request, const wire::VolumeRecord& record) {
-  ASSIGN_OR_RETURN(Json body,
-                   parse_body(request.json(), {"size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField}));
+Result<> change_volume(ControlState& state, const Json& body, const wire::VolumeRecord& record) {
   ASSIGN_OR_RETURN(const auto limits, parse_limits(body, record.limits()));
   if (!limits || body.contains("size_bytes")) {
     ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
@@ -58,91 +58,99 @@ Result<> change_volume(ControlState& state, const wire::ApiRequest& request, con
   return limits ? state.catalog.set_limits(record.name(), *limits) : Result<>();
 }
 
-Task<Result<Json>> delete_volume(ControlState& state, const wire::ApiRequest& request) {
-  CO_ASSIGN_OR_RETURN(const Json body, parse_body(request.json(), {"force"}));
-  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(body, "force"));
-  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
-  const VolumeId id = volume->get_id();
-  if (force != true) CO_RETURN_IF_ERROR(co_await check_no_clients(state, id, {.unreachable = true}));
-  CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
-  const std::string name = volume->get_record().name();
-  Json description = describe_volume(state, *volume);
-  CO_RETURN_IF_ERROR(state.catalog.delete_volume(name, request.request_id()));
-  co_return description;
-}
-
-Task<Result<Json>> handle_fence_request(ControlState& state, const wire::ApiRequest& request, std::string name) {
-  CO_RETURN_IF_ERROR(parse_body(request.json(), {}));
-  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
-  const VolumeId id = volume->get_id();
-  CO_RETURN_IF_ERROR(co_await fence_volume(state, id, request.request_id()));
-  CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
-  co_return describe_volume(state, *volume);
-}
-
-Task<Result<Json>> handle_flatten_request(ControlState& state, const wire::ApiRequest& request, std::string name) {
-  CO_RETURN_IF_ERROR(parse_body(request.json(), {}));
-  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
-  CO_ASSIGN_OR_RETURN(const auto progress, co_await flatten_volume(state, volume->get_id()));
-  co_return Json{{"is_complete", progress.is_complete()}, {"copied_bytes", progress.copied_bytes()}};
-}
-
-Result<Json> handle_rename_request(ControlState& state, const wire::ApiRequest& request, const std::string& name) {
-  ASSIGN_OR_RETURN(const std::string new_name, get_name_field(request));
-  if (const auto renamed = state.catalog.find_volume(new_name);
-      renamed && is_repeated_request((*renamed)->durable.rename_request_ids(), request.request_id())) {
-    return describe_volume(state, **renamed);
-  }
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(name));
-  RETURN_IF_ERROR(state.catalog.rename_volume(*volume, new_name, request.request_id()));
-  return describe_volume(state, *volume);
-}
-
 }  // namespace
 
 Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
   return describe_with_clients(state, volume, ClientReports(state, volume.get_id()));
 }
 
-Task<Result<std::string>> serialize_volumes(const ControlState& state, std::string query_json) {
+Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, const wire::ApiRequest& request) {
   const ClientReports clients(state);
-  CO_ASSIGN_OR_RETURN(const auto ids, co_await select_volumes(state, clients, std::move(query_json)));
+  std::vector<VolumeId> ids;
+  for (const uint32_t id : request.volume_ids()) ids.push_back(VolumeId{id});
+  if (ids.empty()) {
+    CO_ASSIGN_OR_RETURN(ids, co_await select_volumes(state, clients, request.json()));
+  }
+  wire::ApiResponse response;
+  for (const VolumeId id : ids | std::views::drop(kVolumesPerPage))
+    response.add_remaining_volume_ids(std::to_underlying(id));
   std::string text = "[";
   size_t volume_count = 0;
-  for (const VolumeId id : ids) {
+  for (const VolumeId id : ids | std::views::take(kVolumesPerPage)) {
     const VolumeCatalog::Volume* volume = state.catalog.find_volume(id);
     if (volume == nullptr) continue;
     if (volume_count++ > 0) text += ',';
     text += serialize(describe_with_clients(state, *volume, clients));
     if (volume_count % kVolumesPerYield == 0) co_await yield_to_io();
   }
-  co_return text + ']';
+  response.set_json(text + ']');
+  co_return response;
 }
 
-Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(
-      Json body, parse_body(request.json(), {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField}));
-  ASSIGN_OR_RETURN(const auto limits, parse_limits(body, {}));
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(body));
-  if (!body["name"].is_string()) return make_error(ErrorCode::kInvalidArgument, "name must be a string");
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.create_volume(body["name"], size_bytes, request.request_id()));
-  if (limits) RETURN_IF_ERROR(state.catalog.set_limits(body["name"], *limits));
+Result<Json> describe_created_volume(const ControlState& state, const Command& command) {
+  ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
+  const auto volume = state.catalog.find_volume(name);
+  if (volume && (*volume)->durable.request_id() == command.get_request().request_id()) {
+    return describe_volume(state, **volume);
+  }
+  return make_error(ErrorCode::kConflict, "volume {} was created, and another request has renamed or deleted it", name);
+}
+
+Result<Json> handle_volume_query(const ControlState& state, const wire::ApiRequest& request) {
+  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
   return describe_volume(state, *volume);
 }
 
-Task<Result<Json>> handle_volume_request(ControlState& state, const wire::ApiRequest& request) {
-  if (request.method() == "POST") {
-    const std::string path = request.path().substr(kVolumePathPrefix.size());
-    const std::string name = path.substr(0, path.find('/'));
-    if (path == name + "/fence") co_return co_await handle_fence_request(state, request, name);
-    if (path == name + "/flatten") co_return co_await handle_flatten_request(state, request, name);
-    if (path == name + "/rename") co_return handle_rename_request(state, request, name);
-  }
-  if (request.method() == "DELETE") co_return co_await delete_volume(state, request);
-  if (request.method() != "GET" && request.method() != "PATCH") co_return make_route_error(request);
-  CO_ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
-  if (request.method() == "PATCH") CO_RETURN_IF_ERROR(change_volume(state, request, volume->get_record()));
+Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const auto limits, parse_limits(command.get_body(), {}));
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(command.get_body()));
+  CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
+  const auto create_volume = [&]() -> Result<> {
+    RETURN_IF_ERROR(state.catalog.create_volume(name, size_bytes, command.get_request().request_id()));
+    return limits ? state.catalog.set_limits(name, *limits) : Result<>();
+  };
+  CO_RETURN_IF_ERROR(command.apply(create_volume));
+  co_return describe_created_volume(state, command);
+}
+
+Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  CO_RETURN_IF_ERROR(command.apply([&] { return change_volume(state, command.get_body(), volume->get_record()); }));
   co_return describe_volume(state, *volume);
+}
+
+Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
+  if (force != true)
+    CO_RETURN_IF_ERROR(co_await check_no_clients(state, command.get_volume_id(), {.unreachable = true}));
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  const std::string name = volume->get_record().name();
+  Json description = describe_volume(state, *volume);
+  CO_RETURN_IF_ERROR(
+      command.apply([&] { return state.catalog.delete_volume(name, command.get_request().request_id()); }));
+  co_return description;
+}
+
+Task<Result<Json>> handle_fence_request(ControlState& state, Command& command) {
+  CO_RETURN_IF_ERROR(co_await fence_volume(state, command, Command::Step::kMain));
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  co_return describe_volume(state, *volume);
+}
+
+Task<Result<Json>> handle_rename_request(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const std::string new_name, get_name_field(command.get_body()));
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.rename_volume(*volume, new_name); }));
+  co_return describe_volume(state, *volume);
+}
+
+// It is idempotent and changes no content, so it needs the binding only for the volume's ID.
+Task<Result<Json>> handle_flatten_request(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const auto progress, co_await flatten_volume(state, command.get_volume_id()));
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  co_return Json{{"is_complete", progress.is_complete()},
+                 {"copied_bytes", progress.copied_bytes()},
+                 {"export_name", volume->get_record().export_name()}};
 }
 
 }  // namespace strew::api

@@ -1,18 +1,26 @@
 // The API's routes for volumes (docs/api.md).
 #pragma once
 
-#include "controller/control_state.h"
-#include "controller/http/api_json.h"
+#include "controller/http/command.h"
 
 namespace strew::api {
 
 inline constexpr std::string_view kVolumePathPrefix = "/v1/volumes/";
 
 Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume);
-// For GET /v1/volumes. It yields to other requests, and lists every selected volume that keeps its name throughout.
-Task<Result<std::string>> serialize_volumes(const ControlState& state, std::string query_json);
-Result<Json> create_volume(ControlState& state, const wire::ApiRequest& request);
+// Returns one page of GET /v1/volumes. It yields to other requests. The pages together list every selected volume that
+// keeps its name throughout.
+Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, const wire::ApiRequest& request);
+// For a creation or a clone that has taken effect.
+Result<Json> describe_created_volume(const ControlState& state, const Command& command);
 // request.path() starts with kVolumePathPrefix.
-Task<Result<Json>> handle_volume_request(ControlState& state, const wire::ApiRequest& request);
+Result<Json> handle_volume_query(const ControlState& state, const wire::ApiRequest& request);
+
+Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command);
+Task<Result<Json>> handle_volume_change(ControlState& state, Command& command);
+Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command);
+Task<Result<Json>> handle_fence_request(ControlState& state, Command& command);
+Task<Result<Json>> handle_rename_request(ControlState& state, Command& command);
+Task<Result<Json>> handle_flatten_request(ControlState& state, Command& command);
 
 }  // namespace strew::api

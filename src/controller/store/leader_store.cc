@@ -97,6 +97,13 @@ void LeaderStore::stage_merge(std::string_view key, const google::protobuf::Mess
   stage(std::move(group));
 }
 
+Result<> LeaderStore::stage_together(absl::FunctionRef<Result<>()> function) {
+  const size_t first_index = queue_.size();
+  Result<> result = function();
+  for (size_t index = first_index; index + 1 < queue_.size(); ++index) queue_[index].is_joined_to_next_ = true;
+  return result;
+}
+
 Task<Result<>> LeaderStore::sync(std::optional<Duration> holder_timeout) { return wait_for_copies(0, holder_timeout); }
 
 Task<Result<>> LeaderStore::confirm_leadership(std::optional<Duration> holder_timeout) {
@@ -162,11 +169,25 @@ Result<> LeaderStore::check_term() const {
 
 bool LeaderStore::has_lease() const { return !has_ended_ && runtime_.now() < leadership_.renewed_at + kLeaderTimeout; }
 
+// Whether the first group and those that are joined to it fit a batch that already has change_count and size_bytes.
+bool LeaderStore::can_take_joined_groups(const std::deque<ChangeGroup>& groups, size_t change_count,
+                                         size_t size_bytes) const {
+  for (const ChangeGroup& group : groups) {
+    const std::string* base = group.is_merge_ ? state_.image.find_value(group.changes_.front().key) : nullptr;
+    change_count += group.changes_.size();
+    size_bytes += group.size_bytes_ + (base != nullptr ? base->size() : 0);
+    if (!group.is_joined_to_next_) break;
+  }
+  return change_count <= ChangeGroup::kMaxChangeCount && size_bytes <= ChangeGroup::kMaxBytes;
+}
+
 LeaderStore::Changes LeaderStore::take_batch(std::deque<ChangeGroup>& groups) const {
   std::map<std::string, std::optional<std::string>> values;
   size_t size_bytes = 0;
-  for (; !groups.empty(); groups.pop_front()) {
+  for (bool is_joined = false; !groups.empty(); groups.pop_front()) {
     ChangeGroup& group = groups.front();
+    const bool starts_join = !std::exchange(is_joined, group.is_joined_to_next_) && group.is_joined_to_next_;
+    if (starts_join && !values.empty() && !can_take_joined_groups(groups, values.size(), size_bytes)) break;
     if (values.size() + group.changes_.size() > ChangeGroup::kMaxChangeCount) break;
     const bool needs_base = group.is_merge_ && !values.contains(group.changes_.front().key);
     const std::string* base = needs_base ? state_.image.find_value(group.changes_.front().key) : nullptr;

@@ -13,6 +13,7 @@
 // - No group commits, and no sync() succeeds, before start_commits() or after declare_outdated().
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <google/protobuf/message_lite.h>
 
 #include <deque>
@@ -51,6 +52,7 @@ class ChangeGroup {
   std::vector<MetadataTransaction::Change> changes_;
   size_t size_bytes_ = 0;
   bool is_merge_ = false;  // It has one change, whose value is merged into the previous one.
+  bool is_joined_to_next_ = false;
 };
 
 // Returns prefix followed by 16 hexadecimal digits, so that keys sort by number.
@@ -81,6 +83,8 @@ class LeaderStore {
   // Merges value into the key's message, as MergeFrom does. The result must stay far below ChangeGroup::kMaxBytes.
   void stage_merge(std::string_view key, const google::protobuf::MessageLite& value);
   void stage_erase(std::string_view key) { stage(std::move(ChangeGroup().erase(key))); }
+  // Calls function, which does not suspend. The groups that it stages commit together if they fit one transaction.
+  Result<> stage_together(absl::FunctionRef<Result<>()> function);
 
   // Waits until all that is staged now is committed and copied. Returns kNotLeader if the term ends first, and
   // kUnavailable if the store is outdated or has waited for holders for longer than holder_timeout.
@@ -120,6 +124,7 @@ class LeaderStore {
  private:
   using Changes = std::vector<MetadataTransaction::Change>;
 
+  bool can_take_joined_groups(const std::deque<ChangeGroup>& groups, size_t change_count, size_t size_bytes) const;
   Changes take_batch(std::deque<ChangeGroup>& groups) const;
   bool has_committable_group() const { return are_commits_started_ && currency_ && !queue_.empty(); }
   Result<> check_term() const;

@@ -76,13 +76,19 @@ stored::Volume* VolumeCatalog::find_record(VolumeId id) {
   return found == volumes_.end() ? nullptr : &found->second.durable;
 }
 
-Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name) const {
+Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name,
+                                                                bool accepts_earlier_export_name) const {
   if (const auto found = ids_by_name_.find(name); found != ids_by_name_.end()) return &volumes_.at(found->second);
   if (const size_t index = name.find(kExportSeparator); index != std::string::npos) {
     uint32_t id = 0;
     std::from_chars(name.data() + index + 1, name.data() + name.size(), id);
     const Volume* volume = find_volume(VolumeId{id});
     if (volume != nullptr && name == volume->get_record().export_name()) return volume;
+    if (volume != nullptr && strip_fence_count(name) == strip_fence_count(volume->get_record().export_name())) {
+      if (accepts_earlier_export_name) return volume;
+      return make_error(ErrorCode::kNotFound, "export name {} does not exist: volume {} was fenced, and now has {}",
+                        quote_name(name), volume->get_record().name(), volume->get_record().export_name());
+    }
   }
   return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
 }
@@ -177,7 +183,7 @@ void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
                              volume.get_record().fence_count());
 }
 
-Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& new_name, uint64_t request_id) {
+Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& new_name) {
   RETURN_IF_ERROR(validate_name("volume", new_name));
   if (find_volume(new_name))
     return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
@@ -189,7 +195,6 @@ Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& n
   stored::Volume& durable = volumes_.at(volume.get_id()).durable;
   durable.mutable_record()->set_name(new_name);
   durable.mutable_record()->set_requires_export_name(retired_names_.contains(new_name));
-  record_request(*durable.mutable_rename_request_ids(), request_id);
   add_to_indexes(volume);
   record_change(volume.get_id());
   store_.stage_put(make_numbered_key(kVolumeKeyPrefix, durable.record().id()), durable);

@@ -51,8 +51,8 @@ class VolumeCatalog {
 
   // The pointers are valid until the volume is deleted.
   const Volume* find_volume(VolumeId id) const;
-  // name is a volume name or an export name.
-  Result<const Volume*> find_volume(const std::string& name) const;
+  // name is a volume name or an export name. An earlier export name is one that a fence has replaced.
+  Result<const Volume*> find_volume(const std::string& name, bool accepts_earlier_export_name = false) const;
   const std::map<std::string, VolumeId>& get_ids_by_name() const { return ids_by_name_; }
 
   // Repeating it with the same non-zero request_id returns the volume.
@@ -64,7 +64,7 @@ class VolumeCatalog {
   // Changes the export name and forgets the clients. A repetition with the same non-zero request_id changes nothing.
   void fence_volume(const Volume& volume, uint64_t request_id);
   // The export name stays, so that clients can reconnect.
-  Result<> rename_volume(const Volume& volume, const std::string& new_name, uint64_t request_id);
+  Result<> rename_volume(const Volume& volume, const std::string& new_name);
   // Requires a clone that needs no chunk of another volume.
   void remove_parent(const Volume& clone);
   // Deletes its snapshots too.

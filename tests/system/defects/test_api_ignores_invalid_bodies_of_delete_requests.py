@@ -2,12 +2,11 @@
 
 from bench.local_cluster import MIB
 from cluster_control import call_api
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=part"}
 
 
-@mark_known_defect("DELETE routes ignore their body")
 def test_delete_request_with_an_invalid_body_changes_nothing(cluster):
     cluster.create_volume("vm", 16 * MIB)
     cluster.run_command("snapshot", "create", "vm", "daily")

@@ -7,13 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB, wait_until
 from cluster_control import ETCD_MEMBERS, call_api
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 # The requests span the terms of two leaders, which resign after 10 s.
 REQUEST_COUNT, REQUEST_INTERVAL_SECONDS = 12, 2
 
 
-@mark_known_defect("a leader answers from the state of an erased etcd", depends_on_timing=True)
 def test_api_does_not_deny_a_volume_after_the_loss_of_etcd(cluster):
     cluster.create_volume("vm1", 16 * MIB)
     cluster.wait_for_health("ok")

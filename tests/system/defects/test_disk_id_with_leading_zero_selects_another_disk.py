@@ -1,9 +1,8 @@
 """A disk ID with a leading zero is decimal, or is refused."""
 
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("the command line reads 010 as an octal number")
 def test_disk_id_with_a_leading_zero_selects_no_other_disk(start_cluster):
     cluster = start_cluster(machine_count=13)
     cluster.wait_for_health("ok")

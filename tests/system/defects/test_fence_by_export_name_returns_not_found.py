@@ -4,12 +4,11 @@ import pytest
 
 from bench.local_cluster import MIB
 from cluster_control import call_api, get_volume
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
 
-@mark_known_defect("the repetition of a pending fence uses the export name that it has replaced")
 @pytest.mark.parametrize("path, body, expected_label", [
     ("/v1/volumes/{}/fence", None, "current"),
     ("/v1/snapshots/{}/saved/rollback", {"force": True}, "snapshot"),

@@ -1,10 +1,8 @@
 """`volume flatten` continues through a fence of its volume."""
 
 from flatten_steps import assert_flatten_succeeds, start_slow_flatten
-from known_defect import mark_known_defect
 
 
-@mark_known_defect("the flatten polls by the export name, which a fence changes", depends_on_timing=True)
 def test_flatten_continues_after_a_fence(cluster):
     with start_slow_flatten(cluster) as flatten:
         cluster.run_command("volume", "fence", "vm")

@@ -3,10 +3,8 @@
 from bench.fault_injection import pause_processes
 from cluster_control import elect_first_controller
 from flatten_steps import assert_flatten_succeeds, start_slow_flatten
-from known_defect import mark_known_defect
 
 
-@mark_known_defect("the flatten does not repeat a request that has timed out", depends_on_timing=True)
 def test_flatten_continues_after_its_leader_hangs(cluster):
     elect_first_controller(cluster)
     with start_slow_flatten(cluster) as flatten, pause_processes(cluster, ["controller0"]):

@@ -5,13 +5,11 @@ import pytest
 from bench.fault_injection import pause_processes
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS, call_api, get_volume, poll_until
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, write_volume
 
 ROLLBACK_PATH = "/v1/snapshots/db/nightly/rollback"
 
 
-@mark_known_defect("a controller that resumes executes a request whose caller has given up")
 def test_rollback_that_timed_out_at_a_paused_controller_discards_no_later_write(cluster):
     cluster.create_volume("db", 16 * MIB)
     write_volume(cluster, "db", make_data("snapshot"))

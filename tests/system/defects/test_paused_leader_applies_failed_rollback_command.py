@@ -5,13 +5,11 @@ import time
 from bench.fault_injection import pause_processes
 from bench.local_cluster import MIB
 from cluster_control import elect_first_controller, run_until_success, start_command
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, write_volume
 
 ROLLBACK_COMMAND = ("snapshot", "rollback", "db", "nightly")
 
 
-@mark_known_defect("a former leader forwards a request whose command has failed", depends_on_timing=True)
 def test_rollback_that_failed_at_a_paused_leader_discards_no_later_write(start_cluster):
     cluster = start_cluster(gateway_count=2)
     elect_first_controller(cluster)

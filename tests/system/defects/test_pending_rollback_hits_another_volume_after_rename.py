@@ -2,11 +2,10 @@
 
 from bench.local_cluster import MIB
 from cluster_control import get_volume, poll_until, start_command
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import assert_content, make_data, write_volume
 
 
-@mark_known_defect("each repetition of a pending rollback resolves the name again", depends_on_timing=True)
 def test_pending_rollback_does_not_affect_the_volume_that_takes_its_name(start_cluster):
     cluster = start_cluster(gateway_count=2)
     for name, gateway in (("db", "gateway0"), ("standby", "gateway1")):

@@ -5,10 +5,9 @@ import time
 
 from bench.local_cluster import MIB, wait_until
 from cluster_control import call_api, list_holder_machines, run_until_success
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("an unverified leader applies changes in memory, and shows them", depends_on_timing=True)
 def test_unverified_leader_lists_no_uncommitted_volume(start_cluster):
     cluster = start_cluster(machine_count=24, disk_size_bytes=128 * MIB)
     cluster.create_volume("old", 16 * MIB)

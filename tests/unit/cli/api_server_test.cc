@@ -65,9 +65,12 @@ TEST_F(ApiServerTest, ClientSkipsADeadControllerAndTheBridgeRepeatsWithTheSameId
   is_electing = true;
   const auto call = [config] { return ApiClient(config).call("PATCH", "/v1/a%20b", {{"size_bytes", 1}}); };
   EXPECT_EQ(get_field(get_value(run(run_on_thread(runtime->get_mailbox(), call))), "done"), true);
-  ASSERT_THAT(requests, testing::SizeIs(2));
-  EXPECT_EQ(requests[0].request_id(), requests[1].request_id());
-  EXPECT_EQ(requests[1].method() + requests[1].path() + requests[1].json(), R"(PATCH/v1/a b{"size_bytes":1})");
+  ASSERT_THAT(requests, testing::SizeIs(3));
+  for (const wire::ApiRequest& request : requests) {
+    EXPECT_EQ(request.request_id(), requests[0].request_id());
+    EXPECT_EQ(request.method() + request.path() + request.json(), R"(PATCH/v1/a b{"size_bytes":1})");
+    EXPECT_EQ(request.binding_timeout_ms() == 0, &request == &requests.back());
+  }
 }
 
 TEST(ApiClientTest, NameThatCouldSelectAnotherRouteIsNotSent) {

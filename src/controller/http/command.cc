@@ -1,0 +1,104 @@
+#include "controller/http/command.h"
+
+#include "protocol/control_epoch.h"
+
+namespace strew::api {
+
+Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id) {
+  if (const VolumeCatalog::Volume* volume = state.catalog.find_volume(id)) return volume;
+  return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", id);
+}
+
+Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route,
+                               PathParameters parameters) {
+  Command command(state, request, route, std::move(parameters));
+  ASSIGN_OR_RETURN(command.body_, parse_body(request.json(), route.field_names));
+  if (!command.is_bound()) {
+    RETURN_IF_ERROR(command.resolve_path());
+  } else if (!command.binding_.ParseFromString(request.binding())) {
+    return make_error(ErrorCode::kInvalidArgument, "the request's binding is not a CommandBinding");
+  }
+  return command;
+}
+
+Result<> Command::resolve_path() {
+  binding_.set_term(state_.store.get_term());
+  binding_.set_first_page(state_.command_log.get_last_page_number());
+  if (!parameters_.volume) return {};
+  ASSIGN_OR_RETURN(const auto* volume,
+                   state_.catalog.find_volume(*parameters_.volume, route_.accepts_earlier_export_name));
+  binding_.set_volume(volume->get_record().id());
+  binding_.set_rollback_count(volume->get_record().rollback_count());
+  if (!parameters_.snapshot) return {};
+  ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, *parameters_.snapshot));
+  binding_.set_snapshot_id(snapshot->request_id());
+  return {};
+}
+
+Result<const VolumeCatalog::Volume*> Command::find_volume() const { return find_volume_by_id(state_, get_volume_id()); }
+
+Result<const stored::Snapshot*> Command::find_snapshot() const {
+  ASSIGN_OR_RETURN(const auto* volume, find_volume());
+  ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parameters_.snapshot.value_or("")));
+  if (snapshot->request_id() == binding_.snapshot_id()) return snapshot;
+  return make_error(ErrorCode::kNotFound, "snapshot {} of volume {} was deleted, and another one has its name",
+                    snapshot->name(), volume->get_record().name());
+}
+
+// A forced recovery may have lost changes, and with them the meaning of the volume ID.
+Result<> Command::check_outcome_is_known() const {
+  if (get_control_epoch(binding_.term()) == get_control_epoch(state_.store.get_term()) &&
+      !state_.command_log.is_page_erased(binding_.first_page())) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the request is too old to be repeated, and may have taken effect");
+}
+
+Result<std::string> Command::renew_binding() {
+  RETURN_IF_ERROR(check_outcome_is_known());
+  const Duration timeout = std::min<Duration>(request_.binding_timeout_ms() * 1ms, CommandOrder::kMaxBindingTimeout);
+  binding_.set_term(state_.store.get_term());
+  binding_.set_sequence(state_.command_order.allocate_sequence());
+  binding_.set_expiry_ns((state_.runtime.now() + timeout).time_since_epoch() / 1ns);
+  return binding_.SerializeAsString();
+}
+
+std::vector<std::string> Command::list_object_keys() const {
+  using Scope = CommandRoute::Scope;
+  std::vector<std::string> keys;
+  if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
+  if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
+  if (route_.scope == Scope::kMembership) keys.emplace_back("membership");
+  if (const auto volume = find_volume(); volume && route_.scope != Scope::kNone) {
+    keys.push_back(fmt::format("volume/{}", get_volume_id()));
+    keys.push_back("name/" + (*volume)->get_record().name());
+  }
+  return keys;
+}
+
+bool Command::is_applied(Step step) const { return is_bound() && state_.command_log.contains(get_step_id(step)); }
+
+Result<> Command::check_binding() {
+  if (!is_bound()) return {};
+  is_binding_stale_ = binding_.term() != state_.store.get_term() ||
+                      state_.runtime.now().time_since_epoch() / 1ns > binding_.expiry_ns() ||
+                      state_.command_order.has_later_change(list_object_keys(), binding_.sequence());
+  if (!is_binding_stale_) return {};
+  state_.runtime.count_event("controller.stale_binding_refused");
+  return make_error(ErrorCode::kBusy, "the request's binding is stale");
+}
+
+Result<> Command::apply(absl::FunctionRef<Result<>()> change, Step step) {
+  if (is_applied(step)) return {};
+  RETURN_IF_ERROR(check_binding());
+  const std::vector<std::string> keys = list_object_keys();
+  return state_.store.stage_together([&]() -> Result<> {
+    RETURN_IF_ERROR(change());
+    if (!is_bound()) return {};
+    state_.command_log.add_id(get_step_id(step));
+    state_.command_order.record_change(keys, binding_.sequence(), state_.runtime.now());
+    return {};
+  });
+}
+
+}  // namespace strew::api

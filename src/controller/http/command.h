@@ -1,0 +1,88 @@
+// One attempt at an API request that changes something.
+//
+// The HTTP server (api_caller.h) first has the request bound, then confirms that its client still waits, and only then
+// sends the attempts, each with the binding. A client that gives up therefore sends its next request after that
+// binding.
+//
+// Invariants, for a request with a binding:
+// - It refers to the volume and the snapshot that its path named at the first binding.
+// - Each of its steps takes effect at most once, in all terms together.
+// - A step takes effect only in the binding's term, before its expiry, and if no request that was bound later has
+//   changed the same object. Otherwise the binding is stale, and the HTTP server starts over with a renewed one.
+#pragma once
+
+#include "controller/control_state.h"
+#include "controller/http/api_json.h"
+
+namespace strew::api {
+
+class Command;
+
+struct CommandRoute {
+  // The objects whose changes a request is ordered with, besides the volume name in its body.
+  enum class Scope : uint8_t { kNone, kVolume, kLosses, kMembership };
+
+  std::string_view method;
+  // Segments may be VOLUME and SNAPSHOT, and the last may be NAME, which matches all that remains.
+  std::string_view pattern;
+  std::set<std::string> field_names;
+  Scope scope = Scope::kNone;
+  Task<Result<Json>> (*handler)(ControlState& state, Command& command) = nullptr;
+  bool accepts_earlier_export_name = false;
+};
+
+struct PathParameters {
+  std::optional<std::string> volume;
+  std::optional<std::string> snapshot;
+  std::string name;
+};
+
+class Command {
+ public:
+  // A forced rollback has both steps, and other requests only the first.
+  enum class Step : uint8_t { kMain, kFence };
+
+  // Validates the body, and resolves the path unless the request has a binding.
+  static Result<Command> parse(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route,
+                               PathParameters parameters);
+
+  const wire::ApiRequest& get_request() const { return request_; }
+  const Json& get_body() const { return body_; }
+  const PathParameters& get_parameters() const { return parameters_; }
+  const stored::CommandBinding& get_binding() const { return binding_; }
+  VolumeId get_volume_id() const { return VolumeId{binding_.volume()}; }
+  Result<const VolumeCatalog::Volume*> find_volume() const;
+  Result<const stored::Snapshot*> find_snapshot() const;
+
+  // Returns the serialized binding, with a new sequence number and expiry.
+  Result<std::string> renew_binding();
+  bool is_applied(Step step = Step::kMain) const;
+  // Fails if the binding is stale.
+  Result<> check_binding();
+  bool is_binding_stale() const { return is_binding_stale_; }
+  // Calls change unless the step has taken effect or the binding is stale. If change fails, it has changed nothing.
+  Result<> apply(absl::FunctionRef<Result<>()> change, Step step = Step::kMain);
+
+ private:
+  Command(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route, PathParameters parameters)
+      : state_(state), request_(request), route_(route), parameters_(std::move(parameters)) {}
+
+  bool is_bound() const { return !request_.binding().empty(); }
+  uint64_t get_step_id(Step step) const { return request_.request_id() + std::to_underlying(step); }
+  Result<> resolve_path();
+  Result<> check_outcome_is_known() const;
+  std::vector<std::string> list_object_keys() const;
+
+  ControlState& state_;
+  const wire::ApiRequest& request_;
+  const CommandRoute& route_;
+  PathParameters parameters_;
+  Json body_;
+  stored::CommandBinding binding_;
+  bool is_binding_stale_ = false;
+};
+
+// For use after a suspension, when the volume's names may have changed or may belong to a successor.
+Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);
+
+}  // namespace strew::api

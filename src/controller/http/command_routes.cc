@@ -1,0 +1,103 @@
+#include "controller/http/command_routes.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "controller/http/credential_api.h"
+#include "controller/http/limits_api.h"
+#include "controller/http/loss_api.h"
+#include "controller/http/membership_api.h"
+#include "controller/http/snapshot_api.h"
+#include "controller/http/volume_api.h"
+
+namespace strew::api {
+namespace {
+
+std::optional<PathParameters> match_path(std::string_view pattern, const std::string& path) {
+  const std::vector<std::string> expected = absl::StrSplit(std::string(pattern), '/');
+  const std::vector<std::string> actual = absl::StrSplit(path, '/');
+  if (expected.back() == "NAME" ? actual.size() < expected.size() : actual.size() != expected.size()) return {};
+  PathParameters parameters;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (expected[index] == "VOLUME") {
+      parameters.volume = actual[index];
+    } else if (expected[index] == "SNAPSHOT") {
+      parameters.snapshot = actual[index];
+    } else if (expected[index] == "NAME") {
+      parameters.name = absl::StrJoin(actual.begin() + static_cast<ptrdiff_t>(index), actual.end(), "/");
+    } else if (expected[index] != actual[index]) {
+      return {};
+    }
+  }
+  return parameters;
+}
+
+Result<std::pair<const CommandRoute*, PathParameters>> find_route(const wire::ApiRequest& request) {
+  for (const CommandRoute& route : get_command_routes()) {
+    if (route.method != request.method()) continue;
+    if (auto parameters = match_path(route.pattern, request.path())) return std::pair(&route, std::move(*parameters));
+  }
+  return make_route_error(request);
+}
+
+}  // namespace
+
+const std::vector<CommandRoute>& get_command_routes() {
+  using enum CommandRoute::Scope;
+  static const std::vector<CommandRoute> routes = {
+      {"POST",
+       "/v1/volumes",
+       {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField},
+       kNone,
+       handle_volume_creation},
+      {"PATCH",
+       "/v1/volumes/VOLUME",
+       {"size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField},
+       kVolume,
+       handle_volume_change},
+      {"DELETE", "/v1/volumes/VOLUME", {"force"}, kVolume, handle_volume_deletion},
+      {"POST", "/v1/volumes/VOLUME/fence", {}, kVolume, handle_fence_request},
+      {"POST", "/v1/volumes/VOLUME/rename", {"name"}, kVolume, handle_rename_request},
+      {"POST", "/v1/volumes/VOLUME/flatten", {}, kVolume, handle_flatten_request, /*accepts_earlier_export_name=*/true},
+      {"POST", "/v1/snapshots/VOLUME", {"name"}, kVolume, handle_snapshot_creation},
+      {"DELETE", "/v1/snapshots/VOLUME/SNAPSHOT", {}, kVolume, handle_snapshot_deletion},
+      {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/rollback", {"force"}, kVolume, handle_rollback_request},
+      {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name"}, kNone, handle_clone_request},
+      {"POST", "/v1/credentials/VOLUME", {"only_if_none"}, kVolume, handle_credential_issue},
+      {"DELETE", "/v1/credentials/VOLUME", {"username"}, kVolume, handle_credential_revocation},
+      {"DELETE", "/v1/losses", {}, kLosses, handle_loss_acceptance},
+      {"DELETE", "/v1/losses/VOLUME", {}, kLosses, handle_loss_acceptance},
+      {"DELETE", "/v1/possible-losses", {}, kLosses, handle_loss_revert},
+      {"PATCH", "/v1/disks/NAME", {"is_draining", "weight_bytes"}, kMembership, handle_disk_command},
+      {"DELETE", "/v1/disks/NAME", {"force"}, kMembership, handle_disk_command},
+      {"POST", "/v1/devices", {"machine", "path"}, kMembership, handle_device_command},
+      {"DELETE", "/v1/devices", {"machine", "path"}, kMembership, handle_device_command},
+      {"PATCH",
+       "/v1/machines/NAME",
+       {"is_in_maintenance", "is_failed", "is_draining", "force"},
+       kMembership,
+       handle_machine_change},
+      {"POST", "/v1/rebalance", {}, kMembership, handle_rebalance_request},
+      {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
+  };
+  return routes;
+}
+
+Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto match, find_route(request));
+  CO_ASSIGN_OR_RETURN(Command command, Command::parse(state, request, *match.first, match.second));
+  wire::ApiResponse response;
+  if (request.binding_timeout_ms() != 0) {
+    CO_ASSIGN_OR_RETURN(*response.mutable_binding(), command.renew_binding());
+    co_return response;
+  }
+  if (command.is_applied() || command.check_binding()) {
+    const Result<Json> body = co_await match.first->handler(state, command);
+    if (body) response.set_json(serialize(*body));
+    if (!body && !command.is_binding_stale()) co_return std::unexpected(body.error());
+  }
+  response.set_is_binding_stale(command.is_binding_stale());
+  co_return response;
+}
+
+}  // namespace strew::api

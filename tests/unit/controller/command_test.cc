@@ -1,0 +1,214 @@
+// A changing API request acts once, on the object that it named, and never after a later request on that object.
+#include <absl/strings/str_replace.h>
+
+#include "controller/http/api_caller.h"
+#include "controller/http/command_routes.h"
+#include "tests/unit/controller/test_cluster.h"
+
+namespace strew {
+namespace {
+
+class CommandTest : public ControllerTest {
+ protected:
+  CommandTest() {
+    start_cluster();
+    create_volume("db");
+    STREW_CHECK(run_command("POST", "/v1/snapshots/db", R"({"name":"nightly"})"));
+  }
+
+  static wire::ApiRequest make_request(std::string_view method, const std::string& path, const std::string& body) {
+    wire::ApiRequest request;
+    request.set_method(std::string(method));
+    request.set_path(path);
+    request.set_json(body);
+    return request;
+  }
+
+  Result<wire::ApiResponse> run_command(std::string_view method, const std::string& path, const std::string& body = "",
+                                        bool is_client_waiting = true) {
+    const auto probe_client = [&]() -> Task<bool> { co_return is_client_waiting; };
+    return client_process.run(
+        api::call_leader(client_process, leader_client, make_request(method, path, body), probe_client));
+  }
+
+  // Returns the attempt that an HTTP server sends once it has confirmed its client.
+  wire::ApiRequest bind_request(std::string_view method, const std::string& path, const std::string& body = "") {
+    wire::ApiRequest request = make_request(method, path, body);
+    request.set_request_id(client_process.generate_random());
+    renew_binding(request);
+    return request;
+  }
+
+  void renew_binding(wire::ApiRequest& request) {
+    request.set_binding_timeout_ms(20'000);
+    request.set_binding(call(kApi, request).value().binding());
+    request.clear_binding_timeout_ms();
+  }
+
+  bool is_refused_as_stale(const wire::ApiRequest& request) { return call(kApi, request).value().is_binding_stale(); }
+  nlohmann::json get_iops_limit(const std::string& name = "db") {
+    return get_json("/v1/volumes/" + name)["iops_limit"];
+  }
+
+  static std::string make_path(const api::CommandRoute& route) {
+    const char* name = route.pattern.starts_with("/v1/disks") ? "1" : "n0";
+    return absl::StrReplaceAll(std::string(route.pattern), {{"VOLUME", "db"}, {"SNAPSHOT", "nightly"}, {"NAME", name}});
+  }
+
+  std::map<std::string, std::string> read_stored_values() {
+    std::map<std::string, std::string> values;
+    for (const auto& [key, entry] : metadata.take_snapshot().entries) {
+      if (key.starts_with(kStateKeyPrefix) && !key.contains("/progress/")) values[key] = entry.value;
+    }
+    return values;
+  }
+};
+
+TEST_F(CommandTest, EveryChangingRouteRefusesAnInvalidBody) {
+  simulator.run_for(10s);
+  const auto expected_values = read_stored_values();
+  std::vector<api::CommandRoute> routes = api::get_command_routes();
+  routes.push_back({"POST", "/v1/recovery"});
+  for (const api::CommandRoute& route : routes) {
+    for (const char* body : {R"({"volume":"db"})", R"({"force": tru)", "[]", R"({"force":false,"force":true})"}) {
+      EXPECT_THAT(run_command(route.method, make_path(route), body), has_error_code(ErrorCode::kInvalidArgument))
+          << route.method << ' ' << route.pattern << ' ' << body;
+    }
+  }
+  EXPECT_EQ(read_stored_values(), expected_values);
+}
+
+TEST_F(CommandTest, EveryChangingRouteRefusesAnExpiredBindingAndOneOfAnEarlierTerm) {
+  for (const bool should_restart : {false, true}) {
+    std::vector<wire::ApiRequest> requests;
+    for (const api::CommandRoute& route : api::get_command_routes())
+      requests.push_back(bind_request(route.method, make_path(route)));
+    should_restart ? restart_controllers() : simulator.run_for(21s);
+    for (const wire::ApiRequest& request : requests) EXPECT_TRUE(is_refused_as_stale(request)) << request.path();
+  }
+}
+
+TEST_F(CommandTest, RequestOfAClientThatHasClosedItsConnectionChangesNothing) {
+  EXPECT_FALSE(run_command("DELETE", "/v1/volumes/db", "", /*is_client_waiting=*/false));
+  EXPECT_TRUE(call_api("GET", "/v1/volumes/db"));
+}
+
+TEST_F(CommandTest, DelayedAttemptIsRefusedAfterItsClientHasRepeatedTheRequest) {
+  const std::vector<std::array<const char*, 3>> commands = {
+      {"POST", "/v1/snapshots/db/nightly/rollback", R"({"force":true})"},
+      {"POST", "/v1/volumes/db/fence", ""},
+      {"PATCH", "/v1/volumes/db", R"({"iops_limit":100})"},
+      {"DELETE", "/v1/credentials/db", ""},
+      {"DELETE", "/v1/losses", ""},
+      {"DELETE", "/v1/losses/db", ""},
+      {"DELETE", "/v1/possible-losses", ""},
+      {"PATCH", "/v1/disks/1", R"({"is_draining":true})"},
+      {"POST", "/v1/volumes", R"({"name":"new","size_bytes":512})"}};
+  for (const auto& [method, path, body] : commands) {
+    const wire::ApiRequest delayed = bind_request(method, path, body);
+    ASSERT_TRUE(run_command(method, path, body)) << path;
+    EXPECT_TRUE(is_refused_as_stale(delayed)) << path;
+  }
+}
+
+TEST_F(CommandTest, RepetitionInALaterTermDoesNotUndoALaterChange) {
+  wire::ApiRequest limit = bind_request("PATCH", "/v1/volumes/db", R"({"iops_limit":100})");
+  ASSERT_FALSE(is_refused_as_stale(limit));
+  wire::ApiRequest drain = bind_request("PATCH", "/v1/disks/1", R"({"is_draining":true})");
+  ASSERT_FALSE(is_refused_as_stale(drain));
+  ASSERT_TRUE(run_command("PATCH", "/v1/volumes/db", R"({"iops_limit":200})"));
+  ASSERT_TRUE(run_command("PATCH", "/v1/disks/1", R"({"is_draining":false})"));
+  restart_controllers();
+  for (wire::ApiRequest* request : {&limit, &drain}) {
+    renew_binding(*request);
+    EXPECT_FALSE(is_refused_as_stale(*request));
+  }
+  EXPECT_EQ(get_iops_limit(), 200);
+  EXPECT_EQ(get_disk(1).at("is_draining"), false);
+}
+
+TEST_F(CommandTest, RequestWhoseIdWasErasedIsNotBoundAgain) {
+  wire::ApiRequest request = bind_request("PATCH", "/v1/volumes/db", R"({"iops_limit":100})");
+  ASSERT_FALSE(is_refused_as_stale(request));
+  for (int count = 0; count < 100; ++count, simulator.run_for(2s))
+    ASSERT_TRUE(run_command("PATCH", "/v1/volumes/db", R"({"iops_limit":200})"));
+  request.set_binding_timeout_ms(1000);
+  EXPECT_FALSE(call(kApi, request));
+  EXPECT_FALSE(read_stored_values().contains("strew/state/command/0000000000000000"));
+}
+
+TEST_F(CommandTest, RequestDoesNotActOnASuccessorWithTheSameName) {
+  wire::ApiRequest snapshot_deletion = bind_request("DELETE", "/v1/snapshots/db/nightly");
+  ASSERT_TRUE(run_command("DELETE", "/v1/snapshots/db/nightly"));
+  ASSERT_TRUE(run_command("POST", "/v1/snapshots/db", R"({"name":"nightly"})"));
+  renew_binding(snapshot_deletion);
+  EXPECT_THAT(call(kApi, snapshot_deletion), has_error_code(ErrorCode::kNotFound));
+  EXPECT_TRUE(call_api("GET", "/v1/snapshots/db/nightly"));
+
+  wire::ApiRequest volume_deletion = bind_request("DELETE", "/v1/volumes/db");
+  ASSERT_TRUE(run_command("DELETE", "/v1/volumes/db"));
+  create_volume("db");
+  renew_binding(volume_deletion);
+  EXPECT_THAT(call(kApi, volume_deletion), has_error_code(ErrorCode::kNotFound));
+  EXPECT_TRUE(call_api("GET", "/v1/volumes/db"));
+}
+
+// The operator gives up after 2 s. Each limit is higher than all earlier ones, and its parity tells which volume had
+// the name when the operator sent it.
+TEST_F(CommandTest, CommandsThatTimeOutAtPausedProcessesKeepTheirOrderAndTheirVolume) {
+  create_volume("standby");
+  const std::array<std::string, 2> export_names = {get_json("/v1/volumes/db").at("export_name"),
+                                                   get_json("/v1/volumes/standby").at("export_name")};
+  std::array<uint64_t, 2> min_limits{};
+  std::vector<SimulatedProcess*> servers;
+  SeededRandom random(1);
+  size_t named_index = 0;
+  uint64_t awaited_limit = 0;
+  for (uint64_t step = 1; step <= 300; ++step) {
+    SimulatedProcess* server = servers.emplace_back(&simulator.add_process(fmt::format("server{}", step)));
+    awaited_limit = 100 + 2 * step + named_index;
+    server->spawn([&, server, limit = awaited_limit]() -> Task<> {
+      RpcClient rpc(*server, {});
+      ControllerClient controller(rpc, controller_settings.controller_addresses);
+      const auto probe_client = [&]() -> Task<bool> {
+        const bool is_waiting = awaited_limit == limit;
+        if (random.generate_bool(0.3)) server->pause();
+        co_await sleep_for(1ms);
+        co_return is_waiting;
+      };
+      const auto request = make_request("PATCH", "/v1/volumes/db", fmt::format(R"({{"iops_limit":{}}})", limit));
+      if (!co_await api::call_leader(*server, controller, request, probe_client) || awaited_limit != limit) co_return;
+      min_limits[limit % 2] = std::exchange(awaited_limit, 0);
+    });
+    if (random.generate_bool(0.2)) server->pause();
+    SimulatedProcess* paused_leader = random.generate_bool(0.1) ? wait_for_leader().process : nullptr;
+    simulator.run_for(step % 30 * 100us);
+    if (paused_leader != nullptr) paused_leader->pause();
+    if (!simulator.run_until([&] { return awaited_limit == 0; }, 2s)) awaited_limit = 0;
+    if (paused_leader != nullptr) {
+      simulator.run_for(2s);
+      paused_leader->resume();
+    }
+    if (random.generate_bool(0.2)) {
+      ASSERT_TRUE(run_command("POST", "/v1/volumes/db/rename", fmt::format(R"({{"name":"old{}"}})", step)));
+      named_index = 1 - named_index;
+      ASSERT_TRUE(run_command("POST", "/v1/volumes/" + export_names[named_index] + "/rename", R"({"name":"db"})"));
+    }
+    for (SimulatedProcess* earlier_server : servers) {
+      if (random.generate_bool(0.3)) earlier_server->resume();
+    }
+    simulator.run_for(100ms);
+    for (size_t index = 0; index < export_names.size(); ++index) {
+      const nlohmann::json stored_limit = get_iops_limit(export_names[index]);
+      const uint64_t limit = stored_limit.is_null() ? index : stored_limit.get<uint64_t>();
+      EXPECT_EQ(limit % 2, index) << "step " << step;
+      EXPECT_GE(limit, std::exchange(min_limits[index], limit)) << "step " << step;
+    }
+  }
+  for (SimulatedProcess* server : servers) server->crash();
+  EXPECT_GT(count_events("stale_binding_refused"), 10);
+  EXPECT_GT(simulator.get_event_count("api.abandoned_request_dropped"), 10);
+}
+
+}  // namespace
+}  // namespace strew
