@@ -41,6 +41,16 @@ class ControlRecoveryTest : public SessionFixture {
   Result<> run_recovery(bool force = false) {
     return cluster.get_admin().run(run_recover_command(cluster, 30s, force));
   }
+  // Returns false if the recovery has fewer transactions.
+  bool crash_after_recovery_transactions(uint64_t transaction_count, bool force) {
+    const auto count_batches = [&] { return simulator.get_event_count("control_recovery.batch_written"); };
+    const uint64_t end_count = count_batches() + transaction_count;
+    TaskScope command(cluster.get_admin());
+    command.spawn(run_recover_command(cluster, 30s, force));
+    if (!simulator.run_until([&] { return count_batches() == end_count; }, 30s)) return false;
+    restart_controllers(cluster.get_metadata().take_snapshot());
+    return true;
+  }
   nlohmann::json get_status() { return cluster.call_api("GET", "/v1/status").value(); }
   std::vector<nlohmann::json> list_holder_disks() {
     std::vector<nlohmann::json> disks = cluster.call_api("GET", "/v1/disks").value();
@@ -230,6 +240,34 @@ TEST_F(ControlRecoveryTest, RecoveryThatIsInterruptedAtEachStepIsRepeated) {
     ASSERT_TRUE(is_success(run_recovery())) << step;
     expect_whole_cluster();
   }
+}
+
+TEST_F(ControlRecoveryTest, RecoveryIsRepeatedAfterACrashAtEachTransaction) {
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", fmt::format("new{}", index)}, {"size_bytes", kMiB}}));
+  }
+  const nlohmann::json volume_count = get_status().at("volume_count");
+  uint64_t transaction_count = 1;
+  for (restart_controllers({}); crash_after_recovery_transactions(transaction_count, false); restart_controllers({})) {
+    ASSERT_TRUE(is_success(run_recovery())) << transaction_count;
+    EXPECT_EQ(get_status().at("volume_count"), volume_count);
+    ++transaction_count;
+  }
+  EXPECT_GT(transaction_count, 3);
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, ForcedRecoveryOfAStateThatOnlyEtcdHasIsRepeatedAfterACrash) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.crash(*holder);
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "last"}, {"size_bytes", kMiB}}));
+  simulator.run_for(1s);
+  for (ClusterMember* holder : holders | std::views::drop(7)) cluster.crash(*holder);
+  restart_controllers(cluster.get_metadata().take_snapshot());
+  for (ClusterMember* holder : holders | std::views::take(7)) cluster.start(*holder);
+  ASSERT_TRUE(crash_after_recovery_transactions(1, true));
+  ASSERT_TRUE(is_success(run_recovery(true)));
+  EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes/last"));
 }
 
 TEST_F(ControlRecoveryTest, RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextLeader) {

@@ -265,8 +265,10 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
   const Semaphore::Permit lock = co_await transaction_mutex_.acquire();
   stored::Leader record = leadership_.record;
   record.set_is_recovering(true);
+  // The last batch commits with the position, so a state that only the metadata store has is never marked as damaged.
+  Changes changes = take_batch(groups);
   while (!groups.empty()) {
-    CO_RETURN_IF_ERROR(co_await commit_transaction(record, take_batch(groups)));
+    CO_RETURN_IF_ERROR(co_await commit_transaction(record, std::exchange(changes, take_batch(groups))));
     runtime_.count_event("control_recovery.batch_written");
   }
   stored::HistoryEntry entry;
@@ -278,7 +280,10 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
   set_control_position(record, entry.position());
   record.set_term(first_term);
   record.set_is_recovering(false);
-  co_return co_await commit_transaction(record, Changes(1, make_history_change(entry)));
+  changes.push_back(make_history_change(entry));
+  CO_RETURN_IF_ERROR(co_await commit_transaction(record, std::move(changes)));
+  runtime_.count_event("control_recovery.batch_written");
+  co_return {};
 }
 
 // Every attempt has the same precondition, so at most one of them commits. The leader key then tells whether one did.

@@ -12,7 +12,7 @@ import time
 
 from bench.local_cluster import MIB, open_processes, wait_until
 from cluster_control import CONTROLLERS, list_holder_machines, start_command
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import make_data, write_volume
 
 
@@ -77,7 +77,6 @@ def interrupt_forced_recovery(cluster):
     cluster.config_path.write_text(config_text)
 
 
-@mark_known_defect("a recovery from etcd replaces the state in two transactions", depends_on_timing=True)
 def test_forced_recovery_from_etcd_survives_a_controller_crash(start_cluster):
     cluster = start_cluster(machine_count=24, disk_size_bytes=128 * MIB)
     cluster.create_volume("db", 16 * MIB)
