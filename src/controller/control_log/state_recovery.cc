@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/control_log/record_stream.h"
+#include "controller/store/version_1_check.h"
 #include "protocol/control_epoch.h"
 #include "protocol/control_log.h"
 #include "protocol/methods.h"
@@ -52,6 +53,7 @@ class StateRecovery {
     StateImage image;
     if (is_etcd_newest()) {
       image = store_.get_state().image;
+      if (source.term() == 0 && !check_version_1_state(image)) CO_RETURN_IF_ERROR(mark_absent_volumes_unproven(image));
     } else {
       CO_ASSIGN_OR_RETURN(image, co_await read_newest_state());
     }

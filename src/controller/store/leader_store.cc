@@ -272,7 +272,9 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
     runtime_.count_event("control_recovery.batch_written");
   }
   stored::HistoryEntry entry;
-  entry.add_keys(make_state_key(kHoldersKey));  // The only key in which image may differ from the state at source.
+  // The only keys in which image may differ from the state at source.
+  entry.add_keys(make_state_key(kVolumeCounterKey));
+  entry.add_keys(make_state_key(kHoldersKey));
   *entry.mutable_previous_position() = source;
   entry.mutable_position()->set_term(first_term);
   entry.mutable_position()->set_version(first_term);

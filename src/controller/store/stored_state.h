@@ -11,6 +11,7 @@ namespace strew {
 inline constexpr std::string_view kStateKeyPrefix = "strew/state/";
 // These two are relative to kStateKeyPrefix.
 inline constexpr std::string_view kClusterIdKey = "cluster";
+inline constexpr std::string_view kVolumeCounterKey = "counter/volume";
 inline constexpr std::string_view kHoldersKey = "holders";
 
 struct StoredState {

@@ -3,6 +3,16 @@
 #include "controller/store/leader_store.h"
 
 namespace strew {
+namespace {
+
+Result<stored::VolumeCounter> read_volume_counter(const StateImage& image) {
+  stored::VolumeCounter counter;
+  const std::string key = make_state_key(kVolumeCounterKey);
+  if (const auto* value = image.find_value(key)) RETURN_IF_ERROR(decode_stored_value(key, *value, counter));
+  return counter;
+}
+
+}  // namespace
 
 Result<> check_version_1_state(const StateImage& image) {
   const std::string volume_prefix = make_state_key("volume/");
@@ -21,10 +31,7 @@ Result<> check_version_1_state(const StateImage& image) {
     }
   }
 
-  stored::VolumeCounter counter;
-  const std::string counter_key = make_state_key("counter/volume");
-  if (const auto* value = image.find_value(counter_key))
-    RETURN_IF_ERROR(decode_stored_value(counter_key, *value, counter));
+  ASSIGN_OR_RETURN(const stored::VolumeCounter counter, read_volume_counter(image));
   const int64_t absent_count = counter.last_volume() - volume_count;
   if (absent_count <= counter.deletion_request_ids_size()) return {};
   return make_error(
@@ -32,6 +39,13 @@ Result<> check_version_1_state(const StateImage& image) {
       "the state of release 0.1.0 lacks {} volumes, and records only its last {} deletions: put the missing keys "
       "back, or add --force if the remaining {} volumes are all that should exist",
       absent_count, counter.deletion_request_ids_size(), volume_count);
+}
+
+Result<> mark_absent_volumes_unproven(StateImage& image) {
+  ASSIGN_OR_RETURN(stored::VolumeCounter counter, read_volume_counter(image));
+  counter.set_last_unproven_volume(counter.last_volume());
+  image.set_value(make_state_key(kVolumeCounterKey), encode_stored_value(counter));
+  return {};
 }
 
 }  // namespace strew

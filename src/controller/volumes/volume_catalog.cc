@@ -12,7 +12,7 @@ namespace strew {
 namespace {
 
 constexpr char kRetiredNamePrefix[] = "retired-name/";
-constexpr char kCounterKey[] = "counter/volume";
+constexpr char kDeletedVolumePrefix[] = "deleted-volume/";
 constexpr int kMaxDeletionRequestCount = 256;
 constexpr size_t kExportClusterIdBytes = 4;
 constexpr size_t kListPageBytes = 256 * kKiB;
@@ -34,10 +34,16 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
   CO_ASSIGN_OR_RETURN(const auto retired_names, co_await store_.load<stored::RetiredName>(kRetiredNamePrefix));
   for (const stored::RetiredName& retired : retired_names) retired_names_.insert(retired.name());
-  CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(kCounterKey));
+  CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(std::string(kVolumeCounterKey)));
   if (!counters.empty()) counter_ = counters.front();
   loaded_deletion_cursor_ = counter_.deletion_cursor();
   cursor_ = counter_.min_cursor();
+  CO_ASSIGN_OR_RETURN(const auto deletions, co_await store_.load<stored::DeletedVolume>(kDeletedVolumePrefix));
+  for (const stored::DeletedVolume& deleted : deletions) sweep_records_.add_deleted_volumes(deleted.id(), deleted.id());
+  const auto add_absent_volumes = [&](uint32_t after_id, uint32_t last_id) {
+    after_id = std::max(after_id, counter_.last_unproven_volume());
+    if (after_id < last_id) sweep_records_.add_deleted_volumes(after_id + 1, last_id);
+  };
   std::vector<const Volume*> loaded_volumes;
   volumes_.reserve(records.size());
   uint32_t previous_id = 0;
@@ -47,7 +53,7 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
       co_return make_error(ErrorCode::kCorrupt, "volume ID {} is not between {} and last_volume {}", id, previous_id,
                            counter_.last_volume());
     }
-    if (id > previous_id + 1) sweep_records_.add_deleted_volumes(previous_id + 1, id - 1);
+    add_absent_volumes(previous_id, id - 1);
     previous_id = id;
     loaded_volumes.push_back(&volumes_.emplace(VolumeId{id}, Volume{std::move(record)}).first->second);
   }
@@ -62,7 +68,7 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
     journal_cursor = std::max(journal_cursor, volume->durable.change_cursor());
     cursor_ = std::max(cursor_, journal_cursor);
   }
-  if (previous_id < counter_.last_volume()) sweep_records_.add_deleted_volumes(previous_id + 1, counter_.last_volume());
+  add_absent_volumes(previous_id, counter_.last_volume());
   co_return {};
 }
 
@@ -144,8 +150,8 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   if (retired_names_.contains(name)) set_fence_count(record, 1);
   add_to_indexes(volume);
   // One group, because an allocated ID without a record counts as deleted.
-  store_.stage(
-      std::move(ChangeGroup().put(kCounterKey, counter_).put(make_numbered_key(kVolumeKeyPrefix, id), volume.durable)));
+  store_.stage(std::move(
+      ChangeGroup().put(kVolumeCounterKey, counter_).put(make_numbered_key(kVolumeKeyPrefix, id), volume.durable)));
   runtime_.get_logger().info("volume_created volume={} name={} size_bytes={}", id, name, size_bytes);
   return &volume;
 }
@@ -252,7 +258,14 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
   unchecked_ids_.erase(VolumeId{id});
   sweep_records_.add_deleted_volumes(id, id);
   record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
-  store_.stage(std::move(ChangeGroup().put(kCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id))));
+  ChangeGroup group;
+  group.put(kVolumeCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id));
+  if (id <= counter_.last_unproven_volume()) {
+    stored::DeletedVolume deleted;
+    deleted.set_id(id);
+    group.put(make_numbered_key(kDeletedVolumePrefix, id), deleted);
+  }
+  store_.stage(std::move(group));
   return {};
 }
 
