@@ -67,6 +67,13 @@ struct ControlState {
   ControlPlaneMonitor control_plane;
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
+
+  // A forced deletion whose former owner may still acknowledge writes.
+  struct UnconfirmedDeletion {
+    wire::VolumeRecord record;
+    std::string reply_json;
+  };
+  std::map<uint64_t, UnconfirmedDeletion> unconfirmed_deletions;  // By request ID.
 };
 
 }  // namespace strew

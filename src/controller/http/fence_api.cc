@@ -14,12 +14,12 @@ constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kDisconnectTimeout = 1500ms;
 constexpr Duration kDisconnectPollInterval = 20ms;
 
-wire::ForwardRequest make_fence_request(const Volume& volume) {
+wire::ForwardRequest make_fence_request(const wire::VolumeRecord& record) {
   wire::ForwardRequest request;
-  request.set_volume(volume.get_record().id());
+  request.set_volume(record.id());
   request.set_operation(wire::ForwardRequest::FENCE);
-  request.set_fence_count(volume.get_record().fence_count());
-  request.set_epoch(volume.get_record().epoch());
+  request.set_fence_count(record.fence_count());
+  request.set_epoch(record.epoch());
   return request;
 }
 
@@ -29,12 +29,9 @@ Task<Result<>> send_fence(ControlState& state, std::string address, wire::Forwar
   co_return {};
 }
 
-// Every later owner reads the fence from the record, so only the present one has to confirm it.
-Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
-  const JournalId id{volume.get_record().journal()};
-  if (id == JournalId{}) co_return {};
-  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
-  const Result<> sent = co_await send_fence(state, address, make_fence_request(volume));
+Task<Result<>> fence_or_take_over(ControlState& state, JournalId id, std::string address,
+                                  wire::ForwardRequest request) {
+  const Result<> sent = co_await send_fence(state, std::move(address), std::move(request));
   // An owner that reaches the nodes but no controller keeps its lease, and would serve the fenced clients indefinitely.
   // One that cannot write would never decide their last writes.
   const auto journal = state.journals.get_open_journal(std::to_underlying(id));
@@ -44,12 +41,31 @@ Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   co_return sent;
 }
 
+// Every later owner reads the fence from the record, so only the present one has to confirm it.
+Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
+  const JournalId id{volume.get_record().journal()};
+  if (id == JournalId{}) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
+  co_return co_await fence_or_take_over(state, id, address, make_fence_request(volume.get_record()));
+}
+
+// A deleted volume gets no later owner, and a decided journal takes no write.
+Task<Result<>> fence_at_former_owner(ControlState& state, const wire::VolumeRecord& record) {
+  const auto journal = state.journals.get_journals().find(JournalId{record.journal()});
+  if (journal == state.journals.get_journals().end() || journal->second.record.state() == wire::JOURNAL_DECIDED)
+    co_return {};
+  if (!journal->second.is_open()) co_return make_error(ErrorCode::kBusy, "it is being taken over");
+  const Result<> sent =
+      co_await fence_or_take_over(state, journal->first, journal->second.record.address(), make_fence_request(record));
+  co_return has_error(sent, ErrorCode::kNotOwner) ? Result<>() : sent;
+}
+
 // Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
 Task<> notify_forwarders(ControlState& state, const Volume& volume) {
   std::vector<Task<Result<>>> calls;
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal) || !journal.clients.get_clients().contains(volume.get_id())) continue;
-    calls.push_back(send_fence(state, journal.record.address(), make_fence_request(volume)));
+    calls.push_back(send_fence(state, journal.record.address(), make_fence_request(volume.get_record())));
   }
   co_await await_all(std::move(calls));
 }
@@ -83,6 +99,17 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
   }
   co_await notify_forwarders(state, *volume);
   co_return {};
+}
+
+Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
+  record.set_fence_count(record.fence_count() + 1);
+  for (const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;; co_await sleep_for(kOwnerRetryDelay)) {
+    const Result<> confirmed = co_await fence_at_former_owner(state, record);
+    if (confirmed) co_return {};
+    if (state.runtime.now() < deadline) continue;
+    co_return make_error(ErrorCode::kBusy, "volume {} is deleted, but its gateway may still acknowledge writes: {}",
+                         record.name(), confirmed.error().message);
+  }
 }
 
 Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored) {

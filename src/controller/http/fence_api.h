@@ -15,6 +15,9 @@ Result<std::string> find_owner_address(const ControlState& state, const VolumeCa
 // Until then it returns kBusy, and the HTTP server repeats it.
 Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step);
 
+// Succeeds when the owner that record names can acknowledge no further write. Until then it returns kBusy.
+Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record);
+
 struct IgnoredClients {
   bool fenced = false;  // Connections from before a fence.
   // Clients that TCP has timed out. A deletion ignores them, because they cannot reconnect after it.

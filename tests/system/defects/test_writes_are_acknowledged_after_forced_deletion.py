@@ -4,12 +4,11 @@ import pytest
 
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS, heal_partition, run_until_success, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, try_request
 
 
-@mark_known_defect("a forced deletion does not fence the volume first", depends_on_timing=True)
 @pytest.mark.parametrize("is_partitioned", [False, True], ids=["connected", "partitioned"])
 def test_no_write_is_acknowledged_after_a_forced_deletion(start_cluster, is_partitioned):
     cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=5s",))
