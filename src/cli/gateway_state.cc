@@ -3,11 +3,14 @@
 #include <absl/strings/numbers.h>
 
 #include <random>
+#include <thread>
 
 #include "runtime/linux/process_setup.h"
 
 namespace strew {
 namespace {
+
+constexpr Duration kStoreRetryDelay = 1s;
 
 // Creates the ID at the first start.
 Result<uint64_t> load_gateway_id(const Path& path) {
@@ -22,10 +25,14 @@ Result<uint64_t> load_gateway_id(const Path& path) {
 }
 
 [[noreturn]] void store_changes(UnreportedClients& clients, const Path& path) {
-  while (true) {
-    const Result<> written = write_text_file(path, clients.wait_for_change());
-    if (!written) fmt::print(stderr, "unreported_clients_not_stored cause={:?}\n", written.error().message);
-  }
+  const auto store_text = [&](const std::string& text) {
+    const Result<> written = write_text_file(path, text);
+    if (written) return true;
+    fmt::print(stderr, "unreported_clients_not_stored cause={:?}\n", written.error().message);
+    std::this_thread::sleep_for(kStoreRetryDelay);
+    return false;
+  };
+  while (true) clients.store_next_change(store_text);
 }
 
 }  // namespace

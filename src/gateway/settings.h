@@ -15,7 +15,7 @@ namespace strew {
 struct GatewaySettings {
   std::string name;
   uint64_t id = 0;  // Outlives restarts and names, and is shared by the threads. With 0, the name identifies it.
-  std::shared_ptr<UnreportedClients> unreported_clients;  // Null without a state directory.
+  std::shared_ptr<UnreportedClients> unreported_clients;  // Null only in the simulator, which has no files.
   std::string listen_address;
   std::string advertised_address;
   std::string nbd_listen_address;  // Empty for no NBD listener.

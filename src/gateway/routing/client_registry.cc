@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryDelay = 100ms;
+constexpr Duration kStoreTimeout = 4s;
+constexpr Duration kStorePollInterval = 5ms;
 constexpr size_t kMaxClientsPerReport = 256;
 
 // The kernel reports a peer outside this PID namespace as process 0.
@@ -21,6 +23,7 @@ ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, c
       gateway_id_(settings.id),
       unreported_clients_(settings.unreported_clients ? settings.unreported_clients
                                                       : std::make_shared<UnreportedClients>()),
+      requires_durable_record_(settings.unreported_clients != nullptr),
       start_id_(runtime.generate_random()),
       tasks_(runtime) {
   tasks_.spawn(send_reports());
@@ -49,13 +52,22 @@ Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count)
   return {};
 }
 
-Task<> ClientRegistry::wait_until_reported(Key key, uint32_t rollback_count) {
+Task<Result<>> ClientRegistry::wait_until_reported(Key key, uint32_t rollback_count) {
   const auto is_unreported = [&] { return changed_keys_.contains(key) || keys_in_flight_.contains(key); };
   const TimePoint deadline = runtime_.now() + kReportTimeout;
   while (!has_report_failed_ && is_unreported()) {
     if (!co_await report_ended_.wait(deadline)) break;
   }
-  if (is_unreported()) unreported_clients_->add_client(key, rollback_count);
+  for (; is_unreported(); co_await sleep_for(kStorePollInterval)) {
+    unreported_clients_->add_client(key, rollback_count);
+    if (!requires_durable_record_ || unreported_clients_->is_stored(key)) break;
+    if (runtime_.now() < deadline + kStoreTimeout) continue;
+    runtime_.count_event("gateway.unrecorded_client_refused");
+    co_return make_error(ErrorCode::kUnavailable,
+                         "no controller answers, and the gateway cannot record {} without a writable --state-directory",
+                         key.identity);
+  }
+  co_return {};
 }
 
 void ClientRegistry::remove_closed_connection(const Key& key) {

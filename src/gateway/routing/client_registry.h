@@ -25,8 +25,8 @@ class ClientRegistry {
   // Returns kConflict if the client is reconnecting, and has used the volume before a rollback. That happens only if no
   // controller could be told of the client.
   Result<> add_connection(const Key& key, uint32_t rollback_count);
-  // Returns when the client's record is durable, or when no controller answers.
-  Task<> wait_until_reported(Key key, uint32_t rollback_count);
+  // Succeeds when the client's record is durable: at the controller or, if none answers, in the state directory.
+  Task<Result<>> wait_until_reported(Key key, uint32_t rollback_count);
   void remove_closed_connection(const Key& key);
   // used_rollback_count is the session's, if any of its requests has succeeded.
   void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
@@ -50,6 +50,7 @@ class ClientRegistry {
   std::string gateway_name_;
   uint64_t gateway_id_;
   std::shared_ptr<UnreportedClients> unreported_clients_;
+  bool requires_durable_record_;
   uint64_t start_id_;
   uint64_t sequence_ = 0;
   std::map<Key, Client> clients_;

@@ -22,13 +22,17 @@ void UnreportedClients::add_client(const ClientKey& key, uint32_t rollback_count
   const std::scoped_lock lock(mutex_);
   // A fence has excluded these.
   clients_.erase(clients_.lower_bound({key.volume}), clients_.lower_bound({key.volume, key.fence_count}));
-  if (clients_.emplace(key, rollback_count).second) record_change();
+  if (!clients_.emplace(key, rollback_count).second) return;
+  record_change();
+  unstored_additions_[key] = change_count_;
 }
 
 void UnreportedClients::remove_client(const ClientKey& key, bool is_single_process) {
   const std::scoped_lock lock(mutex_);
   if (is_single_process) earlier_clients_.erase(key);
-  if (!earlier_clients_.contains(key) && clients_.erase(key) > 0) record_change();
+  if (earlier_clients_.contains(key) || clients_.erase(key) == 0) return;
+  unstored_additions_.erase(key);
+  record_change();
 }
 
 bool UnreportedClients::has_missed_rollback(const ClientKey& key, uint32_t rollback_count) {
@@ -42,19 +46,29 @@ UnreportedClients::RollbackCounts UnreportedClients::list_earlier_clients() {
   return earlier_clients_;
 }
 
-std::string UnreportedClients::wait_for_change() {
+bool UnreportedClients::is_stored(const ClientKey& key) {
+  const std::scoped_lock lock(mutex_);
+  return clients_.contains(key) && !unstored_additions_.contains(key);
+}
+
+void UnreportedClients::store_next_change(const std::function<bool(const std::string& text)>& store_text) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return std::exchange(has_changed_, false); });
+  changed_.wait(lock, [this] { return change_count_ != stored_change_count_; });
+  const uint64_t change_count = change_count_;
   std::string text;
   for (const auto& [key, rollback_count] : clients_) {
     text += fmt::format("{} {} {} {:d} {}\n", key.volume, key.fence_count, rollback_count, key.uses_volume_name,
                         key.identity);
   }
-  return text;
+  lock.unlock();
+  if (!store_text(text)) return;
+  lock.lock();
+  stored_change_count_ = change_count;
+  std::erase_if(unstored_additions_, [&](const auto& entry) { return entry.second <= change_count; });
 }
 
 void UnreportedClients::record_change() {
-  has_changed_ = true;
+  ++change_count_;
   changed_.notify_one();
 }
 

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -23,7 +24,7 @@ class UnreportedClients {
  public:
   using RollbackCounts = std::map<ClientKey, uint32_t>;
 
-  // text is from wait_for_change() of an earlier start.
+  // text is from store_next_change() of an earlier start.
   explicit UnreportedClients(const std::string& text = "");
 
   void add_client(const ClientKey& key, uint32_t rollback_count);
@@ -33,15 +34,20 @@ class UnreportedClients {
   bool has_missed_rollback(const ClientKey& key, uint32_t rollback_count);
   RollbackCounts list_earlier_clients();
 
-  // Blocks the calling thread, and returns the text to store.
-  std::string wait_for_change();
+  // Whether the next start will know the client.
+  bool is_stored(const ClientKey& key);
+
+  // Blocks the calling thread until a change is not stored, and calls store_text, which returns whether it succeeded.
+  void store_next_change(const std::function<bool(const std::string& text)>& store_text);
 
  private:
   void record_change();
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  bool has_changed_ = false;
+  uint64_t change_count_ = 0;
+  uint64_t stored_change_count_ = 0;
+  std::map<ClientKey, uint64_t> unstored_additions_;  // With the change_count_ that includes each.
   RollbackCounts clients_;
   RollbackCounts earlier_clients_;  // Those of clients_ that the constructor has loaded.
 };

@@ -8,7 +8,6 @@ import nbd
 
 from bench.local_cluster import MIB, wait_until
 from cluster_control import CONTROLLERS, get_volume, poll_for_stable_health, start_command
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data, wait_for_uri, write_volume
 
@@ -19,7 +18,6 @@ def run_stateless_gateway(cluster, gateway):
                          "--nbd-listen", gateway["nbd_address"], log_name=gateway["name"])
 
 
-@mark_known_defect("a rollback without --force keeps the export name of an unknown client", depends_on_timing=True)
 def test_client_of_a_stateless_gateway_does_not_reconnect_after_a_rollback(cluster):
     [gateway] = cluster.api.get("/v1/gateways")
     cluster.create_volume("db", 16 * MIB)
