@@ -23,6 +23,22 @@ void DiskSet::retire_disk(std::string path) {
   disks_.erase(disk);
 }
 
+// The controller refuses a copy of another machine's disk only while that machine reports the original.
+void DiskSet::retire_if_unassigned(const std::string& path, const wire::NodeHeartbeatResponse& reply) {
+  const auto disk = std::ranges::find(disks_, path, &Disk::get_path);
+  if (disk == disks_.end() || (*disk)->check_registered() || std::ranges::count(settings_.disk_paths, path) != 0)
+    return;
+  const Superblock* superblock = (*disk)->find_superblock();
+  if (superblock != nullptr && std::ranges::count(reply.disks(), to_string_view(superblock->uuid),
+                                                  &wire::NodeHeartbeatResponse::Disk::uuid) != 0) {
+    return;
+  }
+  // It has not registered at this start, so it may be added again.
+  auto retired_uuids = retired_uuids_;
+  retire_disk(path);
+  retired_uuids_ = std::move(retired_uuids);
+}
+
 void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
   for (const std::string& uuid : reply.removed_uuids()) {
     const auto removed = std::ranges::find_if(disks_, [&](const auto& disk) {
@@ -41,7 +57,9 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
     if (disk != disks_.end() && has_error((*disk)->check_open(), ErrorCode::kIo)) retire_disk(path);
   };
   for (const auto& [path, request_id] : previous_devices.value_or(devices)) {
-    if (!devices.contains(path)) retire_if_failed(path);
+    if (devices.contains(path)) continue;
+    retire_if_failed(path);
+    retire_if_unassigned(path, reply);
   }
   for (const auto& [path, request_id] : devices) {
     if (previous_devices) {

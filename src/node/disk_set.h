@@ -34,6 +34,7 @@ class DiskSet {
   Disk& add_disk(const std::string& path, ForeignDataPolicy policy);
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
+  void retire_if_unassigned(const std::string& path, const wire::NodeHeartbeatResponse& reply);
   void handle_change(Disk& disk);
 
   Runtime& runtime_;

@@ -90,18 +90,21 @@ const DiskRegistry::Machine* DiskRegistry::find_machine(const std::string& name)
 const DiskRegistry::Machine* DiskRegistry::find_machine(const wire::NodeHeartbeatRequest& request) const {
   const Machine* named = find_machine(request.machine_name());
   if (named != nullptr && named->record.start_id() == request.start_id()) return named;
+  const auto is_expected = [&](DiskId id) {
+    const Disk& disk = disks_.at(id);
+    return !disk.is_failed() && !is_added_device(machines_.at(disk.get_machine()).record, disk.record.path());
+  };
   std::map<MachineId, ptrdiff_t> reported_counts;
   for (const DiskReport& report : request.disks()) {
     const Disk* disk = find_disk(report.uuid().empty() ? report.loading_uuid() : report.uuid());
-    if (disk != nullptr && !disk->record.is_removed()) ++reported_counts[disk->get_machine()];
+    if (disk == nullptr || disk->record.is_removed()) continue;
+    reported_counts[disk->get_machine()] += is_expected(disk->get_id()) ? 1 : 0;
   }
   const Machine* found = named;
   for (const auto& [id, reported_count] : reported_counts) {
     const Machine& machine = machines_.at(id);
     if (machine.record.address() == request.address()) return &machine;
-    const ptrdiff_t expected_count = std::ranges::count_if(machine.disks, [&](DiskId disk) {
-      return !disks_.at(disk).is_failed() && !is_added_device(machine.record, disks_.at(disk).record.path());
-    });
+    const ptrdiff_t expected_count = std::ranges::count_if(machine.disks, is_expected);
     if (found == nullptr && expected_count > 0 && 2 * reported_count > expected_count) found = &machine;
   }
   return found;
