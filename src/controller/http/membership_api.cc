@@ -82,21 +82,24 @@ Json describe_erasure(const ControlState& state, const DiskRegistry::Disk& disk)
 // description names the drained disks in an error.
 Result<> check_drain_is_possible(const ControlState& state, const std::set<DiskId>& drained,
                                  const std::string& description) {
-  std::set<MachineId> machines;
+  std::map<MachineId, uint64_t> machines;  // With their usable bytes.
   uint64_t used_bytes = 0;
-  uint64_t usable_bytes = 0;
   for (const auto& [id, disk] : state.disks.get_disks()) {
     if (disk.state == wire::DISK_FAILED) continue;
     used_bytes += disk.used_bytes;
     if (disk.is_draining || drained.contains(id)) continue;
-    machines.insert(disk.machine);
-    usable_bytes += disk.capacity_bytes -
-                    std::min(disk.capacity_bytes, get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REBALANCE));
+    machines[disk.machine] +=
+        disk.capacity_bytes -
+        std::min(disk.capacity_bytes, get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REBALANCE));
   }
   if (machines.size() < kFragmentCount) {
     return make_error(ErrorCode::kConflict, "without {}, {} machines would hold data, and {} are needed: add one",
                       description, machines.size(), kFragmentCount);
   }
+  // A machine holds at most one fragment of each stripe.
+  const uint64_t max_machine_bytes = divide_rounding_up(used_bytes, kFragmentCount);
+  uint64_t usable_bytes = 0;
+  for (const auto& [id, machine_bytes] : machines) usable_bytes += std::min(machine_bytes, max_machine_bytes);
   if (used_bytes > usable_bytes) {
     return make_error(ErrorCode::kConflict, "without {}, {} bytes are usable, and {} are used: add a disk", description,
                       usable_bytes, used_bytes);
@@ -214,8 +217,17 @@ Task<std::vector<std::string>> list_stop_objections(const ControlState& state, c
   HealthReport report = assess_health(state);
   report.problems.resize(report.fault_count);
   for (const auto& [id, other] : state.registry.get_machines()) {
-    if (&other == &machine || !other.record.is_in_maintenance() || !is_machine_needed(state, other)) continue;
-    report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
+    if (&other == &machine || !is_machine_needed(state, other)) continue;
+    if (other.record.is_in_maintenance())
+      report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
+    if (state.slowness.has_failing_link(id))
+      report.problems.push_back(fmt::format("machine {}: {}", other.record.name(), state.slowness.get_cause(id)));
+  }
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (!state.journals.is_gateway_up(journal) || !journal.report || journal.report->unusable_machine_count() == 0)
+      continue;
+    report.problems.push_back(fmt::format("gateway {} can write to only {} machines", journal.record.gateway_name(),
+                                          kFragmentCount - journal.report->unusable_machine_count()));
   }
   if (unconfirmed_gateway)
     report.problems.push_back(fmt::format("gateway {} has stopped reporting", *unconfirmed_gateway));

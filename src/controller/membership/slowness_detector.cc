@@ -312,7 +312,8 @@ std::string SlownessDetector::find_cause(MachineState& machine, const LinkRefere
     return fmt::format("repair waits for it, and it moves {:.1f} MB/s where others move {:.1f}: check its network link",
                        machine.peak_bytes_per_second / 1e6, reference.busy_bytes_per_second / 1e6);
   }
-  if (unreachable_count + lost_payload_count >= kMinReporterCount) {
+  machine.has_failed_probes = unreachable_count + lost_payload_count >= kMinReporterCount;
+  if (machine.has_failed_probes) {
     return lost_payload_count > 0
                ? "it answers small requests but not large ones: check the MTU and the speed of its network link"
                : fmt::format("{} of {} probing machines cannot reach it: check its network", unreachable_count,
@@ -365,6 +366,10 @@ void SlownessDetector::publish_disks() {
 
 std::string SlownessDetector::get_cause(MachineId id) const {
   return machines_.contains(id) ? machines_.at(id).period.get_cause() : "";
+}
+
+bool SlownessDetector::has_failing_link(MachineId id) const {
+  return !get_cause(id).empty() && machines_.at(id).has_failed_probes;
 }
 
 std::string SlownessDetector::get_cause(DiskId id) const {

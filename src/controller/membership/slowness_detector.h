@@ -47,6 +47,8 @@ class SlownessDetector {
   // Each returns an empty string unless the member is slow. The disks of a slow machine have no cause of their own.
   std::string get_cause(MachineId id) const;
   std::string get_cause(DiskId id) const;
+  // Whether the machine is slow because requests to it fail, so that it may store no fragment.
+  bool has_failing_link(MachineId id) const;
 
  private:
   static constexpr uint32_t kMaxProbeBytes = 32 * kKiB;
@@ -61,6 +63,7 @@ class SlownessDetector {
     double peer_capacity = 0;     // The median of estimate_capacity at that time.
   };
   struct MachineState {
+    bool has_failed_probes = false;  // At the latest evidence from probes.
     uint64_t start_id = 0;
     uint64_t assignment_count = 0;
     TimePoint heartbeat_time;
