@@ -107,6 +107,10 @@ class Controller::State {
     LeaderStore store(runtime_, metadata_, std::move(leadership));
     TaskScope scope(runtime_);
     scope.spawn(store.run());
+    for (const auto& [address, result] : co_await metadata_.probe_members()) {
+      if (has_error(result, ErrorCode::kCorrupt))
+        co_return make_error(ErrorCode::kConflict, "etcd member {}: {}", address, result.error().message);
+    }
     CO_RETURN_IF_ERROR(co_await store.open());
     co_return co_await recover_control_state(runtime_, rpc_, nodes_, store, is_forced);
   }

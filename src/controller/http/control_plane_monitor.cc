@@ -16,7 +16,7 @@ void ControlPlaneMonitor::MemberGroup::record_probes(const std::vector<ProbeResu
       suspects.erase(address);
       errors.erase(address);
     } else if (!suspects.insert(address).second) {
-      errors[address] = result.error().message;
+      errors[address] = result.error();
     }
   }
 }

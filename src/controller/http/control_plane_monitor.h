@@ -19,8 +19,8 @@ class ControlPlaneMonitor {
     size_t count_up_members() const { return member_count - errors.size(); }
 
     size_t member_count = 0;
-    std::set<std::string> suspects;             // Their last probe failed.
-    std::map<std::string, std::string> errors;  // By address, for those whose last two probes failed.
+    std::set<std::string> suspects;       // Their last probe failed.
+    std::map<std::string, Error> errors;  // By address, for those whose last two probes failed.
   };
 
   ControlPlaneMonitor(Runtime& runtime, const ControllerSettings& settings, MetadataStore& metadata, RpcClient& rpc);

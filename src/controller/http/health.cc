@@ -358,9 +358,13 @@ class HealthAssessment {
   void check_control_plane() {
     const auto check_group = [&](std::string_view role, const ControlPlaneMonitor::MemberGroup& group, size_t quorum) {
       for (const auto& [address, error] : group.errors) {
+        if (error.code == ErrorCode::kCorrupt) {
+          add_problem(Health::kDegraded, "the {} at {} is unusable, because {}", role, address, error.message);
+          continue;
+        }
         add_problem(group.count_up_members() > quorum ? Health::kOk : Health::kDegraded,
                     "the {} at {} does not answer ({}): restart it; {} of {} are up, and repair and takeovers need {}",
-                    role, address, error, group.count_up_members(), group.member_count, quorum);
+                    role, address, error.message, group.count_up_members(), group.member_count, quorum);
       }
     };
     const ControlPlaneMonitor::MemberGroup& members = state_.control_plane.get_store_members();

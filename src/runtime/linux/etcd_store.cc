@@ -25,6 +25,9 @@ constexpr size_t kMaxListPartCount = 8;
 constexpr uint64_t kChangeOverheadBytes = 256;
 // The answer of a member without quorum, which it gives before it proposes anything.
 constexpr std::string_view kNoLeaderMessage = "etcdserver: no leader";
+constexpr std::string_view kFutureRevisionMessage = "required revision is a future revision";
+// Every transaction of a controller rewrites it, and it holds the digest of all other keys.
+constexpr char kProbedKey[] = "strew/leader";
 
 enum class Repetition : uint8_t { kSafe, kUnsafe };
 
@@ -163,6 +166,19 @@ class EtcdStore::Client {
     return revision;
   }
 
+  Result<int64_t> read_revision() {
+    ASSIGN_OR_RETURN(const Json response, read_probed_range(0));
+    return parse_header_revision(response);
+  }
+
+  // Returns a text that is the same on all members that have the same history up to revision.
+  Result<std::string> read_probed_key(int64_t revision) {
+    const Result<Json> response = read_probed_range(revision);
+    if (response) return get_field(*response, "kvs").dump();
+    if (response.error().message.contains(kFutureRevisionMessage)) return std::string(kFutureRevisionMessage);
+    return std::unexpected(response.error());
+  }
+
   Result<> compact(int64_t revision) {
     RETURN_IF_ERROR(call("/v3/kv/compaction", {{"revision", std::to_string(revision)}}, Repetition::kUnsafe,
                          settings_.request_timeout));
@@ -170,6 +186,12 @@ class EtcdStore::Client {
   }
 
  private:
+  // A revision of 0 is the latest.
+  Result<Json> read_probed_range(int64_t revision) {
+    return call(kRangePath, {{"key", absl::Base64Escape(kProbedKey)}, {"revision", std::to_string(revision)}},
+                Repetition::kSafe, settings_.request_timeout);
+  }
+
   // Requires a request with a revision.
   Result<std::vector<MetadataEntry>> list_pages(Json request, size_t max_entry_count) {
     std::vector<MetadataEntry> entries;
@@ -262,12 +284,30 @@ EtcdStore::EtcdStore(LinuxRuntime& runtime, EtcdSettings settings)
   }
 }
 
+// Members diverge if a majority has lost its data and forms a new cluster, which the others take for their own.
 Task<std::vector<ProbeResult>> EtcdStore::probe_members() {
   std::vector<ProbeResult> probes;
+  int64_t revision = 0;
   for (const auto& [endpoint, member_client] : member_clients_) {
-    auto read = [client = member_client] { return client->list("strew/absent"); };
-    const auto entries = co_await run_on_thread(runtime_.get_mailbox(), std::move(read));
-    probes.push_back({endpoint, entries ? Result<>() : std::unexpected(entries.error())});
+    auto read = [client = member_client] { return client->read_revision(); };
+    const Result<int64_t> member_revision = co_await run_on_thread(runtime_.get_mailbox(), std::move(read));
+    probes.push_back({endpoint, member_revision ? Result<>() : std::unexpected(member_revision.error())});
+    revision = std::max(revision, member_revision.value_or(0));
+  }
+  std::map<std::string, std::vector<ProbeResult*>> probes_by_content;
+  for (ProbeResult& probe : probes) {
+    if (!probe.result) continue;
+    auto read = [client = member_clients_.at(probe.address), revision] { return client->read_probed_key(revision); };
+    const Result<std::string> content = co_await run_on_thread(runtime_.get_mailbox(), std::move(read));
+    if (content) probes_by_content[*content].push_back(&probe);
+  }
+  for (const auto& [content, group] : probes_by_content) {
+    if (probes_by_content.size() == 1 || 2 * group.size() > probes.size()) continue;
+    for (ProbeResult* probe : group) {
+      probe->result = make_error(ErrorCode::kCorrupt,
+                                 "its content differs from that of another member: stop all members, erase their data "
+                                 "directories, start them, and run `strew recover`");
+    }
   }
   co_return probes;
 }
