@@ -1,5 +1,6 @@
 // The control state survives on the disks, and a leader whose etcd lacks some of it changes nothing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/store/stored_state.h"
 #include "protocol/control_epoch.h"
@@ -50,6 +51,28 @@ class ControlRecoveryTest : public SessionFixture {
     if (!simulator.run_until([&] { return count_batches() == end_count; }, 30s)) return false;
     restart_controllers(cluster.get_metadata().take_snapshot());
     return true;
+  }
+  void replace_recovery_after_its_election_check() {
+    for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
+    simulator.run_for(10ms);
+    const MetadataSnapshot current_state = cluster.get_metadata().take_snapshot();
+    restart_controllers({});
+    ClusterMember& paused = cluster.find_member("controller0");
+    for (const char* name : {"controller1", "controller2"}) cluster.crash(cluster.find_member(name));
+    {
+      TaskScope command(cluster.get_admin());
+      command.spawn(run_recover_command(cluster, 30s));
+      ASSERT_TRUE(wait_for_event("control_recovery.holders_checked"));
+    }
+    // The check commits, and its reply arrives after the pause.
+    const auto revision = cluster.get_metadata().take_snapshot().revision;
+    ASSERT_TRUE(simulator.run_until([&] { return cluster.get_metadata().take_snapshot().revision > revision; }, 1s));
+    paused.process.pause();
+    cluster.get_metadata().restore_snapshot(current_state);
+    for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
+    simulator.run_for(4s);
+    paused.process.resume();
+    simulator.run_for(10s);
   }
   nlohmann::json get_status() { return cluster.call_api("GET", "/v1/status").value(); }
   std::vector<nlohmann::json> list_holder_disks() {
@@ -291,27 +314,21 @@ TEST_F(ControlRecoveryTest, RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextL
 }
 
 TEST_F(ControlRecoveryTest, RecoveryThatIsPausedAfterItsElectionCheckDoesNotFenceTheNextLeader) {
-  for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
-  simulator.run_for(10ms);
-  const MetadataSnapshot current_state = cluster.get_metadata().take_snapshot();
-  restart_controllers({});
-  ClusterMember& paused = cluster.find_member("controller0");
-  for (const char* name : {"controller1", "controller2"}) cluster.crash(cluster.find_member(name));
-  {
-    TaskScope command(cluster.get_admin());
-    command.spawn(run_recover_command(cluster, 30s));
-    ASSERT_TRUE(wait_for_event("control_recovery.holders_checked"));
-  }
-  // The check commits, and its reply arrives after the pause.
-  const auto revision = cluster.get_metadata().take_snapshot().revision;
-  ASSERT_TRUE(simulator.run_until([&] { return cluster.get_metadata().take_snapshot().revision > revision; }, 1s));
-  paused.process.pause();
-  cluster.get_metadata().restore_snapshot(current_state);
-  for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
-  simulator.run_for(4s);
-  paused.process.resume();
-  simulator.run_for(10s);
+  replace_recovery_after_its_election_check();
   EXPECT_EQ(simulator.get_event_count("control_recovery.holders_fenced"), 0);
+  expect_whole_cluster();
+}
+
+// Known defect: the fence is conditional on each holder's writer, which is unchanged on one that the leader has missed.
+TEST_F(ControlRecoveryTest, PausedRecoveryFencesAHolderThatTheNextLeaderHasNotReached) {
+  ClusterMember& holder = *list_holder_nodes().front();
+  for (const char* name : {"controller1", "controller2"})
+    simulator.get_network().partition(cluster.find_member(name).process, holder.process);
+  replace_recovery_after_its_election_check();
+  simulator.get_network().heal();
+  simulator.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes")), "/v1/volumes");
+  ASSERT_TRUE(is_success(run_recovery()));
   expect_whole_cluster();
 }
 

@@ -106,6 +106,24 @@ def test_qemu_that_no_controller_knew_is_remembered_across_a_restart_of_its_gate
     assert (cluster.try_command(*ROLLBACK).returncode != 0) == is_rolled_back_first
 
 
+def test_client_in_a_control_outage_is_admitted_only_when_its_record_is_stored(cluster):
+    uri = cluster.get_uri("volume", "gateway0")
+    handle = connect_nbd(uri)
+    handle.pwrite(b"a" * BLOCK_BYTES, 0)
+    handle.shutdown()
+    wait_until(lambda: cluster.query_object("volume", "show", "volume")["clients"] == [], "the close is recorded")
+    record_path = cluster.directory / "gateway0" / "unreported-clients"
+    record_path.unlink(missing_ok=True)
+    record_path.mkdir()  # The gateway cannot replace a directory.
+    with partition_network(cluster, ["gateway0"], list(cluster.get_pids("controller"))):
+        with pytest.raises(nbd.Error):
+            connect_nbd(uri)
+        record_path.rmdir()
+        handle = connect_nbd(uri)
+        assert record_path.read_text() != ""
+        handle.shutdown()
+
+
 @pytest.mark.parametrize("has_disconnect_request", [False, True])
 def test_writes_abandoned_on_a_paused_forwarder_do_not_replace_a_newer_one(cluster, has_disconnect_request):
     uris = [cluster.get_uri("volume", gateway) for gateway in ("gateway0", "gateway1")]

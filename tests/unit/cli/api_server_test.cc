@@ -3,6 +3,7 @@
 
 #include "cli/api_client.h"
 #include "cli/key_file.h"
+#include "cli/metrics.h"
 #include "protocol/methods.h"
 #include "rpc/server.h"
 #include "tests/unit/runtime/linux/linux_fixture.h"
@@ -81,6 +82,16 @@ TEST(ApiClientTest, NameThatCouldSelectAnotherRouteIsNotSent) {
     EXPECT_THAT(call(name), testing::HasSubstr("is invalid")) << name;
   }
   for (const char* name : {"a.b", "a~1-0123abcd"}) EXPECT_EQ(call(name), "cluster.api_addresses is not set");
+}
+
+TEST(VolumeMetricsTest, EachFamilyIsOneGroupWithOneHeader) {
+  Json volumes = Json::array();
+  std::string samples = "# TYPE strew_volume_size_bytes gauge\n";
+  for (int index = 0; index < 2500; ++index) {
+    volumes.push_back({{"name", std::to_string(index)}, {"size_bytes", 512}});
+    samples += fmt::format("strew_volume_size_bytes{{volume=\"{}\"}} 512\n", index);
+  }
+  EXPECT_TRUE(format_volume_metrics(volumes.dump()).contains(samples));
 }
 
 TEST_F(ApiServerTest, SecondServerCannotShareThePort) {

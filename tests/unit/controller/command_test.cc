@@ -153,6 +153,15 @@ TEST_F(CommandTest, RequestDoesNotActOnASuccessorWithTheSameName) {
   EXPECT_TRUE(call_api("GET", "/v1/volumes/db"));
 }
 
+TEST_F(CommandTest, VolumeListIsJoinedFromPages) {
+  constexpr size_t kVolumeCount = 5100;
+  for (size_t index = 1; index < kVolumeCount; ++index) create_volume(fmt::format("volume{:04}", index));
+  EXPECT_LT(get_json("/v1/volumes").size(), kVolumeCount);
+  const auto volumes = nlohmann::json::parse(run_command("GET", "/v1/volumes").value().json());
+  ASSERT_EQ(volumes.size(), kVolumeCount);
+  for (size_t index = 0; index < kVolumeCount; ++index) ASSERT_EQ(volumes[index].at("id"), index + 1);
+}
+
 // The operator gives up after 2 s. Each limit is higher than all earlier ones, and its parity tells which volume had
 // the name when the operator sent it.
 TEST_F(CommandTest, CommandsThatTimeOutAtPausedProcessesKeepTheirOrderAndTheirVolume) {
