@@ -8,7 +8,7 @@ import time
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS, ETCD_MEMBERS, call_api, poll_until, run_until_success, start_command
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import run_tool
 
 REQUESTS_PER_SECOND = 3
@@ -38,7 +38,6 @@ def poll_controllers(cluster):
             thread.join()
 
 
-@mark_known_defect("each pending request holds one of 16 workers, which also serve pings", depends_on_timing=True)
 def test_recover_succeeds_while_clients_poll_the_api(cluster):
     with kill_and_restart(cluster, ETCD_MEMBERS):
         for member in ETCD_MEMBERS:

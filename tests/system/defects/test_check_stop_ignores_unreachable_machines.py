@@ -7,12 +7,11 @@ import pytest
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import degrade_nodes, list_nodes, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import EXTENT_BYTES, make_data, try_read, try_request, write_volume
 
 
-@mark_known_defect("check-stop ignores machines that a gateway cannot use", depends_on_timing=True)
 @pytest.mark.parametrize("drops_large_packets", [False, True], ids=["partition", "mtu"])
 def test_writes_succeed_after_an_approved_stop(start_cluster, drops_large_packets):
     cluster = start_cluster(gateway_count=2, settings=("gateway.write_timeout=5s",))

@@ -2,11 +2,10 @@
 
 from bench.local_cluster import GIB, MIB
 from cluster_control import poll_until, wait_for_stable_health
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import write_extents
 
 
-@mark_known_defect("a drain is accepted without a check of the free space")
 def test_drain_is_refused_or_ends(start_cluster):
     cluster = start_cluster(disks_per_machine=2, disk_size_bytes=64 * MIB)
     write_extents(cluster.create_volume("volume", GIB), 140)  # 57% of each disk.

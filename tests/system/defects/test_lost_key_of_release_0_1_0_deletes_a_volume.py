@@ -8,7 +8,7 @@ import urllib.request
 from cluster_control import ETCD_MEMBERS, poll_until
 from cluster_image import run_restored_image
 from disk_catalog import list_fragments
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 LOST_VOLUME_ID = 1
 # Release 0.1.0 stores the request IDs of its last 256 deletions.
@@ -38,7 +38,6 @@ def count_fragments(cluster):
                for path in cluster.directory.glob("node*/disk*") for chunk_id, _ in list_fragments(path))
 
 
-@mark_known_defect("a volume ID without a record counts as deleted")
 def test_forced_upgrade_keeps_the_chunks_of_a_volume_whose_key_is_lost(strew_binary, data_directory):
     with run_restored_image("0.1.0", strew_binary, data_directory / "cluster") as cluster:
         fragment_count = count_fragments(cluster)

@@ -4,7 +4,7 @@ import time
 
 from bench.local_cluster import MIB, reserve_ports, wait_until
 from cluster_control import poll_until, start_command
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import assert_extents_readable, write_extents
 
 EXTENT_COUNT = 16
@@ -15,7 +15,6 @@ def run_node(cluster, name, address, disk_path):
     return start_command(cluster, "node", "--name", name, "--listen", address, "--disk", disk_path, log_name=name)
 
 
-@mark_known_defect("the controller identifies a machine by any of its disks")
 def test_machine_with_a_moved_disk_joins_beside_its_former_machine(start_cluster):
     def assert_both_disks_are_up():
         def list_up_disks():

@@ -5,13 +5,12 @@ import contextlib
 from bench.fault_injection import pause_processes
 from bench.local_cluster import MIB
 from cluster_control import start_command
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import make_data, write_volume
 
 VOLUME_NAMES = [f"vm{index}" for index in range(100)]
 
 
-@mark_known_defect("each pending request holds one of 16 workers, which also serve pings", depends_on_timing=True)
 def test_100_pending_fences_and_status_all_succeed(start_cluster):
     cluster = start_cluster(gateway_count=2)
     for name in VOLUME_NAMES:

@@ -9,7 +9,7 @@ import urllib.request
 
 from bench.local_cluster import MIB
 from cluster_control import ETCD_MEMBERS, call_api, poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
 def count_volume_keys(endpoint):
@@ -27,7 +27,6 @@ def commit_changes(cluster, change_count):
             break
 
 
-@mark_known_defect("nothing compares the content of etcd's members", depends_on_timing=True)
 def test_diverged_etcd_members_are_refused_or_reported(cluster):
     def is_consistent_or_reported():
         key_counts[:] = map(count_volume_keys, cluster.cluster_settings["etcd_endpoints"])

@@ -7,11 +7,10 @@ from bench.local_cluster import MIB
 from cluster_control import poll_until, wait_for_stable_health
 from disk_damage import copy_disk
 from inspection import find_disk
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import write_extents
 
 
-@mark_known_defect("a node keeps offering a device that was refused", depends_on_timing=True)
 def test_refused_copy_of_a_disk_does_not_replace_it_after_a_restart(start_cluster):
     def is_disk_back():
         current = cluster.get_disks()[disk["id"]]

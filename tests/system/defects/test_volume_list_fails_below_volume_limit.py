@@ -7,7 +7,7 @@ import pytest
 
 from bench.local_cluster import GIB, ApiClient
 from cluster_control import call_api
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 VOLUME_COUNT, CLIENT_COUNT = 200_000, 40
 
@@ -19,7 +19,6 @@ def create_volumes(addresses, token, client_index):
 
 
 @pytest.mark.long
-@mark_known_defect("the reply exceeds the RPC frame")
 def test_200000_volumes_are_listed(start_cluster):
     cluster = start_cluster(disk_size_bytes=GIB)
     with ProcessPoolExecutor(CLIENT_COUNT) as pool:
