@@ -430,7 +430,7 @@ Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& reque
   if (request.method() == "GET") co_return response;
   if (request.method() == "DELETE" && request.binding_timeout_ms() == 0) {
     if (const wire::ApiResponse* first_reply = deletion_replies_.find_reply(request.request_id())) {
-      response = *first_reply;
+      if (!response || request.path().starts_with("/v1/losses")) response = *first_reply;
     } else if (response && !response->is_binding_stale()) {
       deletion_replies_.add_reply(request.request_id(), *response);
     }

@@ -72,7 +72,6 @@ class ControlRecoveryTest : public SessionFixture {
     for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
     simulator.run_for(4s);
     paused.process.resume();
-    simulator.run_for(10s);
   }
   nlohmann::json get_status() { return cluster.call_api("GET", "/v1/status").value(); }
   std::vector<nlohmann::json> list_holder_disks() {
@@ -315,6 +314,7 @@ TEST_F(ControlRecoveryTest, RecoveryThatWasPausedAndReplacedDoesNotFenceTheNextL
 
 TEST_F(ControlRecoveryTest, RecoveryThatIsPausedAfterItsElectionCheckDoesNotFenceTheNextLeader) {
   replace_recovery_after_its_election_check();
+  simulator.run_for(10s);
   EXPECT_EQ(simulator.get_event_count("control_recovery.holders_fenced"), 0);
   expect_whole_cluster();
 }
@@ -325,6 +325,7 @@ TEST_F(ControlRecoveryTest, PausedRecoveryFencesAHolderThatTheNextLeaderHasNotRe
   for (const char* name : {"controller1", "controller2"})
     simulator.get_network().partition(cluster.find_member(name).process, holder.process);
   replace_recovery_after_its_election_check();
+  simulator.run_for(100ms);
   simulator.get_network().heal();
   simulator.run_for(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.call_api("GET", "/v1/volumes")), "/v1/volumes");

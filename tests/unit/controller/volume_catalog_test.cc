@@ -1,4 +1,5 @@
 #include "controller/volumes/volume_catalog.h"
+#include "controller/http/api_caller.h"
 
 #include "tests/unit/controller/test_cluster.h"
 
@@ -185,7 +186,11 @@ TEST_F(VolumeCatalogTest, NewLeaderLoadsAndListsALargeCatalog) {
     if (index % 1000 == 999) client_process.run(creators.join());
   }
   restart_controllers();
-  EXPECT_EQ(get_json("/v1/volumes").size(), kVolumeCount);
+  wire::ApiRequest request;
+  request.set_method("GET");
+  request.set_path("/v1/volumes");
+  const auto reply = client_process.run(api::call_leader(client_process, leader_client, request, nullptr));
+  EXPECT_EQ(nlohmann::json::parse(reply.value().json()).size(), kVolumeCount);
 }
 
 TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
