@@ -52,7 +52,7 @@ class ControlRecoveryTest : public SessionFixture {
     restart_controllers(cluster.get_metadata().take_snapshot());
     return true;
   }
-  void replace_recovery_after_its_election_check() {
+  void replace_recovery_after_its_election_check(const ClusterMember* unreached_holder = nullptr) {
     for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(member);
     simulator.run_for(10ms);
     const MetadataSnapshot current_state = cluster.get_metadata().take_snapshot();
@@ -69,7 +69,11 @@ class ControlRecoveryTest : public SessionFixture {
     ASSERT_TRUE(simulator.run_until([&] { return cluster.get_metadata().take_snapshot().revision > revision; }, 1s));
     paused.process.pause();
     cluster.get_metadata().restore_snapshot(current_state);
-    for (const char* name : {"controller1", "controller2"}) cluster.start(cluster.find_member(name));
+    for (const char* name : {"controller1", "controller2"}) {
+      ClusterMember& controller = cluster.find_member(name);
+      if (unreached_holder != nullptr) simulator.get_network().partition(controller.process, unreached_holder->process);
+      cluster.start(controller);
+    }
     simulator.run_for(4s);
     paused.process.resume();
   }
@@ -321,10 +325,7 @@ TEST_F(ControlRecoveryTest, RecoveryThatIsPausedAfterItsElectionCheckDoesNotFenc
 
 // Known defect: the fence is conditional on each holder's writer, which is unchanged on one that the leader has missed.
 TEST_F(ControlRecoveryTest, PausedRecoveryFencesAHolderThatTheNextLeaderHasNotReached) {
-  ClusterMember& holder = *list_holder_nodes().front();
-  for (const char* name : {"controller1", "controller2"})
-    simulator.get_network().partition(cluster.find_member(name).process, holder.process);
-  replace_recovery_after_its_election_check();
+  replace_recovery_after_its_election_check(list_holder_nodes().front());
   simulator.run_for(100ms);
   simulator.get_network().heal();
   simulator.run_for(10s);

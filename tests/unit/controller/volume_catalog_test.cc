@@ -1,6 +1,6 @@
 #include "controller/volumes/volume_catalog.h"
-#include "controller/http/api_caller.h"
 
+#include "controller/http/api_caller.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {
