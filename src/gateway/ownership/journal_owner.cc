@@ -184,7 +184,8 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   }
   request.set_is_writable(is_writable());
   request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
-  if (lanes.get_active()) request.set_unusable_machine_count(kFragmentCount - lanes.count_healthy(*lanes.get_active()));
+  const size_t reachable_count = std::ranges::count_if(lanes.get_active()->members, &Lane::Member::is_reachable);
+  request.set_unusable_machine_count(kFragmentCount - reachable_count);
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
   request.set_version(get_version());

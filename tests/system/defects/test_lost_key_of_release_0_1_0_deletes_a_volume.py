@@ -3,6 +3,7 @@
 import base64
 import json
 import struct
+import time
 import urllib.request
 
 from cluster_control import ETCD_MEMBERS, poll_until
@@ -34,8 +35,10 @@ def record_deleted_volumes(cluster):
 
 
 def count_fragments(cluster):
-    return sum(int.from_bytes(chunk_id[4:8], "little") == LOST_VOLUME_ID
-               for path in cluster.directory.glob("node*/disk*") for chunk_id, _ in list_fragments(path))
+    """A failed disk of the image has second copies of some, which are deleted when it returns."""
+    return len({(chunk_id, index) for path in cluster.directory.glob("node*/disk*")
+                for chunk_id, index in list_fragments(path)
+                if int.from_bytes(chunk_id[4:8], "little") == LOST_VOLUME_ID})
 
 
 def test_forced_upgrade_keeps_the_chunks_of_a_volume_whose_key_is_lost(strew_binary, data_directory):
@@ -49,5 +52,6 @@ def test_forced_upgrade_keeps_the_chunks_of_a_volume_whose_key_is_lost(strew_bin
         cluster.start_processes([entry["name"] for entry in cluster.query_list("local", "list", cluster.directory)])
         poll_until(lambda: "strew recover" in cluster.try_command("status").stdout, 30)
         cluster.try_command("recover", "--force")
-        assert_promise(not poll_until(lambda: count_fragments(cluster) < fragment_count, OBSERVATION_SECONDS, 1),
+        time.sleep(OBSERVATION_SECONDS)
+        assert_promise(count_fragments(cluster) >= fragment_count,
                        f"fragments of volume ID {LOST_VOLUME_ID} were deleted")
