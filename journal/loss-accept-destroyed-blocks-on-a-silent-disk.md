@@ -14,7 +14,7 @@ answered. The acceptance covered the whole chunk, so the rewrite marked whatever
   home made a fragment corrupt although its other home was silent.
 
 **Failed attempt.** A simulator test of the whole sequence passed on the old code, with a crashed node and with a paused one. The read ends after the target and 4 further
-sources have failed, so it sees 5 lost fragments only if the target fails last. A unit test fixes that order.
+sources have failed, so it sees 5 lost fragments only if the target fails last. The unit test first made the same mistake with a crashed node, which fails first. It now pauses the node.
 
 **Cost.** The rewrite of a damaged chunk waits until its silent disks return or are removed.
 

@@ -14,4 +14,4 @@ are applied first, so the space that they free admits its edges.
 
 **Cost.** Beyond the allowance a partial trim gets ENOSPC. No design avoids that: the trimmed bytes must read as zeros, and under a snapshot the new block frees nothing.
 
-**Tests:** `RandomFullClusterTest`, `test_sector_trims_block_all_trims_on_full_cluster.py`.
+**Tests:** `test_sector_trims_block_all_trims_on_full_cluster.py`. `RandomFullClusterTest` has the same steps, but passed with the bug put back.

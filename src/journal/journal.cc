@@ -291,7 +291,7 @@ void Journal::truncate(uint64_t watermark) {
 }
 
 bool Journal::is_degraded() const {
-  if (lanes_.get_reopened_end_sequence() > lanes_.get_truncation()) return true;
+  if (lanes_.get_reopened_end_sequence() > lanes_.get_truncation() || lanes_.has_damaged_lane()) return true;
   return !incomplete_batches_.empty() &&
          services_.runtime.now() - incomplete_batches_.begin()->second.acknowledgement_time > kStragglerThreshold;
 }

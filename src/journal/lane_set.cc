@@ -7,7 +7,9 @@ namespace strew {
 namespace {
 
 constexpr size_t kPreferredLaneCount = 3;
-constexpr size_t kMaxLaneCount = 8;
+// From this many on, the batches of the inactive lanes are rewritten, so that those can be retired.
+constexpr size_t kEvacuationLaneCount = 6;
+constexpr size_t kMaxLaneCount = 8;  // An urgent addition may exceed it.
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kUrgentRenewalInterval = 100ms;
 constexpr Duration kRenewalTimeout = 1500ms;
@@ -23,6 +25,8 @@ constexpr std::tuple kBestQuality(kFragmentCount, true, kFragmentCount);
 bool Lane::has_write_quorum() const {
   return std::cmp_greater_equal(std::ranges::count_if(members, &Member::is_reachable), kWriteQuorum);
 }
+
+bool Lane::has_damaged_member() const { return std::ranges::any_of(members, &Member::is_damaged); }
 
 wire::LaneTarget make_lane_target(uint64_t journal, const wire::Lane& lane, size_t index) {
   const wire::Lane::Member& member = lane.members(static_cast<int>(index));
@@ -108,19 +112,19 @@ size_t LaneSet::count_fast(const Lane& lane) const {
   });
 }
 
-// Counts the members that must not be depended on: failed, draining or rolled back, or sharing a machine.
+// Counts the members that must not be depended on: failed, draining, damaged or rolled back, or sharing a machine.
 size_t LaneSet::count_failed(const Lane& lane) const {
   std::set<uint32_t> machines;
   return std::ranges::count_if(lane.members, [&](const Lane::Member& member) {
     const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
     return disk != nullptr &&
-           (disk->state() == wire::DISK_FAILED || disk->state() == wire::DISK_DRAINING ||
+           (disk->state() == wire::DISK_FAILED || disk->state() == wire::DISK_DRAINING || member.is_damaged ||
             disk->incarnation() > member.target.incarnation() || !machines.insert(disk->machine()).second);
   });
 }
 
 std::tuple<size_t, bool, size_t> LaneSet::get_quality(const Lane& lane) const {
-  return {count_healthy(lane), !lane.exceeds_rack_limit, count_fast(lane)};
+  return {count_healthy(lane), !lane.exceeds_rack_limit && !lane.has_damaged_member(), count_fast(lane)};
 }
 
 void LaneSet::select_active() {
@@ -177,7 +181,9 @@ uint64_t LaneSet::get_evacuation_target() const {
   uint64_t target = 0;
   for (const std::shared_ptr<Lane>& lane : lanes_) {
     if (lane->end_sequence <= truncation_) continue;
-    if (count_failed(*lane) > active_failed_count ||
+    const bool is_surplus =
+        lanes_.size() >= kEvacuationLaneCount && lane != active_ && count_healthy(*active_) >= count_healthy(*lane);
+    if (is_surplus || count_failed(*lane) > active_failed_count ||
         (lane->exceeds_rack_limit && !active_->exceeds_rack_limit && count_healthy(*active_) == kFragmentCount)) {
       target = std::max(target, lane->end_sequence);
     }
@@ -196,6 +202,8 @@ std::map<DiskId, uint64_t> LaneSet::get_needed_disks() const {
   }
   return disks;
 }
+
+bool LaneSet::has_damaged_lane() const { return std::ranges::any_of(lanes_, &Lane::has_damaged_member); }
 
 uint64_t LaneSet::get_min_disk_capacity() const {
   uint64_t capacity_bytes = UINT64_MAX;
@@ -227,6 +235,7 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
       if (start_time >= member.probe_time) {
         member.probe_time = start_time;
         member.is_reachable = reply.has_value();
+        if (reply) member.is_damaged = reply->body.is_damaged();
         if (reply && member.open_id != reply->body.open_id()) {
           // A first reply says nothing about the batches that were sent before its request.
           const uint64_t end_sequence = member.open_id == 0 ? request.unsent_sequence() : lane->end_sequence;
@@ -279,12 +288,13 @@ wire::UpdateLanesRequest LaneSet::plan_update() {
   const size_t weakest_count = count_healthy(weakest);
   if (get_quality(weakest) == kBestQuality) last_healthy_time_ = now;
   const bool is_urgent = count_failed(*active_) > 0 || count_healthy(*active_) < kWriteQuorum;
-  if (lanes_.size() >= kMaxLaneCount || now - last_healthy_time_ < (is_urgent ? kUpdateInterval : kReplacementDelay)) {
+  if ((lanes_.size() >= kMaxLaneCount && !is_urgent) ||
+      now - last_healthy_time_ < (is_urgent ? kUpdateInterval : kReplacementDelay)) {
     return request;
   }
   last_healthy_time_ = now;
   request.set_min_up_count(std::clamp(weakest_count + 1, kLeaseQuorum, kFragmentCount));
-  if (weakest_count == kFragmentCount) {
+  if (weakest_count == kFragmentCount && !weakest.has_damaged_member()) {
     request.set_requires_rack_limit(true);
     if (!weakest.exceeds_rack_limit) request.set_min_fast_count(count_fast(weakest) + 1);
   }

@@ -33,12 +33,14 @@ struct Lane {
     bool is_reachable = false;
     TimePoint probe_time = TimePoint::min();
     uint64_t open_id = 0;
+    bool is_damaged = false;             // As in RenewLeaseResponse.
     uint64_t start_id = 0;               // As last seen in the view.
     uint64_t reopened_end_sequence = 0;  // The disk has been opened again since the batches below this were sent.
   };
 
   // A batch that is sent without this can be neither acknowledged nor, perhaps, discarded by a takeover.
   bool has_write_quorum() const;
+  bool has_damaged_member() const;
 
   LaneId id{};
   std::array<Member, kFragmentCount> members;
@@ -84,6 +86,8 @@ class LaneSet {
   // The disks of the lanes that hold needed batches, each with its entry of journal_disk_start_ids (controller.proto).
   std::map<DiskId, uint64_t> get_needed_disks() const;
   void set_lanes_over_rack_limit(std::span<const uint64_t> lane_ids);
+  // Even an unused lane with a damaged member lets a takeover tolerate one failure less.
+  bool has_damaged_lane() const;
   uint64_t get_min_disk_capacity() const;
 
  private:

@@ -50,22 +50,28 @@ struct StoredPart {
   Result<BufferChain>* data;
 };
 
-Task<> read_group(Volume& volume, std::span<StoredPart> group, TimePoint deadline) {
+// One failed part fails the read, so after it no further part waits for its own timeouts.
+Task<> read_part(Volume& volume, BlockSource source, Result<BufferChain>& data, TimePoint deadline, Result<>& status) {
+  if (!status) co_return;
+  data = co_await read_source(volume, std::move(source), deadline);
+  if (!data && status) status = std::unexpected(data.error());
+}
+
+Task<> read_group(Volume& volume, std::span<StoredPart> group, TimePoint deadline, Result<>& status) {
+  if (!status) co_return;
   const Result<BufferChain> pieces = co_await read_extent(volume, get_covering_extent(group));
   volume.get_runtime().count_event("volume.extents_read_together", group.size());
   if (pieces) {
     distribute_covering_data(group, *pieces, [](StoredPart& part, BufferChain data) { *part.data = std::move(data); });
     co_return;
   }
-  for (const StoredPart& part : group) *part.data = co_await read_source(volume, part.extent, deadline);
+  for (const StoredPart& part : group) co_await read_part(volume, part.extent, *part.data, deadline, status);
 }
 
 Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
   std::vector<Result<BufferChain>> parts(sources.size());
   std::vector<StoredPart> stored;
-  const auto read_part = [&](BlockSource source, Result<BufferChain>& data) -> Task<> {
-    data = co_await read_source(volume, std::move(source), deadline);
-  };
+  Result<> status;
   TaskScope reads(volume.get_runtime());
   for (size_t index = 0; index < sources.size(); ++index) {
     const Extent* extent = std::get_if<Extent>(&sources[index]);
@@ -74,22 +80,20 @@ Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, Tim
       continue;
     }
     co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn(read_part(std::move(sources[index]), parts[index]));
+    reads.spawn(read_part(volume, std::move(sources[index]), parts[index], deadline, status));
   }
   std::ranges::sort(stored, {}, [](const StoredPart& part) {
     return std::pair(part.extent.chunk.id.get_serial(), part.extent.chunk_offset);
   });
   for (const std::span<StoredPart> group : group_adjacent_parts(std::span(stored), kMaxGapBlocks)) {
     co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn(group.size() == 1 ? read_part(group.front().extent, *group.front().data)
-                                  : read_group(volume, group, deadline));
+    reads.spawn(group.size() == 1 ? read_part(volume, group.front().extent, *group.front().data, deadline, status)
+                                  : read_group(volume, group, deadline, status));
   }
   co_await reads.join();
+  CO_RETURN_IF_ERROR(status);
   BufferChain data;
-  for (Result<BufferChain>& part : parts) {
-    if (!part) co_return std::move(part);
-    std::ranges::move(*part, std::back_inserter(data));
-  }
+  for (Result<BufferChain>& part : parts) std::ranges::move(*part, std::back_inserter(data));
   co_return data;
 }
 

@@ -89,15 +89,20 @@ TEST_F(FullClusterTest, DeletionFreesSpaceBesideManySnapshotsThatShareOneIndex) 
 TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve) {
   write_sparse_chunks();
   std::map<std::string, std::string> contents;
-  for (size_t index = 0; index < 24; ++index) {
+  for (size_t index = 0; index < 44; ++index) {
     write_strided_blocks(1 + index % 7, 32, 1, 'b');
     create_snapshot(fmt::format("daily{}", index));
     contents[fmt::format("volume0@daily{}", index)] = contents["volume0"] = sector_values;
   }
   fill_cluster();
   const uint64_t used_bytes = get_settled_used_bytes();
+  const auto get_stored_bytes = [&] {
+    return cluster.call_api("GET", "/v1/volumes/volume0").value().at("stored_bytes").get<uint64_t>();
+  };
+  const uint64_t stored_bytes = get_stored_bytes();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
-  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes / 2);
+  EXPECT_LT(get_settled_used_bytes(), used_bytes);
+  EXPECT_LE(get_stored_bytes(), stored_bytes - kModeledBytes / 8 * 7);
   EXPECT_GT(simulator.get_event_count("snapshot.compaction_step_committed"), 0);
   for (const auto& [name, expected] : contents) expect_content(name, expected);
 }

@@ -10,6 +10,9 @@ constexpr LaneId kAllLanes{UINT64_MAX};
 constexpr size_t kMaxLaneCount = 2 * kMaxLiveLanes;
 constexpr uint64_t kMaxPageBytes = 2 * kMiB;
 constexpr Duration kReclaimDelay = 100ms;
+constexpr Duration kMinScrubInterval = 5s;
+constexpr Duration kScrubTimePerSector = 50ms;
+constexpr size_t kSlicesPerScrubRead = 16;
 
 std::unexpected<Error> make_retired_error(LaneId id) {
   return make_error(ErrorCode::kFenced, "lane {} is retired", id);
@@ -33,6 +36,7 @@ Task<Result<>> LaneStore::open(std::string path) {
   CO_RETURN_IF_ERROR(co_await log_.open([&] { record_damaged_segment(path); }));
   has_garbage_.set();
   scope_.spawn(reclaim_space());
+  scope_.spawn(scrub_slices());
   co_return {};
 }
 
@@ -137,6 +141,7 @@ Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRe
   }
   wire::RenewLeaseResponse response;
   response.set_open_id(open_id_);
+  response.set_is_damaged(lane->record.is_incomplete || lane->record.lane < catalog_.get_state().lane_damage.end_lane);
   return response;
 }
 
@@ -194,6 +199,7 @@ Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> LaneStore::read_slices(
     } else if (Lane* lane = find_lane(key.lane); lane != nullptr && lane->slices.contains(key.sequence)) {
       io_.get_runtime().count_event("lanes.corrupt_slice");
       release_slice(lane->slices.extract(key.sequence).mapped());
+      open_id_ = io_.generate_nonce();  // The owner then rewrites its batches.
       lane->record.is_incomplete = true;
       lane->first_uncorrupted_sequence = std::max(lane->first_uncorrupted_sequence, key.sequence + 1);
       record_lane(*lane);
@@ -252,6 +258,42 @@ Task<Result<>> LaneStore::reclaim_space() {
       has_made_progress = nonce && !usages_.contains(*nonce);
     }
   }
+}
+
+// Reads back the slices that have outlived a pass, which on a busy journal are few. Ends when the disk fails.
+Task<Result<>> LaneStore::scrub_slices() {
+  while (true) {
+    std::vector<SliceKey> last_keys;
+    for (const auto& [id, lane] : lanes_) {
+      if (!lane.slices.empty()) last_keys.push_back({id, lane.slices.rbegin()->first});
+    }
+    co_await sleep_for(kMinScrubInterval);
+    for (const SliceKey last_key : last_keys) CO_RETURN_IF_ERROR(co_await scrub_lane(last_key));
+  }
+}
+
+Task<Result<>> LaneStore::scrub_lane(SliceKey last_key) {
+  for (uint64_t sequence = 0; sequence <= last_key.sequence;) {
+    Semaphore::Permit lock = co_await segment_mutex_.acquire();
+    const Lane* lane = find_lane(last_key.lane);
+    if (lane == nullptr) break;
+    std::vector<std::pair<SliceKey, SliceLocation>> page;
+    uint64_t page_bytes = 0;
+    for (auto slice = lane->slices.lower_bound(sequence);
+         slice != lane->slices.end() && slice->first <= last_key.sequence && page.size() < kSlicesPerScrubRead;
+         ++slice) {
+      page.emplace_back(SliceKey{last_key.lane, slice->first}, slice->second);
+      page_bytes += slice->second.size_bytes;
+    }
+    if (page.empty()) break;
+    sequence = page.back().first.sequence + 1;
+    const uint64_t sector_count = page.size() + page_bytes / kSectorBytes;
+    // A takeover waits for the lock, so this read must not have the lowest priority.
+    CO_RETURN_IF_ERROR(co_await read_slices(std::move(page), wire::TRAFFIC_FLUSH));
+    lock = {};
+    co_await sleep_for(kScrubTimePerSector * static_cast<int64_t>(sector_count));
+  }
+  co_return {};
 }
 
 void LaneStore::delete_empty_segments() {

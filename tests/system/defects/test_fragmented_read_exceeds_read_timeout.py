@@ -7,14 +7,13 @@ import nbd
 from bench.fault_injection import pause_processes
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, poll_for_reply
 
 READ_TIMEOUT_SECONDS = 25  # The default. The defect did not show with 4 or 8.
 
 
-@mark_known_defect("the parts of a failed read are retried serially after the deadline", depends_on_timing=True)
 def test_fragmented_read_without_a_quorum_is_answered_after_the_read_timeout(start_cluster):
     cluster = start_cluster(settings=(f"gateway.read_timeout={READ_TIMEOUT_SECONDS}s",))
     handle = connect_nbd(cluster.create_volume("vm", 16 * MIB))

@@ -8,13 +8,12 @@ from bench.fault_injection import pause_processes
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, poll_for_stable_health, wait_for_stable_health
 from inspection import find_disk, wait_for_disk_state
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data
 
 
 @pytest.mark.long
-@mark_known_defect("a journal with 8 lanes asks for no further one, and retires none", depends_on_timing=True)
 def test_journal_leaves_a_failed_disk_after_7_node_pauses(start_cluster):
     cluster = start_cluster(machine_count=13)
     idle_handle, handle = (connect_nbd(cluster.create_volume(name, 64 * MIB)) for name in ("idle", "vm"))

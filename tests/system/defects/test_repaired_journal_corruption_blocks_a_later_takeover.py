@@ -5,12 +5,10 @@ import signal
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, wait_for_stable_health
 from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data, write_volume
 
 
-@mark_known_defect("a disk with a damaged segment never again proves a batch absent", depends_on_timing=True)
 def test_takeover_succeeds_after_6_disks_have_had_a_corrupt_slice(start_cluster):
     cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE, settings=("gateway.read_timeout=10s",))
     handle = connect_nbd(cluster.create_volume("scratch", MIB, "gateway0"))

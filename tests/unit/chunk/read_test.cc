@@ -120,7 +120,7 @@ TEST_F(ChunkRead, CorruptSourcesNeverYieldWrongData) {
 TEST_F(ChunkRead, FragmentOnASilentDiskIsNotLostWithFiveOthers) {
   for (size_t index = 1; index < kFragmentCount; ++index) cluster.nodes[index].fragments.clear();
   EXPECT_TRUE(has_error(cluster.read(chunk, 20, 1), ErrorCode::kNotFound));
-  cluster.nodes[0].process.crash();
+  cluster.nodes[0].process.pause();
   EXPECT_TRUE(has_error(cluster.read(chunk, 0, 1), ErrorCode::kUnavailable));
 }
 

@@ -47,6 +47,21 @@ TEST_F(LaneTest, ConcurrentAppendsOfSeveralLanesShareDeviceWrites) {
   EXPECT_EQ(recover_lane(2).value().slices.size(), 20);
 }
 
+TEST_F(LaneTest, CorruptSliceIsFoundWithoutARecoveryAndShownToTheOwner) {
+  ASSERT_TRUE(append_slice(1, 5));
+  const auto renew_lease = [&](uint64_t lane) {
+    return call(kRenewLease, make_lane_request<wire::RenewLeaseRequest>(lane)).value().body;
+  };
+  simulator.run_for(120s);
+  const wire::RenewLeaseResponse intact = renew_lease(1);
+  EXPECT_FALSE(intact.is_damaged());
+  erase_sector(find_slice_on_disk(1, 5));
+  simulator.run_for(20s);
+  EXPECT_NE(renew_lease(1).open_id(), intact.open_id());
+  EXPECT_TRUE(renew_lease(1).is_damaged());
+  EXPECT_FALSE(renew_lease(2).is_damaged());
+}
+
 TEST_F(LaneTest, SpareSlicePassesTheFenceAndLeavesItInPlace) {
   ASSERT_TRUE(recover_lane(1));
   auto request = make_lane_request<wire::AppendSliceRequest>(1);
