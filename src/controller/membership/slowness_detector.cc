@@ -15,7 +15,9 @@ constexpr double kSevereProbeExcessSeconds = 0.1;
 constexpr double kRecoveredFactor = 2;
 constexpr size_t kMinReporterCount = 3;
 // Most probes of this length meet a loss if 3% of the packets are lost.
-constexpr uint32_t kSuspectRepeatCount = 32;
+constexpr uint32_t kSuspectRepeatCount = 64;
+// Without these, a light loss can spare all probes of a machine for 10 s.
+constexpr uint32_t kRoutineRepeatCount = 12;
 constexpr double kFailedProbeSeconds = 4;
 constexpr size_t kMinReferenceCount = 7;
 constexpr uint32_t kConsecutiveTimingCount = 4;
@@ -193,6 +195,8 @@ void SlownessDetector::assign_peers(MachineId id, wire::NodeHeartbeatResponse& r
   const bool is_repairing = state.repair_bytes_per_second > kMinProbeBytes;
   if (state.period.is_active() || (!is_repairing && std::ranges::any_of(state.probes, is_severely_late))) {
     response.mutable_probe()->set_repeat_count(kSuspectRepeatCount);
+  } else if (!is_repairing) {
+    response.mutable_probe()->set_repeat_count(kRoutineRepeatCount);
   }
 }
 
