@@ -4,6 +4,10 @@
 
 **Cause.** So that overload fails no write, the chunk write had no deadline at all, and ended only with the timeouts of its own attempts.
 
-**Fix.** It now has the rule of the journal's queue: it waits beyond its deadline only while other large writes of its gateway succeed.
+**Failed attempt.** It got the rule of the journal's queue: wait beyond the deadline only while other large writes of the gateway succeed. The test passed, and so did the overload tests.
+But with another simulator seed, 87 writes of `OverloadTest.LargeWritesKeepTheirThroughput/Disks` failed: under overload a gateway can complete no chunk for 20 s. That is worse than
+a late error, so the change was undone.
 
-**Cost.** One more task and timer per large write. **Test:** `test_large_write_exceeds_write_timeout.py`.
+**Open.** The rule needs the progress of the write's own fragments, which only the chunk client sees.
+
+**Test:** `test_large_write_exceeds_write_timeout.py`, expected to fail.

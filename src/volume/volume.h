@@ -38,7 +38,6 @@ struct VolumeContext {
   WritePacer pacer;
   JournalBudget journal_budget;
   Condition journal_truncated;
-  TimePoint last_direct_write_time = TimePoint::min();  // When a chunk of client writes last reached its quorum.
   Semaphore flush_slots{16};
   Semaphore large_commit_lock{1};
   Buffer zeros = Buffer::allocate_zeroed(256 * kKiB);

@@ -111,35 +111,12 @@ Task<Result<>> write_to_journal(Volume& volume, Record record, bool may_extend_d
   co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline);
 }
 
-// Waits beyond the deadline only while other large writes of the gateway succeed.
-Task<Result<uint64_t>> write_while_queue_advances(Volume& volume, BlockRange blocks, Buffer data, TimePoint deadline) {
-  const TimePoint start_time = volume.get_runtime().now();
-  const TimePoint& success_time = volume.get_context().last_direct_write_time;
-  Result<uint64_t> sequence;
-  Event finished;
-  TaskScope scope(volume.get_runtime());
-  scope.spawn([&]() -> Task<> {
-    sequence = co_await write_in_chunk_group(volume, blocks, std::move(data), kNoDeadline);
-    finished.set();
-  });
-  const Duration timeout = deadline - start_time;
-  while (!co_await finished.wait(deadline)) {
-    deadline = std::max(success_time, start_time) + timeout;
-    if (volume.get_runtime().now() < deadline) continue;
-    co_return make_error(ErrorCode::kTooFewHomes, "fewer than {} of {} machines stored the write before its timeout",
-                         kWriteQuorum, kFragmentCount);
-  }
-  co_return sequence;
-}
-
 Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, WriteKind::kData, deadline));
     const TimePoint start_time = volume.get_runtime().now();
-    const Result<uint64_t> sequence =
-        co_await (request.may_extend_deadline ? write_while_queue_advances : write_in_chunk_group)(
-            volume, blocks, request.data, deadline);
-    if (sequence) volume.get_context().last_direct_write_time = volume.get_runtime().now();
+    const Result<uint64_t> sequence = co_await write_in_chunk_group(
+        volume, blocks, request.data, request.may_extend_deadline ? kNoDeadline : deadline);
     if (sequence && request.may_extend_deadline) {
       deadline += std::min(volume.get_runtime().now() - start_time, kNoDeadline - deadline);
     }

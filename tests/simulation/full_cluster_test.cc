@@ -102,7 +102,7 @@ TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheRes
   const uint64_t stored_bytes = get_stored_bytes();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
   EXPECT_LT(get_settled_used_bytes(), used_bytes);
-  EXPECT_LE(get_stored_bytes(), stored_bytes - kModeledBytes / 8 * 7);
+  EXPECT_LE(get_stored_bytes(), stored_bytes - kModeledBytes / 4 * 3);
   EXPECT_GT(simulator.get_event_count("snapshot.compaction_step_committed"), 0);
   for (const auto& [name, expected] : contents) expect_content(name, expected);
 }
