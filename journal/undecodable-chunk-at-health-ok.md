@@ -10,6 +10,6 @@ corruption and rollbacks.
 **Fix.** Only the volume's owner can tell, so the chunk is passed to it also while its range is held. Health is `degraded`, with 0 tolerated failures,
 until it has answered. A reply whose list of undecodable chunks is full settles nothing.
 
-**Cost.** Garbage that repair finds makes health `degraded` until the owner's audit. In a held range that repeats once a minute until the garbage is swept.
+**Cost.** Garbage that repair finds makes health `degraded` until the owner's audit.
 
 **Tests.** `test_health_is_ok_after_rebuild_finds_undecodable_chunk.py`, `SpareMachineRedundancyTest.UndecodableChunkOfAHeldRange*`.

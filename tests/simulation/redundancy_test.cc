@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "chunk/cluster_view.h"
+#include "chunk/codec/fragment_format.h"
+#include "protocol/conversions.h"
 #include "tests/simulation/harness/status_monitor.h"
 #include "tests/simulation/harness/stripe_corruptor.h"
 #include "tests/simulation/session_fixture.h"
@@ -203,6 +205,49 @@ TEST_F(SpareMachineRedundancyTest, MachineDrainLeavesHealthOk) {
       ASSERT_EQ(status.at("health"), "ok") << status.at("problems");
     ASSERT_LT(simulator.get_time(), 120s);
   }
+}
+
+class OrphanFragmentTest : public RedundancyTest {
+ protected:
+  OrphanFragmentTest() : RedundancyTest(make_settings()) {}
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings;
+    settings.gateway.volume.sweep_interval = settings.node.sweep_rotation_interval = 2h;
+    return settings;
+  }
+};
+
+TEST_F(OrphanFragmentTest, GarbageThatHoldsARebuildIsSwept) {
+  StripeCorruptor observer(cluster);
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  const Chunk chunk{observer.get_chunks().begin()->first, kChunkBlockCount};
+  while (count_fragments(chunk.id) != 0) {
+    ASSERT_TRUE(is_success(write_blocks(0, 0, 'b', kChunkBlockCount)));
+    simulator.run_for(1s);
+  }
+  simulator.run_for(30s);  // The tombstones expire.
+  SimulatedProcess& admin = cluster.get_admin();
+  ClusterView view(admin, cluster.get_admin_rpc(), cluster.get_admin_controller());
+  ASSERT_TRUE(is_success(admin.run(view.refresh())));
+  const Range range = *view.get_map().find_range(chunk.id.position);
+  const Buffer fragment = Buffer::allocate_zeroed(get_stored_fragment_bytes(chunk));
+  write_block_checksums(chunk, 0, 0, fragment.span());
+  wire::WriteFragmentRequest request;
+  request.set_disk(std::to_underlying(range.layout[0]));
+  *request.mutable_chunk() = to_wire(chunk);
+  request.set_range_version(range.version);
+  ASSERT_TRUE(admin.run(cluster.get_admin_rpc().call(kWriteFragment, view.find_disk(range.layout[0])->address(),
+                                                     request, {.payload = {fragment}})));
+
+  const std::string disk_path = fmt::format("/v1/disks/{}", range.layout[1]);
+  const ClusterMember& node = cluster.find_member(get_process_name(cluster.call_api("GET", disk_path).value()));
+  SimulatedCluster::get_disk(node, 0).set_faults({.is_missing = true});
+  ASSERT_TRUE(wait_for_event("repair.commit_held"));
+  simulator.run_for(40s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/repair").value().at("held_ranges"), 0);
+  EXPECT_EQ(cluster.call_api("GET", disk_path).value().at("is_needed"), false);
+  EXPECT_EQ(get_status().at("health"), "ok");
 }
 
 class RackRedundancyTest : public RedundancyTest {

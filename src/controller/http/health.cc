@@ -229,7 +229,8 @@ class HealthAssessment {
       if (registered.is_out_of_space) {
         add_problem(Health::kOk, "{} counts as full: free space on the file system under it", describe_disk(disk));
       }
-      if (entry.state != wire::DISK_SUSPECT) {
+      // The state of a draining disk does not show that it is slow.
+      if (registered.suspicion == Suspicion::kNone) {
         const std::string cause = state_.slowness.get_cause(disk);
         if (!cause.empty()) add_problem(Health::kOk, "{} is slow and is avoided: {}", describe_disk(disk), cause);
         continue;

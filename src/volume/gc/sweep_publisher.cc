@@ -64,24 +64,32 @@ bool SweepPublisher::is_scan_due(Volume& volume) const {
   const auto entry = publications_.find(volume.get_id());
   if (entry == publications_.end() || entry->second.epoch != volume.get_epoch()) return true;
   const Publication& last = entry->second;
-  if (last.chunk_change_count == volume.get_chunk_change_count() && !last.had_uncommitted_chunks) return false;
+  // The revision advances when a chunk that repair cannot decode has been audited. As garbage, it holds its range.
+  const bool was_audited = last.loss_revision != volume.get_loss().get_recorded().revision();
+  if (last.chunk_change_count == volume.get_chunk_change_count() && !last.had_uncommitted_chunks && !was_audited)
+    return false;
   const uint64_t extent_count = volume.get_state().get_index().get_extent_count();
   const Duration interval =
-      last.missed_delete_count != context_.services.chunks.get_missed_delete_count()
+      was_audited || last.missed_delete_count != context_.services.chunks.get_missed_delete_count()
           ? std::max<Duration>(context_.settings.prompt_sweep_interval, kPromptIntervalPerExtent * extent_count)
           : std::max<Duration>(context_.settings.sweep_interval, kRoutineIntervalPerExtent * extent_count);
   return context_.services.runtime.now() - last.time >= interval;
 }
 
 Task<> SweepPublisher::update_record(Volume& volume) {
-  Publication next{volume.get_epoch(), context_.services.runtime.now(), volume.get_chunk_change_count(),
-                   context_.services.chunks.get_missed_delete_count(), volume.has_uncommitted_chunks()};
+  Publication next{volume.get_epoch(),
+                   context_.services.runtime.now(),
+                   volume.get_chunk_change_count(),
+                   context_.services.chunks.get_missed_delete_count(),
+                   volume.has_uncommitted_chunks(),
+                   volume.get_loss().get_recorded().revision()};
   const auto last = publications_.extract(volume.get_id());
   Result<wire::SweepRecord> record = co_await make_sweep_record(volume);
   if (!record) co_return;
   next.record = std::move(*record);
   next.record.set_is_routine(last && last.mapped().epoch == next.epoch &&
-                             last.mapped().missed_delete_count == next.missed_delete_count);
+                             last.mapped().missed_delete_count == next.missed_delete_count &&
+                             last.mapped().loss_revision == next.loss_revision);
   publications_[volume.get_id()] = std::move(next);
 }
 

@@ -28,6 +28,7 @@ class SweepPublisher {
     uint64_t chunk_change_count = 0;
     uint64_t missed_delete_count = 0;
     bool had_uncommitted_chunks = false;
+    uint64_t loss_revision = 0;
     bool is_sent = false;
     wire::SweepRecord record;
   };

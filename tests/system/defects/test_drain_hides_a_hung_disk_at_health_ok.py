@@ -3,11 +3,10 @@
 from bench.local_cluster import KIB, MIB
 from cluster_control import poll_until, wait_for_stable_health
 from inspection import wait_for_disk_state
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import write_extents
 
 
-@mark_known_defect("the state `draining` replaces `suspect`", depends_on_timing=True)
 def test_health_is_not_ok_while_a_hung_disk_is_draining(start_cluster):
     def is_hung_disk_hidden():
         return cluster.get_health() == "ok" and cluster.get_disks()[1]["is_needed"]

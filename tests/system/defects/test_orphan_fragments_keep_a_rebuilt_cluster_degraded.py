@@ -9,7 +9,7 @@ import pytest
 from bench.local_cluster import KIB
 from cluster_control import list_nodes, poll_for_stable_health, wait_for_stable_health
 from inspection import find_disk, wait_for_disk_state
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import make_data, open_uri
 
 TOMBSTONE_LIFETIME_SECONDS = 120
@@ -24,7 +24,6 @@ def overwrite_volume(uri, duration_seconds):
 
 
 @pytest.mark.long
-@mark_known_defect("repair takes the orphans of a deleted chunk for a damaged chunk", depends_on_timing=True)
 def test_rebuilds_end_after_drains_under_overwrites(start_cluster):
     cluster = start_cluster(machine_count=21)
     with ThreadPoolExecutor(1) as pool:

@@ -393,6 +393,11 @@ class StalledCopyTest : public testing::Test {
       });
     });
   }
+  bool is_first_copy_repaired() {
+    return std::ranges::any_of(cluster.get_task_starts(), [&](const RepairCluster::TaskStart& task) {
+      return task.range.first == copied_ranges.front().first && task.traffic_class == wire::TRAFFIC_REPAIR_1_LOST;
+    });
+  }
   uint32_t get_source_disk() const { return std::to_underlying(copied_ranges.front().former_homes.front().disk); }
   // A disk that stays in the first of copied_ranges.
   uint32_t get_staying_disk() const {
@@ -440,6 +445,7 @@ TEST_F(StalledCopyTest, RolledBackSourceIsDamaged) {
   cluster.get_disk(get_source_disk()).fragments.clear();
   cluster.update_disk(get_source_disk(), [](DiskEntry& disk) { ++disk.incarnation; });
   EXPECT_FALSE(cluster.run_until_redundant(60s));
+  EXPECT_TRUE(is_first_copy_repaired());
   EXPECT_EQ(cluster.get_service().get_summary().max_lost_count, 1);
   cluster.get_disk(kTargetDisk).is_cut_off = false;
   cluster.get_simulator().run_for(60s);
@@ -450,6 +456,7 @@ TEST_F(StalledCopyTest, RestartedSourceIsDamaged) {
   cluster.get_disk(get_source_disk()).fragments.clear();
   cluster.update_disk(get_source_disk(), [](DiskEntry& disk) { ++disk.start_id; });
   EXPECT_FALSE(cluster.run_until_redundant(60s));
+  EXPECT_TRUE(is_first_copy_repaired());
   cluster.get_disk(kTargetDisk).is_cut_off = false;
   cluster.get_simulator().run_for(60s);
   expect_full_recovery(cluster);
