@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/map_relay.h"
+#include "chunk/node_relay.h"
 #include "protocol/conversions.h"
 #include "rpc/frame_stream.h"
 
@@ -50,9 +51,21 @@ const wire::DiskInfo* ClusterView::find_disk(DiskId id) const {
 
 void ClusterView::apply_range(const Range& range) { map_.apply(range); }
 
+// Fragments keep moving while only this process is cut off from the controllers. So from the second failure on, the
+// changes come through a node. The result stays that of the direct call.
 Task<Result<>> ClusterView::fetch_changes() {
+  Result<> direct_result;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const wire::GetClusterViewResponse reply, co_await feed_.fetch_next_reply());
+    Result<wire::GetClusterViewResponse> fetched;
+    if (direct_result) fetched = co_await feed_.fetch_next_reply();
+    if (!fetched) direct_result = std::unexpected(fetched.error());
+    if (has_error(direct_result, ErrorCode::kUnavailable) && !last_fetch_result_) {
+      wire::GetClusterViewRequest request;
+      request.set_range_version(feed_.get_range_version());
+      fetched = co_await query_through_node(runtime_, rpc_, *this, kGetClusterView, request);
+    }
+    if (!fetched) co_return direct_result;
+    const wire::GetClusterViewResponse& reply = *fetched;
     CO_RETURN_IF_ERROR(apply_changes(reply.changes()));
     feed_.advance_past(reply);
     journals_per_disk_ = static_cast<double>(reply.journal_count() * kFragmentCount) /
@@ -62,7 +75,7 @@ Task<Result<>> ClusterView::fetch_changes() {
     if (!reply.has_more()) break;
   }
   if (map_.is_complete()) is_loaded_.set();
-  co_return {};
+  co_return direct_result;
 }
 
 Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewResponse& reply) {

@@ -146,7 +146,7 @@ Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name,
   if (may_call_controller) {
     wire::LocateVolumeRequest request;
     request.set_name(export_name);
-    const auto location = co_await components_->controller.call(kLocateVolume, request, kLocateTimeout);
+    const auto location = co_await components_->router.locate_volume(request);
     if (location) co_return location->volume().size_bytes();
   }
   const auto owned = components_->owner == nullptr ? nullptr : components_->owner->find_volume(export_name);

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "chunk/map_relay.h"
+#include "chunk/node_relay.h"
 #include "node/control_log/control_log_service.h"
 #include "node/disk_service.h"
 #include "node/disk_set.h"
@@ -68,6 +69,8 @@ Task<Result<>> Node::run() {
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));
   state.server.add_handler(kProbeNode, std::bind_front(&State::probe_node, &state));
   state.server.add_handler(kGetMapPage, std::bind_front(&MapRelay::get_page, &state.map_relay));
+  state.server.add_handler(kGetClusterView, make_query_relay(state.controller, kGetClusterView));
+  state.server.add_handler(kLocateVolume, make_query_relay(state.controller, kLocateVolume));
   state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));
   state.disks.start();

@@ -30,6 +30,7 @@ class ClientRegistry {
   void remove_closed_connection(const Key& key);
   // used_rollback_count is the session's, if any of its requests has succeeded.
   void remove_interrupted_connection(const Key& key, std::optional<uint32_t> used_rollback_count, bool is_unreachable);
+  bool has_client(const Key& key) const { return clients_.contains(key); }
   bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
 
  private:

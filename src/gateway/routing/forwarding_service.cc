@@ -207,6 +207,13 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
         return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
       },
       get_forward_demand);
+  server.add_handler(
+      kLocateVolume,
+      [&](Message<wire::LocateVolumeRequest> request) -> Task<Result<Message<wire::LocateVolumeResponse>>> {
+        if (const VolumeLocation location = router.locate_owned_volume(request.body))
+          co_return Message<wire::LocateVolumeResponse>{*location};
+        co_return make_error(ErrorCode::kNotOwner, "the volume is not attached to this gateway");
+      });
   server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
     return serve_capture(owner.get(), std::move(request.body));
   });

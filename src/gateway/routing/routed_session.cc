@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kTokenTimeout = 1s;
 // The time for an owner's refusal to arrive before the forwarder's deadline.
 constexpr Duration kReplyAllowance = 2s;
+constexpr Duration kRouteCheckInterval = 1s;
+// Giving up on a write ends the session, so the previous owner has this long to refuse it after a handoff.
+constexpr Duration kFormerOwnerWriteTimeout = 10s;
 constexpr Duration kReservationTimeout = 1s;
 // A session counts as throttled for this long after a delayed request.
 constexpr Duration kThrottledPeriod = 1s;
@@ -22,6 +25,7 @@ RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route,
     : router_(router),
       runtime_(router.get_services().runtime),
       route_(std::move(route)),
+      volume_name_(record.name()),
       size_bytes_(record.size_bytes()),
       rollback_count_(record.rollback_count()),
       id_(runtime_.generate_random()),
@@ -34,6 +38,8 @@ RoutedSession::~RoutedSession() {
   ClientRegistry& clients = router_.get_clients();
   if (has_disconnect_request_ || client_->get_peer_state() == PeerState::kClosed) {
     clients.remove_closed_connection(client_key_);
+    if (client_key_.uses_volume_name && !clients.has_client(client_key_))
+      router_.release_name(volume_name_, client_key_);
   } else {
     clients.remove_interrupted_connection(client_key_,
                                           has_served_request_ ? std::optional(rollback_count_) : std::nullopt,
@@ -50,6 +56,7 @@ Task<Result<>> RoutedSession::open_at_owner(TimePoint deadline) {
 
 Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
   client_key_.identity = socket.get_peer_identity();
+  if (client_key_.uses_volume_name) CO_RETURN_IF_ERROR(router_.bind_name(volume_name_, client_key_));
   CO_RETURN_IF_ERROR(router_.get_clients().add_connection(client_key_, rollback_count_));
   client_ = &socket;
   // A client can send writes and close before its handshake is answered.
@@ -253,16 +260,36 @@ wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation
   return request;
 }
 
+Task<Result<Message<wire::ForwardResponse>>> RoutedSession::call_owner(std::string address,
+                                                                       wire::ForwardRequest request,
+                                                                       CallOptions options) {
+  const Duration timeout = request.operation() == wire::ForwardRequest::WRITE ? kFormerOwnerWriteTimeout : Duration();
+  Result<Message<wire::ForwardResponse>> reply;
+  Event has_returned;
+  TaskScope call(runtime_);
+  call.spawn([&]() -> Task<> {
+    reply = co_await router_.get_services().rpc.call(kForward, address, request, std::move(options));
+    has_returned.set();
+  });
+  TimePoint owner_time = runtime_.now();
+  while (!co_await has_returned.wait(runtime_.now() + kRouteCheckInterval)) {
+    if (route_->remote_address == address) {
+      owner_time = runtime_.now();
+    } else if (runtime_.now() - owner_time >= timeout) {
+      co_return make_error(ErrorCode::kUnavailable, "{} no longer serves volume {}", address, volume_name_);
+    }
+  }
+  co_return reply;
+}
+
 Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const std::string& address,
                                                                           wire::ForwardRequest request,
                                                                           TimePoint deadline) {
-  auto reply =
-      co_await router_.get_services().rpc.call(kForward, address, request, {.timeout = deadline - runtime_.now()});
+  auto reply = co_await call_owner(address, std::move(request), {.timeout = deadline - runtime_.now()});
   if (has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kTimeout) ||
       has_error(reply, ErrorCode::kBusy)) {
     reply.error().code = ErrorCode::kNotOwner;
   }
-  if (reply) route_->last_reply_time = runtime_.now();
   if (reply) route_->has_limits = reply->body.has_limits();
   if (reply) route_->waits_without_limit = reply->body.waits_without_limit();
   co_return reply;
@@ -275,6 +302,7 @@ Task<Result<BufferChain>> RoutedSession::forward_read(std::string address, uint6
   if (get_total_size(reply.payload) != size_bytes) {
     co_return make_error(ErrorCode::kCorrupt, "{} answered a read of {} bytes with another size", address, size_bytes);
   }
+  route_->last_reply_time = runtime_.now();
   co_return std::move(reply.payload);
 }
 
@@ -307,8 +335,11 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
   message.set_deadline_ns(token.body.clock_ns() + ((deadline - now) * 95 / 100).count());
   CallOptions options{.timeout = deadline - now + kReplyAllowance, .channel = Channel::kBulk, .flow = message.volume()};
   if (!request.data.empty()) options.payload = {request.data};
-  const auto reply = co_await router_.get_services().rpc.call(kForward, address, message, std::move(options));
-  if (reply && reply->body.error_code() == 0) co_return {};
+  const auto reply = co_await call_owner(address, message, std::move(options));
+  if (reply && reply->body.error_code() == 0) {
+    route_->last_reply_time = runtime_.now();
+    co_return {};
+  }
   if (reply)
     co_return std::unexpected(Error{static_cast<ErrorCode>(reply->body.error_code()), reply->body.error_message()});
   const ErrorCode code = reply.error().code;

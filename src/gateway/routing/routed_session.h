@@ -63,6 +63,9 @@ class RoutedSession final : public Session {
 
   wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
                                     uint64_t size_bytes) const;
+  // It also ends, with kUnavailable, if the route no longer leads to address. A replaced owner may never learn of it.
+  Task<Result<Message<wire::ForwardResponse>>> call_owner(std::string address, wire::ForwardRequest request,
+                                                          CallOptions options);
   // For requests without side effects. A failure to reach the owner becomes kNotOwner.
   Task<Result<Message<wire::ForwardResponse>>> forward_query(const std::string& address, wire::ForwardRequest request,
                                                              TimePoint deadline);
@@ -75,6 +78,7 @@ class RoutedSession final : public Session {
   VolumeRouter& router_;
   Runtime& runtime_;
   std::shared_ptr<Route> route_;
+  std::string volume_name_;
   uint64_t size_bytes_;
   uint32_t rollback_count_;
   uint64_t id_;

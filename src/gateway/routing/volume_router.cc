@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "chunk/node_relay.h"
 #include "gateway/ownership/volume_moves.h"
 #include "gateway/routing/limited_session.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kLookupTimeout = 1s;
 constexpr Duration kLookupInterval = 50ms;
 constexpr Duration kRouteRetention = 10min;
 constexpr int kRouteRefreshesPerPoll = 4;
+constexpr int kRelayAttemptCount = 3;
 constexpr Duration kMaxPause = 4s;
 constexpr Duration kPauseCheckInterval = 500ms;
 constexpr Duration kRouteRefreshInterval = 1s;
@@ -57,6 +59,10 @@ Task<> VolumeRouter::refresh_idle_routes() {
         entry->second->waits_without_limit = location->volume().limits().waits_without_limit();
         const std::string& address = location->serving_address();
         if (!address.empty() && address != settings_.advertised_address) entry->second->remote_address = address;
+        if (address == settings_.advertised_address) {
+          entry->second->remote_address.clear();
+          entry->second->needs_lookup = true;
+        }
       }
       co_await sleep_for(services_.controller.get_poll_interval() / kRouteRefreshesPerPoll);
     }
@@ -74,6 +80,31 @@ VolumeLocation VolumeRouter::locate_owned_volume(const wire::LocateVolumeRequest
   return location;
 }
 
+Task<Result<wire::LocateVolumeResponse>> VolumeRouter::locate_volume(wire::LocateVolumeRequest request) {
+  auto location = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+  for (int count = 0; count < kRelayAttemptCount && has_error(location, ErrorCode::kUnavailable); ++count) {
+    auto relayed =
+        co_await query_through_node(services_.runtime, services_.rpc, services_.view, kLocateVolume, request);
+    if (!has_error(relayed, ErrorCode::kUnavailable)) location = std::move(relayed);
+  }
+  // The owner answers from its own record once no controller does.
+  if (const auto owned =
+          location && owner_ != nullptr ? owner_->find_volume(VolumeId{location->volume().id()}) : nullptr) {
+    owned->get_record().set_size_bytes(std::max(owned->get_record().size_bytes(), location->volume().size_bytes()));
+  }
+  co_return location;
+}
+
+Result<> VolumeRouter::bind_name(const std::string& name, const ClientKey& client) {
+  const auto binding = name_bindings_.try_emplace({name, client.identity}, client.volume).first;
+  if (binding->second != client.volume) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} has used an earlier volume named {}: use the export from `strew volume uri {}`",
+                      client.identity, name, name);
+  }
+  return {};
+}
+
 Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeRequest request) {
   VolumeLocation location = locate_owned_volume(request);
   if (!location && locate_in_threads_) location = co_await locate_in_threads_(request);
@@ -81,7 +112,11 @@ Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeR
   // The newest comes first, because a deleted volume of the same name may still have a route.
   for (const auto& [id, route] : std::views::reverse(routes_)) {
     if (id != VolumeId{request.volume()} && !has_name(route->record, request.name())) continue;
-    *location.emplace().mutable_volume() = route->record;
+    // The route's own record may predate a resize or a fence.
+    const std::string address = route->remote_address;
+    if (address.empty()) break;
+    const auto reply = co_await services_.rpc.call(kLocateVolume, address, request, {.timeout = kLookupTimeout});
+    if (reply) location = reply->body;
     break;
   }
   co_return location;
@@ -131,8 +166,7 @@ Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& na
   wire::LocateVolumeRequest request;
   request.set_name(name);
   while (true) {
-    const Result<wire::LocateVolumeResponse> location =
-        co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+    const Result<wire::LocateVolumeResponse> location = co_await locate_volume(request);
     if (location) co_return location->volume();
     if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
     // An attached volume accepts connections while no controller answers.

@@ -33,7 +33,7 @@ struct Route {
   TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;
   TimePoint last_use_time;
-  TimePoint last_reply_time;  // From remote_address.
+  TimePoint last_reply_time;  // Of a forwarded read or write that succeeded.
 };
 
 // Exactly one is set.
@@ -54,7 +54,9 @@ class VolumeRouter final : public SessionProvider {
   Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
 
   VolumeLocation locate_owned_volume(const wire::LocateVolumeRequest& request) const;
-  // Also searches the other threads of the process, and the routes. A route gives no serving_address.
+  // Asks the leader, if necessary through a node.
+  Task<Result<wire::LocateVolumeResponse>> locate_volume(wire::LocateVolumeRequest request);
+  // Also asks the other threads of the process, and the last known owner.
   Task<VolumeLocation> locate_without_controller(wire::LocateVolumeRequest request);
   void set_thread_lookup(VolumeLookup lookup) { locate_in_threads_ = std::move(lookup); }
 
@@ -64,6 +66,11 @@ class VolumeRouter final : public SessionProvider {
   // Ends the sessions of volumes that are not served here if this process has been paused. Their clients may have moved
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
+
+  // A controller retires the name of a deleted volume only for the clients that it knows of. So a client that has
+  // opened a volume by its plain name, and may reconnect, is kept from the next volume of that name here too.
+  Result<> bind_name(const std::string& name, const ClientKey& client);
+  void release_name(const std::string& name, const ClientKey& client) { name_bindings_.erase({name, client.identity}); }
 
   bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable() && owner_->has_recent_heartbeat(); }
   ClientRegistry& get_clients() { return clients_; }
@@ -85,6 +92,7 @@ class VolumeRouter final : public SessionProvider {
   ClientRegistry clients_;
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
+  std::map<std::pair<std::string, std::string>, uint32_t> name_bindings_;  // Volume IDs by name and identity.
   VolumeLookup locate_in_threads_;
   TimePoint last_running_time_;
   TaskScope tasks_;

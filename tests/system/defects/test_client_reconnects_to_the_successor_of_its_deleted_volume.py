@@ -7,12 +7,11 @@ import nbd
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import CONTROLLERS, get_volume, heal_partition, poll_for_stable_health, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, read_with_retries, write_volume
 
 
-@mark_known_defect("a deletion retires the name only if a client is listed", depends_on_timing=True)
 def test_unreported_client_does_not_open_the_successor_of_its_volume(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))
     plain_uri = cluster.create_volume("vm", 16 * MIB, "gateway1").split("~")[0]

@@ -7,12 +7,11 @@ import nbd
 
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, write_volume
 
 
-@mark_known_defect("a forwarding gateway takes the size from its cached record", depends_on_timing=True)
 def test_forwarded_export_has_the_current_size_in_a_control_outage(start_cluster):
     cluster = start_cluster(gateway_count=2)
     handle = connect_nbd(cluster.create_volume("vm", 64 * MIB, "gateway0"))

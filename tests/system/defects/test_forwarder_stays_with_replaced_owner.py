@@ -4,14 +4,13 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import CONTROLLERS, get_volume, list_nodes, poll_until, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, try_read, try_request, write_volume
 
 FORWARDERS = ["gateway1", "gateway2"]
 
 
-@mark_known_defect("only the error of a fenced owner starts a new lookup", depends_on_timing=True)
 @pytest.mark.parametrize("operation", ["read", "write"])
 def test_forwarded_requests_reach_the_new_owner(start_cluster, operation):
     cluster = start_cluster(gateway_count=3, settings=("gateway.read_timeout=12s", "gateway.write_timeout=12s"))

@@ -5,13 +5,12 @@ import time
 from bench.local_cluster import MIB
 from cluster_control import CONTROLLERS, list_nodes, poll_until, start_partition, wait_for_stable_health
 from disk_damage import list_machine_disks
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, list_unreadable_offsets, write_extents
 
 EXTENT_COUNT = 40  # 1 in 8 chunks has fragments on all 5 machines.
 
 
-@mark_known_defect("only a controller refreshes a gateway's map", depends_on_timing=True)
 def test_moved_fragments_are_readable_while_the_owner_has_no_controller(start_cluster):
     cluster = start_cluster(machine_count=17, disk_size_bytes=128 * MIB, gateway_count=2,
                             settings=("gateway.read_timeout=10s",))

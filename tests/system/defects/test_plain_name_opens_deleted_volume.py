@@ -4,11 +4,9 @@ import time
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import CONTROLLERS, get_volume, start_partition
-from known_defect import mark_known_defect
 from volume_io import assert_content, make_data, open_uri
 
 
-@mark_known_defect("without a controller, a gateway resolves a plain name from its cache", depends_on_timing=True)
 def test_plain_name_does_not_open_a_deleted_volume(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))
     plain_uri = cluster.create_volume("vm", 16 * MIB, "gateway0").split("~")[0]
