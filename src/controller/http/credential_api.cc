@@ -1,10 +1,13 @@
 #include "controller/http/credential_api.h"
 
 #include "controller/store/request_history.h"
+#include "protocol/methods.h"
 #include "protocol/volume_credential.h"
 
 namespace strew::api {
 namespace {
+
+constexpr Duration kConfirmationTimeout = 1s;
 
 Result<> issue_credential(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
   ASSIGN_OR_RETURN(const std::optional<bool> only_if_none, get_boolean_field(command.get_body(), "only_if_none"));
@@ -45,6 +48,35 @@ Result<Json> change_credentials(ControlState& state, Command& command, decltype(
   return describe_credentials(volume->get_record());
 }
 
+Task<Result<>> confirm_at_gateway(ControlState& state, wire::JournalRecord journal, VolumeId volume) {
+  wire::CheckCredentialsRequest request;
+  request.add_credentials()->set_volume(std::to_underlying(volume));
+  const auto reply =
+      co_await state.rpc.call(kCheckCredentials, journal.address(), request, {.timeout = kConfirmationTimeout});
+  if (reply) co_return {};
+  co_return make_error(
+      ErrorCode::kBusy,
+      "gateway {} may still accept revoked credentials: stop it or restore its connection, and repeat the command: {}",
+      journal.gateway_name(), reply.error().message);
+}
+
+// A gateway that is silent and has lost its lease counts as stopped.
+Task<Result<>> confirm_revocation(ControlState& state, VolumeId volume) {
+  CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
+  std::vector<Task<Result<>>> calls;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    const auto gateway = state.journals.get_gateways().find(journal.record.gateway_name());
+    if (gateway != state.journals.get_gateways().end() && !gateway->second.nbd_address().starts_with(kTlsAddressPrefix))
+      continue;
+    if (!journal.is_open() || (!state.journals.is_gateway_up(journal) && state.journals.has_lost_lease(journal)))
+      continue;
+    calls.push_back(confirm_at_gateway(state, journal.record, volume));
+  }
+  const std::vector<Result<>> results = co_await await_all(std::move(calls));
+  for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
+  co_return {};
+}
+
 }  // namespace
 
 Result<Json> handle_credentials_query(const ControlState& state, const wire::ApiRequest& request) {
@@ -57,7 +89,12 @@ Task<Result<Json>> handle_credential_issue(ControlState& state, Command& command
 }
 
 Task<Result<Json>> handle_credential_revocation(ControlState& state, Command& command) {
-  co_return change_credentials(state, command, revoke_credentials);
+  Result<Json> reply = change_credentials(state, command, revoke_credentials);
+  // kNotFound is the reply to a command that is repeated after an unconfirmed revocation.
+  if (reply || has_error(reply, ErrorCode::kNotFound)) {
+    CO_RETURN_IF_ERROR(co_await confirm_revocation(state, command.get_volume_id()));
+  }
+  co_return reply;
 }
 
 }  // namespace strew::api

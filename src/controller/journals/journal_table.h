@@ -67,6 +67,7 @@ class JournalTable {
   // Returns kFenced unless the journal is open.
   Result<Journal*> get_open_journal(uint64_t id);
   bool is_gateway_up(const Journal& journal) const;
+  bool has_lost_lease(const Journal& journal) const;
   // Whether a lane of any journal, open or not, has the disk.
   bool uses_disk(DiskId disk) const { return lanes_.has_live_lane(disk); }
   bool exceeds_rack_limit(const wire::Lane& lane) const { return lanes_.exceeds_rack_limit(lane); }
@@ -77,7 +78,6 @@ class JournalTable {
   const Journal* find_journal(JournalId id) const;
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
   bool are_gateways_restarting() const;
-  bool has_lost_lease(const Journal& journal) const;
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
   void index_closed_journal(const Journal& journal);

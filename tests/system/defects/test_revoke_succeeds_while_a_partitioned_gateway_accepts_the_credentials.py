@@ -2,12 +2,11 @@
 
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import CONTROLLERS, heal_partition, poll_until, run_until_success, start_partition
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, read_with_retries, try_read
 
 
-@mark_known_defect("a revocation waits for no gateway")
 def test_revoked_credentials_read_nothing_through_a_partitioned_gateway(start_cluster):
     cluster = start_cluster(gateway_count=2, settings=("local.nbd_transport=tls", "gateway.read_timeout=5s"))
     uri = cluster.create_volume("vm", 16 * MIB, "gateway0")
