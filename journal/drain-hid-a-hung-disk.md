@@ -10,4 +10,6 @@
 
 **Cost.** None known.
 
+**What remains.** A node calls a disk slow while a request hangs, or after 3 slow ones in a row. With requests of 3 s, health was `ok` for about 2 s, probably between those two conditions.
+
 **Tests.** `test_drain_hides_a_hung_disk_at_health_ok.py`.

@@ -79,6 +79,7 @@ TEST_F(RedundancyTest, ReleasedVolumeIsDegradedUntilItsLastChunksAreComplete) {
   StripeCorruptor observer(cluster);
   partition_from_nodes(get_gateway(0), {0, 1});
   ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  const ChunkId chunk = observer.get_chunks().begin()->first;
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "s"}}));
   // A rollback releases the volume, and the snapshot keeps the chunk.
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/s/rollback"));
@@ -88,7 +89,8 @@ TEST_F(RedundancyTest, ReleasedVolumeIsDegradedUntilItsLastChunksAreComplete) {
   cluster.start_all();
   expect_degraded_for(1s, 2);
   ASSERT_TRUE(is_success(wait_for_first_ok()));
-  EXPECT_EQ(count_fragments(observer.get_chunks().begin()->first), kFragmentCount);
+  EXPECT_EQ(count_fragments(chunk), kFragmentCount);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 
 TEST_F(RedundancyTest, GatewayWithoutAReportMayHaveWrittenOnlyTenFragments) {

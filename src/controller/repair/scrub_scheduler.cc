@@ -42,7 +42,9 @@ Task<> ScrubScheduler::run() {
       position_ = range.last + 1;
       if (range.last == UINT32_MAX) context_.runtime.count_event("repair.scrub_pass_finished");
     }
-    if (context_.runtime.now() < stored_time + kCursorStoreInterval) continue;
+    // A new leader repeats the ranges since the stored cursor, which delays the rest of the pass.
+    if (context_.runtime.now() < stored_time + std::min(kCursorStoreInterval, context_.settings.scrub_period / 8))
+      continue;
     stored_time = context_.runtime.now();
     store_cursor();
   }

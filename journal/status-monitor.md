@@ -1,0 +1,21 @@
+# Comparing status with the disks in the simulator
+
+Several bugs had one form: status took a missing report for health. `StatusMonitor` therefore polls status 4 times per simulated second, in every random run and in `RedundancyTest`.
+It takes the acknowledged batches and chunks from the wire, and their holders from the nodes' indexes. It fails after 7 consecutive replies that overstate the redundancy of a needed
+stripe, list no problem although it exceeds the rack limit, or call data unreadable while no chunk is.
+
+| Fix switched off | Random runs, 10 seeds | Scripted tests |
+|---|---|---|
+| [Unreported writes](tolerated-failure-count.md) | Seed 4 fails. | Fail |
+| [The rack limit](rack-limit-after-outage.md) | Seed 5 fails. | Fail |
+| [Rollbacks that a gateway does not see](rollback-unseen-by-gateway.md) | All pass. | Fail |
+| [Released volumes](unchecked-chunks-after-release.md), [sources of copies](sources-of-pending-copies.md) | Not run | Fail |
+| [Undecodable chunks](undecodable-chunk-at-health-ok.md), [forgotten corruption](forgotten-corruption-report.md) | The monitor does not see corrupt blocks. | Fail |
+
+## A marginal overload test
+
+These changes shifted the simulator's random numbers, and `OverloadTest.LargeReadsKeepTheirThroughput/Links` then reached 0.896 of its peak, against a limit of 0.9. It failed in 4 of 12 runs with
+6 seeds, and passes again since another unrelated change. The test is unchanged, and the cause is not fixed.
+
+Uneven placement was the wrong guess: 4 times the chunks, and then the default number of ranges, failed as often. No read is reconstructed. Some links stand nearly idle for 4 to 12 s although reads wait for them.
+The likely cause is that a gateway's grants are all taken by the busiest links. That was not confirmed.
