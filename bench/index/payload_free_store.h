@@ -92,6 +92,7 @@ class PayloadFreeStore final : public ChunkStore {
     if (!ledger_.contains(id)) cluster_.request_check(id);
   }
   bool has_unreported_damage() const override { return cluster_.has_unreported_damage(); }
+  bool has_overdue_damage() const override { return cluster_.has_overdue_damage(); }
   uint64_t get_first_unchecked_serial(VolumeId volume) const override {
     return cluster_.get_first_unchecked_serial(volume);
   }
