@@ -17,8 +17,19 @@ from volume_content import hash_volume, open_volume
 
 IMAGE_DIRECTORY = Path(__file__).parent / "images"
 VERSIONS = ["0.1.0", "df37df9"]
-# defects/test_stored_snapshot_with_undecided_blocks_returns_old_data.py reads these.
-EXCLUDED_VOLUMES = ["undecided-parent", UNDECIDED_CLONE]
+
+
+def delete_undecided_snapshot(cluster):
+    """Returns the content that remains.
+
+    defects/test_stored_snapshot_with_undecided_blocks_returns_old_data.py checks that snapshot and its clone.
+    """
+    content = read_expected_content(cluster, [UNDECIDED_CLONE])
+    if "undecided-parent" in content:
+        cluster.run_command("volume", "delete", UNDECIDED_CLONE, "--force")
+        cluster.run_command("snapshot", "delete", "undecided-parent", "first")
+        del content["undecided-parent"]["snapshots"]["first"]
+    return content
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -28,8 +39,8 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
                                 base_port)
         stack.callback(cluster.stop)
         cluster.start()
-        expected_content = read_expected_content(cluster, EXCLUDED_VOLUMES)
-        assert describe_content(cluster, EXCLUDED_VOLUMES) == expected_content
+        expected_content = delete_undecided_snapshot(cluster)
+        assert describe_content(cluster) == expected_content
         assert_fully_redundant(cluster)
 
         # With four machines down, reads decode the parity that the release computed.
@@ -43,7 +54,7 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
         expected_content["clay"]["sha256"] = hash_volume(cluster, "clay")
         cluster.stop()
         cluster.start()
-        assert describe_content(cluster, EXCLUDED_VOLUMES) == expected_content
+        assert describe_content(cluster) == expected_content
         assert_fully_redundant(cluster)
 
         # After the rebuild 12 machines hold every stripe, so reads without four of them use the rebuilt fragments.
@@ -67,7 +78,8 @@ def test_image_of_a_release_opens_whole_after_3_nodes_start_late(strew_binary, d
         wait_until(lambda: find_log_events(cluster, "gateway", "takeover_started"), "a takeover has started")
         time.sleep(15)  # The takeovers stop waiting for the late nodes.
         cluster.start()
-        assert describe_content(cluster, EXCLUDED_VOLUMES) == read_expected_content(cluster, EXCLUDED_VOLUMES)
+        expected_content = delete_undecided_snapshot(cluster)
+        assert describe_content(cluster) == expected_content
         assert_fully_redundant(cluster)
 
 
