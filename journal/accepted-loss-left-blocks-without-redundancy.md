@@ -10,6 +10,9 @@ copied every inherited extent, and failed on those that nothing had marked as lo
 own copy. A cloned snapshot cannot change, so health stays `degraded`, with no tolerated failure, until its clones are gone. Further damage is
 [listed again](loss-accept-destroyed-blocks-on-a-silent-disk.md). GC and flatten also report a chunk that they cannot read, so its loss is listed without a client's read.
 
+**A bug of the fix.** An independent test returned all fragments of a cloned snapshot, and health stayed `degraded`: a replicated chunk that had been listed as unrepairable was never examined again.
+One whose damage a read has shown now leaves the list when all of its copies can be read.
+
 **Cost.** Each clone stores its own copy of the remaining blocks. A volume with a damaged chunk is audited every 30 s until that is gone.
 
 **Tests:** `LossAcceptanceTest`, `test_accepted_loss_with_snapshot_leaves_live_blocks_without_redundancy.py`, `test_flatten_fails_for_good_after_accepted_loss.py`.

@@ -8,6 +8,8 @@ list made every address return EIO, although all data chunks were intact. After 
 **Fix.** Both are now stored as runs are, with a copy in each of the 8 data fragments, by one shared writer and reader. The base records the end of its last extent, and
 all addresses from there on are zeros whatever is lost. Roots have version 3.
 
+**Failed attempt.** To leave a unit test unchanged, the end applied only once a part had been read as lost. An independent test showed that reads beyond it then failed until the acceptance, and were not listed.
+
 **What remains.** A lost page still takes its up to 512 extents with it. A base of an earlier release gains the copies only when a merge rewrites the part.
 
 **Cost.** A list or directory takes 8 times its blocks, which for one block is no more than its stripe took before. A stream of more than one block needs one more chunk.

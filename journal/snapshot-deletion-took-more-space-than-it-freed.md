@@ -13,6 +13,12 @@ every compaction filled the GC reserve and was discarded, so writes never resume
 
 **Wrong guess.** The first test of the steps passed without a step. It trimmed holes between its snapshots, and then rewrote the same 64 blocks, and neither makes a merge due. So all snapshots had one base.
 
+**What an independent test of the fix found.**
+
+- Deleting another snapshot between two steps ended the pass, and left both copies in the GC reserve. Two such deletions blocked all later passes. A pass that has committed a step now goes on with the new listing.
+- A victim with an accepted loss failed every pass, while the rewrite of that loss waited for space. Damaged chunks are no longer victims.
+- Open: if many distinct bases share a segment, the pass is skipped, and a full cluster keeps that garbage until more snapshots are deleted. Each distinct segment would have to be rewritten once, but a merge moves segment boundaries.
+
 **Cost.** A compaction no longer merges a snapshot's runs. Each step scans all snapshots. A crash between two steps leaves the moved blocks stored twice until one group of snapshots is deleted.
 
 **Tests:** `FullClusterTest`, `test_snapshot_deletion_increases_used_space.py`, `test_full_cluster_with_30_snapshots_never_frees_garbage.py`.

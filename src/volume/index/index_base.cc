@@ -39,7 +39,7 @@ size_t IndexBase::find_segment(uint64_t block) const {
 
 bool IndexBase::visit_extents(BlockRange range, ExtentVisitor visit, IndexAccess access) const {
   // A lost page stands for all addresses of its segment, which for the last one are unbounded.
-  if (const uint64_t end_block = get_end_block(); has_lost_part() && range.end > end_block) {
+  if (const uint64_t end_block = get_end_block(); range.end > end_block) {
     if (range.first < end_block && !visit_extents({range.first, end_block}, visit, access)) return false;
     return visit({.blocks = {std::max(range.first, end_block), range.end}});
   }

@@ -140,7 +140,10 @@ class LossAudit {
     if (lost == findings_.chunks.end()) return;
     BlockSet& unreadable = lost->second.unreadable_offsets;
     const std::vector<BlockRange> copies = list_chunk_copies(chunk.block_count(), true);
-    if (!std::ranges::all_of(copies, std::bind_front(&BlockSet::overlaps, &unreadable))) unreadable = {};
+    if (lost->second.is_readable() || std::ranges::all_of(copies, std::bind_front(&BlockSet::overlaps, &unreadable)))
+      return;
+    lost->second.has_unreadable_copy = true;
+    unreadable = {};
   }
 
   void examine_stream(StreamLayout layout) {

@@ -10,7 +10,8 @@ namespace strew {
 struct LostChunk {
   Chunk chunk;
   BlockSet unreadable_offsets;
-  bool is_accepted = false;  // An acceptance covers as many unreadable blocks as it has.
+  bool has_unreadable_copy = false;  // Of a replicated chunk that is readable nevertheless.
+  bool is_accepted = false;          // An acceptance covers as many unreadable blocks as it has.
 
   // True if it has fewer than 8 fragments, but those have all of its blocks, or one copy of them.
   bool is_readable() const { return unreadable_offsets.get_intervals().empty(); }

@@ -28,16 +28,14 @@ wire::LossReport make_report(const LossState& loss, const LossFindings& findings
     if (serials->size() < kMaxListedLostChunks) serials->Add(serial);
   };
   for (const auto& [serial, lost] : findings.chunks) {
-    if (lost.is_readable()) {
-      add_serial(report.mutable_unrepairable_serials(), serial);
-      continue;
-    }
-    if (report.damage_size() < 2 * kMaxListedLostChunks) {
+    if ((!lost.is_readable() || lost.has_unreadable_copy) && report.damage_size() < 2 * kMaxListedLostChunks) {
       wire::LossReport::ChunkDamage& damage = *report.add_damage();
       damage.set_serial(serial);
       damage.set_unreadable_block_count(lost.count_unreadable_blocks());
     }
-    if (lost.is_accepted) {
+    if (lost.is_readable()) {
+      add_serial(report.mutable_unrepairable_serials(), serial);
+    } else if (lost.is_accepted) {
       add_serial(report.mutable_accepted_serials(), serial);
     } else {
       lost_serials.insert(serial);
@@ -55,6 +53,8 @@ AuditScope make_audit_scope(const wire::VolumeLoss& recorded, const SerialSet& s
   scope.unrepairable.insert(recorded.suspect_serials().begin(), recorded.suspect_serials().end());
   scope.unrepairable.insert(report.unrepairable_serials().begin(), report.unrepairable_serials().end());
   scope.candidates.insert(scope.unrepairable.begin(), scope.unrepairable.end());
+  // A read has shown the damage of these, and so shows the return of their fragments too.
+  for (const wire::LossReport::ChunkDamage& damage : report.damage()) scope.unrepairable.erase(damage.serial());
   scope.candidates.insert(report.lost_serials().begin(), report.lost_serials().end());
   scope.candidates.insert(report.accepted_serials().begin(), report.accepted_serials().end());
   // A full list may have left chunks out.

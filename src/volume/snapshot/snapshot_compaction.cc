@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentChunks = 4;
 constexpr Duration kRetryDelay = 250ms;
+constexpr size_t kMaxRefusalCount = 240;
 constexpr Duration kDeletionTimeout = 30s;
 constexpr size_t kAssignedExtentsPerStep = 1024;
 
@@ -69,17 +70,21 @@ class Compaction {
     CO_RETURN_IF_ERROR(co_await find_references(victims));
     if (index_growth_blocks_ > options_.max_index_growth_blocks) co_return false;
     CO_RETURN_IF_ERROR(co_await copy_victims());
-    wire::SyncSnapshotsRequest request;
-    for (const int index : affected_indexes_) {
-      if (needs_intermediate_commit()) CO_RETURN_IF_ERROR(co_await commit_step(std::exchange(request, {})));
-      CO_ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root(to_bytes(listing_.snapshots(index).root())));
-      // After a flatten or a loss, not even an extent that a run hides may refer to a victim.
-      CO_RETURN_IF_ERROR(co_await (can_use_reserve_ ? rewrite_layers(root) : merge_moves(root, must_rewrite(index))));
-      wire::SyncSnapshotsRequest::Replacement& replacement = *request.add_replacements();
-      replacement.set_index(index);
-      replacement.set_root(std::string(to_string_view(encode_root(std::move(root)).span())));
+    // Once some snapshots refer to the copies, giving up would leave the blocks stored twice. So later steps go on with
+    // whichever snapshots exist by then.
+    size_t refusal_count = 0;
+    for (bool is_first_step = true;; is_first_step = false) {
+      wire::SyncSnapshotsRequest request;
+      CO_ASSIGN_OR_RETURN(const bool is_complete, co_await add_replacements(request));
+      if (!is_first_step && request.replacements().empty()) break;
+      CO_ASSIGN_OR_RETURN(const bool is_applied, co_await replace_roots(std::move(request)));
+      if (!is_applied && (is_first_step || ++refusal_count > kMaxRefusalCount)) {
+        co_return make_error(ErrorCode::kConflict, "the snapshots of volume {} have changed", volume_.get_id());
+      }
+      if (is_first_step && is_complete) break;
+      if (!is_applied) co_await sleep_for(kRetryDelay);
+      if (!is_complete && is_applied) co_await delete_replaced_indexes();
     }
-    CO_RETURN_IF_ERROR(co_await replace_roots(std::move(request)));
     CO_RETURN_IF_ERROR(co_await relocate_volume_extents());
     co_return true;
   }
@@ -122,7 +127,7 @@ class Compaction {
       CO_RETURN_IF_ERROR(co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, add_reference));
       if (snapshot_index.get_base() != nullptr) add_index_growth(*snapshot_index.get_base(), affected_blocks);
       co_await snapshot_index.replace_base(nullptr).free_memory();
-      if (is_affected) affected_indexes_.push_back(index);
+      if (!is_affected) final_roots_.insert(listing_.snapshots(index).root());
       for (CompactedVictim& victim : victims_) {
         co_await volume_.wait_for_step(victim.references.size());
         remove_overlaps(victim.references);
@@ -292,6 +297,7 @@ class Compaction {
     }
     CO_RETURN_IF_ERROR(written);
     volume_.get_shared_chunks().retain_chunk(written->chunk, true);
+    index_chunks_.push_back(written->chunk);
     uncommitted_index_blocks_ += written->chunk.block_count;
     co_return written->chunk;
   }
@@ -304,27 +310,35 @@ class Compaction {
            has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
   }
 
+  // Returns false if it has left snapshots for a later step.
+  Task<Result<bool>> add_replacements(wire::SyncSnapshotsRequest& request) {
+    for (int index = 0; index < listing_.snapshots_size(); ++index) {
+      const wire::SnapshotRoot& snapshot = listing_.snapshots(index);
+      if (snapshot.is_cloned() || (final_roots_.contains(snapshot.root()) && !must_rewrite(index))) continue;
+      if (!request.replacements().empty() && needs_intermediate_commit()) co_return false;
+      CO_ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root(to_bytes(snapshot.root())));
+      // After a flatten or a loss, not even an extent that a run hides may refer to a victim.
+      CO_RETURN_IF_ERROR(co_await (can_use_reserve_ ? rewrite_layers(root) : merge_moves(root, must_rewrite(index))));
+      wire::SyncSnapshotsRequest::Replacement& replacement = *request.add_replacements();
+      replacement.set_index(index);
+      replacement.set_root(std::string(to_string_view(encode_root(std::move(root)).span())));
+    }
+    co_return true;
+  }
+
   // The pins of the targets keep them, and the newer index chunks, from being deleted meanwhile.
-  Task<Result<>> commit_step(wire::SyncSnapshotsRequest request) {
-    CO_ASSIGN_OR_RETURN(const wire::SyncSnapshotsResponse reply, co_await replace_roots(request));
-    for (const auto& replacement : request.replacements()) {
-      listing_.mutable_snapshots(static_cast<int>(replacement.index()))->set_root(replacement.root());
-    }
-    const auto serialize = [](const wire::SnapshotRoot& snapshot) { return snapshot.SerializeAsString(); };
-    if (!std::ranges::equal(listing_.snapshots(), reply.snapshots(), {}, serialize, serialize)) {
-      co_return make_error(ErrorCode::kConflict, "the snapshots of volume {} have changed", volume_.get_id());
-    }
-    listing_.set_revision(reply.revision());
+  Task<> delete_replaced_indexes() {
     co_await options_.delete_replaced_indexes();
     for (const UncommittedChunk& target : targets_) volume_.get_shared_chunks().retain_chunk(target.chunk, false);
+    for (const Chunk& chunk : index_chunks_) volume_.get_shared_chunks().retain_chunk(chunk, true);
     uncommitted_index_blocks_ = 0;
     deletion_deadline_ = volume_.get_runtime().now() + kDeletionTimeout;
     volume_.get_runtime().count_event("snapshot.compaction_step_committed");
-    co_return {};
   }
 
   // Any reply ends the request's revision, so no earlier attempt can take effect after it.
-  Task<Result<wire::SyncSnapshotsResponse>> replace_roots(wire::SyncSnapshotsRequest request) {
+  // Returns whether a snapshot has one of the new roots.
+  Task<Result<bool>> replace_roots(wire::SyncSnapshotsRequest request) {
     request.set_revision(listing_.revision());
     Result<wire::SyncSnapshotsResponse> reply = co_await sync_snapshots(volume_, request);
     while (!reply && volume_.get_phase() != Volume::Phase::kClosed) {
@@ -333,14 +347,15 @@ class Compaction {
       reply = co_await sync_snapshots(volume_, request);
     }
     CO_RETURN_IF_ERROR(reply);
-    for (const wire::SnapshotRoot& snapshot : reply->snapshots()) {
-      const auto& replacements = request.replacements();
-      if (std::ranges::count(replacements, snapshot.root(), &wire::SyncSnapshotsRequest::Replacement::root) > 0) {
-        co_return reply;
-      }
+    listing_ = std::move(*reply);
+    bool is_applied = false;
+    for (const auto& replacement : request.replacements()) {
+      final_roots_.insert(replacement.root());
+      is_applied =
+          is_applied || std::ranges::count(listing_.snapshots(), replacement.root(), &wire::SnapshotRoot::root) > 0;
     }
-    volume_.get_runtime().count_event("snapshot.replacement_refused");
-    co_return make_error(ErrorCode::kConflict, "the snapshots of volume {} have changed", volume_.get_id());
+    if (!is_applied) volume_.get_runtime().count_event("snapshot.replacement_refused");
+    co_return is_applied;
   }
 
   // If this does not happen, the volume keeps the old chunks, which then hold a second copy of some blocks.
@@ -370,7 +385,8 @@ class Compaction {
   TimePoint deletion_deadline_ = TimePoint::min();  // Until then, the last step may still free space.
   std::vector<int> rewritten_indexes_;
   UnreadableOffsets unreadable_offsets_;
-  std::vector<int> affected_indexes_;  // Of the snapshots that refer to a victim.
+  std::set<std::string> final_roots_;  // Those that need no replacement.
+  std::vector<Chunk> index_chunks_;
   std::vector<CompactedVictim> victims_;
   absl::flat_hash_map<uint64_t, size_t> victim_indexes_;  // By serial.
   std::deque<UncommittedChunk> targets_;

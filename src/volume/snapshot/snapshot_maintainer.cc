@@ -199,6 +199,9 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   uint64_t garbage_blocks = 0;
   co_await entries.visit_gradually([&](const RetainedChunks::Entry& entry) {
     const bool may_be_cloned = entry.is_cloned || entry.usage.chunk.id.get_serial() < unlisted_end_serial;
+    // A damaged chunk would fail every pass. The rewrite of its loss replaces it.
+    const ChunkId& id = entry.usage.chunk.id;
+    if (volume.get_loss().is_reported(id) || volume.get_loss().is_accepted(id)) return;
     if (!entry.is_index && !may_be_cloned && get_utilization(entry.usage) <= threshold) {
       selector.add_candidate({entry.usage, get_score(entry.usage, kMaxAgeWeight)});
       garbage_blocks += entry.usage.chunk.block_count - entry.usage.live_blocks;

@@ -291,7 +291,7 @@ TEST_F(VolumeIndexModelTest, ComparisonSkipsSharedSegmentsAndMissesNoChange) {
     (void)older.replace_base(index.get_base());
     process.run(index.get_base()->unload());
     ASSERT_EQ(process.run(compare_indexes(older, older, 0, kSizeBytes, 1000)).value().size(), 1);
-    EXPECT_TRUE(older.visit_extents({0, kBlockCount},
+    EXPECT_TRUE(older.visit_extents({0, index.get_base()->get_end_block()},
                                     [](const Extent& extent) { return extent.kind == Extent::Kind::kUnknown; }));
 
     assign_random_extent();
