@@ -113,7 +113,8 @@ void StatusMonitor::check_batches(const Claim& claim, const nlohmann::json& stat
       }
     }
     if (is_claim_true(claim, holders)) return false;
-    if ((false_counts_by_batch_[batch] = previous_counts[batch] + 1) > kMaxFalseReplyCount) {
+    false_counts_by_batch_[batch] = previous_counts[batch] + 1;
+    if (false_counts_by_batch_[batch] > kMaxFalseReplyCount) {
       cluster_.report_violation(fmt::format("journal={} sequence={} is on machines {}, but status is {}", batch.first,
                                             batch.second, std::views::keys(holders), status.dump()));
     }
@@ -129,7 +130,8 @@ Task<> StatusMonitor::check_chunks(Claim claim, const nlohmann::json& status) {
   std::map<VolumeId, std::vector<ChunkId>> overdue_chunks;
   for (const ChunkId& chunk : chunks) {
     if (is_claim_true(claim, holders[chunk])) continue;
-    if ((false_counts_by_chunk_[chunk] = previous_counts[chunk] + 1) > kMaxFalseReplyCount) {
+    false_counts_by_chunk_[chunk] = previous_counts[chunk] + 1;
+    if (false_counts_by_chunk_[chunk] > kMaxFalseReplyCount) {
       overdue_chunks[chunk.volume].push_back(chunk);
     }
   }
