@@ -45,6 +45,9 @@ void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::V
   });
   const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
   if (is_same_start ? found->sequence() >= client.sequence() : report.has_disconnected()) return;
+  const bool has_exited = report.has_disconnected() && report.is_unreachable();
+  client.set_was_interrupted(found != clients.end() && (!is_same_start || found->was_interrupted()));
+  if (report.has_disconnected() && client.was_interrupted() && !has_exited) return;
   client.set_is_unreachable(report.is_unreachable());
   catalog_.change_clients(volume.get_id(), [&](stored::Volume& durable) {
     if (found != clients.end()) durable.mutable_clients()->erase(found);

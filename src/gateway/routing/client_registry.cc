@@ -1,5 +1,9 @@
 #include "gateway/routing/client_registry.h"
 
+#include <absl/strings/numbers.h>
+
+#include <csignal>
+
 namespace strew {
 namespace {
 
@@ -7,11 +11,19 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryDelay = 100ms;
 constexpr Duration kStoreTimeout = 4s;
 constexpr Duration kStorePollInterval = 5ms;
+constexpr Duration kExitPollInterval = 100ms;
 constexpr size_t kMaxClientsPerReport = 256;
 
 // The kernel reports a peer outside this PID namespace as process 0.
 bool is_single_process(const std::string& identity) {
   return identity.starts_with("process ") && identity != "process 0";
+}
+
+// Requires is_single_process(identity).
+bool has_process_exited(const std::string& identity) {
+  pid_t process_id = 0;
+  return absl::SimpleAtoi(identity.substr(identity.find(' ')), &process_id) && ::kill(process_id, 0) != 0 &&
+         errno == ESRCH;
 }
 
 }  // namespace
@@ -23,10 +35,15 @@ ClientRegistry::ClientRegistry(Runtime& runtime, ControllerClient& controller, c
       gateway_id_(settings.id),
       unreported_clients_(settings.unreported_clients ? settings.unreported_clients
                                                       : std::make_shared<UnreportedClients>()),
-      requires_durable_record_(settings.unreported_clients != nullptr),
+      has_host_(settings.unreported_clients != nullptr),
       start_id_(runtime.generate_random()),
       tasks_(runtime) {
   tasks_.spawn(send_reports());
+  if (has_host_) {
+    tasks_.spawn([this]() -> Task<> {
+      for (;; co_await sleep_for(kExitPollInterval)) report_exited_processes();
+    });
+  }
   if (gateway_name_.contains('/')) return;  // The first thread reports for all.
   for (const auto& [key, rollback_count] : unreported_clients_->list_earlier_clients()) {
     clients_[key].interrupted_count = 1;
@@ -46,7 +63,7 @@ Result<> ClientRegistry::add_connection(const Key& key, uint32_t rollback_count)
   }
   const bool needs_report = known == clients_.end() || known->second.is_unreachable();
   Client& client = clients_[key];
-  if (is_interrupted && is_single_process(key.identity)) --client.interrupted_count;
+  closed_process_keys_.erase(key);
   ++client.connection_count;
   if (needs_report) schedule_report(key);
   return {};
@@ -60,7 +77,7 @@ Task<Result<>> ClientRegistry::wait_until_reported(Key key, uint32_t rollback_co
   }
   for (; is_unreported(); co_await sleep_for(kStorePollInterval)) {
     unreported_clients_->add_client(key, rollback_count);
-    if (!requires_durable_record_ || unreported_clients_->is_stored(key)) break;
+    if (!has_host_ || unreported_clients_->is_stored(key)) break;
     if (runtime_.now() < deadline + kStoreTimeout) continue;
     runtime_.count_event("gateway.unrecorded_client_refused");
     co_return make_error(ErrorCode::kUnavailable,
@@ -73,10 +90,14 @@ Task<Result<>> ClientRegistry::wait_until_reported(Key key, uint32_t rollback_co
 void ClientRegistry::remove_closed_connection(const Key& key) {
   Client& client = clients_.at(key);
   --client.connection_count;
+  if (client.connection_count == 0 && is_single_process(key.identity)) {
+    closed_process_keys_.insert(key);
+    if (!has_host_) return report_exited_processes();
+  }
   if (client.connection_count > 0 || client.interrupted_count > client.timeout_count) return;
   if (client.interrupted_count == 0) {
     clients_.erase(key);
-    unreported_clients_->remove_client(key, is_single_process(key.identity));
+    unreported_clients_->remove_client(key, /*has_exited=*/false);
   }
   schedule_report(key);
 }
@@ -91,6 +112,16 @@ void ClientRegistry::remove_interrupted_connection(const Key& key, std::optional
     client.used_rollback_count = std::min(client.used_rollback_count.value_or(UINT32_MAX), *used_rollback_count);
   }
   if (client.is_unreachable()) schedule_report(key);
+}
+
+void ClientRegistry::report_exited_processes() {
+  std::erase_if(closed_process_keys_, [&](const Key& key) {
+    if (has_host_ && !has_process_exited(key.identity)) return false;
+    clients_.erase(key);
+    unreported_clients_->remove_client(key, /*has_exited=*/true);
+    schedule_report(key);
+    return true;
+  });
 }
 
 void ClientRegistry::schedule_report(const Key& key) {
@@ -114,7 +145,8 @@ Task<> ClientRegistry::send_reports() {
       client.set_identity(key.identity);
       client.set_uses_volume_name(key.uses_volume_name);
       client.set_has_disconnected(!clients_.contains(key));
-      client.set_is_unreachable(clients_.contains(key) && clients_.at(key).is_unreachable());
+      const bool has_exited = is_single_process(key.identity) && !closed_process_keys_.contains(key);
+      client.set_is_unreachable(clients_.contains(key) ? clients_.at(key).is_unreachable() : has_exited);
       client.set_is_single_process(is_single_process(key.identity));
     }
     has_report_failed_ = !co_await controller_.call(kReportClients, request, kReportTimeout);

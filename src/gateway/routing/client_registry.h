@@ -1,9 +1,9 @@
 // Has the controller record which clients use each volume through this gateway, so that it refuses a rollback or a
 // deletion under a client that is only waiting to reconnect.
 //
-// Invariant: a client is reported as disconnected only when it has itself closed each of its connections, or a later
-// connection of the same process that replaced it. All processes of a host share one identity over TCP, and nothing
-// tells a reconnect from another client, so there an interrupted connection is never replaced.
+// Invariant: a client is reported as disconnected only when it has itself closed each of its connections, or when
+// its process has closed a later connection and exited. Nothing tells a reconnect from a further connection, so an
+// interrupted connection is never taken as replaced.
 #pragma once
 
 #include <map>
@@ -45,16 +45,18 @@ class ClientRegistry {
 
   void schedule_report(const Key& key);
   Task<> send_reports();
+  void report_exited_processes();
 
   Runtime& runtime_;
   ControllerClient& controller_;
   std::string gateway_name_;
   uint64_t gateway_id_;
   std::shared_ptr<UnreportedClients> unreported_clients_;
-  bool requires_durable_record_;
+  bool has_host_;  // False in the simulator, which has neither files nor client processes.
   uint64_t start_id_;
   uint64_t sequence_ = 0;
   std::map<Key, Client> clients_;
+  std::set<Key> closed_process_keys_;  // Processes that have closed their last connection, and may still run.
   std::set<Key> changed_keys_;
   std::set<Key> keys_in_flight_;
   bool has_report_failed_ = false;

@@ -27,9 +27,9 @@ void UnreportedClients::add_client(const ClientKey& key, uint32_t rollback_count
   unstored_additions_[key] = change_count_;
 }
 
-void UnreportedClients::remove_client(const ClientKey& key, bool is_single_process) {
+void UnreportedClients::remove_client(const ClientKey& key, bool has_exited) {
   const std::scoped_lock lock(mutex_);
-  if (is_single_process) earlier_clients_.erase(key);
+  if (has_exited) earlier_clients_.erase(key);
   if (earlier_clients_.contains(key) || clients_.erase(key) == 0) return;
   unstored_additions_.erase(key);
   record_change();

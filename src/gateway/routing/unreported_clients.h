@@ -28,8 +28,8 @@ class UnreportedClients {
   explicit UnreportedClients(const std::string& text = "");
 
   void add_client(const ClientKey& key, uint32_t rollback_count);
-  // Without is_single_process, a client of an earlier start stays.
-  void remove_client(const ClientKey& key, bool is_single_process);
+  // Without has_exited, a client of an earlier start stays.
+  void remove_client(const ClientKey& key, bool has_exited);
   // Whether an earlier start had the client before that rollback.
   bool has_missed_rollback(const ClientKey& key, uint32_t rollback_count);
   RollbackCounts list_earlier_clients();

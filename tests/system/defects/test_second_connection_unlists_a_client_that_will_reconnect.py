@@ -4,12 +4,10 @@ import signal
 
 from bench.local_cluster import MIB
 from cluster_control import poll_for_stable_health
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
 
-@mark_known_defect("a clean disconnect ends the record of all connections of its process", depends_on_timing=True)
 def test_second_connection_does_not_allow_a_rollback_under_the_first(start_cluster):
     cluster = start_cluster(settings=("local.nbd_transport=unix",))
     uri, data = cluster.create_volume("vm", 16 * MIB), make_data("acknowledged")
