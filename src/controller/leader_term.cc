@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/http/api.h"
+#include "controller/http/command.h"
 #include "controller/http/recovery_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
@@ -422,6 +423,9 @@ Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::Chec
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& request) {
   state_.clients.apply_report(request);
+  for (const wire::ReportClientsRequest::Client& client : request.clients()) {
+    if (!client.has_disconnected()) api::invalidate_rollback_bindings(state_, VolumeId{client.volume()});
+  }
   return confirm_response<wire::Empty>({});
 }
 

@@ -3,6 +3,16 @@
 #include "protocol/control_epoch.h"
 
 namespace strew::api {
+namespace {
+
+std::string make_clients_key(VolumeId id) { return fmt::format("clients/{}", id); }
+
+}  // namespace
+
+void invalidate_rollback_bindings(ControlState& state, VolumeId id) {
+  state.command_order.record_change({make_clients_key(id)}, state.command_order.allocate_sequence(),
+                                    state.runtime.now());
+}
 
 Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id) {
   if (const VolumeCatalog::Volume* volume = state.catalog.find_volume(id)) return volume;
@@ -73,6 +83,7 @@ std::vector<std::string> Command::list_object_keys() const {
     keys.push_back(fmt::format("volume/{}", get_volume_id()));
     keys.push_back("name/" + (*volume)->get_record().name());
   }
+  if (route_.pattern.ends_with("/rollback")) keys.push_back(make_clients_key(get_volume_id()));
   return keys;
 }
 

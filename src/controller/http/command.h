@@ -82,6 +82,8 @@ class Command {
   bool is_binding_stale_ = false;
 };
 
+// For a client that has connected: only a rollback whose caller still waits may discard its writes.
+void invalidate_rollback_bindings(ControlState& state, VolumeId id);
 // For use after a suspension, when the volume's names may have changed or may belong to a successor.
 Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);
 

@@ -111,6 +111,18 @@ TEST_F(CommandTest, DelayedAttemptIsRefusedAfterItsClientHasRepeatedTheRequest) 
   }
 }
 
+TEST_F(CommandTest, DelayedRollbackIsRefusedAfterAClientHasUsedTheVolume) {
+  const wire::ApiRequest delayed = bind_request("POST", "/v1/snapshots/db/nightly/rollback");
+  wire::ReportClientsRequest report;
+  report.add_clients()->set_volume(1);
+  for (const bool has_disconnected : {false, true}) {
+    report.set_sequence(report.sequence() + 1);
+    report.mutable_clients(0)->set_has_disconnected(has_disconnected);
+    ASSERT_TRUE(call(kReportClients, report));
+  }
+  EXPECT_TRUE(is_refused_as_stale(delayed));
+}
+
 TEST_F(CommandTest, RepetitionInALaterTermDoesNotUndoALaterChange) {
   wire::ApiRequest limit = bind_request("PATCH", "/v1/volumes/db", R"({"iops_limit":100})");
   ASSERT_FALSE(is_refused_as_stale(limit));
