@@ -186,7 +186,8 @@ Result<> drain_machine(const Config& config, const MembershipOptions& options, O
   RETURN_IF_ERROR(poll_resource(api, "/v1/disks", [&](const Json& disks) -> Result<std::string> {
     size_t needed_count = 0;
     for (const Json& disk : disks) {
-      if (get_text(disk, "machine") != options.machine_name) continue;
+      // The machine may get another name meanwhile.
+      if (std::ranges::count(get_field(*reply, "disk_ids"), get_field(disk, "id")) == 0) continue;
       if (get_field(disk, "is_draining") != true) {
         return make_error(ErrorCode::kConflict, "disk {} is not being drained", get_text(disk, "id"));
       }

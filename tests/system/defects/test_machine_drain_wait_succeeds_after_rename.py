@@ -5,11 +5,10 @@ from pathlib import Path
 from bench.local_cluster import KIB, MIB, wait_until
 from cluster_control import poll_until, start_command
 from inspection import find_disk
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import write_extents
 
 
-@mark_known_defect("the wait finds the machine's disks by its former name", depends_on_timing=True)
 def test_drain_of_a_renamed_machine_waits_for_its_disk(start_cluster):
     cluster = start_cluster(machine_count=13)
     write_extents(cluster.create_volume("vm", 128 * MIB), 32)
