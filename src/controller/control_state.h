@@ -68,7 +68,7 @@ struct ControlState {
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
 
-  // A forced deletion whose former owner may still acknowledge writes.
+  // A deletion whose former owner may still acknowledge writes.
   struct UnconfirmedDeletion {
     wire::VolumeRecord record;
     std::string reply_json;

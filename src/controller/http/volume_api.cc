@@ -127,9 +127,8 @@ Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command)
       CO_RETURN_IF_ERROR(co_await check_no_clients(state, command.get_volume_id(), {.unreachable = true}));
     CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
     const wire::VolumeRecord record = volume->get_record();
-    Json description = describe_volume(state, *volume);
+    const Json description = describe_volume(state, *volume);
     CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.delete_volume(record.name(), request_id); }));
-    if (force != true) co_return description;
     state.unconfirmed_deletions[request_id] = {record, serialize(description)};
   }
   const ControlState::UnconfirmedDeletion deletion = state.unconfirmed_deletions.at(request_id);

@@ -140,6 +140,11 @@ ScriptedGateway& ControllerTest::start_gateway(const std::string& name) {
 Task<> ControllerTest::run_gateway(ScriptedGateway& gateway) {
   RpcClient rpc(*gateway.process, {});
   ControllerClient client(rpc, controller_settings.controller_addresses);
+  RpcServer server(*gateway.process, {});
+  server.add_handler(kForward, [](Message<wire::ForwardRequest>) -> Task<Result<Message<wire::ForwardResponse>>> {
+    co_return make_error(ErrorCode::kNotOwner, "a scripted gateway serves no volume");
+  });
+  EXPECT_TRUE(server.listen(gateway.journal.address()));
   for (;; co_await sleep_for(250ms)) {
     gateway.reply = co_await client.call(kGatewayHeartbeat, gateway.heartbeat);
     if (!gateway.reply) continue;
