@@ -65,8 +65,10 @@ TEST_F(StandbyTest, OnlyTheOwnerOfAChangedVolumeListsItsVolumesAfterALeaderChang
   const ScriptedGateway& other = start_gateway("g1");
   ASSERT_TRUE(move_volume(1, create_volume("a"), 0, 0, 1));
   const auto change_unnoticed = [&](const std::string& method, const nlohmann::json& body) {
-    owner.process->pause();
+    const int previous_count = owner.catalog_change_count;
     ASSERT_TRUE(call_api(method, "/v1/volumes/a", body));
+    owner.process->pause();
+    ASSERT_EQ(owner.catalog_change_count, previous_count);
     replace_leader();
     owner.process->resume();
     simulator.run_for(2s);
