@@ -1,0 +1,18 @@
+# Diverged etcd members counted as healthy
+
+**Found by** an independent test of etcd faults.
+
+**Symptom.** After 2 of 3 members lost their data, `recover` succeeded and health was `ok`, but the members had different keys.
+The next leader read the old member and refused to serve.
+
+**Cause.** The probe checked only that a member answers. The erased members seem to form a cluster with the same IDs, which the
+third takes for its own; that was not traced in etcd.
+
+**Fix.** The probe reads the leader key, which holds the state's digest, from every member at one revision. A member that differs
+from the majority makes health `degraded`, and `recover` refuses to refill etcd. The manual says to erase all members.
+
+**Cost.** One more read per member and second.
+
+**Rejected and remaining.** Controllers still use a diverged member until the operator erases it.
+
+**Tests.** `defects/test_recovery_with_one_surviving_etcd_member_leaves_members_diverged.py`.

@@ -1,0 +1,16 @@
+# A moved disk or a refused copy evicted working hardware
+
+**Found by** independent tests of repair and of the control plane.
+
+**Symptom.** A new machine with one of another machine's two disks was refused, and took that machine's identity at its next
+restart. A copy that `disk add` had refused replaced the original in the same way.
+
+**Cause.** Failed disks counted towards the majority that identifies a machine, but not towards its total. A node closed a
+withdrawn device only after an I/O error.
+
+**Fix.** Both counts use the same disks. A node closes a withdrawn device that has not registered.
+
+**Cost.** None.
+
+**Tests.** `defects/test_new_machine_with_moved_disk_evicts_the_old_machine.py`,
+`defects/test_refused_disk_add_later_evicts_the_working_disk.py`.

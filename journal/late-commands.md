@@ -1,0 +1,26 @@
+# A command that timed out ran again
+
+**Found by** an independent test of the control plane.
+
+**Symptom.** A rollback timed out at a paused controller. The operator repeated it with success, and a client wrote. When the
+controller resumed, the first request ran and discarded that write. Every changing route had this path.
+
+**Cause.** The HTTP server ran a request whose client had gone, and started its deadline only then. The leader knew no deadline.
+`PATCH`, `loss accept` and `loss revert` also had no request history, so the server's own repetition could undo a later command.
+
+**Fix.** The leader first binds a request to its term, a sequence number and an expiry (`controller/http/command.h`). The server
+then sends one byte of the response, and continues only when the client's kernel has acknowledged it. So whatever that client
+sends after giving up is bound later, and a change by a later binding makes the earlier one stale. A client's connection to the
+volume does the same to a rollback. A stale request is bound again, with another check of its client. The IDs of applied requests
+commit with their changes, and are kept for 2 minutes.
+
+**Cost.** One more round through etcd and the holders for each change. A controller that dies in a request leaves a
+truncated status line.
+
+**Rejected and remaining.** A clock check before sending leaves a window after the check. Dropping a request at EOF would drop
+clients that have only finished sending. A client or proxy that gives up without closing its connection still counts as waiting;
+its rollback is refused if another one came first. `POST /v1/recovery` checks its client but cannot be bound.
+
+**Tests.** `defects/test_paused_controller_applies_timed_out_rollback.py`,
+`defects/test_paused_leader_applies_failed_rollback_command.py`, and `CommandTest`, which has a seeded operator whose commands
+time out and race with renames.

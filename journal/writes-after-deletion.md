@@ -1,0 +1,19 @@
+# A deleted volume acknowledged writes
+
+**Found by** independent tests of guests and of clients.
+
+**Symptom.** Writes succeeded after `volume delete --force` had returned, without end on a gateway that was cut off from the
+controllers. Such a gateway also opened the deleted volume under the plain name of its successor.
+
+**Cause.** A gateway learned of a deletion only from its next heartbeat.
+
+**Fix.** The reply waits until the former owner confirms a fence, or its journal is decided. An owner that neither answers nor
+reports is taken over.
+
+**Cost.** If the owner is down and no other gateway runs, the command fails after 24 s and says that the volume is deleted. After
+a change of leader in that wait it returns 404.
+
+**Rejected and remaining.** Fencing before the deletion would change the export name by which scripts repeat it. The first version
+waited only with `--force`, which left the second symptom.
+
+**Tests.** `defects/test_writes_are_acknowledged_after_forced_deletion.py`, `defects/test_plain_name_opens_deleted_volume.py`.
