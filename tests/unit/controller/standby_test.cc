@@ -65,10 +65,10 @@ TEST_F(StandbyTest, OnlyTheOwnerOfAChangedVolumeListsItsVolumesAfterALeaderChang
   const ScriptedGateway& other = start_gateway("g1");
   ASSERT_TRUE(move_volume(1, create_volume("a"), 0, 0, 1));
   const auto change_unnoticed = [&](const std::string& method, const nlohmann::json& body) {
-    const int previous_count = owner.catalog_change_count;
-    ASSERT_TRUE(call_api(method, "/v1/volumes/a", body));
     owner.process->pause();
-    ASSERT_EQ(owner.catalog_change_count, previous_count);
+    const auto reply = call_api(method, "/v1/volumes/a", body);
+    // A deletion commits, and then waits for the owner.
+    ASSERT_TRUE(method == "DELETE" ? has_error(reply, ErrorCode::kBusy) : reply.has_value());
     replace_leader();
     owner.process->resume();
     simulator.run_for(2s);
@@ -78,7 +78,7 @@ TEST_F(StandbyTest, OnlyTheOwnerOfAChangedVolumeListsItsVolumesAfterALeaderChang
   change_unnoticed("PATCH", {{"size_bytes", 2 * kGiB}});
   EXPECT_EQ(owner.catalog_change_count, 2);
   EXPECT_EQ(other.catalog_change_count, 1);
-  change_unnoticed("DELETE", {});
+  change_unnoticed("DELETE", {{"force", true}});
   EXPECT_EQ(owner.catalog_change_count, 3);
 }
 
