@@ -10,6 +10,9 @@ corruption and rollbacks.
 **Fix.** Only the volume's owner can tell, so the chunk is passed to it also while its range is held. Health is `degraded`, with 0 tolerated failures,
 until it has answered. A reply whose list of undecodable chunks is full settles nothing.
 
+That first left health `degraded` for good if the disks returned and a cloned snapshot had the chunk, because the owner never questioned repair's verdict. A random simulation run with that symptom
+led to it. The audit now drops the verdict once all 8 data fragments can be read.
+
 **Cost.** Garbage that repair finds makes health `degraded` until the owner's audit.
 
 **Tests.** `test_health_is_ok_after_rebuild_finds_undecodable_chunk.py`, `SpareMachineRedundancyTest.UndecodableChunkOfAHeldRange*`.

@@ -173,24 +173,37 @@ class SpareMachineRedundancyTest : public RedundancyTest {
   SpareMachineRedundancyTest() : RedundancyTest({.machine_count = 14}) {}
 };
 
-TEST_F(SpareMachineRedundancyTest, UndecodableChunkOfAHeldRangeIsReportedAsLost) {
+TEST_F(SpareMachineRedundancyTest, UndecodableChunkOfAHeldRangeIsReportedUntilItsDisksReturn) {
   StripeCorruptor corruptor(cluster);
   ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
+  // The chunks of a cloned snapshot are never rewritten, which would end the report too.
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "s"}}));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/s/clones", {{"name", "clone"}}));
   FragmentHolders holders;
   const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
   for (const nlohmann::json& disk : disks) ASSERT_TRUE(cluster.get_admin().run(list_fragments(cluster, disk, holders)));
   ASSERT_TRUE(corruptor.corrupt_chunk(chunk, 0b1110'0000'0000));
+  std::vector<ClusterMember*> failed_nodes;
   for (const auto& [index, disk_id] : holders.at(chunk)) {
     if (index >= 2) break;
     const auto disk =
         std::ranges::find(disks, disk_id, [](const auto& entry) { return entry.at("id").template get<uint32_t>(); });
-    SimulatedCluster::get_disk(cluster.find_member(get_process_name(*disk)), 0).set_faults({.is_missing = true});
+    failed_nodes.push_back(&cluster.find_member(get_process_name(*disk)));
+    SimulatedCluster::get_disk(*failed_nodes.back(), 0).set_faults({.is_missing = true});
   }
   ASSERT_TRUE(wait_for_event("repair.commit_held"));
   expect_degraded_for(30s, 4);
   EXPECT_THAT(get_status().at("problems").dump(), HasSubstr("volume0"));
+
+  for (ClusterMember* node : failed_nodes) {
+    cluster.crash(*node);
+    SimulatedCluster::get_disk(*node, 0).set_faults({});
+  }
+  cluster.start_all();
+  EXPECT_TRUE(is_success(wait_for_first_ok()));
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 
 TEST_F(SpareMachineRedundancyTest, MachineDrainLeavesHealthOk) {

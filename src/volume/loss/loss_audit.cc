@@ -108,7 +108,6 @@ class LossAudit {
       const uint64_t serial = chunk.id.get_serial();
       if (!findings_.probed_serials.insert(serial).second) return;
       candidates.push_back(chunk);
-      if (scope_.unrepairable.contains(serial)) findings_.chunks[serial] = {chunk};
     };
     CO_RETURN_IF_ERROR(co_await scan_all_extents(index, [&](const Extent& extent) {
       if (extent.kind == Extent::Kind::kLost) damage.lost_blocks.add(extent.blocks);
@@ -152,11 +151,22 @@ class LossAudit {
     }
   }
 
+  // Repair may have missed fragments that were on silent disks or in flight. Reading the padding too needs 8 fragments.
+  Task<bool> is_decodable(Chunk chunk) {
+    chunk.block_count = round_up(chunk.block_count, kDataFragmentCount);
+    ChunkStore& chunks = volume_.get_context().services.chunks;
+    co_return (co_await chunks.read_chunk(chunk, 0, chunk.block_count, wire::TRAFFIC_GC)).has_value();
+  }
+
   Task<Result<>> probe_chunks(const std::vector<Chunk>& chunks) {
     Result<> result;
     TaskScope probes(volume_.get_runtime());
     for (size_t index = 0; index < chunks.size() && result; ++index) {
       probes.spawn([&, chunk = chunks[index]]() -> Task<> {
+        if (scope_.unrepairable.contains(chunk.id.get_serial())) {
+          if (co_await is_decodable(chunk)) co_return;
+          findings_.chunks[chunk.id.get_serial()] = {chunk};
+        }
         const uint64_t step = chunk.get_fragment_blocks();
         for (uint64_t first = 0; first < chunk.block_count && result; first += step) {
           Result<> probed = co_await probe_blocks(chunk, {first, std::min<uint64_t>(first + step, chunk.block_count)});
