@@ -16,3 +16,6 @@ Closing every connection with a backlog when another one writes was rejected, be
 **What no server can fix.** Behind a proxy, the proxy's socket is open and acknowledges the probe. A client that is cut off looks like a slow one, and its write may arrive before its FIN. Both need `volume fence`.
 
 **Test.** `test_abandoned_write_replaces_a_later_write.py`, which also checks the replies of probed clients, with and without TLS and structured replies.
+
+An independent test of this fix got ENOSPC on a healthy cluster by opening connections in a loop. Each open revoked the position of a probing write, and the fourth probe had no byte of the magic number left.
+An open now leaves the recent tokens of other sessions alone.

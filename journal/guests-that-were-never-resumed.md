@@ -13,3 +13,5 @@ By the code, a `cont` could also arrive just after the end of a migration and ru
 **Cost.** A guest that EIO paused before its migration gets its request retried. The service takes 2 s to stop.
 
 **Test.** `test_guest_paused_by_enospc_is_never_resumed.py`. A migration under libvirt was not tested.
+
+An independent test of this fix found that it started a destination with `-S`, which it now leaves paused. It also showed the cost of the migration check: a refused guest stays paused until its migration ends.

@@ -12,3 +12,5 @@ The connections of a volume that already holds a whole budget use the budget of 
 **Cost.** One volume with many connections gets about three quarters of the memory. Blocked writes of many volumes can still delay a read of more than a 64th of the memory, 16 MiB by default.
 
 **Test.** `test_rate_limited_volume_blocks_other_volumes.py`, `test_blocked_writes_block_degraded_reads.py` and `test_unread_replies_delay_other_volumes.py`.
+
+An independent test of this fix found that a waiting write still blocked reads of its own size. A connection's first read now passes it.

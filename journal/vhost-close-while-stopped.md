@@ -10,3 +10,5 @@
 It takes two exits in a row, the second within that handshake. It has no fix in the gateway short of a permanent second process that owns the listeners.
 
 **Test.** `test_vhost_disk_hangs_after_a_close_while_it_is_stopped.py`. Its case of the handshake is expected to fail.
+
+The first version started the holder only after the drain, and an independent test restarted the gateway during it. The holder now starts at the first message of a stop.

@@ -25,3 +25,6 @@ Marking every page at a reconnect is not enough by itself: a gateway that dies w
 **Test.** `test_vhost_guest_has_wrong_data_after_gateway_restart_during_migration.py` checks the page cache and an O_DIRECT buffer after a restart,
 a kill, a takeover and a resize at five stages, and has a case for each further layer. Without the fix, a restart, kill or takeover during the
 copy and a kill before the completion gave wrong data.
+
+An independent test of this fix had layer 3 refuse intact guests: one that was paused across a restart, and one whose earlier migration was cancelled without a gateway. The flag is now set only
+when a request runs under the log, and the holder clears it at a cancellation.

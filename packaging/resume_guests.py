@@ -20,7 +20,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -73,6 +73,7 @@ class Guest:
     state_directory: Path
     # For each block node that has paused the guest since it last resumed, whether its first error was ENOSPC.
     node_errors: dict[str, bool] = field(default_factory=dict)
+    runs_after_migration: bool = False  # QEMU was started without -S.
 
     def run_command(self, command: str, **arguments: str) -> Any:
         reply = self.send_command(json.dumps({"execute": command, "arguments": arguments}))
@@ -140,7 +141,9 @@ def list_failed_nodes(guest: Guest) -> dict[str, bool]:
     disks = [disk for disk in list_disks(guest) if "io-status" in disk]
     first_errors = {disk["inserted"]["node-name"]: disk["io-status"] == "nospace"
                     for disk in disks if disk["io-status"] != "ok"}
-    return first_errors or {disk["inserted"]["node-name"]: True for disk in disks if not disk["inserted"]["ro"]}
+    if first_errors or not guest.runs_after_migration:
+        return first_errors
+    return {disk["inserted"]["node-name"]: True for disk in disks if not disk["inserted"]["ro"]}
 
 
 def list_disks(guest: Guest) -> list[JsonObject]:
@@ -244,6 +247,13 @@ def check_guest(guest: Guest) -> None:
         log_failure(f"guest_not_resumed guest={guest.name!r} error={str(error)!r}")
 
 
+def starts_automatically(connection: socket.socket) -> bool:
+    pid = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)  # The first field of struct ucred.
+    with contextlib.suppress(OSError):
+        return {b"-S", b"--S"}.isdisjoint(Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"))
+    return False
+
+
 def watch_monitor_socket(path: Path, state_directory: Path) -> None:
     """Returns when the connection fails, as after QEMU has exited."""
     with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as messages:
@@ -260,6 +270,7 @@ def watch_monitor_socket(path: Path, state_directory: Path) -> None:
         guest = Guest(str(path), send_command, state_directory)
         try:
             connection.connect(str(path))
+            guest = replace(guest, runs_after_migration=starts_automatically(connection))
             guest.run_command("qmp_capabilities")
             while True:
                 check_guest(guest)

@@ -85,7 +85,7 @@ bool RequestMemory::Account::can_reserve(uint64_t size_bytes, bool is_write) con
   const uint64_t account_bytes = get_total_bytes() + size_bytes;
   uint64_t needed_bytes = kFreeBytesPerHeldByte * account_bytes;
   const Waiter* oldest = memory_.find_oldest_waiter();
-  if (oldest != nullptr && oldest->volume == &volume) oldest = nullptr;
+  if (oldest != nullptr && (oldest->volume == &volume || may_pass(*oldest, is_write))) oldest = nullptr;
   if (oldest != nullptr && account_bytes >= oldest->size_bytes) return false;
   if (account_bytes >= kSmallAccountBytes) {
     if (oldest != nullptr && oldest->is_overdue && volume.used_bytes >= kSmallAccountBytes) return false;
@@ -97,7 +97,7 @@ bool RequestMemory::Account::can_reserve(uint64_t size_bytes, bool is_write) con
 
 bool RequestMemory::Account::try_reserve(uint64_t size_bytes, bool is_write) {
   if (size_bytes == 0) return true;
-  if (const Waiter* head = volume_->second.head) {
+  if (const Waiter* head = volume_->second.head; head != nullptr && !may_pass(*head, is_write)) {
     const uint64_t account_bytes = get_total_bytes() + size_bytes;
     if (account_bytes >= head->size_bytes || (head->is_overdue && account_bytes >= kSmallAccountBytes)) return false;
   }
@@ -119,6 +119,7 @@ Task<> RequestMemory::Account::wait_and_reserve(uint64_t size_bytes, bool is_wri
   Waiter waiter;
   waiter.volume = &volume;
   waiter.size_bytes = size_bytes;
+  waiter.is_write = is_write;
   volume.head = &waiter;
   memory_.waiters_.push_back(waiter);
   const ScopeExit leave_queue([&] {

@@ -10,6 +10,7 @@
 //   that has waited for kMaxBypassTime.
 // - The oldest head restricts other volumes likewise, unless its own volume holds most of the used memory. A volume
 //   that holds little may still pass it with a smaller reservation.
+// - A connection's first read passes a waiting write, which may lack its quorum.
 // - While a connection waits, those whose client is stalled are evicted, the largest first. Otherwise none is.
 #pragma once
 
@@ -32,6 +33,7 @@ class RequestMemory {
   struct Waiter : ListHook {
     VolumeShare* volume = nullptr;
     uint64_t size_bytes = 0;
+    bool is_write = false;
     bool is_overdue = false;  // It has waited for kMaxBypassTime.
     Condition is_oldest;
   };
@@ -76,6 +78,9 @@ class RequestMemory {
 
     void set_usage(uint64_t request_bytes, uint64_t reply_bytes);
     void leave_volume();
+    bool may_pass(const Waiter& waiter, bool is_write) const {
+      return waiter.is_write && !is_write && get_total_bytes() == 0;
+    }
     bool can_reserve(uint64_t size_bytes, bool is_write) const;
 
     RequestMemory& memory_;

@@ -67,19 +67,24 @@ uint64_t OwnedVolume::take_token(uint64_t session) {
 
 uint64_t OwnedVolume::issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes) {
   const uint64_t token = take_token(session);
-  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now()};
+  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now(), session};
   return token;
 }
 
-void OwnedVolume::revoke_unused_tokens() {
-  std::erase_if(forwarded_writes_, [](const auto& entry) { return !entry.second.has_arrived; });
+void OwnedVolume::revoke_unused_tokens(uint64_t session, Duration min_foreign_age) {
+  const TimePoint latest_issue_time = volume_->get_runtime().now() - min_foreign_age;
+  std::erase_if(forwarded_writes_, [&](const auto& entry) {
+    const ForwardedWrite& write = entry.second;
+    return !write.has_arrived && (write.session == session || write.issue_time <= latest_issue_time);
+  });
   older_write_ended_.notify_all();
 }
 
-Task<Result<>> OwnedVolume::open_session(uint32_t rollback_count, uint32_t fence_count, TimePoint deadline) {
+Task<Result<>> OwnedVolume::open_session(uint64_t session, uint32_t rollback_count, uint32_t fence_count,
+                                         TimePoint deadline) {
   CO_RETURN_IF_ERROR(check_session(rollback_count, fence_count));
   apply_fence(fence_count);  // The session may know of a fence that the controller has not delivered.
-  revoke_unused_tokens();
+  revoke_unused_tokens(session, get_contended_token_lifetime(volume_->get_runtime().now()));
   co_return co_await wait_for_fenced_writes(deadline);
 }
 

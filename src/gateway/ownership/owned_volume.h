@@ -43,7 +43,8 @@ class OwnedVolume {
     return session == last_writer_ ? previous_writer_token_ : next_token_ - 1;
   }
   // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
-  Task<Result<>> open_session(uint32_t rollback_count, uint32_t fence_count, TimePoint deadline);
+  // Recent ones of other sessions stay, or frequent opens would starve their writes.
+  Task<Result<>> open_session(uint64_t session, uint32_t rollback_count, uint32_t fence_count, TimePoint deadline);
 
   // client and detector may be null.
   Task<Result<>> write_local(WriteRequest request, uint64_t session, const Socket* client,
@@ -59,6 +60,7 @@ class OwnedVolume {
   struct ForwardedWrite {
     BlockRange blocks;
     TimePoint issue_time;
+    uint64_t session = 0;
     bool has_arrived = false;
   };
   struct LocalWrite : ListHook {
@@ -69,7 +71,7 @@ class OwnedVolume {
   };
 
   uint64_t take_token(uint64_t session);
-  void revoke_unused_tokens();
+  void revoke_unused_tokens(uint64_t session = 0, Duration min_foreign_age = {});
   Duration get_contended_token_lifetime(TimePoint now) const;
   void extend_token_lifetime(TimePoint now);
   bool has_abandoned_write(BlockRange blocks, uint64_t end_token) const;

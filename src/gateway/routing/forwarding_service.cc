@@ -100,7 +100,8 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
     co_return reply;
   }
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
-    CO_RETURN_IF_ERROR(co_await owned->open_session(body.rollback_count(), body.fence_count(), now + kFenceTimeout));
+    CO_RETURN_IF_ERROR(
+        co_await owned->open_session(body.session(), body.rollback_count(), body.fence_count(), now + kFenceTimeout));
     reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
     co_return reply;
   }

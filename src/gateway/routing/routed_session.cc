@@ -70,7 +70,8 @@ Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline)
   while (true) {
     CO_ASSIGN_OR_RETURN(const Destination destination, co_await router_.find_destination(*route_, deadline));
     if (destination.local != nullptr) {
-      const Result<> opened = co_await destination.local->open_session(rollback_count_, end_.fence_count, deadline);
+      const Result<> opened =
+          co_await destination.local->open_session(id_, rollback_count_, end_.fence_count, deadline);
       if (opened) co_return destination.local->get_foreign_token(id_);
       if (opened.error().code == ErrorCode::kSessionEnded || runtime_.now() >= deadline) {
         co_return std::unexpected(opened.error());

@@ -153,11 +153,14 @@ class HolderProcess {
       ControlHeader header;
       RingValue value;
     } message;
-    if (connection_.queue_count == 0 ||
-        ::recv(control_, &message, sizeof(message), MSG_PEEK | MSG_DONTWAIT) != sizeof(message) ||
-        !is_stop_message(message.header.type, message.value)) {
+    if ((connection_.queue_count == 0 && !is_stopping_) ||
+        ::recv(control_, &message, sizeof(message), MSG_PEEK | MSG_DONTWAIT) != sizeof(message)) {
       return false;
     }
+    // A cancelled migration needs no log, and the next one sends every page. The first word has the low features.
+    if (message.header.type == MessageType::kSetFeatures && (message.value.queue_index & kLogFeature) == 0)
+      mark_log_complete();
+    if (!is_stop_message(message.header.type, message.value)) return false;
     ::recv(control_, &message, sizeof(message), MSG_DONTWAIT);
     begin_device_stop();
     if (message.header.type == MessageType::kGetRingBase || (message.header.flags & kNeedsReplyFlag) != 0) {
@@ -169,7 +172,10 @@ class HolderProcess {
   // QEMU reads the log right after it has stopped the queues.
   void begin_device_stop() {
     last_stop_time_ = Clock::now();
-    if (std::exchange(is_stopping_, true)) return;
+    if (!std::exchange(is_stopping_, true)) mark_log_complete();
+  }
+
+  void mark_log_complete() const {
     GuestMemory memory;
     for (size_t index = 0; index < connection_.memory_table.region_count; ++index) {
       (void)memory.add_region(connection_.memory_table.regions[index], connection_.region_files[index]);
@@ -245,7 +251,10 @@ void ConnectionHolder::release_connection() { state_->is_released = true; }
 
 void ConnectionHolder::begin_message() { state_->is_in_message = true; }
 
-void ConnectionHolder::record_device_stop() { state_->is_device_stopping = true; }
+void ConnectionHolder::record_device_stop() {
+  begin_message();
+  state_->is_device_stopping = true;
+}
 
 void ConnectionHolder::finish_message() { state_->is_in_message = false; }
 

@@ -60,6 +60,7 @@ std::optional<uint16_t> RequestDispatcher::take_request(DeviceQueue& queue) cons
 }
 
 Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head) {
+  if (device_.requires_log) ring.set_log_state(LogState::kUnread);
   Result<DescriptorChain> chain = ring.read_chain(head);
   Result<BlockRequest> request =
       chain ? BlockRequest::parse(device_.memory, std::move(*chain)) : std::unexpected(chain.error());

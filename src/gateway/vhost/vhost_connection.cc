@@ -73,13 +73,14 @@ class DeviceConnection {
       if (is_first) tasks_.spawn(close_after(run_sessions()));
       if (is_first) tasks_.spawn(hold_stopped_device());
       last_message_time_ = kNoDeadline;
-      const bool is_stop = is_logging() && is_stop_message(type, message.get_payload<RingValue>());
+      const bool is_stop = !is_stopped() && is_stop_message(type, message.get_payload<RingValue>());
       const bool has_descriptors = !message.descriptors.empty();
+      const ConnectionHolder* const previous_holder = holder_.get();
+      if (is_stop && holder_ == nullptr) start_holder();
       if (holder_ && is_stop) holder_->record_device_stop();
       CO_RETURN_IF_ERROR(co_await handle_message(message));
       if ((message.header.flags & kNeedsReplyFlag) != 0) CO_RETURN_IF_ERROR(send_reply(message, uint64_t{0}));
-      const ConnectionHolder* const previous_holder = holder_.get();
-      if (!is_stop || !is_logging()) update_holder(type, has_descriptors || is_stop);
+      if (!is_stop || is_stopped()) update_holder(type, has_descriptors || is_stop);
       if (holder_) holder_->finish_message();
       last_message_time_ = runtime_.now();
       device_.has_work.set();
@@ -147,7 +148,9 @@ class DeviceConnection {
     device_.requires_enabling = (features & kProtocolFeature) != 0;
     features_ = features;
     for (auto& [index, queue] : device_.queues) {
-      if (queue.ring) queue.ring->set_log_state(get_log_state());
+      if (!queue.ring) continue;
+      if (!requires_log) queue.ring->set_log_state(LogState::kComplete);
+      if (requires_log && queue.ring->has_pending()) queue.ring->set_log_state(LogState::kUnread);
     }
     return {};
   }
@@ -233,7 +236,7 @@ class DeviceConnection {
       RETURN_IF_ERROR(check_guest_memory(ring));
       queue.ring = std::move(ring);
       queue.initial_available_index = queue.ring->load_available_index();
-      queue.ring->set_log_state(get_log_state());
+      if (!device_.requires_log) queue.ring->set_log_state(LogState::kComplete);
       if (is_new_client_ && queue.ring->has_served_requests()) capacity_tracker_.require_interrupt();
       if (queue.ring->has_pending()) {
         runtime_.get_logger().info("vhost_requests_recovered export={:?} queue={}", export_name_, index);
@@ -321,7 +324,6 @@ class DeviceConnection {
   bool is_control_idle() const { return last_message_time_ < runtime_.now() - kMaxExchangeGap; }
   bool is_stopped() const { return kick_readers_.empty(); }
   bool is_logging() const { return device_.requires_log && device_.memory.has_log() && !is_stopped(); }
-  LogState get_log_state() const { return device_.requires_log ? LogState::kUnread : LogState::kComplete; }
 
   // QEMU answers with GET_CONFIG, which must not fall into an exchange.
   bool may_announce_size() const { return !is_stopped() && is_control_idle() && backend_channel_.is_open(); }

@@ -12,7 +12,7 @@ import pytest
 from bench.fault_injection import pause_processes
 from bench.local_cluster import KIB, MIB
 from raw_nbd import RawNbdClient
-from support import connect_nbd
+from support import connect_nbd, run_in_background
 from volume_io import assert_content, make_data, run_requests, write_volume
 
 
@@ -63,3 +63,12 @@ def test_probes_leave_the_replies_of_live_clients_intact(start_cluster, transpor
     assert_content(uris[0], [data])
     cluster.end_processes(["gateway0"], signal.SIGTERM)
     assert "nbd.client_probed" in cluster.get_log_path("gateway0").read_text()
+
+
+def test_new_connections_fail_no_write_of_a_probed_client(cluster):
+    uri = cluster.create_volume("volume", 64 * MIB)
+    with run_in_background("fio", "--name=writer", "--ioengine=nbd", f"--uri={uri}", "--rw=randwrite", "--bs=64k",
+                           "--iodepth=2", "--numjobs=3", "--size=32M", "--io_size=128M", "--runtime=10") as writer:
+        while writer.poll() is None:
+            connect_nbd(uri).shutdown()
+    assert writer.returncode == 0

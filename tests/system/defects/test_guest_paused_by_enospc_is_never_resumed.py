@@ -117,3 +117,14 @@ def test_restarted_service_leaves_a_guest_with_eio_paused_whose_first_error_was_
         time.sleep(5)
     with run_service(cluster):
         assert_promise(not poll_until(lambda: guest.get_run_state() == "running", 8), "a guest with EIO was resumed")
+
+
+def test_destination_that_was_told_to_stay_stopped_is_not_resumed(cluster, start_guest):
+    with run_service(cluster):
+        source = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+        with remove_write_quorum(cluster, "gateway0"):
+            pause_by_write(source)
+            options = make_options(cluster, "guest", "gateway1")
+            destination = start_destination(cluster, start_guest, None, "-S", *options)
+            migrate_guest(source, destination)
+        assert_promise(not poll_until(lambda: destination.get_run_state() == "running", 15), "the guest was resumed")

@@ -2,13 +2,14 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from bench.fault_injection import pause_processes
+from bench.fault_injection import kill_and_restart, pause_processes
 from bench.local_cluster import MIB
-from cluster_control import poll_until, send_signal
-from guest_steps import boot_guest, get_disk_bytes, try_write, wait_for_owner
+from cluster_control import list_nodes, poll_until, send_signal
+from guest_steps import boot_guest, get_disk_bytes, poll_write_status, start_write, try_write, wait_for_owner
 from known_defect import assert_promise, mark_known_defect
 
 
@@ -51,3 +52,19 @@ def test_disk_works_after_the_gateway_exits_in_a_reconnect_handshake(cluster, st
     time.sleep(2.5)
     cluster.restart_processes(["gateway0"])
     assert_promise(try_write(guest, timeout_seconds=30), "the write after the second restart did not succeed")
+
+
+def test_disk_survives_a_restart_while_a_pause_waits_for_a_write(cluster, start_guest):
+    guest = boot_writing_guest(cluster, start_guest)
+    with kill_and_restart(cluster, list_nodes(3)), ThreadPoolExecutor() as executor:
+        start_write(guest)
+        guest.wait_for_blocked_write()
+        pause = executor.submit(guest.run_command, "stop")
+        time.sleep(3)
+        cluster.restart_processes(["gateway0"], signal.SIGTERM)
+        pause.result()
+    time.sleep(5)
+    guest.run_command("cont")
+    assert poll_write_status(guest) == "0"
+    cluster.restart_processes(["gateway0"], signal.SIGTERM)
+    assert_promise(try_write(guest, timeout_seconds=40), "the write after the next restart did not succeed")

@@ -15,8 +15,8 @@ import pytest
 from bench.fault_injection import partition_network
 from bench.local_cluster import KIB, MIB, open_processes, wait_until
 from cluster_control import CONTROLLERS, get_volume, list_nodes, poll_until
-from guest_steps import (boot_guest, finish_migration, get_disk_bytes, start_destination, start_migration, try_write,
-                         wait_for_owner)
+from guest_steps import (boot_guest, finish_migration, get_disk_bytes, migrate_guest, start_destination,
+                         start_migration, try_write, wait_for_owner)
 from known_defect import assert_promise
 from volume_io import make_data, write_volume
 
@@ -182,3 +182,24 @@ def test_guest_that_migrated_while_disconnected_cannot_write(cluster, source, de
     source.run_command("cont")
     assert try_write(source, 32 * MIB)
     assert_memory_is_intact(source)
+
+
+def test_guest_that_was_paused_without_a_gateway_keeps_its_disk_after_a_migration(cluster, source, destination):
+    with inject_fault(cluster, "restart", "gateway0"):
+        source.run_command("stop")
+    migrate_guest(source, destination)
+    destination.run_command("cont")
+    assert_promise(try_write(destination, timeout_seconds=30), "a write on the destination did not succeed")
+
+
+@pytest.mark.long
+def test_guest_keeps_its_disk_after_a_second_migration_without_a_gateway(cluster, start_guest, source, destination):
+    start_migration(source, destination, {"max-bandwidth": 64 * KIB})
+    source.wait_for_migration("active")
+    assert try_write(source)
+    cluster.kill_processes(["gateway0"])
+    source.run_command("migrate_cancel")
+    source.wait_for_migration("cancelled")
+    destination = start_destination(cluster, start_guest, cluster.get_vhost_uri("guest", "gateway1"))
+    migrate_guest(source, destination)
+    assert_promise(try_write(destination, timeout_seconds=30), "a write on the destination did not succeed")

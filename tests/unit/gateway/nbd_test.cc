@@ -439,6 +439,17 @@ TEST_F(NbdSlowClientTest, ClientsThatStopInsideAPayloadDelayNoSmallerWrite) {
   }
 }
 
+TEST_F(NbdSlowClientTest, WritesThatWaitForMemoryDelayNoRead) {
+  volume.is_running.reset();
+  add_stalled_clients(encode_write(0, std::string(to_string_view(Buffer::allocate_zeroed(kLargeBytes).span()))), 5);
+  add_stalled_clients(encode_request(kWrite, 0, kLargeBytes), 1);
+  simulator.run_for(20s);
+  const size_t write_count = volume.started_count;
+  send(encode_request(kRead, 0, kMiB));
+  simulator.run_for(100ms);
+  EXPECT_EQ(volume.started_count, write_count + 1);
+}
+
 TEST_F(NbdSlowClientTest, UnreadRepliesOfAllConnectionsShareOneLimit) {
   add_stalled_clients(encode_request(kRead, 0, kLargeBytes) + encode_request(kRead, 0, kLargeBytes), 10);
   EXPECT_EQ(volume.started_count, 4);  // The headers of the replies count too.
