@@ -10,6 +10,9 @@ that share a machine, or a journal that is kept for undecided blocks.
 **Fix.** `redundancy_bound.cc` computes an upper bound of the damage. What is unreported or unchecked counts as a write quorum of 10, and each restarted
 machine as one more loss until its check.
 
+The [simulator's comparison](status-monitor.md) then found the count at 2 for a batch with 8 slices: its gateway was dead, and 4 disks had returned as recent copies. A lane member of a silent gateway now
+counts as lost unless the last report shows that it has not restarted. So the count is usually 0 until the takeover ends.
+
 **Cost.** The count is more often too low, because unknown and known damage are added although they may be the same fragments.
 
 **Tests.** `test_tolerated_failure_count_is_too_high.py`, `RedundancyTest.GatewayWithoutAReportMayHaveWrittenOnlyTenFragments`.

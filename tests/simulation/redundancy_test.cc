@@ -105,6 +105,17 @@ TEST_F(RedundancyTest, GatewayWithoutAReportMayHaveWrittenOnlyTenFragments) {
   expect_degraded_for(1s, 1);
 }
 
+TEST_F(RedundancyTest, RollbacksCountAgainstTheBatchesOfADeadGateway) {
+  std::vector<SimulatedDisk::Snapshot> snapshots(3);
+  for (size_t index = 0; index < snapshots.size(); ++index) snapshots[index] = get_disk(index).take_snapshot();
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  crash_gateway(0);
+  crash_gateway(1);
+  for (size_t index = 0; index < snapshots.size(); ++index) roll_back_disk(index, snapshots[index]);
+  simulator.run_for(2s);
+  expect_degraded_for(10s, 1);
+}
+
 TEST_F(RedundancyTest, RollbackOfADiskThatTheGatewayCannotReachDegradesItsBatches) {
   SimulatedDisk::Snapshot snapshot = get_disk(0).take_snapshot();
   ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));

@@ -17,21 +17,27 @@ const wire::GatewayHeartbeatRequest* find_current_report(const ControlState& sta
   return journal.is_open() && journal.report && is_recent ? &*journal.report : nullptr;
 }
 
-// Without a report, any lane may hold a needed batch.
-size_t count_lost_slices(const DiskTable& disks, const wire::Lane& lane, const wire::GatewayHeartbeatRequest* report) {
+// Returns nothing unless the report lists the disk as needed.
+std::optional<uint64_t> find_reported_start_id(const JournalTable::Journal& journal, uint32_t disk) {
+  if (!journal.report) return std::nullopt;
+  const auto& disks = journal.report->journal_disks();
+  const auto index = static_cast<int>(std::ranges::find(disks, disk) - disks.begin());
+  if (index == disks.size()) return std::nullopt;
+  return index < journal.report->journal_disk_start_ids_size() ? journal.report->journal_disk_start_ids(index) : 0;
+}
+
+// Without a current report, any lane may hold a needed batch, and only an older one can show that a disk has not
+// restarted.
+size_t count_lost_slices(const DiskTable& disks, const JournalTable::Journal& journal, const wire::Lane& lane,
+                         const wire::GatewayHeartbeatRequest* report) {
   size_t unreachable_count = 0;
   size_t unverified_count = 0;  // Reopened, rolled back, or on the machine of another member.
   std::vector<MachineId> machines;
   for (const wire::Lane::Member& member : lane.members()) {
     const DiskEntry& disk = *disks.find_disk(DiskId{member.disk()});
-    bool is_reopened = false;
-    if (report != nullptr) {
-      const auto index =
-          static_cast<int>(std::ranges::find(report->journal_disks(), member.disk()) - report->journal_disks().begin());
-      if (index == report->journal_disks_size()) return 0;
-      is_reopened =
-          index >= report->journal_disk_start_ids_size() || report->journal_disk_start_ids(index) != disk.start_id;
-    }
+    const std::optional<uint64_t> start_id = find_reported_start_id(journal, member.disk());
+    if (report != nullptr && !start_id) return 0;
+    const bool is_reopened = start_id != disk.start_id;
     if (!is_reachable(disk)) {
       ++unreachable_count;
     } else if (is_reopened || disk.incarnation != member.incarnation() ||
@@ -60,7 +66,7 @@ size_t count_max_lost_fragments(const ControlState& state, const PlacementSummar
     const wire::GatewayHeartbeatRequest* report = find_current_report(state, journal);
     has_unchecked_chunks |= report == nullptr || report->has_unchecked_chunks();
     for (const wire::Lane& lane : journal.record.lanes()) {
-      max_slice_count = std::max(max_slice_count, count_lost_slices(state.disks, lane, report));
+      max_slice_count = std::max(max_slice_count, count_lost_slices(state.disks, journal, lane, report));
     }
   }
   return std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0));

@@ -92,7 +92,7 @@ bool StatusMonitor::is_claim_true(const Claim& claim, const MachinesByFragment& 
     const auto is_only_in_rack = [&](const auto& fragment) {
       return std::ranges::all_of(fragment.second, [&](size_t machine) { return machine % rack_count == rack; });
     };
-    if (std::cmp_greater(std::ranges::count_if(holders, is_only_in_rack), kRackLimit)) return false;
+    if (holders.size() - std::ranges::count_if(holders, is_only_in_rack) < kFullCount - kRackLimit) return false;
   }
   return count_matched_machines(holders) >= claim.machine_count;
 }
