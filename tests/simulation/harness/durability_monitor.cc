@@ -159,7 +159,7 @@ void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
   }
   for (const Record& record : batch.decode_records()) {
     if (record.type == RecordType::kData || record.type == RecordType::kMapping)
-      committed_batches_.emplace(stripe.journal, stripe.sequence);
+      committed_batches_[{stripe.journal, stripe.sequence}].insert(record.volume);
     process_durable_record(record, first_send_times_.at({stripe.journal, stripe.sequence}));
   }
 }

@@ -47,7 +47,7 @@ class DurabilityMonitor {
   // The durable batches with client data, and the chunks that durable batches refer to. The caller may remove those
   // that are no longer needed.
   using BatchKey = std::pair<JournalId, uint64_t>;
-  std::set<BatchKey>& get_committed_batches() { return committed_batches_; }
+  std::map<BatchKey, std::set<VolumeId>>& get_committed_batches() { return committed_batches_; }
   std::set<ChunkId>& get_committed_chunks() { return committed_chunks_; }
   const std::set<std::pair<DiskId, LaneId>>& get_slice_targets(const BatchKey& batch) const {
     return slice_targets_.at(batch);
@@ -103,7 +103,7 @@ class DurabilityMonitor {
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
   std::map<BatchKey, std::set<std::pair<DiskId, LaneId>>> slice_targets_;
-  std::set<BatchKey> committed_batches_;
+  std::map<BatchKey, std::set<VolumeId>> committed_batches_;
   std::set<ChunkId> committed_chunks_;
   std::map<ChunkId, std::vector<SentFragment>> sent_fragments_;
   // Repair may write a fragment before the gateway's request for it arrives, so all writes are remembered.

@@ -33,8 +33,11 @@ Task<> StatusMonitor::run() {
     ++reply_count_;
     observe_machines();
     const Claim claim = get_claim(*status);
-    check_batches(claim, *status);
-    co_await check_chunks(claim, *status);
+    // Both examine the disks before their first suspension.
+    TaskScope checks(cluster_.get_admin());
+    checks.spawn(check_batches(claim, *status));
+    checks.spawn(check_chunks(claim, *status));
+    co_await checks.join();
     co_await check_unreadable_data(*status);
   }
 }
@@ -98,9 +101,11 @@ bool StatusMonitor::is_claim_true(const Claim& claim, const MachinesByFragment& 
 }
 
 // A batch may be on several lanes, so each machine with any slice of it counts.
-void StatusMonitor::check_batches(const Claim& claim, const nlohmann::json& status) {
+Task<> StatusMonitor::check_batches(Claim claim, const nlohmann::json& status) {
   auto previous_counts = std::exchange(false_counts_by_batch_, {});
-  std::erase_if(cluster_.get_durability_monitor().get_committed_batches(), [&](const auto& batch) {
+  std::map<std::pair<JournalId, VolumeId>, std::string> overdue_batches;
+  std::erase_if(cluster_.get_durability_monitor().get_committed_batches(), [&](const auto& entry) {
+    const auto& [batch, volumes] = entry;
     const auto& targets = cluster_.get_durability_monitor().get_slice_targets(batch);
     MachinesByFragment holders;
     for (const auto& [index, machine] : machines_) {
@@ -114,12 +119,21 @@ void StatusMonitor::check_batches(const Claim& claim, const nlohmann::json& stat
     }
     if (is_claim_true(claim, holders)) return false;
     false_counts_by_batch_[batch] = previous_counts[batch] + 1;
-    if (false_counts_by_batch_[batch] > kMaxFalseReplyCount) {
-      cluster_.report_violation(fmt::format("journal={} sequence={} is on machines {}, but status is {}", batch.first,
-                                            batch.second, std::views::keys(holders), status.dump()));
+    if (false_counts_by_batch_[batch] <= kMaxFalseReplyCount) return false;
+    for (const VolumeId volume : volumes) {
+      overdue_batches[{batch.first, volume}] =
+          fmt::format("journal={} sequence={} is on machines {}", batch.first, batch.second, std::views::keys(holders));
     }
-    return false;
+    return true;
   });
+  // A gateway may die between the release of a volume and the truncation of its batches.
+  for (const auto& [owner, description] : overdue_batches) {
+    wire::LocateVolumeRequest request;
+    request.set_volume(std::to_underlying(owner.second));
+    const auto location = co_await cluster_.get_admin_controller().call(kLocateVolume, request);
+    if (!location || JournalId{location->volume().journal()} != owner.first) continue;
+    cluster_.report_violation(fmt::format("{}, but status is {}", description, status.dump()));
+  }
 }
 
 Task<> StatusMonitor::check_chunks(Claim claim, const nlohmann::json& status) {

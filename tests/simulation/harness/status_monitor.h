@@ -32,7 +32,7 @@ class StatusMonitor {
   Claim get_claim(const nlohmann::json& status) const;
   ChunkHolders list_chunk_holders(const std::function<bool(DiskId)>& is_included) const;
   bool is_claim_true(const Claim& claim, const MachinesByFragment& holders) const;
-  void check_batches(const Claim& claim, const nlohmann::json& status);
+  Task<> check_batches(Claim claim, const nlohmann::json& status);
   Task<> check_chunks(Claim claim, const nlohmann::json& status);
   Task<> check_unreadable_data(const nlohmann::json& status);
 
