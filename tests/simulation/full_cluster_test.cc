@@ -86,6 +86,19 @@ TEST_F(FullClusterTest, DeletionFreesSpaceBesideManySnapshotsThatShareOneIndex) 
   expect_content("volume0@daily39", sector_values);
 }
 
+TEST_F(FullClusterTest, DeletionFreesSpaceBesideASnapshotWhoseRunsHideItsWholeBase) {
+  write_sparse_chunks();
+  create_snapshot("sparse");
+  const std::string sparse_values = sector_values;
+  ASSERT_TRUE(write_sectors(0, sector_values.size(), 0));
+  create_snapshot("empty");
+  const uint64_t used_bytes = get_settled_used_bytes();
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
+  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes);
+  expect_content("volume0@sparse", sparse_values);
+  expect_content("volume0@empty", sector_values);
+}
+
 TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve) {
   write_sparse_chunks();
   std::map<std::string, std::string> contents;

@@ -125,7 +125,11 @@ class Compaction {
         is_affected = true;
       };
       CO_RETURN_IF_ERROR(co_await scan_snapshot(volume_, listing_.snapshots(index), snapshot_index, add_reference));
-      if (snapshot_index.get_base() != nullptr) add_index_growth(*snapshot_index.get_base(), affected_blocks);
+      if (snapshot_index.get_base() != nullptr) {
+        // The scan has not loaded a base whose addresses the runs all cover.
+        CO_RETURN_IF_ERROR(co_await snapshot_index.get_base()->load_segments(IndexAccess::kBackground));
+        add_index_growth(*snapshot_index.get_base(), affected_blocks);
+      }
       co_await snapshot_index.replace_base(nullptr).free_memory();
       if (!is_affected) final_roots_.insert(listing_.snapshots(index).root());
       for (CompactedVictim& victim : victims_) {
