@@ -9,6 +9,8 @@ restart. A copy that `disk add` had refused replaced the original in the same wa
 withdrawn device only after an I/O error.
 
 **Fix.** Both counts use the same disks. A node closes a withdrawn device that has not registered.
+An independent test of that fix showed that a copy added through the API is never withdrawn. So the controller also refuses an added
+device that is an older copy of a disk, unless that disk has failed (`AddedCopyDoesNotReplaceTheDiskOfAStoppedMachine`).
 
 **Cost.** None.
 

@@ -20,6 +20,7 @@ truncated status line.
 **Rejected and remaining.** A clock check before sending leaves a window after the check. Dropping a request at EOF would drop
 clients that have only finished sending. A client or proxy that gives up without closing its connection still counts as waiting;
 its rollback is refused if another one came first. `POST /v1/recovery` checks its client but cannot be bound.
+An independent test of the first version showed that neither a refused request nor a new NBD client made a binding stale. Both now do.
 
 **Tests.** `defects/test_paused_controller_applies_timed_out_rollback.py`,
 `defects/test_paused_leader_applies_failed_rollback_command.py`, and `CommandTest`, which has a seeded operator whose commands

@@ -10,10 +10,12 @@ controllers. Such a gateway also opened the deleted volume under the plain name 
 **Fix.** The reply waits until the former owner confirms a fence, or its journal is decided. An owner that neither answers nor
 reports is taken over.
 
-**Cost.** If the owner is down and no other gateway runs, the command fails after 24 s and says that the volume is deleted. After
-a change of leader in that wait it returns 404.
+**Cost.** If the owner is down and no other gateway runs, the command fails after 24 s and says that the volume is deleted. A deletion on a gateway that is cut off from the controllers takes over all its
+volumes, and so disconnects their clients, as a fence does.
 
 **Rejected and remaining.** Fencing before the deletion would change the export name by which scripts repeat it. The first version
 waited only with `--force`, which left the second symptom.
+It also kept the wait in memory, and an independent test of the fix showed that a change of leader ended it. It is now stored, and
+every leader completes it (`NextLeaderCompletesADeletionThatItsGatewayHasNotConfirmed`).
 
 **Tests.** `defects/test_writes_are_acknowledged_after_forced_deletion.py`, `defects/test_plain_name_opens_deleted_volume.py`.

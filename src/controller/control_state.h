@@ -12,6 +12,7 @@
 #include "controller/view/view_publisher.h"
 #include "controller/volumes/client_catalog.h"
 #include "controller/volumes/credential_catalog.h"
+#include "controller/volumes/deletion_table.h"
 #include "controller/volumes/loss_catalog.h"
 #include "controller/volumes/owner_monitor.h"
 #include "controller/volumes/snapshot_catalog.h"
@@ -67,13 +68,7 @@ struct ControlState {
   ControlPlaneMonitor control_plane;
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
-
-  // A deletion whose former owner may still acknowledge writes.
-  struct UnconfirmedDeletion {
-    wire::VolumeRecord record;
-    std::string reply_json;
-  };
-  std::map<uint64_t, UnconfirmedDeletion> unconfirmed_deletions;  // By request ID.
+  DeletionTable deletions{runtime, store};
 };
 
 }  // namespace strew

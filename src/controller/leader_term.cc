@@ -5,7 +5,7 @@
 #include <set>
 
 #include "controller/http/api.h"
-#include "controller/http/command.h"
+#include "controller/http/fence_api.h"
 #include "controller/http/recovery_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
@@ -38,6 +38,14 @@ std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
     if (const DiskRegistry::Disk* disk = registry.find_disk(report.uuid())) return disk->get_machine();
   }
   return std::nullopt;
+}
+
+// It must not replace an original whose machine is only restarting.
+bool is_added_stale_copy(const DiskRegistry::Machine* sender, const DiskRegistry::DiskReport& report,
+                         const DiskRegistry::Disk& original) {
+  const uint64_t generation = report.has_start_generation() ? report.start_generation() : report.generation();
+  return sender != nullptr && !original.is_failed() && generation < original.progress.generation() &&
+         std::ranges::count(sender->record.added_devices(), report.path(), &wire::AddedDevice::path) != 0;
 }
 
 // They show the operator which processes an unverified leader waits for.
@@ -128,6 +136,7 @@ Task<> LeaderTerm::verify_and_lead() {
   tasks_.spawn(state_.placement.run());
   while (!has_map()) co_await sleep_for(kMapPollInterval);
   map_created_.set();
+  tasks_.spawn(api::complete_deletions(state_));
   (void)co_await state_.holders.run();
 }
 
@@ -193,6 +202,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
+  CO_RETURN_IF_ERROR(co_await state_.deletions.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
   co_return co_await state_.placement.load(std::move(decoded.map));
 }
@@ -294,7 +304,8 @@ void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
   const DiskRegistry::Machine* sender = state_.registry.find_machine(request);
   for (DiskRegistry::DiskReport& report : *request.mutable_disks()) {
     const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
-    if (disk == nullptr || disk->record.is_removed() || !state_.detector.is_disk_present(disk->get_id())) continue;
+    if (disk == nullptr || disk->record.is_removed()) continue;
+    if (!state_.detector.is_disk_present(disk->get_id()) && !is_added_stale_copy(sender, report, *disk)) continue;
     const std::string& disk_machine = state_.disks.get_machine(disk->get_machine()).name;
     if (sender != nullptr && sender->record.id() == disk->record.machine()) continue;
     runtime_.count_event("controller.cloned_disk_refused");

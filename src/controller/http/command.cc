@@ -24,7 +24,9 @@ Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& requ
   Command command(state, request, route, std::move(parameters));
   ASSIGN_OR_RETURN(command.body_, parse_body(request.json(), route.field_names));
   if (!command.is_bound()) {
-    RETURN_IF_ERROR(command.resolve_path());
+    const Result<> resolved = command.resolve_path();
+    if (!resolved) command.record_refusal(resolved.error());
+    RETURN_IF_ERROR(resolved);
   } else if (!command.binding_.ParseFromString(request.binding())) {
     return make_error(ErrorCode::kInvalidArgument, "the request's binding is not a CommandBinding");
   }
@@ -85,6 +87,13 @@ std::vector<std::string> Command::list_object_keys() const {
   }
   if (route_.pattern.ends_with("/rollback")) keys.push_back(make_clients_key(get_volume_id()));
   return keys;
+}
+
+void Command::record_refusal(const Error& error) {
+  if (error.code == ErrorCode::kBusy || error.code == ErrorCode::kUnavailable) return;
+  std::vector<std::string> keys = list_object_keys();
+  if (parameters_.volume) keys.push_back("name/" + *parameters_.volume);
+  state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }
 
 bool Command::is_applied(Step step) const { return is_bound() && state_.command_log.contains(get_step_id(step)); }

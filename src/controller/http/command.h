@@ -59,6 +59,8 @@ class Command {
   bool is_applied(Step step = Step::kMain) const;
   // Fails if the binding is stale.
   Result<> check_binding();
+  // A refusal tells the client about the state too, so it makes earlier bindings stale as a change does.
+  void record_refusal(const Error& error);
   bool is_binding_stale() const { return is_binding_stale_; }
   // Calls change unless the step has taken effect or the binding is stale. If change fails, it has changed nothing.
   Result<> apply(absl::FunctionRef<Result<>()> change, Step step = Step::kMain);

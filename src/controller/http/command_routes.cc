@@ -94,6 +94,7 @@ Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::
   if (command.is_applied() || command.check_binding()) {
     const Result<Json> body = co_await match.first->handler(state, command);
     if (body) response.set_json(serialize(*body));
+    if (!body) command.record_refusal(body.error());
     if (!body && !command.is_binding_stale()) co_return std::unexpected(body.error());
   }
   response.set_is_binding_stale(command.is_binding_stale());

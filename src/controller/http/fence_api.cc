@@ -105,10 +105,21 @@ Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord reco
   record.set_fence_count(record.fence_count() + 1);
   for (const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;; co_await sleep_for(kOwnerRetryDelay)) {
     const Result<> confirmed = co_await fence_at_former_owner(state, record);
-    if (confirmed) co_return {};
+    if (confirmed) break;
     if (state.runtime.now() < deadline) continue;
     co_return make_error(ErrorCode::kBusy, "volume {} is deleted, but its gateway may still acknowledge writes: {}",
                          record.name(), confirmed.error().message);
+  }
+  state.deletions.confirm_deletion(VolumeId{record.id()});
+  co_return {};
+}
+
+Task<> complete_deletions(ControlState& state) {
+  for (;; co_await sleep_for(kConfirmationTimeout)) {
+    std::vector<Task<Result<>>> fences;
+    for (wire::VolumeRecord& record : state.deletions.list_unconfirmed_volumes())
+      fences.push_back(fence_deleted_volume(state, std::move(record)));
+    co_await await_all(std::move(fences));
   }
 }
 

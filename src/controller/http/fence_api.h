@@ -17,6 +17,8 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 
 // Succeeds when the owner that record names can acknowledge no further write. Until then it returns kBusy.
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record);
+// Fences the deleted volumes whose requests may have ended, also those of earlier terms. It never returns.
+Task<> complete_deletions(ControlState& state);
 
 struct IgnoredClients {
   bool fenced = false;  // Connections from before a fence.

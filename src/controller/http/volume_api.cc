@@ -122,19 +122,25 @@ Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
 Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
   const uint64_t request_id = command.get_request().request_id();
-  if (!command.is_applied() || !state.unconfirmed_deletions.contains(request_id)) {
-    if (force != true)
-      CO_RETURN_IF_ERROR(co_await check_no_clients(state, command.get_volume_id(), {.unreachable = true}));
-    CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
-    const wire::VolumeRecord record = volume->get_record();
-    const Json description = describe_volume(state, *volume);
-    CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.delete_volume(record.name(), request_id); }));
-    state.unconfirmed_deletions[request_id] = {record, serialize(description)};
+  if (const auto deletion = state.deletions.find_deletion(command.get_volume_id());
+      deletion && deletion->request_id() == request_id) {
+    Json description = Json::parse(deletion->reply_json(), nullptr, /*allow_exceptions=*/false);
+    CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, deletion->record()));
+    co_return description;
   }
-  const ControlState::UnconfirmedDeletion deletion = state.unconfirmed_deletions.at(request_id);
-  CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, deletion.record));
-  state.unconfirmed_deletions.erase(request_id);
-  co_return Json::parse(deletion.reply_json);
+  if (force != true)
+    CO_RETURN_IF_ERROR(co_await check_no_clients(state, command.get_volume_id(), {.unreachable = true}));
+  CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+  const wire::VolumeRecord record = volume->get_record();
+  Json description = describe_volume(state, *volume);
+  const auto delete_volume = [&]() -> Result<> {
+    RETURN_IF_ERROR(state.catalog.delete_volume(record.name(), request_id));
+    if (record.journal() != 0) state.deletions.add_deletion(request_id, record, serialize(description));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(delete_volume));
+  CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, record));
+  co_return description;
 }
 
 Task<Result<Json>> handle_fence_request(ControlState& state, Command& command) {

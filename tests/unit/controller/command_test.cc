@@ -123,6 +123,44 @@ TEST_F(CommandTest, DelayedRollbackIsRefusedAfterAClientHasUsedTheVolume) {
   EXPECT_TRUE(is_refused_as_stale(delayed));
 }
 
+TEST_F(CommandTest, DelayedCreationIsRefusedAfterADeletionHasFoundNothing) {
+  const wire::ApiRequest snapshot = bind_request("POST", "/v1/snapshots/db", R"({"name":"new"})");
+  const wire::ApiRequest clone = bind_request("POST", "/v1/snapshots/db/nightly/clones", R"({"name":"new"})");
+  EXPECT_THAT(run_command("DELETE", "/v1/snapshots/db/new"), has_error_code(ErrorCode::kNotFound));
+  EXPECT_TRUE(is_refused_as_stale(snapshot));
+  EXPECT_THAT(run_command("DELETE", "/v1/volumes/new"), has_error_code(ErrorCode::kNotFound));
+  EXPECT_TRUE(is_refused_as_stale(clone));
+}
+
+TEST_F(CommandTest, NextLeaderCompletesADeletionThatItsGatewayHasNotConfirmed) {
+  const std::string key = "strew/state/unconfirmed-deletion/0000000000000001";
+  const ScriptedGateway& owner = start_gateway("g0");
+  ASSERT_TRUE(move_volume(1, 1, 0, 0, 1));
+  owner.process->pause();
+  wire::ApiRequest deletion = bind_request("DELETE", "/v1/volumes/db", R"({"force":true})");
+  EXPECT_THAT(call(kApi, deletion), has_error_code(ErrorCode::kBusy));
+  restart_controllers();
+  renew_binding(deletion);
+  EXPECT_THAT(call(kApi, deletion), has_error_code(ErrorCode::kBusy));
+  EXPECT_TRUE(read_stored_values().contains(key));
+  owner.process->resume();
+  simulator.run_for(5s);
+  EXPECT_FALSE(read_stored_values().contains(key));
+  EXPECT_TRUE(call(kApi, deletion));
+}
+
+TEST_F(CommandTest, AddedCopyDoesNotReplaceTheDiskOfAStoppedMachine) {
+  wire::NodeHeartbeatRequest::Disk copy = nodes[0].get_disk();
+  copy.set_path("/copy");
+  ASSERT_TRUE(run_command("POST", "/v1/devices", R"({"machine":"n1","path":"/copy"})"));
+  simulator.run_for(30s);
+  nodes[0].process->crash();
+  simulator.run_for(6s);
+  *nodes[1].heartbeat.add_disks() = copy;
+  simulator.run_for(3s);
+  EXPECT_EQ(get_disk(copy.id()).at("machine"), "n0");
+}
+
 TEST_F(CommandTest, RepetitionInALaterTermDoesNotUndoALaterChange) {
   wire::ApiRequest limit = bind_request("PATCH", "/v1/volumes/db", R"({"iops_limit":100})");
   ASSERT_FALSE(is_refused_as_stale(limit));
