@@ -26,8 +26,9 @@ constexpr uint64_t kChangeOverheadBytes = 256;
 // The answer of a member without quorum, which it gives before it proposes anything.
 constexpr std::string_view kNoLeaderMessage = "etcdserver: no leader";
 constexpr std::string_view kFutureRevisionMessage = "required revision is a future revision";
-// Every transaction of a controller rewrites it, and it holds the digest of all other keys.
-constexpr char kProbedKey[] = "strew/leader";
+constexpr char kComparedPrefix[] = "strew/state/";
+// The pause between two comparisons of equal members, as a multiple of the fastest member's part of one.
+constexpr int kComparisonPauseFactor = 50;
 
 enum class Repetition : uint8_t { kSafe, kUnsafe };
 
@@ -167,16 +168,25 @@ class EtcdStore::Client {
   }
 
   Result<int64_t> read_revision() {
-    ASSIGN_OR_RETURN(const Json response, read_probed_range(0));
+    ASSIGN_OR_RETURN(const Json response, call(kRangePath, {{"key", absl::Base64Escape(kComparedPrefix)}},
+                                               Repetition::kSafe, settings_.request_timeout));
     return parse_header_revision(response);
   }
 
   // Returns a text that is the same on all members that have the same history up to revision.
-  Result<std::string> read_probed_key(int64_t revision) {
-    const Result<Json> response = read_probed_range(revision);
-    if (response) return get_field(*response, "kvs").dump();
-    if (response.error().message.contains(kFutureRevisionMessage)) return std::string(kFutureRevisionMessage);
-    return std::unexpected(response.error());
+  Result<std::string> hash_key_revisions(int64_t revision) {
+    const auto entries = list_pages({{"key", absl::Base64Escape(kComparedPrefix)},
+                                     {"range_end", absl::Base64Escape(get_prefix_end(kComparedPrefix))},
+                                     {"revision", std::to_string(revision)},
+                                     {"keys_only", true}},
+                                    kKeysPerPage);
+    if (!entries && entries.error().message.contains(kFutureRevisionMessage))
+      return std::string(kFutureRevisionMessage);
+    if (!entries) return std::unexpected(entries.error());
+    size_t hash = 0;
+    for (const MetadataEntry& entry : *entries)
+      hash += std::hash<std::string>()(fmt::format("{} {}", entry.revision, entry.key));
+    return std::to_string(hash);
   }
 
   Result<> compact(int64_t revision) {
@@ -186,12 +196,6 @@ class EtcdStore::Client {
   }
 
  private:
-  // A revision of 0 is the latest.
-  Result<Json> read_probed_range(int64_t revision) {
-    return call(kRangePath, {{"key", absl::Base64Escape(kProbedKey)}, {"revision", std::to_string(revision)}},
-                Repetition::kSafe, settings_.request_timeout);
-  }
-
   // Requires a request with a revision.
   Result<std::vector<MetadataEntry>> list_pages(Json request, size_t max_entry_count) {
     std::vector<MetadataEntry> entries;
@@ -294,13 +298,18 @@ Task<std::vector<ProbeResult>> EtcdStore::probe_members() {
     probes.push_back({endpoint, member_revision ? Result<>() : std::unexpected(member_revision.error())});
     revision = std::max(revision, member_revision.value_or(0));
   }
+  if (runtime_.now() < next_comparison_time_ || probes.size() == 1) co_return probes;
   std::map<std::string, std::vector<ProbeResult*>> probes_by_content;
+  Duration min_duration = Duration::max();
   for (ProbeResult& probe : probes) {
     if (!probe.result) continue;
-    auto read = [client = member_clients_.at(probe.address), revision] { return client->read_probed_key(revision); };
+    auto read = [client = member_clients_.at(probe.address), revision] { return client->hash_key_revisions(revision); };
+    const TimePoint read_time = runtime_.now();
     const Result<std::string> content = co_await run_on_thread(runtime_.get_mailbox(), std::move(read));
+    min_duration = std::min(min_duration, runtime_.now() - read_time);
     if (content) probes_by_content[*content].push_back(&probe);
   }
+  if (probes_by_content.size() == 1) next_comparison_time_ = runtime_.now() + kComparisonPauseFactor * min_duration;
   for (const auto& [content, group] : probes_by_content) {
     if (probes_by_content.size() == 1 || 2 * group.size() > probes.size()) continue;
     for (ProbeResult* probe : group) {

@@ -56,6 +56,7 @@ class EtcdStore final : public MetadataStore {
   Semaphore thread_slots_{kMaxThreadCount};
   uint64_t interval_bytes_ = 0;
   int64_t interval_start_revision_ = 0;
+  TimePoint next_comparison_time_ = TimePoint::min();
   TaskScope scope_;
 };
 
