@@ -26,8 +26,8 @@ def list_slice_sectors(disk_path):
     return sectors
 
 
-def write_and_corrupt_slice(cluster, handle, data, node):
-    """Writes WRITE_BYTES of `data` at offset 0, and flips one bit of their slice on `node`."""
+def write_and_corrupt_slice(cluster, handle, data, node, sector_offset=300):
+    """Writes WRITE_BYTES of `data` at offset 0, and flips one bit in the sector of their slice on `node`."""
     disk_path = get_disk_path(cluster, node)
     previous_sectors = list_slice_sectors(disk_path)
     for _ in range(5):  # The slice may share its commit with an earlier record.
@@ -38,4 +38,4 @@ def write_and_corrupt_slice(cluster, handle, data, node):
     assert new_sectors, f"{node} has stored no slice of the write"
     with disk_path.open("r+b") as disk:
         for offset, sector in new_sectors:
-            os.pwrite(disk.fileno(), bytes([sector[300] ^ 1]), offset + 300)
+            os.pwrite(disk.fileno(), bytes([sector[sector_offset] ^ 1]), offset + sector_offset)

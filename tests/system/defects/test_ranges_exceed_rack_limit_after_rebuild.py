@@ -7,7 +7,7 @@ from bench.local_cluster import MIB
 from cluster_control import poll_until, wait_for_stable_health
 from disk_catalog import list_fragments
 from inspection import find_disk, wait_for_problem
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, write_extents
 
 MACHINE_COUNT, RACK_COUNT, RACK_LIMIT = 18, 6, 2
@@ -20,7 +20,6 @@ def count_max_fragments_per_rack(cluster):
     return max(collections.Counter(fragment[:2] for fragment in fragments).values())
 
 
-@mark_known_defect("only `disk rebalance` corrects a range over the rack limit", depends_on_timing=True)
 def test_chunks_over_the_rack_limit_are_moved_or_reported(start_cluster):
     def is_corrected_or_reported():
         return (count_max_fragments_per_rack(cluster) <= RACK_LIMIT

@@ -1,0 +1,31 @@
+"""The background pass finds corruption in the padding of a journal commit, which a start would drop whole."""
+
+import time
+
+from bench.local_cluster import BLOCK_BYTES, MIB
+from cluster_control import list_nodes, wait_for_stable_health
+from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
+from known_defect import mark_known_defect
+from support import connect_nbd
+from volume_io import assert_content, make_data
+
+SCRUB_PERIOD_SECONDS = 4
+
+
+@mark_known_defect("the pass checks only the units of live slices", depends_on_timing=True)
+def test_corrupt_padding_of_a_journal_commit_costs_no_slice(start_cluster):
+    cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE,
+                            settings=(f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s", "gateway.read_timeout=10s"))
+    handle, data = connect_nbd(cluster.create_volume("vm", MIB, "gateway0")), make_data("acknowledged", WRITE_BYTES)
+    other_uri = cluster.get_uri("vm", "gateway1")
+    handle.pread(BLOCK_BYTES, 0)
+    wait_for_stable_health(cluster)
+    write_and_corrupt_slice(cluster, handle, data, "node0", sector_offset=4000)
+    for index in range(1, 4):
+        handle.pwrite(make_data("later"), index * WRITE_BYTES)
+    time.sleep(4 * SCRUB_PERIOD_SECONDS)
+    wait_for_stable_health(cluster)
+
+    cluster.kill_processes(["gateway0", "gateway1", "node0", *list_nodes(8, 12)])
+    cluster.start_processes(["node0", "gateway1"])
+    assert_content(other_uri, [data], timeout_seconds=25)
