@@ -17,7 +17,9 @@ A long suspension also resets the connections, and a read is resent on a new one
 connections would still miss a peer that was never contacted, and the 16-bit field wraps after 35 minutes. So the first response of every connection
 counts as an alarm.
 
-## What remains
+This mechanism has been replaced by [a confirmation of every read](suspended-gateway-served-a-stale-read.md), because of what follows.
+
+## What remained
 
 A read from the memtable, of zeros or from read-ahead exchanges no message. A process that was frozen together with its clock is in exactly the state of
 one that was not, so no local check can refuse that read in one case and answer it in the other. It can be stale until the next response of any peer.

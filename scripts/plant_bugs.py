@@ -48,6 +48,8 @@ BUGS = (
         " || attempt->may_have_missed_restart_check()", "", test_filter="*RedundancyTest*"),
     Bug("acknowledge-batch-at-9", "src/journal/journal.cc",
         "attempt.machines.size() < kWriteQuorum", "attempt.machines.size() < kWriteQuorum - 1"),
+    Bug("acknowledge-without-marker", "src/journal/journal.cc",
+        "batches_.front()->needs_marker ? marked_end_ : quorum_end_", "quorum_end_"),
     Bug("acknowledge-chunk-at-9", "src/chunk/write/write_attempt.cc",
         "while (count_machines() < kWriteQuorum)", "while (count_machines() < kWriteQuorum - 1)"),
     Bug("skip-slice-sync", "src/node/lanes/lane_store.cc",
@@ -73,7 +75,8 @@ BUGS = (
         "allocator_.release({*extent}); co_await io_.discard({*extent});",
         test_filter="*DuringADiscard*", test_program="node_test"),
     Bug("skip-lease-check", "src/volume/volume_reader.cc",
-        "if (!volume.get_context().journal.get_lanes().has_lease())", "if (false)"),
+        "co_await volume.get_context().journal.get_lanes().wait_for_confirmation(round, deadline)",
+        "((void)volume, (void)round, (void)deadline, Result<>())"),
     Bug("erased-disk-counts-as-absent", "src/journal/recovery/journal_recovery.cc",
         "const Result<> added = page ? add_page(",
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"

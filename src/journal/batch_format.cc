@@ -16,7 +16,9 @@ constexpr int kValuesPerRecord = 6;
 constexpr uint64_t kRewriteFlag = 4;  // In the value of a record's type.
 constexpr uint64_t kMaxPayloadBytes = 8 * kMiB;
 
-bool is_in_header(RecordType type, uint32_t format_version) { return type != RecordType::kData && format_version >= 2; }
+bool is_in_header(RecordType type, const BatchHeader& header) {
+  return type == RecordType::kData ? header.has_inline_data : header.format_version >= 2;
+}
 
 // ISA-L uses its vector kernels from 64 bytes up.
 size_t get_body_bytes(uint64_t payload_bytes) {
@@ -43,6 +45,8 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
   message.set_sequence(header.sequence);
   message.set_commit(header.commit);
   message.set_truncation(header.truncation);
+  if (header.has_markers()) message.set_quorum_end(header.quorum_end);
+  message.set_has_inline_data(header.has_inline_data);
   for (const Record& record : records) {
     const std::array<uint64_t, kValuesPerRecord> values{
         std::to_underlying(record.type) | (record.is_rewrite ? kRewriteFlag : 0),
@@ -52,7 +56,7 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
         record.blocks.get_count(),
         record.payload.size()};
     message.mutable_records()->Add(values.begin(), values.end());
-    if (is_in_header(record.type, header.format_version)) {
+    if (is_in_header(record.type, header)) {
       *message.mutable_index_payloads() += to_string_view(record.payload.span());
     }
   }
@@ -72,8 +76,8 @@ bool is_valid_record(std::span<const uint64_t, kValuesPerRecord> values) {
 }  // namespace
 
 EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records) {
-  auto coded_records = std::views::filter(
-      records, [&](const Record& record) { return !is_in_header(record.type, header.format_version); });
+  auto coded_records =
+      std::views::filter(records, [&](const Record& record) { return !is_in_header(record.type, header); });
   uint64_t payload_bytes = 0;
   for (const Record& record : coded_records) payload_bytes += record.payload.size();
   const size_t body_bytes = get_body_bytes(payload_bytes);
@@ -125,6 +129,16 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
       message.truncation() > message.commit()) {
     return make_corruption("belongs to another batch");
   }
+  const BatchHeader parsed{journal,
+                           sequence,
+                           message.commit(),
+                           message.truncation(),
+                           message.format_version(),
+                           message.quorum_end(),
+                           message.has_inline_data()};
+  if (parsed.quorum_end > sequence || (parsed.has_markers() && parsed.quorum_end < parsed.commit)) {
+    return make_corruption("has a quorum_end that is not between its commit and its sequence");
+  }
   std::vector<Record> records;
   std::vector<uint32_t> payload_sizes;
   uint64_t payload_bytes = 0;
@@ -138,18 +152,20 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
                        {values[3], values[3] + values[4]}});
     records.back().is_rewrite = (values[0] & kRewriteFlag) != 0;
     payload_sizes.push_back(values[5]);
-    (is_in_header(records.back().type, message.format_version()) ? index_payload_bytes : payload_bytes) += values[5];
+    (is_in_header(records.back().type, parsed) ? index_payload_bytes : payload_bytes) += values[5];
   }
   if (body.size() != get_body_bytes(payload_bytes) || index_payload_bytes != message.index_payloads().size()) {
     return make_corruption("has the wrong size");
   }
   if (indexes_.any() && (payload_sizes != payload_sizes_ || message.format_version() != header_.format_version ||
+                         parsed.has_inline_data != header_.has_inline_data ||
                          !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
     return make_corruption("has other records than the earlier slices");
   }
   if (indexes_.none() && index_payload_bytes > 0)
     index_payloads_ = Buffer::copy_from(to_bytes(message.index_payloads()));
-  header_ = {journal, sequence, message.commit(), message.truncation(), message.format_version()};
+  header_ = parsed;
+  is_self_contained_ = parsed.has_markers() && payload_bytes == 0;
   data_checksum_ = message.data_checksum();
   records_ = std::move(records);
   payload_sizes_ = std::move(payload_sizes);
@@ -186,7 +202,7 @@ FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
   };
   copy_bodies();
   const FragmentSet missing = kDataFragments & ~indexes_;
-  if (missing.none() || !is_decodable()) return missing;
+  if (missing.none() || indexes_.count() < kDataFragmentCount) return missing;
   for (unsigned attempt = 0; attempt < 2U << kParityFragmentCount; ++attempt) {
     const FragmentSet sources = indexes_ & (kDataFragments | FragmentSet(attempt << kDataFragmentCount));
     if (sources.count() != kDataFragmentCount) continue;
@@ -210,7 +226,7 @@ std::vector<Record> BatchSlices::decode_records() const {
     Record& record = records[index];
     const size_t size_bytes = payload_sizes_[index];
     record.sequence = header_.sequence;
-    if (is_in_header(record.type, header_.format_version)) {
+    if (is_in_header(record.type, header_)) {
       record.payload = index_payloads_.slice(index_offset, size_bytes);
       index_offset += size_bytes;
       continue;

@@ -12,7 +12,7 @@
 
 namespace strew {
 
-inline constexpr uint32_t kBatchFormatVersion = 2;
+inline constexpr uint32_t kBatchFormatVersion = 3;
 
 struct BatchHeader {
   JournalId journal{};
@@ -20,6 +20,12 @@ struct BatchHeader {
   uint64_t commit = 0;      // Every batch below it was acknowledged.
   uint64_t truncation = 0;  // No batch below it is needed.
   uint32_t format_version = kBatchFormatVersion;
+  // Every batch below it has had 10 slices in one lane. This batch is a marker for those.
+  uint64_t quorum_end = commit;
+  bool has_inline_data = false;  // Every slice has a whole copy of the data records too.
+
+  // Whether the writer acknowledges a batch with coded data only after a marker for it has had 10 slices.
+  bool has_markers() const { return format_version >= 3; }
 };
 
 using EncodedBatch = std::array<BufferChain, kFragmentCount>;
@@ -39,7 +45,9 @@ class BatchSlices {
   Result<> add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice);
 
   FragmentSet get_indexes() const { return indexes_; }
-  bool is_decodable() const { return indexes_.count() >= kDataFragmentCount; }
+  // It has no coded data, so one slice restores it and it needs no marker. Never true before version 3.
+  bool is_self_contained() const { return is_self_contained_; }
+  bool is_decodable() const { return is_self_contained_ || indexes_.count() >= kDataFragmentCount; }
   // These two need one slice. The records have no payload.
   const BatchHeader& get_header() const { return header_; }
   const std::vector<Record>& get_record_headers() const { return records_; }
@@ -52,6 +60,7 @@ class BatchSlices {
   bool decode_data(FragmentSet sources, const Buffer& data) const;
 
   uint32_t data_checksum_ = 0;
+  bool is_self_contained_ = false;
   FragmentSet indexes_;
   BatchHeader header_;
   std::vector<Record> records_;

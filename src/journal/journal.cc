@@ -57,6 +57,7 @@ uint64_t Journal::append(Record record) {
   }
   Batch& batch = *batches_.back();
   batch.is_deferrable &= record.is_deferrable;
+  if (record.type == RecordType::kData) batch.data_bytes += record.payload.size();
   batch.records.push_back(std::move(record));
   batch.size_bytes += size_bytes;
   end_offset_ += size_bytes;
@@ -82,13 +83,15 @@ bool Journal::is_stalled() const {
 }
 
 TimePoint Journal::get_seal_time() const {
-  if (sealed_count_ >= std::min(batches_.size(), settings_.max_batches_in_flight)) return kNoDeadline;
+  // A batch that waits only for its marker is not in flight.
+  const size_t in_flight_count = first_unacknowledged_ + sealed_count_ - quorum_end_;
+  if (sealed_count_ == batches_.size() || in_flight_count >= settings_.max_batches_in_flight) return kNoDeadline;
   const Batch& batch = *batches_.back();
   if (sealed_count_ + 1 < batches_.size() || batch.size_bytes >= settings_.min_pipelined_batch_bytes) {
     return TimePoint::min();
   }
-  if (sealed_count_ > 0 && last_batch_has_records_) return kNoDeadline;
-  return batch.is_deferrable ? deferred_seal_time_ : TimePoint::min();
+  if (in_flight_count > 0 && last_batch_has_records_) return kNoDeadline;
+  return batch.is_deferrable && !is_marker_urgent_ ? deferred_seal_time_ : TimePoint::min();
 }
 
 Task<> Journal::seal_batches() {
@@ -101,13 +104,13 @@ Task<> Journal::seal_batches() {
   }
 }
 
-// Only a later batch proves that a batch was acknowledged. Without that proof a takeover discards a batch that has
-// fallen below 8 slices, and its addresses return their earlier content.
+// Only a later batch proves that a batch was acknowledged. Without that proof a takeover can report a batch that has
+// fallen below 8 slices only as a possible loss.
 Task<> Journal::store_commit_watermark() {
   while (true) {
     const uint64_t observed_sequence = first_unacknowledged_;
     co_await sleep_for(kIdleCheckInterval);
-    if (first_unacknowledged_ != observed_sequence || !batches_.empty() || !last_batch_has_records_) continue;
+    if (first_unacknowledged_ != observed_sequence || !batches_.empty() || uncommitted_sequence_ == 0) continue;
     open_batch();
     seal_time_changed_.notify_all();
   }
@@ -115,12 +118,27 @@ Task<> Journal::store_commit_watermark() {
 
 void Journal::seal_batch(Batch& batch) {
   last_batch_has_records_ = !batch.records.empty();
-  batch.slices = encode_batch({id_, batch.sequence, first_unacknowledged_, lanes_.get_truncation()}, batch.records);
+  if (last_batch_has_records_) uncommitted_sequence_ = batch.sequence;
+  if (uncommitted_sequence_ < first_unacknowledged_) uncommitted_sequence_ = 0;
+  batch.quorum_end = quorum_end_;
+  batch.needs_marker = batch.data_bytes > settings_.max_inline_data_bytes;
+  const uint64_t inline_bytes = batch.needs_marker ? 0 : batch.data_bytes;
+  is_marker_urgent_ = false;
+  batch.slices = encode_batch({.journal = id_,
+                               .sequence = batch.sequence,
+                               .commit = first_unacknowledged_,
+                               .truncation = lanes_.get_truncation(),
+                               .quorum_end = quorum_end_,
+                               .has_inline_data = inline_bytes > 0},
+                              batch.records);
   batch.seal_time = services_.runtime.now();
-  const Duration interval = settings_.get_commit_interval();
-  deferred_seal_time_ =
-      std::clamp(deferred_seal_time_, batch.seal_time - kBurstBatchCount * interval, batch.seal_time) + interval;
-  const uint64_t padded_bytes = round_up(batch.size_bytes, kDataFragmentCount * kBlockBytes);
+  if (last_batch_has_records_) {
+    const Duration interval = settings_.get_commit_interval();
+    deferred_seal_time_ =
+        std::clamp(deferred_seal_time_, batch.seal_time - kBurstBatchCount * interval, batch.seal_time) + interval;
+  }
+  const uint64_t padded_bytes =
+      round_up(batch.size_bytes + (kDataFragmentCount - 1) * inline_bytes, kDataFragmentCount * kBlockBytes);
   end_offset_ += padded_bytes - batch.size_bytes;
   offsets_.push_back(offsets_.back() + padded_bytes);
   services_.runtime.count_event("journal.batch_sealed");
@@ -195,7 +213,6 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   } else {
     lanes_.report_failure(lane, index, reply.error().code);
     batch->attempt_ended.notify_all();
-    confirm_degraded_batch();
   }
 }
 
@@ -224,11 +241,25 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
   }
   mean_quorum_latency_ += (std::min(now - batch.seal_time, kMaxResendDelay) - mean_quorum_latency_) / 16;
   batch.attempt_ended.notify_all();
+  marked_end_ = std::max(marked_end_, batch.quorum_end);
+  advance_quorum_end();
   acknowledge_batches();
 }
 
+// The next batch to be sealed is the marker. It is an empty one if no record arrives before it is due.
+void Journal::advance_quorum_end() {
+  for (; quorum_end_ < first_unacknowledged_ + sealed_count_; ++quorum_end_) {
+    const Batch& batch = *batches_[quorum_end_ - first_unacknowledged_];
+    if (!batch.quorum_time) break;
+    if (!batch.needs_marker) continue;
+    is_marker_urgent_ |= !batch.is_deferrable;
+    if (sealed_count_ == batches_.size()) open_batch();
+  }
+  seal_time_changed_.notify_all();
+}
+
 void Journal::acknowledge_batches() {
-  while (sealed_count_ > 0 && batches_.front()->quorum_time) {
+  while (sealed_count_ > 0 && first_unacknowledged_ < (batches_.front()->needs_marker ? marked_end_ : quorum_end_)) {
     const std::shared_ptr<Batch> batch = std::move(batches_.front());
     batches_.pop_front();
     --sealed_count_;
@@ -240,19 +271,7 @@ void Journal::acknowledge_batches() {
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
-    seal_time_changed_.notify_all();
   }
-  confirm_degraded_batch();
-}
-
-// A batch that stays below 12 slices survives fewer faults, so its proof does not wait for store_commit_watermark.
-void Journal::confirm_degraded_batch() {
-  if (sealed_count_ > 0 || !last_batch_has_records_) return;
-  const auto last = incomplete_batches_.find(first_unacknowledged_ - 1);
-  if (last == incomplete_batches_.end() || lanes_.count_healthy(*last->second.lane) == kFragmentCount) return;
-  if (batches_.empty()) open_batch();
-  batches_.front()->is_deferrable = false;
-  seal_time_changed_.notify_all();
 }
 
 uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {

@@ -3,8 +3,10 @@
 // Invariants:
 // - A batch's sequence and content never change, and it is resent until it is acknowledged or the journal is fenced.
 // - No batch is sent on a lane in which the latest probes have reached fewer than 10 members.
-// - A batch is acknowledged when 10 slices are durable within one lane on distinct machines, and all earlier batches
-//   are acknowledged. Only then are its records passed to the observer.
+// - A batch has its quorum when 10 slices are durable within one lane on distinct machines.
+// - It is acknowledged when it has its quorum and all earlier batches are acknowledged. If it has coded data, a
+// marker
+//   for it must have its quorum too. Only then are its records passed to the observer.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -66,10 +68,13 @@ class Journal {
     uint64_t sequence = 0;
     std::vector<Record> records;
     uint64_t size_bytes = 0;
+    uint64_t data_bytes = 0;
     EncodedBatch slices;
     std::vector<Attempt> attempts;
     TimePoint seal_time;
     std::optional<TimePoint> quorum_time;
+    uint64_t quorum_end = 0;  // Of its header.
+    bool needs_marker = false;
     bool is_deferrable = true;
     bool is_complete = false;
     Condition attempt_ended;
@@ -82,7 +87,7 @@ class Journal {
     FragmentSet durable;
   };
 
-  // When the first unsealed batch is due, or kNoDeadline if there is none or it waits for an acknowledgement.
+  // When the first unsealed batch is due, or kNoDeadline if there is none or it waits for a quorum.
   TimePoint get_seal_time() const;
   void open_batch();
   Task<> seal_batches();
@@ -93,8 +98,8 @@ class Journal {
   void coalesce_replies(const Batch& batch, const Attempt& attempt);
   Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
   void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
+  void advance_quorum_end();
   void acknowledge_batches();
-  void confirm_degraded_batch();
 
   ClusterServices services_;
   JournalSettings settings_;
@@ -105,7 +110,11 @@ class Journal {
   uint64_t first_unacknowledged_ = kFirstSequence;
   std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The first sealed_count_ are sealed.
   size_t sealed_count_ = 0;
+  uint64_t quorum_end_ = kFirstSequence;  // Every batch below it has its quorum.
+  uint64_t marked_end_ = kFirstSequence;  // The highest quorum_end of a batch that has its quorum.
+  bool is_marker_urgent_ = false;         // A batch that is not deferrable waits for the next one to be sealed.
   bool last_batch_has_records_ = false;
+  uint64_t uncommitted_sequence_ = 0;  // The last batch with records, or 0 if a sealed commit watermark is above it.
   TimePoint deferred_seal_time_ = TimePoint::min();
   Condition seal_time_changed_;
   // The cumulative length before each batch from the truncation watermark to the first unsealed one.

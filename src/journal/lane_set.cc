@@ -13,6 +13,8 @@ constexpr size_t kMaxLaneCount = 8;  // An urgent addition may exceed it.
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kUrgentRenewalInterval = 100ms;
 constexpr Duration kRenewalTimeout = 1500ms;
+// Bounds what reads queue at a slow or paused node.
+constexpr uint32_t kMaxOutstandingReadRenewals = 8;
 constexpr Duration kUnhealthyPeriod = 1s;
 constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kReplacementDelay = 2s;
@@ -161,12 +163,16 @@ void LaneSet::fence() {
   lease_changed_.notify_all();
 }
 
-Task<Result<>> LaneSet::wait_for_lease(TimePoint deadline) {
-  while (!has_lease()) {
+uint64_t LaneSet::request_confirmation() {
+  requested_round_ = last_sent_round_ + 1;
+  renewal_requested_.notify_all();
+  return requested_round_;
+}
+
+Task<Result<>> LaneSet::wait_for_confirmation(uint64_t round, TimePoint deadline) {
+  while (confirmed_round_ < round || fenced_.is_set()) {
     if (fenced_.is_set()) co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", journal_);
-    services_.runtime.count_event("journal.lease_awaited");
-    const uint64_t clock_epoch = services_.rpc.get_clock_epoch();
-    if (std::exchange(requested_clock_epoch_, clock_epoch) != clock_epoch) renewal_requested_.notify_all();
+    if (!has_unexpired_lease()) services_.runtime.count_event("journal.lease_awaited");
     if (!co_await lease_changed_.wait(deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
                            "the read lease has expired: fewer than {} disks of any lane of journal {} answer",
@@ -215,12 +221,13 @@ uint64_t LaneSet::get_min_disk_capacity() const {
   return capacity_bytes;
 }
 
-Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
+Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane, uint32_t max_outstanding_count) {
   const TimePoint start_time = services_.runtime.now();
-  const uint64_t clock_epoch = services_.rpc.get_clock_epoch();
+  const uint64_t round = ++last_sent_round_;
   size_t success_count = 0;
   TaskScope calls(services_.runtime);
   for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (lane->members[index].outstanding_renewal_count >= max_outstanding_count) continue;
     calls.spawn([&, index]() -> Task<> {
       Lane::Member& member = lane->members[index];
       wire::RenewLeaseRequest request;
@@ -230,8 +237,10 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
       request.set_unsent_sequence(lane->end_sequence);
       const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
       if (disk == nullptr) co_return;
+      ++member.outstanding_renewal_count;
       const auto reply =
           co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
+      --member.outstanding_renewal_count;
       if (start_time >= member.probe_time) {
         member.probe_time = start_time;
         member.is_reachable = reply.has_value();
@@ -247,7 +256,7 @@ Task<> LaneSet::renew_lease(std::shared_ptr<Lane> lane) {
         report_failure(*lane, index, reply.error().code);
       } else if (++success_count == kLeaseQuorum) {
         lease_expiry_ = std::max(lease_expiry_, start_time + kLeaseDuration);
-        lease_clock_epoch_ = std::max(lease_clock_epoch_, clock_epoch);
+        confirmed_round_ = std::max(confirmed_round_, round);
         lease_changed_.notify_all();
       }
     });
@@ -261,8 +270,21 @@ Task<> LaneSet::renew_periodically() {
   while (true) {
     for (const std::shared_ptr<Lane>& lane : lanes_) renewals.spawn(renew_lease(lane));
     const bool is_urgent = !has_unexpired_lease() || !active_->has_write_quorum();
-    const TimePoint next_time = services_.runtime.now() + (is_urgent ? kUrgentRenewalInterval : kRenewalInterval);
-    while (co_await renewal_requested_.wait(next_time)) renewals.spawn(renew_lease(active_));
+    co_await sleep_for(is_urgent ? kUrgentRenewalInterval : kRenewalInterval);
+  }
+}
+
+// One round is in flight at a time, and the reads that arrive during it share the next.
+Task<> LaneSet::renew_for_reads() {
+  TaskScope renewals(services_.runtime);
+  while (true) {
+    while (confirmed_round_ >= requested_round_) co_await renewal_requested_.wait();
+    co_await defer_until_idle();
+    const uint64_t round = last_sent_round_ + 1;
+    renewals.spawn(renew_lease(active_, kMaxOutstandingReadRenewals));
+    const TimePoint retry_time = services_.runtime.now() + kUrgentRenewalInterval;
+    while (confirmed_round_ < round && co_await lease_changed_.wait(retry_time)) {
+    }
   }
 }
 
@@ -311,6 +333,7 @@ wire::UpdateLanesRequest LaneSet::plan_update() {
 Task<> LaneSet::run() {
   TaskScope tasks(services_.runtime);
   tasks.spawn(renew_periodically());
+  tasks.spawn(renew_for_reads());
   TimePoint refresh_time = services_.runtime.now() + kRecordRefreshInterval;
   while (true) {
     co_await sleep_for(kUpdateInterval);

@@ -4,7 +4,8 @@
 // - A lane is used only after the controller has recorded it, and never after its retirement was requested.
 // - A lane is retired only when the truncation watermark is past every batch that was sent on it.
 // - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
-// - After a response that shows that this clock may have stood still, no read is answered before a new renewal.
+// - A read is answered only after 8 members of one lane have accepted a renewal that was sent after its arrival. No
+//   clock is involved, because that of a suspended VM stands still.
 // - Every member of every lane is probed by each renewal, whatever the controller says of its disk.
 #pragma once
 
@@ -29,6 +30,7 @@ struct Lane {
     wire::LaneTarget target;
     TimePoint unhealthy_until;
     uint64_t outstanding_bytes = 0;
+    uint32_t outstanding_renewal_count = 0;
     // The outcome of the latest renewal that has ended, and when that one was sent.
     bool is_reachable = false;
     TimePoint probe_time = TimePoint::min();
@@ -65,10 +67,11 @@ class LaneSet {
   // Counts the member as unhealthy for a while. kFenced fences the journal.
   void report_failure(Lane& lane, size_t index, ErrorCode code);
 
-  // A read checks this after it has its result.
-  bool has_lease() const { return has_unexpired_lease() && lease_clock_epoch_ == services_.rpc.get_clock_epoch(); }
+  // A read calls this on arrival, and waits for the returned round before it is answered. Concurrent reads share
+  // rounds.
+  uint64_t request_confirmation();
+  Task<Result<>> wait_for_confirmation(uint64_t round, TimePoint deadline);
   bool has_unexpired_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
-  Task<Result<>> wait_for_lease(TimePoint deadline);
   // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts
   // healthy.
   bool has_reached_write_quorum() const { return services_.runtime.now() < write_quorum_time_ + kLeaseDuration; }
@@ -101,7 +104,9 @@ class LaneSet {
   void observe_restarts();
   void adopt_record(const wire::JournalRecord& record);
   Task<> renew_periodically();
-  Task<> renew_lease(std::shared_ptr<Lane> lane);
+  Task<> renew_for_reads();
+  // Skips the members that have max_outstanding_count unanswered renewals.
+  Task<> renew_lease(std::shared_ptr<Lane> lane, uint32_t max_outstanding_count = UINT32_MAX);
   wire::UpdateLanesRequest plan_update();
 
   ClusterServices services_;
@@ -114,9 +119,10 @@ class LaneSet {
   uint64_t truncation_ = 0;
   uint64_t reopened_end_sequence_ = 0;
   TimePoint lease_expiry_;
-  // The RPC client's clock epochs at the start of the latest successful renewal, and of the latest requested one.
-  uint64_t lease_clock_epoch_ = 0;
-  uint64_t requested_clock_epoch_ = 0;
+  // Each renewal of a lane is a round. They are numbered in the order in which they are sent.
+  uint64_t last_sent_round_ = 0;
+  uint64_t requested_round_ = 0;
+  uint64_t confirmed_round_ = 0;
   Condition renewal_requested_;
   TimePoint write_quorum_time_ = services_.runtime.now();
   Condition lease_changed_;

@@ -11,6 +11,8 @@ struct JournalSettings {
   // Bounds the memtables' memory and the time of a takeover. Small disks lower it.
   uint64_t max_length_bytes = 256 * kMiB;
   uint64_t max_batch_bytes = kMiB;
+  // Every slice has a copy of up to this much data, which takes no more sectors than coding it and storing a marker.
+  uint64_t max_inline_data_bytes = 4 * kKiB;
   size_t max_batches_in_flight = 4;
   // A smaller batch waits until no other is in flight, because the cost of a batch is mostly fixed.
   uint64_t min_pipelined_batch_bytes = 128 * kKiB;

@@ -9,7 +9,6 @@
 #include "base/scope_exit.h"
 #include "rpc/frame_stream.h"
 #include "rpc/handshake.h"
-#include "rpc/peer_clock.h"
 #include "runtime/thread.h"
 
 namespace strew {
@@ -35,7 +34,6 @@ struct PendingCall : ListHook {
   FrameHeader request;
   google::protobuf::MessageLite& response;
   FlowId flow = 0;
-  TimePoint start_time;
   bool was_connection_reset = false;
   std::optional<Result<BufferChain>> result;
   Condition advanced;
@@ -53,9 +51,7 @@ struct Connection {
 
   Executor& executor;
   FrameStream stream;
-  PeerClock peer_clock;
-  std::atomic<uint64_t>* clock_epoch = nullptr;  // Null if peer_clock is not used.
-  std::optional<Error> failure;                  // Set during the backoff that follows a failure to connect.
+  std::optional<Error> failure;  // Set during the backoff that follows a failure to connect.
   uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
   Condition call_started;
@@ -95,12 +91,6 @@ Result<> Connection::handle_frame(Frame& frame) {
   }
   if (header.type == FrameType::kRequest || header.type == FrameType::kCancel || unanswered_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the server sent a frame that answers no request");
-  }
-  // A paced response passes twice with the same header.
-  const bool has_new_clock = header.type == FrameType::kResponse && (frame.is_offer() || !header.is_paced());
-  if (has_new_clock && call != nullptr && clock_epoch != nullptr &&
-      !peer_clock.check_response(executor, call->start_time, header.code)) {
-    ++*clock_epoch;
   }
   stream.get_pacer().drop_offer(header.call_id);
   if (call != nullptr && frame.is_offer()) {
@@ -199,7 +189,6 @@ struct RpcClient::State {
   // Unregisters the connection only after a suspension, so the caller that spawned this task finds it.
   Task<> run_connection(std::string address, Channel channel) {
     Connection connection(co_await get_executor(), *settings.link);
-    if (channel != Channel::kBackground) connection.clock_epoch = &clock_epoch;
     auto& pool = get_pool(channel);
     pool[address] = &connection;
     const ScopeExit unregister([&] {
@@ -243,7 +232,6 @@ struct RpcClient::State {
   std::array<std::array<Pool, kChannelCount>, kMaxThreadCount> pools;
   // Shared by all connections, because the payload pacer orders responses by it.
   std::atomic<uint32_t> next_call_id = 0;
-  std::atomic<uint64_t> clock_epoch = 0;
   std::array<size_t, kMaxThreadCount> resend_debts{};
   TaskScope scope;
 };
@@ -282,8 +270,6 @@ Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number,
 
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }
 
-uint64_t RpcClient::get_clock_epoch() const { return state_->clock_epoch; }
-
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,
                                                   const google::protobuf::MessageLite& request,
                                                   google::protobuf::MessageLite& response, CallOptions options) {
@@ -302,8 +288,8 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
     CO_RETURN_IF_ERROR(connection->stream.append_message(header, request, std::move(payload), {options.flow}));
     PendingCall call(*connection, header, response);
     call.flow = options.flow;
-    call.start_time = state_->runtime.now();
-    for (TimePoint now = call.start_time;; now = state_->runtime.now()) {
+    while (true) {
+      const TimePoint now = state_->runtime.now();
       const bool has_advanced = co_await call.advanced.wait(now + std::min(options.timeout, kNoDeadline - now));
       if (!has_advanced || call.result) break;
     }

@@ -44,9 +44,6 @@ class RpcClient {
   }
 
   const LinkScheduler& get_link() const;
-  // Advances before a call returns whose response shows that this process's clock may have stood still. Calls on
-  // Channel::kBackground are not examined.
-  uint64_t get_clock_epoch() const;
 
  private:
   struct State;

@@ -40,7 +40,7 @@ struct FrameHeader {
   FrameType type = FrameType::kKeepalive;
   Priority priority = Priority::kClient;
   bool is_bulk = false;  // The call uses Channel::kBulk.
-  uint16_t code = 0;     // The method number of a request, the clock of a response, or the ErrorCode of an error.
+  uint16_t code = 0;     // The method number of a request, or the ErrorCode of an error.
   uint32_t call_id = 0;
   uint32_t body_bytes = 0;
   uint32_t payload_bytes = 0;  // In a grant, the number of bytes granted.

@@ -1,7 +1,5 @@
 #include "rpc/server_call.h"
 
-#include "rpc/peer_clock.h"
-
 namespace strew {
 namespace {
 
@@ -79,7 +77,6 @@ bool ServerCall::send_response(const google::protobuf::MessageLite& body, Buffer
   const FrameHeader header{.type = FrameType::kResponse,
                            .priority = request_.priority,
                            .is_bulk = request_.is_bulk,
-                           .code = PeerClock::get_tick_count(connection_->runtime.now()),
                            .call_id = request_.call_id};
   const auto notify_call = [connection = connection_.get(), call_id = request_.call_id] {
     if (ServerCall* call = connection->find_bulk_call(call_id)) call->changed_.notify_all();

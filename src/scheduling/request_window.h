@@ -59,7 +59,7 @@ class RequestWindow {
   // It takes precedence over min_bytes.
   void set_max_bytes(uint64_t size_bytes);
   uint64_t get_max_bytes() const { return max_bytes_; }
-  // True if requests wait, and the last one took a large part of the target latency.
+  // True if the last request took a large part of the target latency.
   bool is_congested() const;
   TimePoint get_last_success_time() const { return last_success_time_; }
 

@@ -9,7 +9,7 @@ namespace strew {
 namespace {
 
 constexpr uint64_t kMinWindowBytes = 64 * kKiB;
-constexpr uint64_t kInitialWindowBytes = 512 * kKiB;
+constexpr uint64_t kInitialWindowBytes = 384 * kKiB;
 constexpr double kMinRecoveredFreeFraction = 0.05;
 
 }  // namespace

@@ -21,6 +21,14 @@
 #error "Spare slices are modelled for one lane, one batch and one tolerated fault."
 #endif
 
+/* HAS_MARKERS selects the commit rule of batch format 3. A marker for batch s is a slice of a later batch whose header has
+ * quorum_end > s. Without it, the model is that of formats 1 and 2, whose journals a takeover still reads. */
+
+/* The state of one read at the owner, with HAS_READ_CONFIRMATION. */
+#define NO_READ 0
+#define CURRENT_READ 1
+#define LATE_READ 2  /* It arrived after the recoverer had started to serve. */
+
 /* The condition of a disk. */
 #define INTACT 0
 #define CORRUPT 1
@@ -52,6 +60,9 @@ typedef Member {
   byte confirmed;  /* The slices for which it has sent a successful reply. */
   byte unproven;   /* The batches below first_sequence_since_open. */
   byte truncation;
+#if HAS_READ_CONFIRMATION
+  bool has_confirmed_read;
+#endif
 #if HAS_SPARES
   byte spares;       /* The indexes of the spare slices that the disk holds. */
   byte known_spares; /* The same, as known to the current recoverer. */
@@ -78,12 +89,17 @@ byte undetected_count;  /* The faults that are undetected rollbacks. */
 /* The owner. */
 byte sealed_count;
 byte first_unacknowledged;
+byte quorum_end;      /* Every batch below it has had WRITE_QUORUM slices in one lane. */
+byte self_contained;  /* The batches that one slice restores. */
+byte read_state = NO_READ;
+byte read_lanes;      /* The lanes that were in use when the read arrived. */
 byte owner_truncation;
 byte used_lanes = 1;
 byte retiring_lanes;
 byte sent[LANE_COUNT];
 byte lease = EXPIRED;
 byte header_commit[BATCH_COUNT];
+byte header_quorum_end[BATCH_COUNT];
 byte header_truncation[BATCH_COUNT];
 byte header_blocks[BATCH_COUNT];
 
@@ -112,6 +128,8 @@ hidden byte each_lane, each_index, sequence, count, first, end, commit, known_ba
 hidden byte result, is_decided, needs_operator, slice_count, possible_slice_count, is_held, is_possible;
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
+hidden byte marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
+hidden byte is_intact_block_unreadable, each_batch;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -133,7 +151,8 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 #define IS_BEYOND_TOLERANCE (first_unacknowledged > recorded_end && fault_count > WRITE_QUORUM - DATA_COUNT)
 #define IS_LOSS_PERMITTED (allows_old_data && IS_BEYOND_TOLERANCE)
 
-/* Undetected rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. */
+#if !HAS_MARKERS && !defined(WEAKEN_NO_MARKERS)
+/* In formats 1 and 2, undetected rollbacks that leave an acknowledged batch undecodable look like a power loss during its write. */
 inline check_first_discarded_stripe() {
   is_stripe_intact = !(IS_BEYOND_TOLERANCE && undetected_count > 0);
   FOR(each_lane, LANE_COUNT) {
@@ -143,16 +162,21 @@ inline check_first_discarded_stripe() {
     is_stripe_intact = is_stripe_intact || (result && count >= DATA_COUNT)
   }
 }
+#else
+inline check_first_discarded_stripe() { is_stripe_intact = true }
+#endif
 
-/* Both exceptions cover only the blocks of the discarded batches. */
+/* With markers, the only exception is an operator's revert, and covers only the blocks of the discarded batches. */
 inline check_reads() {
   check_first_discarded_stripe();
   checked_blocks = view.readable;
+  acknowledged_blocks = 0;
   FOR(each_index, BATCH_COUNT) {
     checked_blocks = checked_blocks &
-        ~(each_index >= recorded_end && (IS_LOSS_PERMITTED || !is_stripe_intact) -> header_blocks[each_index] : 0)
+        ~(each_index >= recorded_end && (IS_LOSS_PERMITTED || !is_stripe_intact) -> header_blocks[each_index] : 0);
+    acknowledged_blocks = acknowledged_blocks | (each_index < first_unacknowledged -> header_blocks[each_index] : 0)
   }
-  is_acknowledged_write_missing = (checked_blocks & BELOW(first_unacknowledged) & ~view.written) != 0;
+  is_acknowledged_write_missing = (checked_blocks & acknowledged_blocks & ~view.written) != 0;
   assert(!is_acknowledged_write_missing);
   has_read_value_disappeared = (checked_blocks & observed_blocks & ~view.written) != 0;
   assert(!has_read_value_disappeared);
@@ -221,6 +245,16 @@ inline count_slices() {
     slice_count = slice_count + is_held;
     possible_slice_count = possible_slice_count + (is_held || is_possible)
   }
+#if HAS_MARKERS
+  COUNT_MEMBERS(!MEMBER(0, each_index).is_final && HAS(recovered_lanes, 0));
+#if LANE_COUNT > 1
+  silent_count = count;
+  COUNT_MEMBERS(!MEMBER(1, each_index).is_final && HAS(recovered_lanes, 1));
+  count = count + silent_count;
+#endif
+  possible_slice_count = (slice_count == 0 && count > 0 -> MEMBER_COUNT : possible_slice_count);
+  slice_count = (slice_count > 0 && HAS(self_contained, sequence) -> MEMBER_COUNT : slice_count);
+#endif
 #if HAS_SPARES
   lost_index = MEMBER_COUNT;
   COUNT_INDEXES(sequences, known_spares);
@@ -242,6 +276,33 @@ inline check_lane_damage() {
 #define IS_ABSENT(member) \
   (member.is_complete && !HAS(member.sequences, sequence) && !(needs_proof && HAS(member.known_unproven, sequence)))
 
+#if HAS_MARKERS
+/* No marker is known, so an intact member that has answered lacks it. */
+#define LACKS_MARKER(member) (member.is_complete && !(needs_proof && HAS(member.known_unproven, sequence)))
+
+inline check_discardable() {
+  count_slices();
+  result = sequence >= marker_end;
+  result = result && slice_count < DATA_COUNT;
+#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
+  is_possible = false;
+#endif
+  FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(!MEMBER(each_lane, each_index).is_final);
+    silent_count = count;
+    needs_proof = silent_count > MEMBER_COUNT - DATA_COUNT;
+    COUNT_MEMBERS(LACKS_MARKER(MEMBER(each_lane, each_index)));
+#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
+    is_possible = is_possible || count >= ABSENCE_QUORUM;
+#else
+    result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM);
+#endif
+  }
+#if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
+  result = result && is_possible
+#endif
+}
+#else
 inline check_discardable() {
   count_slices();
 #if defined(WEAKEN_ABSENT_FROM_ONE_LANE)
@@ -272,6 +333,7 @@ inline check_discardable() {
   }
   result = result && slice_count < DATA_COUNT
 }
+#endif
 
 inline check_beyond_fault_bound() {
   result = has_lost_acknowledged_batch;
@@ -284,14 +346,18 @@ inline check_beyond_fault_bound() {
 }
 
 inline check_can_become_discardable() {
-  result = true;
+  result = !HAS_MARKERS || sequence >= marker_end;
 #if defined(WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF)
   needs_proof = true;
 #else
   needs_proof = false;
 #endif
   FOR(each_lane, LANE_COUNT) {
+#if !HAS_MARKERS
     COUNT_MEMBERS((IS_ABSENT(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
+#else
+    COUNT_MEMBERS((LACKS_MARKER(MEMBER(each_lane, each_index)) || !MEMBER(each_lane, each_index).is_final));
+#endif
     result = result && (!HAS(recovered_lanes, each_lane) || count >= ABSENCE_QUORUM)
   }
 }
@@ -312,8 +378,28 @@ inline check_loss_is_real() {
   :: else
   fi;
 #endif
-  is_decodable_batch_lost = count >= DATA_COUNT;
+  is_decodable_batch_lost = count >= (HAS(self_contained, sequence) -> 1 : DATA_COUNT);
   assert(!is_decodable_batch_lost)
+}
+
+/* The batch at sequence is neither decodable nor discardable. If at most MEMBER_COUNT - DATA_COUNT members of each lane are
+ * silent or damaged, that is permitted only for a coded batch that is incomplete and has had its quorum or was kept. */
+inline check_availability() {
+#if CHECKS_AVAILABILITY
+  is_within_bound = true;
+  is_complete_batch = false;
+  FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(!MEMBER(each_lane, each_index).is_final || MEMBER(each_lane, each_index).condition != INTACT);
+    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || count <= MEMBER_COUNT - DATA_COUNT);
+    COUNT_MEMBERS(HAS(MEMBER(each_lane, each_index).confirmed, sequence));
+    is_complete_batch = is_complete_batch || count == MEMBER_COUNT
+  }
+  is_intact_block_unreadable = is_within_bound &&
+      (HAS(self_contained, sequence) || is_complete_batch || sequence >= MAX(quorum_end, recorded_kept_end));
+  assert(!is_intact_block_unreadable)
+#else
+  skip
+#endif
 }
 
 inline check_all_answered() {
@@ -343,6 +429,7 @@ inline check_kept_batches() {
 inline find_watermarks() {
   first = recorded_truncation;
   acknowledged_end = 0;
+  marker_end = 0;
   known_batches = 0;
   FOR(each_lane, LANE_COUNT) {
     FOR(each_index, MEMBER_COUNT) {
@@ -359,10 +446,14 @@ inline find_watermarks() {
     if
     :: HAS(known_batches, sequence) ->
        first = MAX(first, header_truncation[sequence]);
+       marker_end = MAX(marker_end, header_quorum_end[sequence]);
        acknowledged_end = MAX(acknowledged_end, header_commit[sequence])
     :: else
     fi
   }
+#if defined(WEAKEN_MARKER_IS_COMMIT_WATERMARK)
+  acknowledged_end = marker_end;
+#endif
   commit = MAX(recorded_kept_end, acknowledged_end)
 }
 
@@ -385,6 +476,7 @@ inline decide_recovery() {
      if
      :: slice_count >= DATA_COUNT -> lost_blocks = lost_blocks & ~header_blocks[sequence]
      :: else ->
+        check_availability();
         if
         :: sequence >= commit -> check_can_become_discardable()
         :: else -> check_all_answered(); result = slice_count == 0 && !result
@@ -393,7 +485,8 @@ inline decide_recovery() {
         :: possible_slice_count >= DATA_COUNT || result -> is_decided = false; break
         :: else -> check_loss_is_real()
         fi;
-        is_loss_reported_without_damage = sequence >= commit && fault_count == undetected_count;
+        is_loss_reported_without_damage =
+            (HAS_MARKERS && fault_count == 0) || (sequence >= MAX(commit, marker_end) && fault_count == undetected_count);
         assert(!is_loss_reported_without_damage);
         check_beyond_fault_bound();
         result = slice_count == 0 || (sequence >= commit && !result);
@@ -462,6 +555,13 @@ inline serve_undecided() {
 
 inline record_decision() {
   is_durable = true;
+#if HAS_MARKERS && !IS_SEQUENTIAL && !defined(WEAKEN_END_IS_RECORDED_BEFORE_COPIES)
+  FOR(each_batch, BATCH_COUNT) {
+    COUNT_MEMBERS(HAS(MEMBER(0, each_index).sequences | MEMBER(LANE_COUNT - 1, each_index).sequences, each_batch));
+    is_durable = is_durable && (each_batch < MAX(first, commit) || each_batch >= end || !HAS(self_contained, each_batch) ||
+                                count > MEMBER_COUNT - DATA_COUNT)
+  }
+#endif
 #if HAS_SPARES && !defined(WEAKEN_END_IS_RECORDED_BEFORE_SPARES)
   check_durable();
 #endif
@@ -478,6 +578,7 @@ inline record_decision() {
 
 inline seal_batch(blocks) {
   header_commit[sealed_count] = first_unacknowledged;
+  header_quorum_end[sealed_count] = (!HAS_MARKERS -> 0 : quorum_end);
   header_truncation[sealed_count] = owner_truncation;
   header_blocks[sealed_count] = blocks;
   sealed_count++
@@ -485,16 +586,36 @@ inline seal_batch(blocks) {
 
 #if defined(WEAKEN_TRUNCATE_BEFORE_ACKNOWLEDGEMENT)
 #define LAST_SAFE_BATCH (sealed_count - 1)
+#elif defined(WEAKEN_TRUNCATE_AT_QUORUM)
+#define LAST_SAFE_BATCH (quorum_end - 1)
 #else
 #define LAST_SAFE_BATCH (first_unacknowledged - 1)
 #endif
 
 proctype run_owner() {
   do
-  :: d_step { sealed_count < BATCH_COUNT -> seal_batch(BIT(sealed_count)) }
+  :: d_step { sealed_count < DATA_BATCH_COUNT -> seal_batch(BIT(sealed_count)) }
+#if HAS_SELF_CONTAINED
+  :: d_step { sealed_count < DATA_BATCH_COUNT -> self_contained = self_contained | BIT(sealed_count); seal_batch(BIT(sealed_count)) }
+#endif
+#if HAS_MARKERS
+  :: d_step {  /* A batch without records, which only carries the marker. */
+       (!IS_SEQUENTIAL || fault_count + recoverer_count == 0) &&
+       sealed_count < BATCH_COUNT && sealed_count > 0 && quorum_end > header_quorum_end[sealed_count - 1] ->
+       self_contained = self_contained | BIT(sealed_count);
+       seal_batch(0)
+     }
+#endif
+#if HAS_READ_CONFIRMATION
+  :: d_step {
+       read_state == NO_READ ->
+       read_state = (phase >= SERVING_UNDECIDED -> LATE_READ : CURRENT_READ);
+       read_lanes = used_lanes
+     }
+#endif
 #if HAS_TRUNCATION
   :: d_step {
-       sealed_count > 0 && sealed_count < BATCH_COUNT && first_unacknowledged == sealed_count ->
+       sealed_count > 0 && sealed_count < DATA_BATCH_COUNT && first_unacknowledged == sealed_count ->
        seal_batch(BELOW(sealed_count + 1))
      }
   :: d_step {
@@ -507,6 +628,7 @@ proctype run_owner() {
        first_unacknowledged < sealed_count ->
        COUNT_MEMBERS(HAS(MEMBER(0, each_index).confirmed | MEMBER(1, each_index).confirmed, first_unacknowledged));
        first_unacknowledged = first_unacknowledged + (count >= WRITE_QUORUM);
+       quorum_end = first_unacknowledged;
        finish_step()
      }
 #endif
@@ -527,13 +649,41 @@ proctype run_owner() {
 proctype run_lane(byte lane) {
   do
   :: d_step {  /* The replies may have been delayed for any time. */
-       first_unacknowledged < sealed_count && HAS(sent[lane], first_unacknowledged) ->
-       COUNT_MEMBERS(HAS(MEMBER(lane, each_index).confirmed, first_unacknowledged));
-       first_unacknowledged = first_unacknowledged + (count >= WRITE_QUORUM);
+       quorum_end < sealed_count && HAS(sent[lane], quorum_end) && (!IS_SEQUENTIAL || fault_count + recoverer_count == 0) ->
+       COUNT_MEMBERS(HAS(MEMBER(lane, each_index).confirmed, quorum_end));
+       quorum_end = quorum_end + (count >= WRITE_QUORUM);
+#if !HAS_MARKERS || defined(WEAKEN_READABLE_AT_QUORUM)
+       first_unacknowledged = quorum_end;
+#endif
        finish_step()
      }
+#if HAS_MARKERS
+  :: d_step {  /* The acknowledgement. The markers may be in another lane than the slices. */
+       first_unacknowledged < quorum_end && (!IS_SEQUENTIAL || fault_count + recoverer_count == 0) ->
+       marker_batches = 0;
+       FOR(each_batch, BATCH_COUNT) {
+         marker_batches = marker_batches | (header_quorum_end[each_batch] > first_unacknowledged -> BIT(each_batch) : 0)
+       }
+#if defined(WEAKEN_MARKERS_ACROSS_LANES)
+       COUNT_MEMBERS(((MEMBER(0, each_index).confirmed | MEMBER(1, each_index).confirmed) & marker_batches) != 0);
+#else
+       COUNT_MEMBERS((MEMBER(lane, each_index).confirmed & marker_batches) != 0);
+#endif
+       result = HAS(self_contained, first_unacknowledged) || count >= MARKER_QUORUM;
+       first_unacknowledged = first_unacknowledged + result;
+       finish_step()
+     }
+#endif
+#if HAS_READ_CONFIRMATION
+  :: d_step {  /* The owner answers the read. No clock is involved. */
+       read_state == LATE_READ ->
+       COUNT_MEMBERS(MEMBER(lane, each_index).has_confirmed_read);
+       is_read_stale = count >= LEASE_QUORUM;
+       assert(!is_read_stale)
+     }
+#endif
   :: d_step {  /* A renewal is most likely to succeed if every member handles it at the time that it is sent. */
-       HAS(used_lanes, lane) && lease != VALID ->
+       HAS_LEASE && HAS(used_lanes, lane) && lease != VALID ->
        COUNT_MEMBERS(IS_ACCEPTING(MEMBER(lane, each_index)));
        lease = (count >= LEASE_QUORUM -> VALID : lease);
        finish_step()
@@ -565,14 +715,16 @@ proctype run_lane(byte lane) {
 /* A disk: node/lanes/lane_store.cc, and its answer as read by journal/recovery/journal_recovery.cc */
 
 #define SELF MEMBER(lane, index)
-#define IS_BELOW_FAULT_LIMIT (fault_count < MAX_FAULT_COUNT && SELF.condition == INTACT && lane < created_lane_count)
+/* With IS_SEQUENTIAL, all appends precede all faults, which precede all answers, which precede the decision. */
+#define IS_BELOW_FAULT_LIMIT ((!IS_SEQUENTIAL || recoverer_count == 0) && fault_count < MAX_FAULT_COUNT && SELF.condition == INTACT && lane < created_lane_count)
 #define CAN_FAIL (HAS_DETECTED_FAULTS && IS_BELOW_FAULT_LIMIT)
-#define CAN_ANSWER (HAS(recovered_lanes, lane) && !SELF.is_final && phase != SERVING_DECIDED)
+#define CAN_ANSWER (HAS(recovered_lanes, lane) && !SELF.is_final && phase != SERVING_DECIDED && (!IS_SEQUENTIAL || phase == FENCING))
 
 proctype run_slice(byte lane; byte index; byte batch) {
   do
   :: d_step {
        batch < sealed_count && batch >= SELF.truncation && (HAS(used_lanes, lane) || HAS(sent[lane], batch)) &&
+       (!IS_SEQUENTIAL || fault_count + recoverer_count == 0) &&
        (HAS_RESENDING || lane == batch) && IS_ACCEPTING(SELF) && !HAS(SELF.stored, batch) ->
        sent[lane] = sent[lane] | BIT(batch);
        SELF.stored = SELF.stored | BIT(batch);
@@ -587,6 +739,20 @@ proctype run_slice(byte lane; byte index; byte batch) {
        SELF.stored = SELF.stored & ~BIT(batch);
        finish_step()
      }
+#if HAS_MARKERS
+  :: d_step {  /* The recoverer stores a copy of a self-contained batch as a spare slice, which passes the fence. */
+       !IS_SEQUENTIAL && phase >= DECIDING && batch >= recorded_kept_end && HAS(self_contained, batch) && SELF.is_known_fenced &&
+       HAS_VALID_INCARNATION(SELF) && !HAS(SELF.sequences, batch) && batch >= SELF.truncation ->
+       COUNT_MEMBERS(HAS(MEMBER(0, each_index).sequences | MEMBER(LANE_COUNT - 1, each_index).sequences, batch));
+       if
+       :: count > 0 && count <= MEMBER_COUNT - DATA_COUNT ->
+          SELF.stored = SELF.stored | BIT(batch);
+          SELF.sequences = SELF.sequences | BIT(batch)
+       :: else
+       fi;
+       finish_step()
+     }
+#endif
   :: d_step {  /* The disk returns to a state before this batch. */
        CAN_FAIL ->
        fault_count++;
@@ -598,13 +764,15 @@ proctype run_slice(byte lane; byte index; byte batch) {
        finish_step()
      }
   :: d_step {  /* The same with an unchanged incarnation. The disk registers again, and so learns of a closed journal. */
-       HAS_UNDETECTED_ROLLBACKS && IS_BELOW_FAULT_LIMIT ->
+       HAS_UNDETECTED_ROLLBACKS && IS_BELOW_FAULT_LIMIT && (!HAS_ONLY_EFFECTIVE_FAULTS || (HAS(SELF.stored, batch) && !SELF.is_final)) ->
        fault_count++;
        undetected_count++;
        SELF.condition = ROLLED_BACK_UNDETECTED;
        CLEAR_SPARES
        SELF.stored = SELF.stored & BELOW(batch);
-       SELF.unproven = SELF.unproven | SELF.confirmed;  /* The smallest possible set, which allows the most discards. */
+       FOR(each_batch, BATCH_COUNT) {  /* The lowest possible first_sequence_since_open, which allows the most discards. */
+         SELF.unproven = SELF.unproven | (HAS(SELF.confirmed, each_batch) -> BELOW(each_batch + 1) : 0)
+       }
 #if defined(WEAKEN_REGISTRATION_RESTORES_NO_FENCE)
        SELF.is_fenced = false;
 #else
@@ -652,6 +820,18 @@ proctype run_member(byte lane; byte index) {
        SELF.truncation = 0;
        finish_step()
      }
+#if HAS_READ_CONFIRMATION
+  :: d_step {  /* The member handles a renewal that was sent after the read arrived. */
+#if defined(WEAKEN_EARLIER_RENEWAL_CONFIRMS)
+       HAS(used_lanes, lane) &&
+#else
+       HAS(read_lanes, lane) &&
+#endif
+       IS_ACCEPTING(SELF) && !SELF.has_confirmed_read ->
+       SELF.has_confirmed_read = true;
+       finish_step()
+     }
+#endif
   :: d_step {  /* RecoverLane. */
        CAN_ANSWER && SELF.condition != ERASED ->
        SELF.is_fenced = true;
@@ -666,7 +846,7 @@ proctype run_member(byte lane; byte index) {
        SELF.known_truncation = SELF.truncation;
        finish_step()
      }
-  :: d_step {  /* The node has denied having the disk for kDestroyedDelay. */
+  :: d_step {  /* An operator has removed the disk. */
 #if defined(WEAKEN_SILENT_COUNTS_AS_DESTROYED)
        CAN_ANSWER ->
 #else
@@ -747,14 +927,14 @@ proctype run_takeover() {
        recoverer_count > 0 && phase == FENCING ->
        check_fenced();
        if
-       :: result && journal_state == DECIDED -> phase = DECIDING
-       :: result && journal_state != DECIDED -> phase = WAITING_FOR_LEASE; lease = (lease == VALID -> EXPIRING : lease)
+       :: result && (journal_state == DECIDED || !HAS_LEASE) -> phase = DECIDING
+       :: result && journal_state != DECIDED && HAS_LEASE -> phase = WAITING_FOR_LEASE; lease = (lease == VALID -> EXPIRING : lease)
        :: else
        fi
      }
   :: d_step {
        phase == WAITING_FOR_LEASE ->
-#if !defined(WEAKEN_NO_LEASE_WAIT)
+#if !defined(WEAKEN_NO_LEASE_WAIT) && !HAS_SUSPENSION
        lease = (lease == EXPIRING -> EXPIRED : lease);
 #endif
        phase = DECIDING
@@ -774,7 +954,7 @@ proctype run_takeover() {
        finish_step()
      }
   :: d_step {  /* The recoverer adopts a volume and overwrites it. Its own journal is another instance of this model. */
-       phase >= SERVING_UNDECIDED && !has_new_write ->
+       HAS_LEASE && phase >= SERVING_UNDECIDED && !has_new_write ->
        has_new_write = true;
        finish_step()
      }

@@ -15,6 +15,7 @@ STALE_READ = "is_read_stale"
 DECODABLE_BATCH_LOST = "is_decodable_batch_lost"
 TAKEOVER_BLOCKED = "is_takeover_blocked"
 KEPT_BATCH_FRAGILE = "is_kept_batch_fragile"
+INTACT_BLOCK_UNREADABLE = "is_intact_block_unreadable"
 LOSS_REPORTED_WITHOUT_DAMAGE = "is_loss_reported_without_damage"
 
 
@@ -24,6 +25,7 @@ def make_quorums(member_count, data_count, write_quorum):
         "MEMBER_COUNT": member_count,
         "DATA_COUNT": data_count,
         "WRITE_QUORUM": write_quorum,
+        "MARKER_QUORUM": write_quorum,
         "ABSENCE_QUORUM": member_count - write_quorum + 1,
         "LEASE_QUORUM": data_count,
         "FENCE_QUORUM": member_count - data_count + 1,
@@ -33,6 +35,9 @@ def make_quorums(member_count, data_count, write_quorum):
 FULL = make_quorums(12, 8, 10)
 SCALED = make_quorums(5, 3, 4)
 MINIMAL = make_quorums(3, 2, 2)
+SIX_MEMBERS = make_quorums(6, 4, 5)
+FOUR_MEMBERS = make_quorums(4, 3, 3)
+UNANIMOUS = make_quorums(3, 2, 3)
 
 
 def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, truncation=False, resending=True,
@@ -49,6 +54,24 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "HAS_DETECTED_FAULTS": int(detected),
         "HAS_UNDETECTED_ROLLBACKS": int(undetected),
         "HAS_POWER_LOSS": int(power_loss),
+        "DATA_BATCH_COUNT": batches,
+        "HAS_LEASE": 1,
+    } | dict.fromkeys(["HAS_MARKERS", "HAS_SELF_CONTAINED", "CHECKS_AVAILABILITY", "HAS_SUSPENSION",
+                       "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL"], 0)
+
+
+def make_marker_configuration(quorums, batches=2, data_batches=1, self_contained=False, effective=False,
+                              sequential=False, reads=False, **options):
+    """effective omits rollbacks that remove no slice. With sequential, appends precede faults, and those answers."""
+    return make_configuration(quorums, batches=batches, **({"detected": False} | options)) | {
+        "HAS_MARKERS": 1,
+        "CHECKS_AVAILABILITY": 1,
+        "HAS_LEASE": 0,
+        "DATA_BATCH_COUNT": data_batches,
+        "HAS_SELF_CONTAINED": int(self_contained),
+        "HAS_ONLY_EFFECTIVE_FAULTS": int(effective),
+        "IS_SEQUENTIAL": int(sequential),
+        "HAS_READ_CONFIRMATION": int(reads),
     }
 
 
@@ -63,8 +86,26 @@ CONFIGURATIONS = {
     "truncation": make_configuration(MINIMAL, batches=2, faults=1, recoverers=2, truncation=True),
     "two_lanes": make_configuration(SCALED, lanes=2),
     "lane_retirement": make_configuration(MINIMAL, lanes=2, batches=2, truncation=True, resending=False),
+    "marker_rollbacks": make_marker_configuration(SIX_MEMBERS, faults=2, undetected=True, effective=True),
+    "marker_two_recoverers": make_marker_configuration(SIX_MEMBERS, faults=1, detected=True, recoverers=2),
+    "marker_power_loss": make_marker_configuration(SIX_MEMBERS, power_loss=True, self_contained=True, recoverers=2),
+    "marker_truncation": make_marker_configuration(FOUR_MEMBERS, batches=3, data_batches=2, truncation=True,
+                                                   self_contained=True),
+    "marker_two_lanes": make_marker_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, resending=False,
+                                                  effective=True),
+    "marker_resending": make_marker_configuration(UNANIMOUS, faults=1, undetected=True, lanes=2, effective=True),
+    "confirmed_reads": make_marker_configuration(FULL, batches=1, data_batches=0, reads=True, recoverers=2),
 }
 DEEP_CONFIGURATIONS = {
+    "marker_full_size_rollbacks": make_marker_configuration(FULL, faults=5, undetected=True, effective=True,
+                                                            sequential=True),
+    "marker_full_size_mixed_faults": make_marker_configuration(FULL, faults=2, detected=True, undetected=True,
+                                                               effective=True, sequential=True),
+    "marker_full_size_power_loss": make_marker_configuration(FULL, power_loss=True),
+    "marker_three_batches": make_marker_configuration(FOUR_MEMBERS, batches=3, data_batches=2, recoverers=2,
+                                                      self_contained=True),
+    "confirmed_reads_with_faults": make_marker_configuration(FULL, batches=1, data_batches=0, reads=True, faults=2,
+                                                             detected=True, undetected=True, recoverers=2),
     "full_size_rollbacks": make_configuration(FULL, faults=4, detected=False, undetected=True),
     "mixed_faults": make_configuration(SCALED, faults=2, recoverers=2, undetected=True),
     "truncation_with_rollbacks": make_configuration(MINIMAL, batches=2, faults=2, recoverers=2, truncation=True,
@@ -86,9 +127,22 @@ WEAKENED_RULES = [
     ("absent_one_fewer", "full_size", {"ABSENCE_QUORUM": 2}, ACKNOWLEDGED_WRITE_MISSING),
     ("discard_always_needs_proof", "power_loss", {"WEAKEN_DISCARD_ALWAYS_NEEDS_PROOF": 1, "MAY_BLOCK_TAKEOVER": 1},
      LOSS_REPORTED_WITHOUT_DAMAGE),
+    ("no_markers", "undetected_rollbacks", {"WEAKEN_NO_MARKERS": 1}, ACKNOWLEDGED_WRITE_MISSING),
+    ("no_markers_in_power_loss", "marker_power_loss", {"HAS_MARKERS": 0, "HAS_SELF_CONTAINED": 0},
+     INTACT_BLOCK_UNREADABLE),
+    ("marker_one_fewer", "marker_rollbacks", {"MARKER_QUORUM": 4}, ACKNOWLEDGED_WRITE_MISSING),
+    ("marker_absent_from_one_lane", "marker_two_lanes", {"WEAKEN_ABSENT_FROM_ONE_LANE": 1}, ACKNOWLEDGED_WRITE_MISSING),
+    ("confirmation_one_fewer", "confirmed_reads", {"LEASE_QUORUM": 7}, STALE_READ),
+    ("lease_with_suspension", "full_size", {"HAS_SUSPENSION": 1}, STALE_READ),
 ] + [
     (rule, configuration, {f"WEAKEN_{rule.upper()}": 1}, violation)
     for rule, configuration, violation in [
+        ("earlier_renewal_confirms", "confirmed_reads", STALE_READ),
+        ("marker_is_commit_watermark", "marker_three_batches", READ_VALUE_DISAPPEARED),
+        ("readable_at_quorum", "marker_power_loss", ACKNOWLEDGED_WRITE_MISSING),
+        ("truncate_at_quorum", "marker_truncation", ACKNOWLEDGED_WRITE_MISSING),
+        ("end_is_recorded_before_copies", "marker_two_recoverers", INTACT_BLOCK_UNREADABLE),
+        ("markers_across_lanes", "marker_resending", ACKNOWLEDGED_WRITE_MISSING),
         ("no_lease_wait", "full_size", STALE_READ),
         ("erased_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("rolled_back_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
@@ -125,7 +179,8 @@ def test_built_rules_hold(name, tmp_path):
 @pytest.mark.parametrize("configuration, macros, violation",
                          [pytest.param(*rule[1:], id=rule[0]) for rule in WEAKENED_RULES])
 def test_weakened_rule_has_counterexample(configuration, macros, violation, tmp_path):
-    assert list_violations(MODEL_NAME, CONFIGURATIONS[configuration] | macros, tmp_path) == [violation]
+    built_macros = (CONFIGURATIONS | DEEP_CONFIGURATIONS)[configuration]
+    assert list_violations(MODEL_NAME, built_macros | macros, tmp_path) == [violation]
 
 
 @pytest.mark.parametrize("header, constant, macro", [

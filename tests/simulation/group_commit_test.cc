@@ -74,7 +74,8 @@ TEST_F(GroupCommitTest, IndependentWritesShareOneBatchPerInterval) {
   simulator.run_for(300 * interval);
   EXPECT_NEAR(simulator.get_event_count("journal.batch_sealed") - initial_count, 300, 10);
   EXPECT_GT(writer.write_count, 2000);
-  EXPECT_LT(writer.max_latency, interval + 2 * kMaxRoundTrip);
+  // The next batch is the marker.
+  EXPECT_LT(writer.max_latency, 2 * interval + 2 * kMaxRoundTrip);
 }
 
 TEST_F(GroupCommitTest, LightLoadIsNotDeferred) {
@@ -92,7 +93,8 @@ TEST_P(ClosedLoopTest, IsNotDeferredBesideIndependentWrites) {
   const Writer& writer = start_closed_loop(0, depth, std::chrono::microseconds(think_time_us));
   simulator.run_for(1500ms);
   ASSERT_GT(writer.write_count, 1000);
-  EXPECT_LT(writer.get_mean_latency(), kMaxRoundTrip);
+  // A batch of several blocks waits for its marker.
+  EXPECT_LT(writer.get_mean_latency(), (depth == 1 ? 1 : 2) * kMaxRoundTrip);
 }
 
 INSTANTIATE_TEST_SUITE_P(DepthAndThinkTime, ClosedLoopTest,

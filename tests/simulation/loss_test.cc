@@ -111,13 +111,13 @@ TEST_F(LossTest, LostFlushAndRelocationRecordsLoseNothing) {
   ASSERT_TRUE(write_blocks(0, 600, 'd'));
   ASSERT_TRUE(write_blocks(0, 601, 'd'));
   crash_gateway(0);
+  size_t corrupted_count = 0;
   for (const auto& [key, batch] : corruptor.get_batches()) {
-    if (std::ranges::count(batch.slices.get_record_headers(), RecordType::kData, &Record::type) == 0) {
-      corruptor.corrupt_batch(key, kFirstFive);
-    }
+    if (batch.slices.is_self_contained()) corrupted_count += corruptor.corrupt_batch(key, kFirstFive);
   }
+  ASSERT_GT(corrupted_count, 0);
   restart_gateway();
-  ASSERT_GT(simulator.get_event_count("recovery.batch_lost"), 0);
+  EXPECT_EQ(simulator.get_event_count("recovery.batch_lost"), 0);
   const std::string values{read_value(0), read_value(1), read_value(2), read_value(255), read_value(500)};
   EXPECT_EQ(values, "acbac");
 }

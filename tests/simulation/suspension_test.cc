@@ -41,6 +41,17 @@ TEST_P(SuspendedGatewayTest, ReadsFromNodesUntilItIsReplaced) {
   EXPECT_EQ(read_first_byte(*session).value_or('b'), 'b');
 }
 
+TEST_P(SuspendedGatewayTest, AnswersNothingFromMemoryAfterItIsReplaced) {
+  const auto session = open_session(get_gateway(0), 0).value();
+  ASSERT_TRUE(write_blocks(0, 1, 'a'));
+  ASSERT_EQ(read_first_byte(*session), 'a');
+  simulator.run_for(50ms);
+  get_gateway(0).suspend();
+  ASSERT_TRUE(is_success(write_blocks(1, 1, 'b')));
+  resume_gateway();
+  EXPECT_EQ(read_first_byte(*session).value_or('b'), 'b');
+}
+
 INSTANTIATE_TEST_SUITE_P(Reads, SuspendedGatewayTest, testing::Combine(testing::Values(1, 128), testing::Bool()));
 
 }  // namespace

@@ -55,6 +55,29 @@ class TakeoverTest : public SessionFixture {
   }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
 
+  SimulatedDisk& get_disk(size_t index) { return SimulatedCluster::get_disk(cluster.get_node(index), 0); }
+  void copy_disks(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) copies[index] = get_disk(index).take_snapshot();
+  }
+  void restart_nodes_on_copies() {
+    for (const auto& [index, copy] : copies) {
+      cluster.crash(cluster.get_node(index), true);
+      get_disk(index).restore_snapshot(copy);
+      cluster.start(cluster.get_node(index));
+    }
+  }
+  // Cuts the power of all machines after a write to block 0 and its marker have reached 10 nodes. All but the first
+  // slice_count of those then roll back.
+  void cut_power_after_write(char value, size_t block_count, size_t slice_count, size_t down_index = 10) {
+    copies.clear();
+    for (size_t index = slice_count; index <= kWriteQuorum; ++index) copy_disks({index});
+    copies.erase(down_index);
+    for (const size_t index : {down_index, kFragmentCount - 1}) cluster.crash(cluster.get_node(index), true);
+    ASSERT_TRUE(write_blocks(0, 0, value, block_count));
+    for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
+    restart_nodes_on_copies();
+  }
+
   // Crashes the owner, and appends make_slice(index) on the first member_count members of a lane as its next batch.
   void append_after_crash(size_t member_count, const std::function<Buffer(size_t index)>& make_slice) {
     wire::UpdateLanesRequest record_request;
@@ -73,6 +96,8 @@ class TakeoverTest : public SessionFixture {
           admin.run(cluster.get_admin_rpc().call(kAppendSlice, address, request, {.payload = {make_slice(index)}})));
     }
   }
+
+  std::map<size_t, SimulatedDisk::Snapshot> copies;
 };
 
 TEST_F(TakeoverTest, ErasedDisksDoNotCountAsAbsent) {
@@ -313,17 +338,6 @@ class DiskRollbackTest : public TakeoverTest {
     TakeoverTest::TearDown();
   }
 
-  SimulatedDisk& get_disk(size_t index) { return SimulatedCluster::get_disk(cluster.get_node(index), 0); }
-  void copy_disks(std::initializer_list<size_t> indexes) {
-    for (const size_t index : indexes) copies[index] = get_disk(index).take_snapshot();
-  }
-  void restart_nodes_on_copies() {
-    for (const auto& [index, copy] : copies) {
-      cluster.crash(cluster.get_node(index), true);
-      get_disk(index).restore_snapshot(copy);
-      cluster.start(cluster.get_node(index));
-    }
-  }
   // Cuts the power of all machines when only the first slice_count nodes have stored a write of 'b' to block 0.
   void cut_power_during_write(size_t slice_count) {
     for (size_t index = slice_count; index < kFragmentCount; ++index) cluster.crash(cluster.get_node(index), true);
@@ -334,8 +348,6 @@ class DiskRollbackTest : public TakeoverTest {
     ASSIGN_OR_RETURN(const auto session, open_session(get_gateway(gateway_index), 1));
     return get_gateway(gateway_index).run(session->write(0, make_block('x')));
   }
-
-  std::map<size_t, SimulatedDisk::Snapshot> copies;
 };
 
 TEST_F(DiskRollbackTest, FourOldDisksDoNotDiscardAWrite) {
@@ -374,7 +386,7 @@ TEST_F(DiskRollbackTest, OneOldDiskAndTwoPausedNodesDoNotDiscardAWriteWithTenSli
   EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
 }
 
-TEST_F(DiskRollbackTest, WriteOnADegradedLaneGivesAnErrorAfterThreeRollbacks) {
+TEST_F(TakeoverTest, WriteOnADegradedLaneGivesAnErrorAfterThreeRollbacks) {
   crash_nodes({0, 1});
   copy_disks({2, 3, 4});
   ASSERT_TRUE(write_blocks(0, 0, 'b'));
@@ -383,7 +395,9 @@ TEST_F(DiskRollbackTest, WriteOnADegradedLaneGivesAnErrorAfterThreeRollbacks) {
   simulator.run_for(20ms);
   restart_nodes_on_copies();
   start_nodes({0, 1});
-  EXPECT_TRUE(has_error(read_block(1, 0), ErrorCode::kDataLoss));
+  EXPECT_FALSE(read_block(1, 0));
+  EXPECT_THAT(get_problems(), HasSubstr("may have lost writes"));
+  EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
 }
 
 TEST_F(DiskRollbackTest, PausedOwnerStaysFencedAfterFourFencedDisksRollBack) {
@@ -438,8 +452,44 @@ TEST_F(DiskRollbackTest, DisksThatRestartedBeforeABatchProveItsAbsence) {
   EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 0);
 }
 
-TEST_F(DiskRollbackTest, RemedyInStatusEndsAnUndecidedBatch) {
+TEST_F(TakeoverTest, WriteWithTenSlicesGivesAnErrorAfterThreeUndetectedRollbacks) {
+  cut_power_after_write('b', 1, 7);
+  cluster.start_all();
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_FALSE(read_block(1, 0));
+  EXPECT_THAT(get_problems(), HasSubstr("strew loss revert"));
+  EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
+}
+
+TEST_F(DiskRollbackTest, PartialBatchBlocksNoReadWithOneMachineDown) {
   cut_power_during_write(7);
+  cluster.start_all();
+  crash_nodes({11});
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+}
+
+TEST_F(DiskRollbackTest, PartialBatchBlocksNoReadWithThreeDisksDestroyed) {
+  cut_power_during_write(7);
+  erase_nodes({9, 10, 11});
+  cluster.start_all();
+  remove_failed_disks();
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+}
+
+TEST_F(TakeoverTest, RestartsDuringATakeoverDoNotAddUp) {
+  for (size_t index = 0; index < 10; ++index) {
+    simulator.run_for(1s);
+    crash_gateway(0);
+    cluster.start(cluster.get_member(ClusterMember::Role::kGateway, 0));
+  }
+  const Duration start_time = simulator.get_time();
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  EXPECT_LT(simulator.get_time() - start_time, kLeaseDuration + 2s);
+}
+
+TEST_F(TakeoverTest, RemedyInStatusEndsAnUndecidedBatch) {
+  cut_power_after_write('b', 1, 7);
   cluster.start_all();
   crash_nodes({11});
   ASSERT_TRUE(wait_for_event("recovery.undecided"));
@@ -450,6 +500,9 @@ TEST_F(DiskRollbackTest, RemedyInStatusEndsAnUndecidedBatch) {
   EXPECT_THAT(get_problems(), HasSubstr(fmt::format("wait for disk {} on {}: ", id, machine)));
   EXPECT_THAT(get_problems(), HasSubstr("strew disk remove ID --force"));
   ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/disks/{}", id), {{"force", true}}));
+  ASSERT_TRUE(wait_for_event("recovery.possible_loss"));
+  EXPECT_THAT(get_problems(), HasSubstr("strew loss revert"));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/possible-losses"));
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
   EXPECT_TRUE(write_blocks(1, 0, 'c'));
 }
@@ -457,9 +510,9 @@ TEST_F(DiskRollbackTest, RemedyInStatusEndsAnUndecidedBatch) {
 TEST_F(DiskRollbackTest, UndecidedBatchBlocksNoOtherReadOrVolumeUntilItsDiskAnswers) {
   ASSERT_TRUE(write_second_volume(0));
   ASSERT_TRUE(write_blocks(0, 1, 'c'));
-  cut_power_during_write(7);
+  cut_power_after_write('b', 1, 8);
   cluster.start_all();
-  crash_nodes({11});
+  crash_nodes({7});
   ASSERT_TRUE(wait_for_event("recovery.undecided"));
   EXPECT_TRUE(write_second_volume(1));
   EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
@@ -467,13 +520,13 @@ TEST_F(DiskRollbackTest, UndecidedBatchBlocksNoOtherReadOrVolumeUntilItsDiskAnsw
   // The next recoverer continues from the recorded bounds.
   crash_gateway(0);
   EXPECT_EQ(read_block(1, 1).value_or(0), 'c');
-  start_nodes({11});
-  EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
+  start_nodes({7});
+  EXPECT_EQ(read_block(1, 0).value_or(0), 'b');
   EXPECT_TRUE(write_blocks(1, 0, 'd'));
 }
 
 // Blocks 0 to 3 have 'a', and an undecided write of 'b'. The parameter tells whether node 7, which is down, has the
-// eighth slice of that write.
+// eighth slice of that write. If not, an operator reverts the write.
 class UndecidedBlocksTest : public TakeoverTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
@@ -483,10 +536,8 @@ class UndecidedBlocksTest : public TakeoverTest, public testing::WithParamInterf
   }
 
   // Afterwards gateway 0 owns the volume again, and node 7 is down.
-  void interrupt_write(char value, size_t block_count, size_t slice_count) {
-    for (size_t index = slice_count; index < kFragmentCount; ++index) cluster.crash(cluster.get_node(index), true);
-    crash_owner_during_write(0, value, block_count);
-    for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
+  void interrupt_write(char value, size_t block_count, size_t slice_count, size_t down_index = 10) {
+    cut_power_after_write(value, block_count, slice_count, down_index);
     cluster.start_all();
     crash_nodes({7});
     ASSERT_TRUE(wait_for_next_event("volume.adopted"));
@@ -503,6 +554,9 @@ class UndecidedBlocksTest : public TakeoverTest, public testing::WithParamInterf
   }
   void expect_values_after_decision(std::string_view if_kept, std::string_view if_discarded) {
     start_nodes({7});
+    while (wait_for_next_event("recovery.possible_loss")) {
+      ASSERT_TRUE(cluster.call_api("DELETE", "/v1/possible-losses"));
+    }
     EXPECT_EQ(read_values(2), GetParam() ? if_kept : if_discarded);
     EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
   }
@@ -560,7 +614,7 @@ TEST_P(UndecidedBlocksTest, DetachedVolumeGetsNoSnapshotBeforeTheDecision) {
 }
 
 TEST_P(UndecidedBlocksTest, DiscardedOverwriteLeavesTheEarlierBatchToBeDecided) {
-  interrupt_write('c', 2, 7);
+  interrupt_write('c', 2, 7, 7);
   ASSERT_TRUE(wait_for_health(cluster, "degraded"));
   EXPECT_THAT(get_problems(), testing::ContainsRegex("wait for journal [0-9]+ and [0-9]+"));
   expect_values_after_decision("bbbb", "aaaa");

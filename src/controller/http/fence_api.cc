@@ -45,6 +45,7 @@ Task<Result<>> fence_or_take_over(ControlState& state, JournalId id, std::string
 Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   const JournalId id{volume.get_record().journal()};
   if (id == JournalId{}) co_return {};
+  state.owner_monitor.replace_stuck_recoverer(id);
   CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
   co_return co_await fence_or_take_over(state, id, address, make_fence_request(volume.get_record()));
 }

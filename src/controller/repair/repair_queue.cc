@@ -567,7 +567,7 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
   damage.needs_check = item.is_held;
   damage.restarted.reset();
   if (damage.fragments.none()) damage = {.needs_check = item.is_held};
-  if (!response.unrecoverable_chunks().empty()) context_.runtime.count_event("repair.unrecoverable_chunk_found");
+  if (!response.unrecoverable_chunks().empty()) context_.runtime.count_event("repair.incomplete_or_lost_chunk_found");
   // An acknowledged chunk had 10 fragments. With at most 2 disks unreachable, one that lacks 8 is garbage unless it has
   // had other damage. Only its volume's owner can tell, and health is degraded until that has answered.
   const bool is_passed_to_owner =

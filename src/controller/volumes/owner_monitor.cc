@@ -18,13 +18,23 @@ void OwnerMonitor::tick() {
     return entry != journals.end() && journals_.is_gateway_up(entry->second) && entry->second.report;
   };
   std::erase_if(writabilities_, [&](const auto& entry) { return !is_reporting(entry.first); });
-  std::set<JournalId> unwritable_ids;
   for (const auto& [id, journal] : journals) {
     if (!is_reporting(id)) continue;
     const Writability current{journal.report->is_writable(), runtime_.now()};
     Writability& recorded = writabilities_.try_emplace(id, current).first->second;
     if (recorded.is_writable != current.is_writable) recorded = current;
-    if (has_stable_writability(id, false) && catalog_.has_volumes(id)) unwritable_ids.insert(id);
+  }
+  std::set<JournalId> unwritable_ids;
+  for (const auto& [id, journal] : journals) {
+    const JournalTable::Journal* serving = journals_.find_serving_journal(id);
+    if (serving == nullptr || !serving->is_open() || !catalog_.has_volumes(id)) continue;
+    // An owner writes without a controller, but a recoverer cannot adopt.
+    const bool is_silent_recoverer = !journal.is_open() && !journals_.is_gateway_up(*serving);
+    if (is_silent_recoverer && serving->report && !catalog_.has_volumes(serving->get_id())) {
+      replace_stuck_recoverer(id);
+    } else if (is_silent_recoverer || has_stable_writability(serving->get_id(), false)) {
+      unwritable_ids.insert(serving->get_id());
+    }
   }
   for (const auto& [id, journal] : journals) {
     if (unwritable_ids.empty()) return;
@@ -32,12 +42,19 @@ void OwnerMonitor::tick() {
     for (const auto& [volume_id, clients] : journal.clients.get_clients()) {
       const VolumeCatalog::Volume* volume = catalog_.find_volume(volume_id);
       if (volume == nullptr) continue;
-      const JournalId owner{volume->get_record().journal()};
-      if (unwritable_ids.erase(owner) > 0 && journals_.start_takeover(owner)) {
+      const JournalTable::Journal* owner = journals_.find_serving_journal(JournalId{volume->get_record().journal()});
+      if (owner != nullptr && unwritable_ids.erase(owner->get_id()) > 0 && journals_.start_takeover(owner->get_id())) {
         runtime_.count_event("controller.unwritable_owner_replaced");
       }
     }
   }
+}
+
+void OwnerMonitor::replace_stuck_recoverer(JournalId id) {
+  const JournalTable::Journal* recoverer = journals_.find_serving_journal(id);
+  if (recoverer == nullptr || recoverer->get_id() == id) return;
+  if (journals_.is_gateway_up(*recoverer) && !is_replaceable(recoverer->get_id())) return;
+  if (journals_.start_takeover(recoverer->get_id())) runtime_.count_event("controller.stuck_recoverer_replaced");
 }
 
 bool OwnerMonitor::is_replaceable(JournalId id) const {

@@ -11,10 +11,13 @@ class OwnerMonitor {
   OwnerMonitor(Runtime& runtime, JournalTable& journals, const VolumeCatalog& catalog)
       : runtime_(runtime), journals_(journals), catalog_(catalog) {}
 
-  // Starts the takeover of each unwritable journal that has a volume with a client on a gateway that can write.
+  // Starts the takeover of each unwritable owner or recoverer, and each silent recoverer, of a volume that has a client
+  // on a gateway that can write.
   void tick();
   // True if the journal's gateway has been unable to write for some seconds, during which another one was able to.
   bool is_replaceable(JournalId id) const;
+  // If the journal is closed and its recoverer is silent or replaceable, starts the takeover of that recoverer.
+  void replace_stuck_recoverer(JournalId id);
 
  private:
   struct Writability {

@@ -67,6 +67,8 @@ class JournalOwner {
   // These are in journal_takeover.cc.
   struct Takeover;
   Task<> take_over_journal(wire::JournalRecord record);
+  Task<> hold_takeover_slot(const Takeover& takeover, Semaphore::Permit permit);
+  Task<Result<RecoveredJournal>> read_next_decision(Takeover& takeover);
   Task<> load_each_decision(Takeover& takeover);
   Task<Result<>> recover_volume(Takeover& takeover, wire::VolumeRecord record, RecoveredJournal& journal);
   Task<> adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, wire::VolumeRecord record, bool has_records);
@@ -85,6 +87,9 @@ class JournalOwner {
   std::map<VolumeId, std::shared_ptr<OwnedVolume>> volumes_;
   std::map<VolumeId, uint32_t> used_epochs_;
   std::set<uint64_t> started_takeovers_;
+  // These bound the memory of takeovers. A journal is large if one of its disks has more than a page of slices.
+  Semaphore takeover_slots_{48};
+  Semaphore large_takeover_slots_{2};
   std::set<VolumeId> handoffs_;
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;

@@ -13,6 +13,8 @@ namespace {
 // 320 KiB. If several journals exceed this together, the volume stays read-only until the decision.
 constexpr size_t kMaxUndecidedRootBytes = 384 * kKiB;
 constexpr Duration kWritablePollInterval = 100ms;
+// A takeover that waits for disks or for space must not block the others for longer.
+constexpr Duration kTakeoverSlotTimeout = 30s;
 
 // Only batches of format version 1 have such records.
 bool is_undecided_index_record(const Record& record) { return record.is_undecided && record.type != RecordType::kData; }
@@ -26,37 +28,76 @@ bool has_too_many_ranges(const UndecidedBlocks& undecided) {
 }  // namespace
 
 struct JournalOwner::Takeover {
-  Takeover(Executor& executor, JournalId journal_id) : journal(journal_id), adoptions(executor) {}
+  Takeover(Executor& executor, JournalId journal_id) : journal(journal_id), adoptions(executor), slots(executor) {}
 
   JournalId journal;
   std::shared_ptr<JournalRecovery> recovery;               // Null once the journal is decided.
   std::map<uint32_t, wire::VolumeRecord> waiting_volumes;  // Those whose adoption has not started, by ID.
   Event loaded;                                            // The end is recorded, and no volume is waiting.
+  bool has_decision = false;
   TaskScope adoptions;
+  TaskScope slots;
 };
 
 Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
   spdlog::logger& logger = services_.runtime.get_logger();
+  Semaphore::Permit permit = co_await takeover_slots_.acquire();
   logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
   Takeover takeover(services_.runtime, JournalId{record.id()});
+  takeover.slots.spawn(hold_takeover_slot(takeover, std::move(permit)));
   takeover.recovery = std::make_shared<JournalRecovery>(services_, record, get_journal_id());
   undecided_resolver_.share_recovery(takeover.journal, takeover.recovery);
   for (const wire::VolumeRecord& volume : co_await list_volumes(record.id())) {
     takeover.waiting_volumes[volume.id()] = volume;
   }
+  if (takeover.waiting_volumes.empty()) takeover.recovery->skip_lease_wait();
   TaskScope loader(services_.runtime);
   loader.spawn(load_each_decision(takeover));
   co_await takeover.loaded.wait();
   loader.cancel_all();
   co_await takeover.adoptions.join();
   logger.info("takeover_finished journal={}", record.id());
+  // The adopted memtables stay in memory until they are flushed.
+  const Journal& journal = engine_.get_journal();
+  while (takeover.slots.get_task_count() > 0 && journal.get_length_bytes() > journal.get_length_limit()) {
+    co_await sleep_for(kWritablePollInterval);
+  }
+}
+
+// Without a write quorum no takeover ends, and the volumes of the waiting ones must become readable too.
+Task<> JournalOwner::hold_takeover_slot(const Takeover& takeover, Semaphore::Permit permit) {
+  const TimePoint deadline = services_.runtime.now() + kTakeoverSlotTimeout;
+  const LaneSet& lanes = engine_.get_journal().get_lanes();
+  while (services_.runtime.now() < deadline && (!takeover.has_decision || lanes.has_reached_write_quorum())) {
+    co_await sleep_for(kWritablePollInterval);
+  }
+  permit = {};
+}
+
+Task<Result<RecoveredJournal>> JournalOwner::read_next_decision(Takeover& takeover) {
+  JournalRecovery& recovery = *takeover.recovery;
+  TaskScope admission(services_.runtime);
+  if (!takeover.has_decision) {
+    admission.spawn([&]() -> Task<> {
+      co_await recovery.get_second_page_event().wait();
+      Semaphore::Permit permit = co_await large_takeover_slots_.acquire();
+      takeover.slots.spawn(hold_takeover_slot(takeover, std::move(permit)));
+      recovery.allow_all_pages();
+    });
+  }
+  Result<RecoveredJournal> journal = co_await recovery.recover();
+  recovery.allow_all_pages();
+  takeover.has_decision = true;
+  // The reply to the next heartbeat lists the journals that this one was recovering.
+  meter_.get_change_event().set();
+  co_return journal;
 }
 
 Task<> JournalOwner::load_each_decision(Takeover& takeover) {
   spdlog::logger& logger = services_.runtime.get_logger();
   TaskScope loads(services_.runtime);
   for (bool is_decided = false; !is_decided;) {
-    Result<RecoveredJournal> journal = co_await takeover.recovery->recover();
+    Result<RecoveredJournal> journal = co_await read_next_decision(takeover);
     if (!journal) {
       logger.warn("takeover_ended journal={} cause=\"{}\"", takeover.journal, journal.error().message);
       // Only a journal that is no longer open loses its role as recoverer.

@@ -86,6 +86,8 @@ Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
     if (member.is_final) co_return;
     delivering_members_.emplace(lane_index, index);
     if (!page->body.sequences().empty()) request.set_first_sequence(*page->body.sequences().rbegin() + 1);
+    second_page_needed_.set();
+    co_await all_pages_allowed_.wait();
   }
 }
 
@@ -125,7 +127,7 @@ Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
 Task<Result<RecoveredJournal>> JournalRecovery::recover() {
   while (!evidence_.is_fenced()) co_await evidence_changed_.wait();
   // The wait also gives slow disks time to answer, so that a batch is kept where possible.
-  if (!evidence_.recorded_end) co_await wait_for_lease_expiry(services_.runtime);
+  if (!evidence_.recorded_end && needs_lease_wait_) co_await wait_for_lease_expiry(services_.runtime);
   const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
     const RecoveryDecision decision = decide_recovery(evidence_);
@@ -140,7 +142,7 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
       if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
         co_await store_spare_slice(*write);
       } else {
-        CO_RETURN_IF_ERROR(co_await record_decision(decision));
+        CO_RETURN_IF_ERROR(co_await record_decision(discard_unprotected_batches(evidence_, decision)));
       }
     } else if (is_new) {
       returned_max_end_ = decision.get_max_end();
@@ -209,14 +211,16 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
     member.spare_indexes[write.slice.sequence].set(write.slice.index);
     co_return;
   }
-  member.is_full = has_error(reply, ErrorCode::kNoSpace);
+  member.is_full =
+      has_error(reply, ErrorCode::kNoSpace) || services_.view.find_disk(DiskId{request.target().disk()})->is_removed();
   if (++member.failed_spare_count > 1) co_await sleep_for(kRetryDelay);
 }
 
 Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
   RecoveredJournal journal{.decision = decision};
   if (journal.is_all_undecided()) co_return journal;
-  journal.has_unknown_losses = evidence_.allows_old_data && !evidence_.batches.contains(decision.end_sequence);
+  journal.has_unknown_losses = evidence_.allows_old_data && !evidence_.batches.contains(decision.end_sequence) &&
+                               !is_unacknowledged(evidence_, decision.end_sequence);
   for (uint64_t sequence = decision.first_sequence; sequence < decision.get_max_end(); ++sequence) {
     const auto batch = evidence_.batches.find(sequence);
     if (batch == evidence_.batches.end()) {

@@ -35,6 +35,12 @@ class JournalRecovery {
   // the decision, or for a first bound on the undecided batches. Returns kFenced if this gateway may not decide.
   Task<Result<RecoveredJournal>> recover();
 
+  // For a journal without volumes. The reads of a recoverer need a confirmation, which the fence denies at once.
+  void skip_lease_wait() { needs_lease_wait_ = false; }
+  // Until this is called, only the first page of each member is read. That fences it, and takes little memory.
+  void allow_all_pages() { all_pages_allowed_.set(); }
+  Event& get_second_page_event() { return second_page_needed_; }
+
  private:
   Task<> read_member(size_t lane_index, size_t index);
   Result<> add_page(MemberEvidence& member, size_t index, const Message<wire::RecoverLaneResponse>& page);
@@ -49,6 +55,9 @@ class JournalRecovery {
   JournalEvidence evidence_;
   std::set<std::pair<size_t, size_t>> delivering_members_;  // By lane and index: a page is due, and none has failed.
   std::optional<uint64_t> returned_max_end_;                // Of the last decision that recover has returned.
+  bool needs_lease_wait_ = true;
+  Event second_page_needed_;
+  Event all_pages_allowed_;
   Condition evidence_changed_;
   TaskScope readers_;
 };

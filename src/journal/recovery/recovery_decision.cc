@@ -26,24 +26,47 @@ bool exceeds_fault_bound(const LaneEvidence& lane) {
   return std::cmp_greater(std::ranges::count_if(lane, is_damaged), kFragmentCount - kDataFragmentCount);
 }
 
+bool is_decodable(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto batch = evidence.batches.find(sequence);
+  return batch != evidence.batches.end() && batch->second.is_decodable();
+}
+
+// True if no known fault has removed a slice from the sequence on. With needs_proof, no undetected rollback has either.
+bool is_intact_from(const MemberEvidence& member, uint64_t sequence, bool needs_proof) {
+  return (member.is_complete || sequence >= member.first_uncorrupted_sequence) && !member.is_rolled_back &&
+         (!needs_proof || sequence >= member.first_sequence_since_open);
+}
+
 size_t count_absent(const LaneEvidence& lane, uint64_t sequence, bool needs_proof) {
   return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
-    return (member.is_complete || sequence >= member.first_uncorrupted_sequence) && !member.is_rolled_back &&
-           !member.sequences.contains(sequence) && (!needs_proof || sequence >= member.first_sequence_since_open);
+    return is_intact_from(member, sequence, needs_proof) && !member.sequences.contains(sequence);
   });
 }
 
-// True if the batch cannot be decoded, no lane can hold 8 slices of it after an acknowledgement, and no known fault
-// explains that.
+// All batches of a journal have one version. Without a known batch, the rule for markers is the stricter one.
+bool has_markers(const JournalEvidence& evidence) {
+  return evidence.batches.empty() || evidence.batches.begin()->second.get_header().has_markers();
+}
+
+bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence) {
+  return std::any_of(evidence.batches.upper_bound(sequence), evidence.batches.end(),
+                     [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
+}
+
+// Counts the members that lack what an acknowledgement has stored on 10: a marker or a self-contained batch, or before
+// version 3 any slice of the batch. Requires that no marker is known. A slice without a known header may be either.
+size_t count_unconfirming(const JournalEvidence& evidence, const LaneEvidence& lane, uint64_t sequence,
+                          bool needs_proof) {
+  if (!has_markers(evidence)) return count_absent(lane, sequence, needs_proof);
+  return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
+    return is_intact_from(member, sequence, needs_proof) &&
+           std::all_of(member.sequences.lower_bound(sequence), member.sequences.end(),
+                       [&](uint64_t held) { return evidence.batches.contains(held); });
+  });
+}
+
 bool is_discardable(const JournalEvidence& evidence, uint64_t sequence) {
-  const FragmentSet present = get_present_indexes(evidence, sequence);
-  return present.count() < kDataFragmentCount &&
-         std::ranges::all_of(
-             evidence.lanes,
-             [&](const LaneEvidence& lane) {
-               const bool needs_proof = (present | get_unanswered_indexes(lane)).count() >= kDataFragmentCount;
-               return count_absent(lane, sequence, needs_proof) >= kAbsenceQuorum;
-             });
+  return !is_decodable(evidence, sequence) && is_unacknowledged(evidence, sequence);
 }
 
 // True if the batch may have been acknowledged in a lane that has lost more disks than any stripe tolerates.
@@ -55,8 +78,9 @@ bool is_beyond_fault_bound(const JournalEvidence& evidence, uint64_t sequence) {
 
 // True if the unanswered disks may still show that the batch was never acknowledged.
 bool can_become_discardable(const JournalEvidence& evidence, uint64_t sequence) {
+  if (has_known_marker(evidence, sequence)) return false;
   return std::ranges::all_of(evidence.lanes, [&](const LaneEvidence& lane) {
-    return count_absent(lane, sequence, false) + get_unanswered_indexes(lane).count() >= kAbsenceQuorum;
+    return count_unconfirming(evidence, lane, sequence, false) + get_unanswered_indexes(lane).count() >= kAbsenceQuorum;
   });
 }
 
@@ -70,7 +94,8 @@ bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence) {
   const FragmentSet unanswered = get_unanswered_indexes(evidence);
   const bool may_depend_on_spares =
       sequence < evidence.recorded_kept_end && sequence >= evidence.get_commit_watermark();
-  return (may_depend_on_spares && unanswered.any()) ||
+  const bool may_be_self_contained = has_markers(evidence) && !evidence.batches.contains(sequence);
+  return ((may_depend_on_spares || may_be_self_contained) && unanswered.any()) ||
          (get_present_indexes(evidence, sequence) | unanswered).count() >= kDataFragmentCount;
 }
 
@@ -98,6 +123,21 @@ uint64_t JournalEvidence::get_commit_watermark() const {
   return commit;
 }
 
+// Undetected rollbacks are ruled out only by proofs. Those are needed while the silent members may hold 8 slices or,
+// with markers, exceed the fault bound.
+bool is_unacknowledged(const JournalEvidence& evidence, uint64_t sequence) {
+  if (has_known_marker(evidence, sequence)) return false;
+  const FragmentSet present = get_present_indexes(evidence, sequence);
+  const bool is_self_contained = present.any() && evidence.batches.at(sequence).is_self_contained();
+  return std::ranges::all_of(evidence.lanes, [&](const LaneEvidence& lane) {
+    if (is_self_contained) return count_absent(lane, sequence, true) >= kAbsenceQuorum;
+    const FragmentSet unanswered = get_unanswered_indexes(lane);
+    const bool needs_proof = has_markers(evidence) ? unanswered.count() > kParityFragmentCount
+                                                   : (present | unanswered).count() >= kDataFragmentCount;
+    return count_unconfirming(evidence, lane, sequence, needs_proof) >= kAbsenceQuorum;
+  });
+}
+
 RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   uint64_t truncation = std::max<uint64_t>(evidence.recorded_truncation, 1);
   const uint64_t commit = std::max(evidence.recorded_kept_end, evidence.get_commit_watermark());
@@ -119,7 +159,7 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   for (; decision.end_sequence < evidence.recorded_end.value_or(UINT64_MAX); ++decision.end_sequence) {
     const uint64_t sequence = decision.end_sequence;
     const FragmentSet indexes = get_present_indexes(evidence, sequence);
-    if (indexes.count() >= kDataFragmentCount) continue;
+    if (is_decodable(evidence, sequence)) continue;
     if (sequence >= commit && is_discardable(evidence, sequence)) break;
     if (can_become_decodable(evidence, sequence)) return make_undecided(false);
     // It may have been acknowledged, so its addresses must not return their earlier content. Unless the fault bound is

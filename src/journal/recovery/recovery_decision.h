@@ -63,6 +63,8 @@ struct RecoveryDecision {
 
 // Requires evidence.is_fenced().
 RecoveryDecision decide_recovery(const JournalEvidence& evidence);
+// True if the answers show that the batch was never acknowledged, even if it can be decoded.
+bool is_unacknowledged(const JournalEvidence& evidence, uint64_t sequence);
 // Whether recording the decision would add nothing to the recorded bounds.
 bool is_decision_recorded(const JournalEvidence& evidence, const RecoveryDecision& decision);
 

@@ -34,11 +34,22 @@ FragmentSet find_worst_case_indexes(const IndexesByMachine& stored) {
   return worst_case;
 }
 
+uint64_t get_first_unrecorded(const JournalEvidence& evidence, const RecoveryDecision& decision) {
+  return std::max({decision.first_sequence, evidence.get_commit_watermark(), evidence.recorded_kept_end});
+}
+
+bool needs_spares(const JournalEvidence& evidence, uint64_t sequence) {
+  const BatchSlices& batch = evidence.batches.at(sequence);
+  const IndexesByMachine stored = find_stored_indexes(evidence, sequence);
+  if (batch.is_self_contained()) return stored.size() <= kParityFragmentCount;
+  return batch.is_decodable() && find_worst_case_indexes(stored).count() < kDataFragmentCount;
+}
+
 // Prefers a disk that has not failed a write, then the machine with the fewest slices, then the rarest index.
 std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence) {
   IndexesByMachine stored = find_stored_indexes(evidence, sequence);
   const FragmentSet worst_case = find_worst_case_indexes(stored);
-  if (worst_case.count() >= kDataFragmentCount) return std::nullopt;
+  const bool is_self_contained = evidence.batches.at(sequence).is_self_contained();
   std::optional<SpareWrite> best;
   std::tuple<uint32_t, size_t, ptrdiff_t> best_cost;
   for (size_t lane_index = 0; lane_index < evidence.lanes.size(); ++lane_index) {
@@ -46,6 +57,7 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
       const MemberEvidence& member = evidence.lanes[lane_index][member_index];
       if (!member.is_fenced || member.is_full) continue;
       const FragmentSet held = stored[member.machine];
+      if (is_self_contained && (held.any() || member.is_rolled_back)) continue;
       for (size_t index = 0; index < kFragmentCount; ++index) {
         if (held[index] || worst_case[index]) continue;
         const std::tuple cost(
@@ -63,13 +75,21 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
 }  // namespace
 
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision) {
-  const uint64_t first_sequence =
-      std::max({decision.first_sequence, evidence.get_commit_watermark(), evidence.recorded_kept_end});
-  for (uint64_t sequence = first_sequence; sequence < decision.end_sequence; ++sequence) {
-    if (!evidence.batches.at(sequence).is_decodable()) continue;
+  for (uint64_t sequence = get_first_unrecorded(evidence, decision); sequence < decision.end_sequence; ++sequence) {
+    if (!needs_spares(evidence, sequence)) continue;
     if (const std::optional<SpareWrite> write = choose_for_batch(evidence, sequence)) return write;
   }
   return std::nullopt;
+}
+
+RecoveryDecision discard_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision) {
+  for (uint64_t sequence = get_first_unrecorded(evidence, decision); sequence < decision.end_sequence; ++sequence) {
+    if (!needs_spares(evidence, sequence) || !is_unacknowledged(evidence, sequence)) continue;
+    decision.end_sequence = sequence;
+    decision.is_decided = true;
+    decision.needs_operator = false;
+  }
+  return decision;
 }
 
 }  // namespace strew

@@ -20,7 +20,9 @@ Task<Result<std::shared_ptr<JournalRecovery>>> start_recovery(ClusterServices se
   request.set_undecided_count(UINT64_MAX);
   CO_ASSIGN_OR_RETURN(const wire::JournalRecord record, co_await services.controller.call(kDecideJournal, request));
   if (record.lanes().empty()) co_return nullptr;
-  co_return std::make_shared<JournalRecovery>(services, record, caller);
+  auto recovery = std::make_shared<JournalRecovery>(services, record, caller);
+  recovery->allow_all_pages();
+  co_return recovery;
 }
 
 // Waits until the volume is serving and no pending record changes one of its undecided blocks.

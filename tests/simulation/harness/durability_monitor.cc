@@ -157,10 +157,21 @@ void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
     report_violation_(fmt::format("journal={} sequence={} is not decodable", stripe.journal, stripe.sequence));
     return;
   }
+  std::multimap<uint64_t, Record>& unmarked = unmarked_writes_[stripe.journal];
   for (const Record& record : batch.decode_records()) {
     if (record.type == RecordType::kData || record.type == RecordType::kMapping)
       committed_batches_[{stripe.journal, stripe.sequence}].insert(record.volume);
-    process_durable_record(record, first_send_times_.at({stripe.journal, stripe.sequence}));
+    if (record.type == RecordType::kData && batch.get_indexes().count() > 1) {
+      unmarked.emplace(stripe.sequence, record);
+    } else {
+      process_durable_record(record, first_send_times_.at({stripe.journal, stripe.sequence}));
+    }
+  }
+  uint64_t& marked_end = marked_ends_[stripe.journal];
+  marked_end = std::max(marked_end, batch.get_header().quorum_end);
+  for (; !unmarked.empty() && unmarked.begin()->first < marked_end; unmarked.erase(unmarked.begin())) {
+    const auto& [sequence, record] = *unmarked.begin();
+    mark_durable(record.volume, record.blocks, first_send_times_.at({stripe.journal, sequence}));
   }
 }
 

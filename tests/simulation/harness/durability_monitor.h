@@ -2,8 +2,9 @@
 //
 // It reads the slices and fragments that are sent to nodes, and counts one as durable on a machine only when its bytes
 // appear in a completed device write of that machine. An acknowledged write must have each of its blocks in a journal
-// batch that was first sent after the write started and is durable on 10 machines within one lane. Every chunk that
-// such a batch refers to must have had 10 different fragments durable on 10 machines.
+// batch that was first sent after the write started and is durable on 10 machines within one lane, as is a marker for
+// it if it has coded data. Every chunk that such a batch refers to must have had 10 different fragments durable on
+// 10 machines.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -105,6 +106,8 @@ class DurabilityMonitor {
   std::map<BatchKey, std::set<std::pair<DiskId, LaneId>>> slice_targets_;
   std::map<BatchKey, std::set<VolumeId>> committed_batches_;
   std::set<ChunkId> committed_chunks_;
+  std::map<JournalId, uint64_t> marked_ends_;
+  std::map<JournalId, std::multimap<uint64_t, Record>> unmarked_writes_;  // By sequence.
   std::map<ChunkId, std::vector<SentFragment>> sent_fragments_;
   // Repair may write a fragment before the gateway's request for it arrives, so all writes are remembered.
   absl::flat_hash_set<FragmentSignature> durable_fragments_;

@@ -21,6 +21,7 @@ FaultSchedule::FaultSchedule(SimulatedCluster& cluster, const std::set<std::stri
       {"fault.crash", &FaultSchedule::crash_process},
       {"fault.power_loss", &FaultSchedule::cut_power},
       {"fault.crash_several", &FaultSchedule::crash_several},
+      {"fault.undecided_takeovers", &FaultSchedule::cause_undecided_takeovers},
       {"fault.crash_all", &FaultSchedule::crash_all},
       {"fault.restart_repeatedly", &FaultSchedule::restart_repeatedly},
       {"fault.pause", &FaultSchedule::pause_process},
@@ -209,6 +210,27 @@ bool FaultSchedule::stop_temporarily(ClusterMember& member, bool is_power_loss, 
 
 bool FaultSchedule::crash_process(ClusterMember& member) {
   return stop_temporarily(member, false, generate_duration());
+}
+
+// The last batches miss 2 nodes, and others are down during their takeover. The second takeover then meets the
+// overwrites, flushes and resolutions of the undecided blocks.
+bool FaultSchedule::cause_undecided_takeovers(ClusterMember& /*member*/) {
+  const size_t machine_count = cluster_.get_settings().machine_count;
+  if (machine_count <= kFragmentCount || !reserved_members_.empty()) return false;
+  for (size_t round = 0; round < 2; ++round) {
+    size_t node_index = random_.generate_below(machine_count);
+    const auto stop_nodes = [&](size_t count, DurationRange durations) {
+      for (; count > 0; --count) {
+        stop_temporarily(cluster_.get_node(node_index++ % machine_count), false, random_.generate_duration(durations));
+      }
+    };
+    stop_nodes(2, {500ms, 600ms});
+    simulator_.run_for(500ms);
+    for (ClusterMember& gateway : cluster_.list_members(Role::kGateway)) stop_temporarily(gateway, false, 100ms);
+    stop_nodes(machine_count - kWriteQuorum, {7s, 12s});
+    simulator_.run_for(random_.generate_duration({7s, 13s}));
+  }
+  return true;
 }
 
 bool FaultSchedule::cut_power(ClusterMember& member) { return stop_temporarily(member, true, generate_duration()); }

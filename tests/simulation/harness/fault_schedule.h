@@ -43,6 +43,7 @@ class FaultSchedule {
   bool crash_process(ClusterMember& member);
   bool cut_power(ClusterMember& member);
   bool crash_several(ClusterMember& member);
+  bool cause_undecided_takeovers(ClusterMember& member);
   bool crash_all(ClusterMember& member);
   bool restart_repeatedly(ClusterMember& member);
   bool pause_process(ClusterMember& member);

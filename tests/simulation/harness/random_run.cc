@@ -45,6 +45,9 @@ ClusterSettings generate_cluster_settings(SeededRandom& random) {
     settings.gateway.volume.index_page_extents = 4;
     settings.gateway.volume.index_segment_extents = 8;
   }
+  if (settings.gateway_count == 2) {
+    settings.gateway.volume.journal.max_inline_data_bytes = JournalSettings().max_inline_data_bytes;
+  }
   if (random.generate_bool(0.25)) lower_limits(settings, random);
   if (settings.disks_per_machine == 1 && random.generate_bool(0.15)) settings.disk_bytes = kSmallDiskBytes;
   return settings;
@@ -78,9 +81,7 @@ Result<> run_phases(SimulatedCluster& cluster, Workload& workload, SnapshotWorkl
     RETURN_IF_ERROR(check_recovery(cluster, workload));
   } while (workload.get_counts().get_request_count() < kMinRequestCount || random.generate_bool(0.1));
   Simulator& simulator = cluster.get_simulator();
-  const bool has_false_report = simulator.get_event_count("recovery.possible_loss") > 0 &&
-                                simulator.get_event_count("fault.four_disk_rollback") == 0;
-  if (simulator.get_event_count("loss.recorded") == 0 && !has_false_report) return {};
+  if (simulator.get_event_count("loss.recorded") + simulator.get_event_count("recovery.possible_loss") == 0) return {};
   return make_error(ErrorCode::kDataLoss, "a loss was reported within the fault bound");
 }
 

@@ -136,17 +136,6 @@ Result<> check_recovery(SimulatedCluster& cluster, Workload& workload) {
   cluster.get_admin().get_logger().info("recovery_check_started");
   RETURN_IF_ERROR(workload.wait_for_progress(kRecoveryTimeout));
   RETURN_IF_ERROR(workload.suspend());
-  // A batch that the rolled-back disks never got looks like one that they have lost. The reads show that none was.
-  Simulator& simulator = cluster.get_simulator();
-  if (simulator.get_event_count("fault.four_disk_rollback") > 0 &&
-      simulator.get_event_count("recovery.possible_loss") > 0 &&
-      simulator.get_event_count("recovery.batch_lost") == 0) {
-    const auto revert_possible_losses = [&]() -> Result<> {
-      RETURN_IF_ERROR(cluster.call_api("DELETE", "/v1/possible-losses"));
-      return {};
-    };
-    RETURN_IF_ERROR(cluster.wait_until(revert_possible_losses, kRecoveryTimeout));
-  }
   RETURN_IF_ERROR(workload.read_all_volumes(kRecoveryTimeout));
   RETURN_IF_ERROR(workload.get_history().check_linearizability());
   RETURN_IF_ERROR(wait_for_health(cluster, "ok"));

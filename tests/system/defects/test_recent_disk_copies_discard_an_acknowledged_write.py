@@ -5,14 +5,12 @@ import pytest
 from bench.local_cluster import MIB
 from cluster_control import heal_partition, kill_on_exit, list_nodes, start_partition, wait_for_stable_health
 from disk_damage import list_machine_disks, remove_disks, restore_disk_copies, save_disk_copies
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data
 
 DAMAGED_NODES = list_nodes(2, 5)
 
 
-@mark_known_defect("a takeover takes rolled-back disks for proof of an incomplete write", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 @pytest.mark.parametrize("copy_count", [3, 1], ids=["three_copies", "one_copy"])
 def test_acknowledged_write_is_not_discarded_after_disks_return_as_copies(start_cluster, copy_count, write_bytes):

@@ -3,14 +3,13 @@
 import time
 
 from bench.local_cluster import MIB
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import assert_content, make_data, write_volume
 
 RESTART_COUNT = 14
 LEASE_SECONDS = 3
 
 
-@mark_known_defect("a chain of journals is recovered serially", depends_on_timing=True)
 def test_restarts_during_a_takeover_do_not_add_a_lease_each(start_cluster):
     cluster = start_cluster(gateway_count=2)
     uri, data = cluster.create_volume("volume", 16 * MIB, "gateway0"), make_data("acknowledged")

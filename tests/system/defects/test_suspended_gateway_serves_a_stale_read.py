@@ -10,7 +10,7 @@ import nbd
 from bench.fault_injection import kill_and_restart, pause_processes
 from bench.local_cluster import MIB
 from cluster_control import wait_for_stable_health
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd, run_tool, wait_for_command
 from volume_io import JOURNAL_WRITE_SIZES, describe_data, make_data, try_request, wait_for_uri, write_volume
 
@@ -46,7 +46,6 @@ def restart_with_clock_offset(cluster, monkeypatch, offset_path, library_path):
     assert str(library_path) in Path(f"/proc/{cluster.get_pids()['gateway0']}/maps").read_text()
 
 
-@mark_known_defect("a read from memory relies on the lease, and so on the clock", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 def test_gateway_that_was_suspended_with_its_clock_serves_no_stale_read(start_cluster, monkeypatch, tmp_path,
                                                                         write_bytes):

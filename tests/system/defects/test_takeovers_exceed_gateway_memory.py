@@ -6,7 +6,7 @@ import pytest
 
 from bench.local_cluster import GIB, KIB, MIB, wait_until
 from bench.process_metrics import read_peak_memory_bytes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from takeover_steps import count_deleted_journals
 from volume_io import assert_content, make_data
@@ -18,7 +18,6 @@ WRITE_BYTES = 256 * KIB  # The largest that goes through the journal.
 
 
 @pytest.mark.long
-@mark_known_defect("a gateway starts any number of takeovers at once", depends_on_timing=True)
 def test_takeover_of_24_journals_stays_within_the_gateway_memory(start_cluster):
     def fill_journal(index):
         handle = connect_nbd(cluster.create_volume(f"volume{index}", GIB, f"gateway{index}"))

@@ -7,12 +7,10 @@ import pytest
 from bench.local_cluster import MIB
 from cluster_control import heal_partition, kill_on_exit, list_nodes, start_partition, wait_for_stable_health
 from disk_damage import list_machine_disks, remove_disks
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import JOURNAL_WRITE_SIZES, assert_content, make_data
 
 
-@mark_known_defect("a takeover cannot prove that a batch of 7 slices was not acknowledged", depends_on_timing=True)
 @JOURNAL_WRITE_SIZES
 @pytest.mark.parametrize("is_one_machine_down", [False, True], ids=["three_destroyed", "one_down"])
 def test_block_under_an_unacknowledged_write_stays_readable(start_cluster, is_one_machine_down, write_bytes):

@@ -5,7 +5,7 @@ import signal
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import CONTROLLERS, list_nodes, poll_until, start_partition
 from inspection import find_log_events
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import assert_content, make_data, try_request, write_volume
 
 DATA = make_data("acknowledged")
@@ -25,7 +25,6 @@ def assert_fence_succeeds(cluster):
     assert_content(cluster.get_uri("volume", "gateway1"), [DATA])
 
 
-@mark_known_defect("a recoverer that reaches 9 machines keeps the journal", depends_on_timing=True)
 def test_volume_leaves_a_restarted_gateway_that_reaches_9_machines(start_cluster):
     cluster = start_cluster_with_volume(start_cluster)
     start_partition(cluster, ["gateway0"], list_nodes(3))
@@ -37,7 +36,6 @@ def test_volume_leaves_a_restarted_gateway_that_reaches_9_machines(start_cluster
     assert_fence_succeeds(cluster)
 
 
-@mark_known_defect("a recoverer that is cut off from the controllers keeps the journal", depends_on_timing=True)
 def test_volume_leaves_a_recoverer_that_is_cut_off_from_the_controllers(start_cluster):
     cluster = start_cluster_with_volume(start_cluster)
     cluster.restart_processes(["gateway0"])

@@ -36,6 +36,18 @@ TEST(BatchFormatTest, AnyEightSlicesGiveTheRecords) {
   }
 }
 
+TEST(BatchFormatTest, AnySliceGivesInlineData) {
+  const std::vector<Record> records = make_records(1);
+  const EncodedBatch slices = encode_batch({.journal = kJournal, .sequence = 5, .has_inline_data = true}, records);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    BatchSlices batch;
+    ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
+    ASSERT_TRUE(batch.is_decodable());
+    EXPECT_TRUE(
+        std::ranges::equal(batch.decode_records(), records, std::ranges::equal, &Record::payload, &Record::payload));
+  }
+}
+
 TEST(BatchFormatTest, FlippedOrMisplacedSliceIsRejected) {
   const Buffer slice = flatten(encode_batch({kJournal, 5, 4, 2}, make_records(1))[3]);
   EXPECT_FALSE(BatchSlices().add_slice(kJournal, 5, 4, slice));
@@ -48,6 +60,7 @@ TEST(BatchFormatTest, FlippedOrMisplacedSliceIsRejected) {
   }
 }
 
+// The batches have format version 2, which has no markers.
 class RecoveryDecisionTest : public testing::Test {
  public:
   RecoveryDecisionTest() {
@@ -57,7 +70,11 @@ class RecoveryDecisionTest : public testing::Test {
 
   // Stores the first slice_count slices on lane 0.
   void store_batch(uint64_t sequence, uint64_t commit, size_t slice_count) {
-    const EncodedBatch slices = encode_batch({kJournal, sequence, commit, 1}, make_records(sequence));
+    store_slices({kJournal, sequence, commit, 1, 2}, make_records(sequence), slice_count);
+  }
+  void store_slices(const BatchHeader& header, std::span<const Record> records, size_t slice_count) {
+    const uint64_t sequence = header.sequence;
+    const EncodedBatch slices = encode_batch(header, records);
     for (size_t index = 0; index < slice_count; ++index) {
       evidence.lanes[0][index].sequences.insert(sequence);
       ASSERT_TRUE(evidence.batches[sequence].add_slice(kJournal, sequence, index, flatten(slices[index])));
@@ -120,7 +137,9 @@ TEST_F(RecoveryDecisionTest, RestartedDisksNeitherDiscardADecodableBatchNorRepor
         replace_last_members(0, unanswered_count, {});
         const RecoveryDecision decision = decide_recovery(evidence);
         ASSERT_EQ(decision.end_sequence, present_count >= 8 ? 2 : 1);
-        ASSERT_EQ(decision.is_decided, present_count >= 8 || present_count + unanswered_count < 8 || proof_count >= 3);
+        // Without a slice the version is unknown, so the rule for markers applies.
+        const bool needs_proofs = present_count == 0 ? unanswered_count > 4 : present_count + unanswered_count >= 8;
+        ASSERT_EQ(decision.is_decided, present_count >= 8 || !needs_proofs || proof_count >= 3);
         ASSERT_FALSE(decision.needs_operator);
       }
     }
@@ -316,6 +335,83 @@ TEST_F(RecoveryDecisionTest, FourFencedDisksInOneLaneAreTooFew) {
   EXPECT_FALSE(evidence.is_fenced());
   replace_last_members(1, 8, {.is_final = true});
   EXPECT_TRUE(evidence.is_fenced());
+}
+
+class MarkerDecisionTest : public RecoveryDecisionTest {
+ public:
+  void store_write(size_t slice_count) { store_slices({kJournal, 1, 1, 1}, make_records(1), slice_count); }
+  void store_marker(size_t slice_count) { store_slices({kJournal, 2, 1, 1, kBatchFormatVersion, 2}, {}, slice_count); }
+  void fill_disks() {
+    store_spare_slices();
+    for (auto& lane : evidence.lanes) {
+      for (MemberEvidence& member : lane) {
+        member.is_full = true;
+        member.spare_indexes.clear();
+      }
+    }
+  }
+  // All disks of lane 0 have restarted. Its last members are silent, and those before them destroyed.
+  void reset_evidence(size_t silent_count, size_t destroyed_count) {
+    evidence.batches.clear();
+    evidence.lanes[0].fill(
+        {.is_fenced = true, .is_final = true, .is_complete = true, .first_sequence_since_open = UINT64_MAX});
+    replace_last_members(0, silent_count + destroyed_count, {.is_final = true});
+    replace_last_members(0, silent_count, {});
+  }
+};
+
+TEST_F(MarkerDecisionTest, AcknowledgedBatchIsNotDiscardedAfterFiveRollbacksOrLosses) {
+  for (size_t fault_count = 0; fault_count <= 5; ++fault_count) {
+    for (size_t destroyed_count = 0; destroyed_count <= fault_count; ++destroyed_count) {
+      for (size_t silent_count = 0; silent_count + fault_count <= kWriteQuorum; ++silent_count) {
+        SCOPED_TRACE(fmt::format("faults={} destroyed={} silent={}", fault_count, destroyed_count, silent_count));
+        const size_t slice_count = kWriteQuorum - fault_count - silent_count;
+        reset_evidence(silent_count, destroyed_count);
+        store_write(slice_count);
+        store_marker(slice_count);
+        ASSERT_GT(decide_recovery(evidence).get_max_end(), 1);
+        reset_evidence(silent_count, destroyed_count);
+        store_slices({kJournal, 1, 1, 1}, std::array{make_records(1).back()}, slice_count);
+        ASSERT_GT(decide_recovery(evidence).get_max_end(), 1);
+      }
+    }
+  }
+}
+
+TEST_F(MarkerDecisionTest, BatchWithoutAMarkerIsDecidedWithinTheFaultBound) {
+  for (size_t silent_count = 0; silent_count <= 4; ++silent_count) {
+    for (size_t destroyed_count = 0; silent_count + destroyed_count <= 7; ++destroyed_count) {
+      for (size_t slice_count = 0; slice_count + silent_count + destroyed_count <= kFragmentCount; ++slice_count) {
+        SCOPED_TRACE(fmt::format("slices={} destroyed={} silent={}", slice_count, destroyed_count, silent_count));
+        reset_evidence(silent_count, destroyed_count);
+        store_write(slice_count);
+        const RecoveryDecision decision = decide_recovery(evidence);
+        ASSERT_TRUE(decision.is_decided);
+        ASSERT_EQ(decision.end_sequence, slice_count >= 8 ? 2 : 1);
+      }
+    }
+  }
+}
+
+TEST_F(MarkerDecisionTest, CorruptSliceMayBeAMarker) {
+  store_write(7);
+  for (size_t index = 0; index < kWriteQuorum; ++index) evidence.lanes[0][index].sequences.insert(2);
+  EXPECT_TRUE(decide_recovery(evidence).needs_operator);
+}
+
+TEST_F(MarkerDecisionTest, KeptMarkerWithOneSliceIsCopiedToFiveMachines) {
+  store_write(10);
+  store_marker(1);
+  EXPECT_EQ(decide_recovery(evidence).get_max_end(), 3);
+  EXPECT_EQ(store_spare_slices(), 4);
+}
+
+TEST_F(MarkerDecisionTest, BatchWithoutSpaceForSparesIsKeptOnlyIfItMayHaveBeenAcknowledged) {
+  store_write(8);
+  fill_disks();
+  EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 1);
+  store_marker(8);
+  EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 3);
 }
 
 }  // namespace
