@@ -261,6 +261,9 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   Result<std::string> fetch_cluster_metrics() {
     ASSIGN_OR_RETURN(const Json status, fetch_json("/v1/status"));
+    // A leader on an erased etcd refuses the other queries.
+    if (get_field(status, "machine_count") == 0)
+      return format_cluster_metrics(status, Json::object(), Json::array(), Json::array(), Json::array());
     ASSIGN_OR_RETURN(const Json repair, fetch_json("/v1/repair"));
     ASSIGN_OR_RETURN(const Json machines, fetch_json("/v1/machines"));
     ASSIGN_OR_RETURN(const Json disks, fetch_json("/v1/disks"));

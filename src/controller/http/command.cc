@@ -1,11 +1,24 @@
 #include "controller/http/command.h"
 
+#include <absl/strings/numbers.h>
+
 #include "protocol/control_epoch.h"
 
 namespace strew::api {
 namespace {
 
 std::string make_clients_key(VolumeId id) { return fmt::format("clients/{}", id); }
+
+// Returns an empty string for a request that concerns no single machine.
+std::string find_machine_name(const ControlState& state, const Command& command) {
+  if (const Json name = command.get_body().value("machine", Json()); name.is_string()) return name;
+  const std::string& path = command.get_request().path();
+  if (path.starts_with("/v1/machines/")) return command.get_parameters().name;
+  uint32_t id = 0;
+  if (!path.starts_with("/v1/disks/") || !absl::SimpleAtoi(command.get_parameters().name, &id)) return "";
+  const DiskEntry* disk = state.disks.find_disk(DiskId{id});
+  return disk != nullptr ? state.disks.get_machine(disk->machine).name : "";
+}
 
 }  // namespace
 
@@ -80,7 +93,11 @@ std::vector<std::string> Command::list_object_keys() const {
   std::vector<std::string> keys;
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
-  if (route_.scope == Scope::kMembership) keys.emplace_back("membership");
+  if (route_.scope == Scope::kMembership) keys.push_back("machine/" + find_machine_name(state_, *this));
+  if (request_.method() == "PATCH" && route_.scope == Scope::kVolume) {
+    keys.push_back(fmt::format("limits/{}", get_volume_id()));
+    if (!body_.contains("size_bytes")) return keys;
+  }
   if (const auto volume = find_volume(); volume && route_.scope != Scope::kNone) {
     keys.push_back(fmt::format("volume/{}", get_volume_id()));
     keys.push_back("name/" + (*volume)->get_record().name());

@@ -1,10 +1,9 @@
 """`machine maintain` succeeds while a script repeats `machine resume` of another machine."""
 
 from cluster_control import poll_until, start_command, wait_for_stable_health
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("each later request makes a pending one repeat its slow step", depends_on_timing=True)
 def test_maintenance_starts_beside_frequent_membership_requests(cluster):
     def resume_and_check_exit():
         cluster.try_command("machine", "resume", "node5")

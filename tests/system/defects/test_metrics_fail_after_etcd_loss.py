@@ -6,10 +6,9 @@ import shutil
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import wait_until
 from cluster_control import ETCD_MEMBERS, call_api, poll_until
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 
 
-@mark_known_defect("the metrics include queries that an unverified leader refuses", depends_on_timing=True)
 def test_metrics_report_unavailable_health_on_an_erased_etcd(cluster):
     def has_health_metric():
         with contextlib.suppress(OSError):
