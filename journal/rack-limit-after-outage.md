@@ -11,6 +11,9 @@ acknowledged blocks unreadable.
 exceeds the limit by as little as possible. The repair scanner counts such ranges, and that starts a rebalance. Health is `degraded` for both, provided that the
 disks that are neither failed nor draining can meet the limit.
 
+An independent test of this fix found that the rebalance repeated every 5 s when a rack was full: its copies failed, and repair moved them over the limit again. The plan now leaves out
+disks without space (`RebalancePlannerTest.FullDiskIsNoTarget`).
+
 **Cost.** Adding rack labels to a cluster makes health `degraded` until its data has moved, and for good if a rack lacks the space for that.
 
 **Tests.** `test_lanes_exceed_rack_limit_after_outage.py`, `RackRedundancyTest`.

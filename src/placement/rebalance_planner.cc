@@ -140,6 +140,7 @@ bool RebalancePlanner::move_one_fragment(size_t range_index) {
       add_load(disk_index, range, sign);
       index_disk(disk_index, true);
     }
+    disks_[*target].free_bytes -= range.stored_bytes;
     targets_[range_index][index] = ring_.get_disks()[*target].id;
     return true;
   }
@@ -154,6 +155,7 @@ std::optional<uint32_t> RebalancePlanner::find_target(const MeasuredRange& range
   size_t candidate_count = 0;
   for (const auto& [relative_surplus, disk_index] : allows_any_disk ? disks_by_load_ : unsettled_disks_by_load_) {
     if (!is_forced && (relative_surplus >= 0 || ++candidate_count > kMaxCandidateCount)) break;
+    if (disks_[disk_index].free_bytes <= range.stored_bytes) continue;
     if (!is_forced && !is_improvement(source, disk_index, get_size(range))) continue;
     const RingDisk& disk = ring_.get_disks()[disk_index];
     bool is_allowed = is_within_rack_limit(planned, fragment_index, disk.machine);

@@ -35,6 +35,8 @@ class RebalancePlanner {
 
   // All ranges of the map are added before the first step. One with a disk that is not on the ring does not move.
   void add_range(MeasuredRange range);
+  // The moves to the disk total less than free_bytes. Without this call there is no limit.
+  void set_free_bytes(DiskId disk, uint64_t free_bytes) { disks_[disk_indexes_.at(disk)].free_bytes = free_bytes; }
   // Examines one range. Returns false when the plan is complete.
   bool run_step();
 
@@ -50,6 +52,7 @@ class RebalancePlanner {
     double bytes = 0;
     double position_count = 0;
     bool is_unsettled = false;
+    uint64_t free_bytes = UINT64_MAX;
   };
   using DisksByLoad = absl::btree_set<std::pair<double, uint32_t>>;
 

@@ -130,6 +130,9 @@ Task<bool> Rebalancer::run_round() {
   }
   RebalancePlanner planner(ring, unsettled_disks_.get_disks(), context_.runtime.generate_random());
   if (!co_await measure_map(planner)) co_return false;
+  for (const RingDisk& disk : ring.get_disks()) {
+    planner.set_free_bytes(disk.id, get_free_bytes(*context_.disk_table.find_disk(disk.id), wire::TRAFFIC_REBALANCE));
+  }
   for (size_t count = 1; planner.run_step(); ++count) {
     if (count % kStepsPerYield == 0) co_await yield_to_io();
   }

@@ -42,12 +42,12 @@ std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem*
   return best;
 }
 
+}  // namespace
+
 uint64_t get_free_bytes(const DiskEntry& disk, wire::TrafficClass traffic_class) {
   const uint64_t unavailable_bytes = disk.used_bytes + get_reserved_bytes(disk.capacity_bytes, traffic_class);
   return disk.capacity_bytes - std::min(disk.capacity_bytes, unavailable_bytes);
 }
-
-}  // namespace
 
 void RepairPlanning::update_ring() {
   std::vector<RingDisk> disks;

@@ -7,6 +7,8 @@
 
 namespace strew {
 
+uint64_t get_free_bytes(const DiskEntry& disk, wire::TrafficClass traffic_class);
+
 class RepairPlanning {
  public:
   RepairPlanning(const PlacementContext& context, RepairQueue& queue) : context_(context), queue_(queue) {}

@@ -5,14 +5,13 @@ import pytest
 from bench.local_cluster import MIB
 from cluster_control import poll_until, wait_for_stable_health
 from inspection import find_disk, find_log_events, wait_for_problem
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from volume_io import EXTENT_BYTES, write_extents
 
 EXTENT_COUNT = 130
 
 
 @pytest.mark.long
-@mark_known_defect("each plan moves the same ranges to a full disk", depends_on_timing=True)
 def test_rack_rebalance_is_not_repeated_on_a_full_rack(start_cluster):
     def count_plans():
         return len(find_log_events(cluster, "controller", "rebalance_planned"))

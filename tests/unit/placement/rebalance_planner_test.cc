@@ -164,5 +164,23 @@ TEST(RackLimitTest, RepairKeepsTheLimitUnlessNoSuchTargetExists) {
   }
 }
 
+TEST(RebalancePlannerTest, FullDiskIsNoTarget) {
+  const Ring ring(make_disks(18, 1, 6));
+  const std::vector<MeasuredRange> ranges = build_map(make_disks(18, 1), 2);
+  ASSERT_TRUE(apply_plan(ring.get_disks(), ranges, {}).targets.contains(DiskId{1}));
+  RebalancePlanner planner(ring, {}, 7);
+  for (const MeasuredRange& range : ranges) planner.add_range(range);
+  planner.set_free_bytes(DiskId{1}, 0);
+  planner.set_free_bytes(DiskId{2}, 4 * kMiB);
+  while (planner.run_step()) continue;
+  std::map<DiskId, uint64_t> received_bytes;
+  for (const auto& [index, targets] : planner.get_targets()) {
+    for (const DiskId target : targets) received_bytes[target] += ranges[index].stored_bytes;
+  }
+  EXPECT_FALSE(received_bytes.contains(DiskId{1}));
+  EXPECT_GT(received_bytes[DiskId{2}], 0);
+  EXPECT_LT(received_bytes[DiskId{2}], 4 * kMiB);
+}
+
 }  // namespace
 }  // namespace strew
