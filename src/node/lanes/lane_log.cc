@@ -45,6 +45,21 @@ Task<Result<>> LaneLog::recover_segment(SegmentRecord segment, const std::functi
   co_return {};
 }
 
+Task<Result<uint64_t>> LaneLog::verify_segment(uint64_t nonce) {
+  const DiskExtents& extents = catalog_.get_state().segments.at(nonce).extents;
+  const uint64_t sector_count = segment_ && segment_->nonce == nonce ? segment_->end_sector : count_sectors(extents);
+  CommitRegion region{slice_extents(extents, 0, sector_count), nonce};
+  const auto ignore_commit = [](const Commit& /*commit*/) { return Result<>(); };
+  CO_RETURN_IF_ERROR(
+      co_await replay_commits(io_, region, sector_count, kMaxCommitSectors, ignore_commit, wire::TRAFFIC_SCRUB));
+  co_return sector_count;
+}
+
+void LaneLog::request_seal() {
+  seal_deadline_ = io_.get_runtime().now();
+  slice_enqueued_.notify_all();
+}
+
 Result<> LaneLog::parse_commit(uint64_t segment_nonce, const Commit& commit) {
   for (ByteReader reader(commit.payload); !reader.is_at_end();) {
     const auto header = reader.read<SliceHeader>();

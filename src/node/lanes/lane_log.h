@@ -59,6 +59,10 @@ class LaneLog {
   // A corrupt slice returns kCorrupt in its element. The segments must not be deleted meanwhile.
   Task<Result<std::vector<Result<Buffer>>>> read(std::vector<SliceLocation> locations,
                                                  wire::TrafficClass traffic_class);
+  // Checks the commits of a segment as open does, and returns their number of sectors.
+  Task<Result<uint64_t>> verify_segment(uint64_t nonce);
+  // The segment in use is sealed after the current commit.
+  void request_seal();
 
  private:
   struct QueuedSlice {

@@ -12,7 +12,6 @@ constexpr uint64_t kMaxPageBytes = 2 * kMiB;
 constexpr Duration kReclaimDelay = 100ms;
 constexpr Duration kMinScrubInterval = 5s;
 constexpr Duration kScrubTimePerSector = 50ms;
-constexpr size_t kSlicesPerScrubRead = 16;
 
 std::unexpected<Error> make_retired_error(LaneId id) {
   return make_error(ErrorCode::kFenced, "lane {} is retired", id);
@@ -36,7 +35,7 @@ Task<Result<>> LaneStore::open(std::string path) {
   CO_RETURN_IF_ERROR(co_await log_.open([&] { record_damaged_segment(path); }));
   has_garbage_.set();
   scope_.spawn(reclaim_space());
-  scope_.spawn(scrub_slices());
+  scope_.spawn(scrub_segments());
   co_return {};
 }
 
@@ -260,40 +259,36 @@ Task<Result<>> LaneStore::reclaim_space() {
   }
 }
 
-// Reads back the slices that have outlived a pass, which on a busy journal are few. Ends when the disk fails.
-Task<Result<>> LaneStore::scrub_slices() {
+// Reads back the segments that have outlived a pass, which on a busy journal are few. Ends when the disk fails.
+Task<Result<>> LaneStore::scrub_segments() {
   while (true) {
-    std::vector<SliceKey> last_keys;
-    for (const auto& [id, lane] : lanes_) {
-      if (!lane.slices.empty()) last_keys.push_back({id, lane.slices.rbegin()->first});
-    }
+    std::vector<uint64_t> nonces;
+    nonces.reserve(usages_.size());
+    for (const auto& [nonce, usage] : usages_) nonces.push_back(nonce);
     co_await sleep_for(kMinScrubInterval);
-    for (const SliceKey last_key : last_keys) CO_RETURN_IF_ERROR(co_await scrub_lane(last_key));
+    for (const uint64_t nonce : nonces) CO_RETURN_IF_ERROR(co_await scrub_segment(nonce));
   }
 }
 
-Task<Result<>> LaneStore::scrub_lane(SliceKey last_key) {
-  for (uint64_t sequence = 0; sequence <= last_key.sequence;) {
-    Semaphore::Permit lock = co_await segment_mutex_.acquire();
-    const Lane* lane = find_lane(last_key.lane);
-    if (lane == nullptr) break;
-    std::vector<std::pair<SliceKey, SliceLocation>> page;
-    uint64_t page_bytes = 0;
-    for (auto slice = lane->slices.lower_bound(sequence);
-         slice != lane->slices.end() && slice->first <= last_key.sequence && page.size() < kSlicesPerScrubRead;
-         ++slice) {
-      page.emplace_back(SliceKey{last_key.lane, slice->first}, slice->second);
-      page_bytes += slice->second.size_bytes;
-    }
-    if (page.empty()) break;
-    sequence = page.back().first.sequence + 1;
-    const uint64_t sector_count = page.size() + page_bytes / kSectorBytes;
-    // A takeover waits for the lock, so this read must not have the lowest priority.
-    CO_RETURN_IF_ERROR(co_await read_slices(std::move(page), wire::TRAFFIC_FLUSH));
-    lock = {};
-    co_await sleep_for(kScrubTimePerSector * static_cast<int64_t>(sector_count));
+// An open drops a whole commit for any damage in it, so even intact slices must leave a damaged segment.
+Task<Result<>> LaneStore::scrub_segment(uint64_t nonce) {
+  if (!usages_.contains(nonce)) co_return {};
+  const Result<uint64_t> sector_count = co_await log_.verify_segment(nonce);
+  CO_RETURN_IF_ERROR(io_.get_status());
+  if (sector_count) {
+    co_await sleep_for(kScrubTimePerSector * static_cast<int64_t>(*sector_count));
+    co_return {};
   }
-  co_return {};
+  const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+  // A segment that was deleted during the read looks damaged once it is reused.
+  if (!usages_.contains(nonce)) co_return {};
+  io_.get_runtime().count_event("lanes.damage_scrubbed");
+  while (!catalog_.get_state().segments.at(nonce).is_sealed) {
+    CO_RETURN_IF_ERROR(io_.get_status());
+    log_.request_seal();
+    co_await sleep_for(kReclaimDelay);
+  }
+  co_return co_await compact_segment(nonce);
 }
 
 void LaneStore::delete_empty_segments() {

@@ -68,8 +68,8 @@ class LaneStore {
   Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(
       std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class);
   Task<Result<>> reclaim_space();
-  Task<Result<>> scrub_slices();
-  Task<Result<>> scrub_lane(SliceKey last_key);
+  Task<Result<>> scrub_segments();
+  Task<Result<>> scrub_segment(uint64_t nonce);
   void delete_empty_segments();
   std::optional<uint64_t> choose_segment_to_compact() const;
   Task<Result<>> compact_segment(uint64_t nonce);

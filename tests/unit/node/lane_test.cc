@@ -62,6 +62,17 @@ TEST_F(LaneTest, CorruptSliceIsFoundWithoutARecoveryAndShownToTheOwner) {
   EXPECT_FALSE(renew_lease(2).is_damaged());
 }
 
+TEST_F(LaneTest, SliceLeavesACommitWhosePaddingIsCorrupt) {
+  ASSERT_TRUE(append_slice(1, 5, 600));
+  const uint64_t offset = find_slice_on_disk(1, 5);
+  disk.write_bytes(offset - offset % kSectorBytes + 3000, make_slice(2, 9, 32));
+  simulator.run_for(12s);
+  restart_node();
+  const RecoveredLane lane = recover_lane(1).value();
+  EXPECT_TRUE(lane.is_complete);
+  EXPECT_THAT(lane.slices, ElementsAre(Key(5)));
+}
+
 TEST_F(LaneTest, SpareSlicePassesTheFenceAndLeavesItInPlace) {
   ASSERT_TRUE(recover_lane(1));
   auto request = make_lane_request<wire::AppendSliceRequest>(1);
