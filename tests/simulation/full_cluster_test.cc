@@ -10,6 +10,8 @@ constexpr uint64_t kVolumeBytes = 512 * kMiB;  // Twice the usable capacity.
 constexpr uint64_t kModeledBytes = 16 * kMiB;
 constexpr uint64_t kClientSectorBytes = 512;
 constexpr uint64_t kSectorsPerBlock = kBlockBytes / kClientSectorBytes;
+// Each record of a deletion takes a sector of the control log or the journal on 12 disks.
+constexpr uint64_t kMaxLogGrowthBytes = 8 * kFragmentCount * kBlockBytes;
 constexpr char kUnknownValue = '?';
 
 class FullClusterTest : public SessionFixture {
@@ -51,6 +53,8 @@ class FullClusterTest : public SessionFixture {
   void create_snapshot(const std::string& name) {
     ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", name}}));
   }
+
+  uint64_t get_stored_bytes() { return cluster.call_api("GET", "/v1/volumes/volume0").value().at("stored_bytes"); }
 
   uint64_t get_settled_used_bytes() {
     simulator.run_for(60s);
@@ -109,9 +113,6 @@ TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheRes
   }
   fill_cluster();
   const uint64_t used_bytes = get_settled_used_bytes();
-  const auto get_stored_bytes = [&] {
-    return cluster.call_api("GET", "/v1/volumes/volume0").value().at("stored_bytes").get<uint64_t>();
-  };
   const uint64_t stored_bytes = get_stored_bytes();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
   EXPECT_LT(get_settled_used_bytes(), used_bytes);
@@ -161,8 +162,10 @@ TEST_P(RandomFullClusterTest, TrimsAndDeletionsLetWritesResume) {
   restart_gateway_sometimes();
   for (size_t index = 0; index < 3; ++index) {
     const uint64_t used_bytes = get_settled_used_bytes();
+    const uint64_t stored_bytes = get_stored_bytes();
     ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/snapshots/volume0/daily{}", index)));
-    EXPECT_LE(get_settled_used_bytes(), used_bytes);
+    EXPECT_LE(get_settled_used_bytes(), used_bytes + kMaxLogGrowthBytes);
+    EXPECT_LE(get_stored_bytes(), stored_bytes);
   }
   const auto session = open_session(get_gateway(0), 0).value();
   ASSERT_TRUE(is_success(get_gateway(0).run(session->write_zeros(kModeledBytes + kClientSectorBytes, 64 * kMiB))));

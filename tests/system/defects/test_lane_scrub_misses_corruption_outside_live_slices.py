@@ -5,14 +5,12 @@ import time
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, wait_for_stable_health
 from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
-from known_defect import mark_known_defect
 from support import connect_nbd
 from volume_io import assert_content, make_data
 
 SCRUB_PERIOD_SECONDS = 4
 
 
-@mark_known_defect("the pass checks only the units of live slices", depends_on_timing=True)
 def test_corrupt_padding_of_a_journal_commit_costs_no_slice(start_cluster):
     cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE,
                             settings=(f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s", "gateway.read_timeout=10s"))
