@@ -66,6 +66,12 @@ uint8_t count_max_lost_fragments(const RepairItem& item, FragmentSet colocated, 
   return static_cast<uint8_t>(std::min(count, kFragmentCount));
 }
 
+// The undecodable chunk of a held range may have become decodable, and its tasks have not said which fragments it
+// lacks.
+void recheck_if_held(RepairItem& item) {
+  if (item.is_held) item.damage.merge({.needs_check = true, .restarted = FragmentSet().set()});
+}
+
 void drop_planned_copies(RepairItem& item) {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (item.planned_copies[index]) item.targets[index] = DiskId{};
@@ -296,6 +302,7 @@ int64_t RepairQueue::count_backlog_bytes(MachineId machine, uint8_t priority) co
 
 void RepairQueue::reassess_range(const Range& range) {
   update_item(range, [](RepairItem& item) {
+    recheck_if_held(item);
     item.unplaceable.reset();
     item.retry_time = {};
     item.failure_count = 0;
@@ -310,6 +317,7 @@ void RepairQueue::add_damage(const Range& range, const RangeDamage& damage, uint
     item.is_known_empty = false;
     item.may_have_data = true;
     if (item.is_held) item.retry_time = {};
+    recheck_if_held(item);
     const RangeDamage previous = item.recorded_damage;
     item.recorded_damage.merge(damage);
     if (record_id != 0) {

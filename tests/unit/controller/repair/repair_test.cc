@@ -272,6 +272,18 @@ TEST(RepairTest, GarbageChunkHoldsTheCommitButNotHealth) {
   EXPECT_TRUE(cluster.fetch_map().find_range(0)->former_homes.empty());
 }
 
+TEST(RepairTest, HeldRangeToleratesNoFailureBetweenADiskChangeAndItsNextTask) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  const uint32_t disk_id = std::to_underlying(cluster.fetch_map().find_range(0)->layout[0]);
+  cluster.write_garbage(0, 0b1111'1111);
+  cluster.fail_disk(disk_id);
+  ASSERT_TRUE(cluster.run_until_redundant());
+  cluster.update_disk(disk_id, [](DiskEntry& disk) { disk.state = wire::DISK_UP; });
+  const auto get_lost_count = [&] { return cluster.get_service().get_summary().max_lost_count; };
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return get_lost_count() >= kParityFragmentCount; }, 1s));
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return get_lost_count() == 0; }, 30s));
+}
+
 TEST(RepairTest, CleanupEndsOnADiskThatAnUncommittedMoveReturnsTo) {
   PlacementSettings settings = kSmallMap;
   settings.rebalance_delay = 1h;
