@@ -13,7 +13,8 @@ machine as one more loss until its check.
 The [simulator's comparison](status-monitor.md) then found the count at 2 for a batch with 8 slices: its gateway was dead, and 4 disks had returned as recent copies. A lane member of a silent gateway now
 counts as lost unless the last report shows that it has not restarted. So the count is usually 0 until the takeover ends.
 
-It also found the count at 1 for a chunk with 8 fragments, whose range had been held while it had 7. A held range now counts as 0 from any change of its disks until its next task ends.
+It also found the count at 1 for a chunk with 8 fragments, whose range had been held while it had 7. A held range now counts as 0 from any change of its disks until its next task ends, and for as long as no owner can be
+asked about the chunk.
 
 **Cost.** The count is more often too low, because unknown and known damage are added although they may be the same fragments.
 

@@ -586,6 +586,8 @@ bool RepairQueue::apply_response(RepairItem& item, const wire::ReconcileResponse
   if (item.is_held) {
     const bool is_list_complete = response.unrecoverable_chunks_size() < kMaxListedUnrecoverableChunks;
     item.settled = is_passed_to_owner && is_list_complete ? complete : item.settled & complete;
+    // An undecodable chunk that no owner examines may be in use, so the range tolerates no failure.
+    if (!is_passed_to_owner || !is_list_complete) damage.restarted.set();
     context_.runtime.count_event("repair.commit_held");
     return false;
   }

@@ -284,6 +284,15 @@ TEST(RepairTest, HeldRangeToleratesNoFailureBetweenADiskChangeAndItsNextTask) {
   EXPECT_TRUE(cluster.get_simulator().run_until([&] { return get_lost_count() == 0; }, 30s));
 }
 
+TEST(RepairTest, UndecodableChunkBesideThreeUnreachableDisksToleratesNoFailure) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  const Layout layout = cluster.fetch_map().find_range(0)->layout;
+  cluster.write_garbage(0, 0b11'1111'1111);
+  for (size_t index = 0; index < 3; ++index) cluster.fail_disk(std::to_underlying(layout[index]));
+  cluster.get_simulator().run_for(30s);
+  EXPECT_GE(cluster.get_service().get_summary().max_lost_count, kParityFragmentCount);
+}
+
 TEST(RepairTest, CleanupEndsOnADiskThatAnUncommittedMoveReturnsTo) {
   PlacementSettings settings = kSmallMap;
   settings.rebalance_delay = 1h;
