@@ -114,9 +114,11 @@ format: ## Format the C++ sources in place
 test-unit: test-dependencies ## Run the unit and simulation tests
 	$(CTEST) --test-dir build --exclude-regex '$(LONG_TESTS)'
 
+# Seeds that show a known defect of status.
+FALSE_STATUS_SEEDS :=
 test-seeds: test-dependencies ## Simulate SEED_COUNT seeds of random faults, and every seed that has ever failed
 	build/bin/strew_simulate --seed-count $(SEED_COUNT) --jobs $(JOBS) --cpu-limit 600 \
-		--extra-seeds $$(sed 's/#.*//' tests/simulation/failed_seeds.txt)
+		--extra-seeds $$(sed 's/#.*//' tests/simulation/failed_seeds.txt) $(FALSE_STATUS_SEEDS:%=--false-status-seeds %)
 	build/bin/strew_simulate --exceed-fault-bound --seed-count $$((($(SEED_COUNT) + 9) / 10)) --jobs $(JOBS) --cpu-limit 600 --quiet
 
 planted-bugs: ## Plant bugs in a copy of the source, and show the test or seed that catches each

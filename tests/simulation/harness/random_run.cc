@@ -111,9 +111,14 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
   const auto snapshots = random.generate_bool(0.5) ? std::make_unique<SnapshotWorkload>(cluster) : nullptr;
   Workload workload(cluster, generate_workload_settings(random, cluster_settings.volume_count));
   FaultSchedule faults(cluster, excluded_kinds, settings.fault_density);
-  StatusMonitor status_monitor(cluster);
+  const bool expects_false_status = settings.false_status_seeds.contains(seed);
+  StatusMonitor status_monitor(cluster, expects_false_status);
 
-  return make_run_report(run_phases(cluster, workload, snapshots.get(), faults, random), cluster.get_simulator());
+  Result<> result = run_phases(cluster, workload, snapshots.get(), faults, random);
+  if (result && expects_false_status && !status_monitor.has_found_false_status()) {
+    result = make_error(ErrorCode::kConflict, "status was never false: remove seed {} from --false-status-seeds", seed);
+  }
+  return make_run_report(std::move(result), cluster.get_simulator());
 }
 
 }  // namespace strew

@@ -21,7 +21,8 @@ constexpr size_t kRackLimit = 2;
 
 }  // namespace
 
-StatusMonitor::StatusMonitor(SimulatedCluster& cluster) : cluster_(cluster), scope_(cluster.get_admin()) {
+StatusMonitor::StatusMonitor(SimulatedCluster& cluster, bool expects_false_status)
+    : cluster_(cluster), expects_false_status_(expects_false_status), scope_(cluster.get_admin()) {
   scope_.spawn(run());
 }
 
@@ -40,6 +41,11 @@ Task<> StatusMonitor::run() {
     co_await checks.join();
     co_await check_unreadable_data(*status);
   }
+}
+
+void StatusMonitor::report_false_status(std::string message) {
+  has_found_false_status_ = true;
+  if (!expects_false_status_) cluster_.report_violation(std::move(message));
 }
 
 void StatusMonitor::observe_machines() {
@@ -124,15 +130,21 @@ Task<> StatusMonitor::check_batches(Claim claim, const nlohmann::json& status) {
       overdue_batches[{batch.first, volume}] =
           fmt::format("journal={} sequence={} is on machines {}", batch.first, batch.second, std::views::keys(holders));
     }
-    return true;
+    return volumes.empty();
   });
   // A gateway may die between the release of a volume and the truncation of its batches.
   for (const auto& [owner, description] : overdue_batches) {
     wire::LocateVolumeRequest request;
     request.set_volume(std::to_underlying(owner.second));
     const auto location = co_await cluster_.get_admin_controller().call(kLocateVolume, request);
-    if (!location || JournalId{location->volume().journal()} != owner.first) continue;
-    cluster_.report_violation(fmt::format("{}, but status is {}", description, status.dump()));
+    if (!location && !has_error(location, ErrorCode::kNotFound)) continue;
+    if (location && JournalId{location->volume().journal()} == owner.first) {
+      report_false_status(fmt::format("{}, but status is {}", description, status.dump()));
+    }
+    for (const auto& [batch, false_count] : false_counts_by_batch_) {
+      if (batch.first == owner.first)
+        cluster_.get_durability_monitor().get_committed_batches().at(batch).erase(owner.second);
+    }
   }
 }
 
@@ -160,9 +172,8 @@ Task<> StatusMonitor::check_chunks(Claim claim, const nlohmann::json& status) {
     for (const ChunkId& chunk : overdue) {
       chunks.erase(chunk);
       if (!referenced.contains(chunk)) continue;
-      cluster_.report_violation(
-          fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}", volume,
-                      chunk.get_serial(), chunk.position, holders.at(chunk), status.dump()));
+      report_false_status(fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}",
+                                      volume, chunk.get_serial(), chunk.position, holders.at(chunk), status.dump()));
     }
   }
 }
@@ -187,7 +198,7 @@ Task<> StatusMonitor::check_unreadable_data(const nlohmann::json& status) {
       working_disks.size() < kReadableCount ||
       std::ranges::any_of(holders, [](const auto& chunk) { return chunk.second.size() < kReadableCount; });
   if (!was_data_unreadable_ && ++false_unreadable_count_ > kMaxFalseReplyCount) {
-    cluster_.report_violation(fmt::format("every chunk is readable, but status is {}", status.dump()));
+    report_false_status(fmt::format("every chunk is readable, but status is {}", status.dump()));
   }
 }
 

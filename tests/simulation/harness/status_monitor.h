@@ -13,7 +13,10 @@ class Disk;
 
 class StatusMonitor {
  public:
-  explicit StatusMonitor(SimulatedCluster& cluster);
+  // With expects_false_status, a false status is only recorded, and the run continues.
+  explicit StatusMonitor(SimulatedCluster& cluster, bool expects_false_status = false);
+
+  bool has_found_false_status() const { return has_found_false_status_; }
 
  private:
   using MachinesByFragment = std::map<size_t, std::set<size_t>>;
@@ -28,6 +31,7 @@ class StatusMonitor {
   };
 
   Task<> run();
+  void report_false_status(std::string message);
   void observe_machines();
   Claim get_claim(const nlohmann::json& status) const;
   ChunkHolders list_chunk_holders(const std::function<bool(DiskId)>& is_included) const;
@@ -37,6 +41,8 @@ class StatusMonitor {
   Task<> check_unreadable_data(const nlohmann::json& status);
 
   SimulatedCluster& cluster_;
+  bool expects_false_status_;
+  bool has_found_false_status_ = false;
   uint64_t reply_count_ = 0;
   std::map<size_t, MachineState> machines_;  // By process index.
   // The numbers of consecutive replies whose claim was false.
