@@ -113,7 +113,10 @@ TEST_F(LossTest, LostFlushAndRelocationRecordsLoseNothing) {
   crash_gateway(0);
   size_t corrupted_count = 0;
   for (const auto& [key, batch] : corruptor.get_batches()) {
-    if (batch.slices.is_self_contained()) corrupted_count += corruptor.corrupt_batch(key, kFirstFive);
+    const std::vector<Record>& headers = batch.slices.get_record_headers();
+    if (!headers.empty() && std::ranges::count(headers, RecordType::kData, &Record::type) == 0) {
+      corrupted_count += corruptor.corrupt_batch(key, kFirstFive);
+    }
   }
   ASSERT_GT(corrupted_count, 0);
   restart_gateway();

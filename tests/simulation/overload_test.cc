@@ -197,7 +197,8 @@ TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
 
 TEST_P(OverloadTest, SmallReadsKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
+  // In 3 s, the idle p99 would be the second slowest of only 140 reads.
+  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600}, 10s, 20s);
 }
 
 TEST_P(OverloadTest, SmallWritesKeepTheirThroughput) {

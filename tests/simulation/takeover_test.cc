@@ -552,9 +552,11 @@ class UndecidedBlocksTest : public TakeoverTest, public testing::WithParamInterf
     for (uint64_t block = 0; block < 4; ++block) values += read_block(gateway_index, block).value_or('!');
     return values;
   }
-  void expect_values_after_decision(std::string_view if_kept, std::string_view if_discarded) {
+  void expect_values_after_decision(std::string_view if_kept, std::string_view if_discarded,
+                                    int further_revert_count = 0) {
     start_nodes({7});
-    while (wait_for_next_event("recovery.possible_loss")) {
+    for (int count = 0; count < (GetParam() ? 0 : 1) + further_revert_count; ++count) {
+      ASSERT_TRUE(wait_for_next_event("recovery.possible_loss"));
       ASSERT_TRUE(cluster.call_api("DELETE", "/v1/possible-losses"));
     }
     EXPECT_EQ(read_values(2), GetParam() ? if_kept : if_discarded);
@@ -617,7 +619,7 @@ TEST_P(UndecidedBlocksTest, DiscardedOverwriteLeavesTheEarlierBatchToBeDecided) 
   interrupt_write('c', 2, 7, 7);
   ASSERT_TRUE(wait_for_health(cluster, "degraded"));
   EXPECT_THAT(get_problems(), testing::ContainsRegex("wait for journal [0-9]+ and [0-9]+"));
-  expect_values_after_decision("bbbb", "aaaa");
+  expect_values_after_decision("bbbb", "aaaa", 1);
 }
 
 }  // namespace

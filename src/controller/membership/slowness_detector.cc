@@ -124,7 +124,9 @@ void SlownessDetector::record_transfers(MachineId reporter, const wire::Transfer
               .outcome = is_still_blocked ? sample.outcome : probe.outcome(),
               .seconds = seconds,
               .bytes_per_second = probed->second.peak_bytes_per_second,
-              .peer_capacity = median_capacity_};
+              .peer_capacity = median_capacity_,
+              .is_still_unreachable =
+                  sample.outcome == wire::LinkProbeResult::UNREACHABLE && probe.outcome() == sample.outcome};
   }
   for (const uint32_t id : report.late_disks()) {
     const auto disk = registry_.get_disks().find(DiskId{id});
@@ -295,9 +297,13 @@ std::string SlownessDetector::find_cause(MachineState& machine, const LinkRefere
   size_t unreachable_count = 0;
   size_t lost_payload_count = 0;
   for (const auto& [reporter, probe] : machine.probes) {
+    // Traffic with other peers explains a late probe, but not two in succession that cannot reach the machine.
+    const bool is_explained_by_load =
+        !probe.is_still_unreachable &&
+        kSlowFactor * estimate_capacity(probe) >= std::min(reference.capacity, probe.peer_capacity);
     if (runtime_.now() - probe.time < kMaxHeartbeatAge / 2 ||
         !is_slower(probe.seconds, std::max(reference.probe_seconds, probe.peer_seconds), kMinProbeExcessSeconds) ||
-        kSlowFactor * estimate_capacity(probe) >= std::min(reference.capacity, probe.peer_capacity)) {
+        is_explained_by_load) {
       continue;
     }
     latencies.push_back(probe.seconds);

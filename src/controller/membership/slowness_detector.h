@@ -58,9 +58,10 @@ class SlownessDetector {
     TimePoint time;
     wire::LinkProbeResult::Outcome outcome{};
     double seconds = 0;
-    double bytes_per_second = 0;  // The most that the probed machine has reported around that time.
-    double peer_seconds = 0;      // What the probes of other machines took around that time.
-    double peer_capacity = 0;     // The median of estimate_capacity at that time.
+    double bytes_per_second = 0;        // The most that the probed machine has reported around that time.
+    double peer_seconds = 0;            // What the probes of other machines took around that time.
+    double peer_capacity = 0;           // The median of estimate_capacity at that time.
+    bool is_still_unreachable = false;  // So was the previous probe of this reporter.
   };
   struct MachineState {
     bool has_failed_probes = false;  // At the latest evidence from probes.
