@@ -10,8 +10,6 @@ constexpr uint64_t kVolumeBytes = 512 * kMiB;  // Twice the usable capacity.
 constexpr uint64_t kModeledBytes = 16 * kMiB;
 constexpr uint64_t kClientSectorBytes = 512;
 constexpr uint64_t kSectorsPerBlock = kBlockBytes / kClientSectorBytes;
-// Each record of a deletion takes a sector of the control log or the journal on 12 disks.
-constexpr uint64_t kMaxLogGrowthBytes = 8 * kFragmentCount * kBlockBytes;
 constexpr char kUnknownValue = '?';
 
 class FullClusterTest : public SessionFixture {
@@ -103,10 +101,10 @@ TEST_F(FullClusterTest, DeletionFreesSpaceBesideASnapshotWhoseRunsHideItsWholeBa
   expect_content("volume0@empty", sector_values);
 }
 
-TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve) {
+TEST_F(FullClusterTest, DeletionFreesSpaceByReplacingDistinctIndexesInSteps) {
   write_sparse_chunks();
   std::map<std::string, std::string> contents;
-  for (size_t index = 0; index < 44; ++index) {
+  for (size_t index = 0; index < 24; ++index) {
     write_strided_blocks(1 + index % 7, 32, 1, 'b');
     create_snapshot(fmt::format("daily{}", index));
     contents[fmt::format("volume0@daily{}", index)] = contents["volume0"] = sector_values;
@@ -115,8 +113,8 @@ TEST_F(FullClusterTest, DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheRes
   const uint64_t used_bytes = get_settled_used_bytes();
   const uint64_t stored_bytes = get_stored_bytes();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
-  EXPECT_LT(get_settled_used_bytes(), used_bytes);
-  EXPECT_LE(get_stored_bytes(), stored_bytes - kModeledBytes / 4 * 3);
+  EXPECT_LT(get_settled_used_bytes(), used_bytes - kModeledBytes / 2);
+  EXPECT_LE(get_stored_bytes(), stored_bytes - kModeledBytes / 8 * 7);
   EXPECT_GT(simulator.get_event_count("snapshot.compaction_step_committed"), 0);
   for (const auto& [name, expected] : contents) expect_content(name, expected);
 }
@@ -164,7 +162,7 @@ TEST_P(RandomFullClusterTest, TrimsAndDeletionsLetWritesResume) {
     const uint64_t used_bytes = get_settled_used_bytes();
     const uint64_t stored_bytes = get_stored_bytes();
     ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/snapshots/volume0/daily{}", index)));
-    EXPECT_LE(get_settled_used_bytes(), used_bytes + kMaxLogGrowthBytes);
+    EXPECT_LE(get_settled_used_bytes(), used_bytes);
     EXPECT_LE(get_stored_bytes(), stored_bytes);
   }
   const auto session = open_session(get_gateway(0), 0).value();
