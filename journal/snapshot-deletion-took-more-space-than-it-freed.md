@@ -19,6 +19,9 @@ every compaction filled the GC reserve and was discarded, so writes never resume
 - A victim with an accepted loss failed every pass, while the rewrite of that loss waited for space. Damaged chunks are no longer victims.
 - Open: if many distinct bases share a segment, the pass is skipped, and a full cluster keeps that garbage until more snapshots are deleted. Each distinct segment would have to be rewritten once, but a merge moves segment boundaries.
 
+With 24 snapshots, the simulator's test of the steps frees its space without them too, and only counts them. With 44 it needed weaker limits, and then met the open case, so it has 24 again.
+`RandomFullClusterTest` once measured 144 KiB more after a deletion. That was not traced, and an unrelated change ended it.
+
 **Cost.** A compaction no longer merges a snapshot's runs. Each step scans all snapshots. A crash between two steps leaves the moved blocks stored twice until one group of snapshots is deleted.
 
 **Tests:** `FullClusterTest`, `test_snapshot_deletion_increases_used_space.py`, `test_full_cluster_with_30_snapshots_never_frees_garbage.py`.
