@@ -10,7 +10,9 @@ numbered, so no clock is involved. One round is in flight at a time, the reads t
 Confirming only reads from memory was rejected, because it keeps those gaps. The peers' clocks are gone.
 
 With confirmations and markers, 32 overloaded gateways made up to 5 disks suspect in `OverloadOfManyGatewaysTest`. Sending fewer renewals did not end that, but disabling the
-reconstruction of late reads did. A disk counted as congested only if reads waited for its window *and* the last one was slow. Either now suffices.
+reconstruction of late reads did. A disk counted as congested only if reads waited for its window *and* the last one was slow. Either now suffices, the latter only while a read is in flight.
+My first version lacked that condition. An independent test found that an old latency spike then disabled reconstruction, so that a paused node delayed a read by 4 s:
+`test_past_read_latency_disables_reconstruction.py`.
 
 **Cost.** 24 messages for each round, and a read takes at least the round trip to the eighth fastest member. [Measured](rolled-back-disks-discarded-a-write.md),
 4 KiB reads take 60% longer at depth 1, and have a third less throughput at depth 32.

@@ -10,3 +10,6 @@ controller shows as up did not work: reading a journal makes a slow disk suspect
 My first test stalled the streams with a packet limit, and failed: the RPC client closes a connection that delivers nothing, so such a disk is silent, which is right.
 
 **Cost.** A slow disk delays the whole takeover while a batch depends on it, and a hung one does for 20 s. **Test:** `SlowPagesLeaveNoBatchUndecided`.
+
+**Open.** An independent test measured that cost: with an undecided batch and one hung disk, no block is served for 24 s, against 9 s before this fix. The recoverer cannot
+tell a hung disk from a slow one before its first page. `test_hung_disk_delays_an_undecided_takeover.py` is expected to fail.

@@ -46,7 +46,10 @@ void RequestWindow::Permit::complete(TimePoint send_time, TimePoint now) {
   window.release_bytes(grant_.size_bytes);
 }
 
-bool RequestWindow::is_congested() const { return !waiters_.empty() || last_latency_ > kTargetLatency / 5; }
+// Without a request in flight, nothing would replace an old last_latency_.
+bool RequestWindow::is_congested() const {
+  return !waiters_.empty() || (in_flight_bytes_ > 0 && last_latency_ > kTargetLatency / 5);
+}
 
 void RequestWindow::set_max_bytes(uint64_t size_bytes) {
   max_bytes_ = size_bytes;
