@@ -11,5 +11,5 @@ My first test stalled the streams with a packet limit, and failed: the RPC clien
 
 **Cost.** A slow disk delays the whole takeover while a batch depends on it, and a hung one does for 20 s. **Test:** `SlowPagesLeaveNoBatchUndecided`.
 
-**Open.** An independent test measured that cost: with an undecided batch and one hung disk, no block is served for 24 s, against 9 s before this fix. The recoverer cannot
-tell a hung disk from a slow one before its first page. `test_hung_disk_delays_an_undecided_takeover.py` is expected to fail.
+An independent test measured that cost: with an undecided batch and one hung disk, no block was served for 24 s, against 9 s before this fix. A node now refuses a page while its
+device is hung, which gives 8.9 s in `test_hung_disk_delays_an_undecided_takeover.py`. A hang that the node has not detected when the request arrives still costs 20 s.

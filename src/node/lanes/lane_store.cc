@@ -152,6 +152,7 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::
   } else if (!catalog_.get_state().lane_floor.is_retired(id)) {
     catalog_.append(floor_);  // It serves as the fence.
   }
+  if (io_.get_scheduler().is_hung()) co_return make_error(ErrorCode::kBusy, "the device is hung");
   CO_RETURN_IF_ERROR(co_await log_.flush());
 
   const Semaphore::Permit lock = co_await segment_mutex_.acquire();

@@ -7,17 +7,16 @@ import pytest
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB
 from cluster_control import heal_partition, list_nodes, start_partition
 from disk_damage import get_disk_path
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, read_with_retries
 
 # The target is 10 s. The margin is for a loaded host.
 MAX_TAKEOVER_SECONDS = 16
 INTACT_OFFSET = 8 * MIB
-KNOWN_DEFECT = mark_known_defect("a takeover waits 20 s for the first page of a hung disk", depends_on_timing=True)
 
 
-@pytest.mark.parametrize("fault", [pytest.param("pause", marks=KNOWN_DEFECT), "fail"])
+@pytest.mark.parametrize("fault", ["pause", "fail"])
 def test_other_blocks_are_served_while_a_disk_of_an_undecided_batch_hangs(start_cluster, fault):
     cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2)
     handle = connect_nbd(cluster.create_volume("volume", 16 * MIB, "gateway0"))
