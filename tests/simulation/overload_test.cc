@@ -197,8 +197,7 @@ TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
 
 TEST_P(OverloadTest, SmallReadsKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  // In 3 s, the idle p99 would be the second slowest of only 140 reads.
-  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600}, 10s, 20s);
+  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
 }
 
 TEST_P(OverloadTest, SmallWritesKeepTheirThroughput) {
