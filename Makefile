@@ -28,7 +28,7 @@ TIDY_STRIDE := 1
 SANITIZED_TARGETS := all
 SANITIZED_TEST_DIRECTORIES := .
 SANITIZED_TEST_OPTIONS := --exclude-regex '$(LONG_TESTS)'
-CLUSTER_TEST_MARKS := not long
+CLUSTER_TEST_MARKS := not long and not exclusive
 TEST_STEPS := test-concurrently test-real-time
 else ifeq ($(SUITE),reduced)
 TIDY_STRIDE := 8
@@ -86,6 +86,7 @@ test-idle-priority:
 
 test-real-time: test-dependencies
 	$(MAKE) $(SUBMAKE_OPTIONS) CTEST_OPTIONS='--label-regex real_time' test-unit test-sanitize test-threads
+	$(PYTHON) -m pytest -m exclusive tests/system/test_benchmarks.py
 
 check: lint-quick ## Run the quick checks for one change: CHECK_BASE=HEAD~3 lints what changed since that commit
 	git diff --name-only --diff-filter=d $(CHECK_BASE) -- $(SOURCE_DIRECTORIES:%='%/*.cc') | $(TIDY)

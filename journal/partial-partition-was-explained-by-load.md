@@ -7,6 +7,3 @@ a machine that half of its peers could not reach was marked slow only after 51 s
 
 **Fix.** A reporter's second failure in succession counts whatever the load. Counting the first one too marked healthy machines in `SaturatedRebuildTest.NoMachineIsSlow`.
 The rebuild now takes 38 to 40 s in four seeds. **Cost.** None measured.
-
-The same shift failed `OverloadTest.SmallReadsKeepTheirThroughput/Disks`, whose idle p99 was the second slowest of 144 reads: 26 ms before the overload, and 46 after it.
-It now measures for 20 s instead of 3, with the same limit, and gets 41 to 47 ms in both phases in four seeds.

@@ -68,3 +68,40 @@ fault bound. The second is stricter. The third still fails on any unreadable blo
 | `OverloadOfManyGatewaysTest`, new | After failures it went from 128 gateways and 64 KiB, which took 100 CPU seconds, to 32 and 32 KiB. It still failed until the system was fixed. The first shape was not run again. |
 | The new check that no disk is marked slow | It applies only with disks as the limit, because large reads on links fail it. |
 | `test_exit_status_of_stored_history` | It passes a fault log, which replaces `--permit`. |
+
+## After df37df9
+
+A model that wrote none of these changes made this review. It covers df37df9 to 1279468, by reading only. Pure additions and removed expected-failure marks are omitted. "New" means added after df37df9 and changed later.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DeletionFreesSpaceIfTheIndexesOfAllSnapshotsExceedTheReserve` (new) | With two changes of workload, the required drop of `used_bytes` went from 16 MiB to 8 MiB to 1 byte. That of `stored_bytes`, which omits indexes, went from 14 to 12 MiB | Weaker, and restored |
+| `LostFlushAndRelocationRecordsLoseNothing` | It selects batches by the product's `is_self_contained()`, so a corrupted marker alone satisfies it | Weaker, and restored |
+| `UndecidedBlocksTest` | It uses an acknowledged write with rollbacks, as intended. But every case now reverts any possible loss, and waits 60 s before it reads | Weaker, and restored |
+| `StatusMonitor`, batches (new) | It exempts released volumes, as intended. But it also drops a violation if the volume's lookup fails | Weaker, and restored |
+| `TrimsAndDeletionsLetWritesResume` (new) | A deletion may add 384 KiB to `used_bytes`, for its log records, instead of none. The added check of `stored_bytes` omits indexes | Weaker, and restored |
+| 10 tests in 9 files of `tests/system/defects` (new) | Marked `long` in cc9932f, with the same assertions, so CI no longer runs them | Weaker in CI; `make test-long` runs them |
+| `group_commit_test.cc` | Latency limits rise by one interval, and at depth 4 by one round trip: the recorded cost of markers | changed with intended behavior |
+| `WriteOnADegradedLaneGivesAnErrorAfterThreeRollbacks` | The read still fails, as a possible loss instead of `kDataLoss` | changed with intended behavior |
+| `RemedyInStatus*`, `UndecidedBatchBlocksNoOther*` | They use an acknowledged write. New tests cover the partial batch, which is now decided | changed with intended behavior |
+| `*WithSevenSlicesGivesAnError*`, `PossibleLossTest`, `LostLastWriteOfAnIdleJournal*` | They remove the erased disks, since only a removed disk counts as destroyed | changed with intended behavior |
+| `RecoveryDecisionTest`, `TentativeRewriteBlocks*` | The fixture pins format 2, and 5 new tests cover format 3. No slice with 5 to 7 silent disks needs proofs. A revert keeps the batch's other records | changed with intended behavior |
+| `LostIndexBase*`, `BaseWithOneLost*`, 4 catalog tests of `disk_test.cc` and `device_fault_test.cc` | Replicas, a mirror and parity need more damage for the same result, and one more sector | changed with intended behavior |
+| `VolumeThatIsDeletedDuringItsTakeover*`, `standby_test.cc` | A forced deletion commits and answers `kBusy` while its gateway is silent | changed with intended behavior |
+| `journal_table_test.cc`, `api_server_test.cc`, `vhost_test.cc`, `volume_index_test.cc` | Health waits for a heartbeat, a change takes a binding call, a resize does not drain, and a base has 2 chunks and an end | changed with intended behavior |
+| `test_guest_keeps_its_data_when_it_reconnects*`, `test_snapshot_of_detached_volume*` (new) | The set-up write is repeated, and the rollback is forced. The data checks are the same | changed with intended behavior |
+| `test_released_formats.py`, image df37df9 (new) | It first deletes the snapshot and clone with undecided blocks. That image does not open whole, which an expected failure shows. The checks of 0.1.0 are the same | changed with intended behavior; open defect |
+| `test_large_write_exceeds_write_timeout.py` (new) | Expected to fail again, since its fix was undone | as strict; open defect |
+| `journal.pml`, `plant_bugs.py` | All earlier configurations and planted bugs remain. Format 3 has no exemption for rollbacks. Unproven batches are now a prefix, as in the code | as strict |
+| Random runs, `DurabilityMonitor` | Stricter: markers are checked, a fault kind is added, and 4 rollbacks no longer excuse a possible loss | as strict |
+| `StatusMonitor`, racks (new) | It requires 10 fragments outside each rack instead of at most 2 inside, which is the same for 12 | as strict |
+| `make_small_gateway_settings` | Single blocks stay coded, as before. Scripted tests with these settings therefore miss the default inline path, which random runs with 2 gateways take | as strict |
+| `test_lost_key_of_release_0_1_0*`, `test_fragmented_read*`, `test_recovery_with_one_surviving*`, `redundancy_test.cc`, `FragmentOnASilentDisk*`, `DetachedVolumeGetsNoSnapshot*` (new) | Corrected set-up or measurement, such as counting distinct fragments | as strict |
+| `test_qemu_guest.py`, `control_recovery_test.cc`, `volume_catalog_test.cc`, `volume_state_test.cc`, `rare_paths.h`, other fixtures | Moved code, 8 KiB more guest memory, a paged list, the next format number and a renamed event | as strict |
+
+Two cluster tests failed now and then, and were changed later:
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_libvirt_guest_is_resumed_*` | Its partition could begin while the guest still read its file system. Now that every read is confirmed, that gives EIO, after which no guest is resumed. | It waits until the guest writes files, as the test beside it does. |
+| `test_single_node_repairs_*` | Both variants pin their node to the first core, and ran at once. One failure was a handshake's timeout of 3 s, and one an incomplete repair, which was not traced. With six such nodes, 5 of 6 runs failed by that timeout. | They run one at a time, after the other load. |

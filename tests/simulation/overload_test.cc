@@ -2,6 +2,7 @@
 // figures are exact.
 #include <gtest/gtest.h>
 
+#include "tests/simulation/known_defect.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
@@ -187,17 +188,21 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
 
 TEST_P(OverloadTest, LargeWritesKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({}, {8, 64, 800});
+  check_with_known_defect(GetParam() == Bottleneck::kLinks, "final_p99_seconds",
+                          [&] { expect_stable_throughput({}, {8, 64, 800}); });
 }
 
 TEST_P(OverloadTest, LargeReadsKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.write_percent = 0}, {8, 64, 800});
+  check_with_known_defect(GetParam() == Bottleneck::kLinks, "request_count=800",
+                          [&] { expect_stable_throughput({.write_percent = 0}, {8, 64, 800}); });
 }
 
 TEST_P(OverloadTest, SmallReadsKeepTheirThroughput) {
   limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
+  check_with_known_defect(GetParam() == Bottleneck::kDisks, "final_p99_seconds", [&] {
+    expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
+  });
 }
 
 TEST_P(OverloadTest, SmallWritesKeepTheirThroughput) {

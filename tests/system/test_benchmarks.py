@@ -42,6 +42,8 @@ def test_main_job_reports_rebuild(run_benchmark, data_directory, name, options):
                         cwd=REPOSITORY_ROOT).startswith("<svg")
 
 
+@pytest.mark.exclusive
+@pytest.mark.xdist_group("first_core")
 @pytest.mark.parametrize("options, bytes_read_per_byte", [("--code clay", 2.75),
                                                           ("--code reed-solomon --unthrottled", 8)])
 def test_single_node_repairs_in_both_directions_beside_its_clients(run_benchmark, options, bytes_read_per_byte):

@@ -305,7 +305,8 @@ def test_libvirt_guest_is_resumed_unless_an_operator_paused_it(start_cluster, li
         stopped.suspend()
         stack.enter_context(run_in_background(RESUME_PROGRAM, "--qmp-directory", data_directory / "qmp",
                                               "--libvirt-uri", libvirt_uri))
-        wait_until(lambda: refused.blockStatsFlags("vda")["wr_bytes"] > 4 * MIB, "the guest writes", 300)
+        # The guest reads until it has mounted its file system, and an isolated gateway fails a read with EIO.
+        wait_until(lambda: refused.blockStatsFlags("vda")["wr_bytes"] > 48 * MIB, "the guest writes files", 300)
         others = ["gateway1", *cluster.get_pids("node"), *cluster.get_pids("controller")]
         with partition_network(cluster, ["gateway0"], others):
             wait_until(lambda: refused.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_IOERROR],
