@@ -9,6 +9,7 @@ list made every address return EIO, although all data chunks were intact. After 
 all addresses from there on are zeros whatever is lost. Roots have version 3.
 
 **Failed attempt.** To leave a unit test unchanged, the end applied only once a part had been read as lost. An independent test showed that reads beyond it then failed until the acceptance, and were not listed.
+Its script passes now. The test that was derived from it passed without the correction too, and was removed, so no test covers this case.
 
 **What remains.** A lost page still takes its up to 512 extents with it. A base of an earlier release gains the copies only when a merge rewrites the part.
 
