@@ -6,6 +6,8 @@ if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERS
 endif()
 
 set(STREW_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+set(STREW_GENERATED_DIRECTORY ${PROJECT_BINARY_DIR}/generated CACHE PATH "Directory of the generated sources")
+set(STREW_UNITY_BATCH_SIZE 8 CACHE STRING "Most files in one translation unit, with CMAKE_UNITY_BUILD")
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -15,6 +17,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-pointer -DNDEBUG")
 # std::stable_sort of libstdc++ 12 calls a function that the same library deprecates.
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -Wno-deprecated-declarations)
+# A unity file includes by absolute path. Without this, __FILE__ would make the objects of two checkouts differ.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=lld)
 if(STREW_SANITIZERS)
   add_compile_options(-fsanitize=${STREW_SANITIZERS} -fno-sanitize-recover=all)

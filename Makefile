@@ -8,7 +8,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --numprocesses $(shell echo $$(( 
 CTEST_TIMEOUT := 1800
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout $(CTEST_TIMEOUT) $(CTEST_OPTIONS)
 SOURCE_DIRECTORIES := src tests bench
-TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build --quiet
+TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build-lint --quiet
 LONGEST_TESTS := OverloadOf|SmallWritesKeepTheirThroughput|SetItsPace/(Loss|Processor)|ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
 CHECK_BASE ?= HEAD
 PROFILE ?= full-rate
@@ -102,7 +102,9 @@ test-dependencies:
 	cmake --preset release
 	cmake --build build --parallel $(JOBS)
 
+# The lint preset is only configured. It lists each file by itself, so clang-tidy also finds a missing include.
 lint-quick: test-dependencies
+	cmake --preset lint
 	find $(SOURCE_DIRECTORIES) -name '*.cc' -o -name '*.h' | xargs clang-format-19 --dry-run --Werror
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
@@ -217,4 +219,4 @@ bench: build ## Run the main job: make bench PROFILE=full-rate|small|latency|spr
 	$(PYTHON) -m bench.rebuild --profile $(PROFILE) $(BENCH_OPTIONS)
 
 clean: ## Remove the build directories
-	rm -rf build build-sanitize build-threads build-fuzz build-planted
+	rm -rf build build-lint build-sanitize build-threads build-fuzz build-planted

@@ -1,3 +1,28 @@
+# Compiles up to STREW_UNITY_BATCH_SIZE files of one directory as one translation unit, since parsing headers is most of
+# a file's cost. The files of a directory must therefore not share a file-local name.
+function(strew_group_sources target)
+  get_target_property(sources ${target} SOURCES)
+  set(directories)
+  foreach(source ${sources})
+    cmake_path(GET source PARENT_PATH directory)
+    string(MAKE_C_IDENTIFIER "${target}_${directory}" directory)
+    list(APPEND directories ${directory})
+    list(APPEND sources_of_${directory} ${source})
+  endforeach()
+  list(REMOVE_DUPLICATES directories)
+  foreach(directory ${directories})
+    list(LENGTH sources_of_${directory} source_count)
+    math(EXPR batch_count "(${source_count} + ${STREW_UNITY_BATCH_SIZE} - 1) / ${STREW_UNITY_BATCH_SIZE}")
+    set(source_index 0)
+    foreach(source ${sources_of_${directory}})
+      math(EXPR batch_index "${source_index} * ${batch_count} / ${source_count}")
+      set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${directory}_${batch_index})
+      math(EXPR source_index "${source_index} + 1")
+    endforeach()
+  endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
+endfunction()
+
 # Defines the static library strew_<name> from the .cc files below the current directory, except those of
 # subdirectories that have their own build file. Other arguments are dependencies.
 function(strew_add_library name)
@@ -9,14 +34,16 @@ function(strew_add_library name)
     list(FILTER sources EXCLUDE REGEX "^${directory}/")
   endforeach()
   add_library(strew_${name} STATIC ${sources})
+  strew_group_sources(strew_${name})
   target_include_directories(strew_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(strew_${name} PUBLIC ${ARGN})
 endfunction()
 
 # Defines the test program <name>_test from the .cc files of the current directory. Other arguments are dependencies.
 function(strew_add_test name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
   add_executable(${name}_test ${sources})
+  strew_group_sources(${name}_test)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   # `make test` runs the tests that can wait on the real clock without other load.
@@ -29,7 +56,7 @@ endfunction()
 
 # Generates code for .proto files below the current directory into the library strew_<name>_messages.
 function(strew_add_messages name)
-  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  set(output_directory ${STREW_GENERATED_DIRECTORY})
   file(MAKE_DIRECTORY ${output_directory})
   file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
   list(TRANSFORM schemas PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE inputs)
@@ -39,6 +66,7 @@ function(strew_add_messages name)
   add_custom_command(OUTPUT ${sources} ${headers} DEPENDS ${inputs}
                      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${inputs})
   add_library(strew_${name}_messages STATIC ${sources})
+  set_target_properties(strew_${name}_messages PROPERTIES UNITY_BUILD OFF)
   target_include_directories(strew_${name}_messages SYSTEM PUBLIC ${output_directory})
   target_link_libraries(strew_${name}_messages PUBLIC protobuf::libprotobuf ${ARGN})
 endfunction()

@@ -3,7 +3,9 @@
 #include "base/version.h"
 #include "chunk/cluster_view.h"
 #include "journal/lane_set.h"
+#include "protocol/journal_methods.h"
 #include "protocol/latency_buckets.h"
+#include "protocol/volume_methods.h"
 
 namespace strew::control_bench {
 namespace {

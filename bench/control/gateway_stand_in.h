@@ -7,6 +7,7 @@
 
 #include "bench/control/fleet.h"
 #include "gateway/ownership/move_batcher.h"
+#include "protocol/journal_service.pb.h"
 
 namespace strew::control_bench {
 

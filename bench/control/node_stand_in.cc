@@ -3,7 +3,11 @@
 #include "base/version.h"
 #include "chunk/map_relay.h"
 #include "node/node_settings.h"
+#include "protocol/control_log_methods.h"
 #include "protocol/controller_client.h"
+#include "protocol/membership_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
 
 namespace strew::control_bench {
 namespace {

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "bench/control/fleet.h"
+#include "protocol/control_log.pb.h"
+#include "protocol/membership_service.pb.h"
 #include "rpc/server.h"
 
 namespace strew::control_bench {

@@ -12,7 +12,9 @@
 #include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 #include "cli/config.h"
-#include "protocol/methods.h"
+#include "protocol/api_methods.h"
+#include "protocol/journal_methods.h"
+#include "protocol/volume_methods.h"
 #include "runtime/linux/linux_runtime.h"
 #include "volume/index/volume_root.h"
 

@@ -1,5 +1,7 @@
 #include "bench/node/client_load.h"
 
+#include "protocol/node_methods.h"
+
 namespace strew::node_bench {
 namespace {
 

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "chunk/codec/chunk_codec.h"
-#include "protocol/methods.h"
+#include "protocol/common.pb.h"
 #include "rpc/client.h"
 #include "runtime/thread.h"
 

@@ -9,6 +9,8 @@
 #include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 #include "cli/key_file.h"
+#include "protocol/membership_methods.h"
+#include "protocol/node_methods.h"
 #include "runtime/emulation/control_file.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/process_setup.h"

@@ -3,6 +3,7 @@
 
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 
 namespace strew::node_bench {
 namespace {

@@ -8,6 +8,7 @@
 
 #include "bench/node/driver_context.h"
 #include "placement/range.h"
+#include "protocol/node.pb.h"
 #include "rpc/server.h"
 
 namespace strew::node_bench {

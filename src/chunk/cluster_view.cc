@@ -5,6 +5,7 @@
 #include "chunk/map_relay.h"
 #include "chunk/node_relay.h"
 #include "protocol/conversions.h"
+#include "protocol/view_methods.h"
 #include "rpc/frame_stream.h"
 
 namespace strew {

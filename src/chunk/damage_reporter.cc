@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/view_methods.h"
 
 namespace strew {
 namespace {

@@ -1,5 +1,7 @@
 #include "chunk/map_relay.h"
 
+#include "protocol/view_methods.h"
+
 namespace strew {
 namespace {
 

@@ -1,4 +1,5 @@
-// Passes pages of the placement map from the leader through nodes to gateways (GetMapPageRequest in controller.proto).
+// Passes pages of the placement map from the leader through nodes to gateways (GetMapPageRequest in
+// view_service.proto).
 #pragma once
 
 #include <map>
@@ -6,6 +7,7 @@
 #include <tuple>
 
 #include "protocol/controller_client.h"
+#include "protocol/view_service.pb.h"
 
 namespace strew {
 

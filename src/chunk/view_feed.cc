@@ -1,5 +1,7 @@
 #include "chunk/view_feed.h"
 
+#include "protocol/view_methods.h"
+
 namespace strew {
 
 Task<Result<wire::GetClusterViewResponse>> ViewFeed::fetch_next_reply() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/controller_client.h"
+#include "protocol/view_service.pb.h"
 
 namespace strew {
 

@@ -5,7 +5,7 @@ strew_add_library(cli strew_node strew_vhost strew_controller strew_emulation ab
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/page.html dashboard/script.js)
 file(READ dashboard/page.html DASHBOARD_PAGE)
 file(READ dashboard/script.js DASHBOARD_SCRIPT)
-configure_file(dashboard/files.h.in ${PROJECT_BINARY_DIR}/generated/cli/dashboard/files.h @ONLY)
+configure_file(dashboard/files.h.in ${STREW_GENERATED_DIRECTORY}/cli/dashboard/files.h @ONLY)
 
 add_executable(strew main.cc)
 if(NOT STREW_SANITIZERS)

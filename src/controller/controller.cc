@@ -5,6 +5,11 @@
 #include "controller/http/recovery_api.h"
 #include "controller/leader_term.h"
 #include "controller/store/election.h"
+#include "protocol/api_methods.h"
+#include "protocol/journal_methods.h"
+#include "protocol/membership_methods.h"
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 #include "rpc/server.h"
 #include "runtime/thread.h"
 

@@ -1,4 +1,4 @@
-// The controller role: takes part in the election and, while it leads, serves protocol/controller.proto.
+// The controller role: takes part in the election and, while it leads, serves protocol/*_service.proto.
 #pragma once
 
 #include <memory>

@@ -10,6 +10,7 @@
 #include "controller/http/snapshot_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
+#include "protocol/node_methods.h"
 #include "runtime/loop_delay.h"
 
 namespace strew {

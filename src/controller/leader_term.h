@@ -15,7 +15,6 @@
 #include "controller/control_state.h"
 #include "controller/http/deletion_reply_cache.h"
 #include "controller/standby.h"
-#include "protocol/methods.h"
 
 namespace strew {
 

@@ -4,6 +4,8 @@
 #include "gateway/routing/forwarding_service.h"
 #include "gateway/routing/volume_router.h"
 #include "gateway/volume_access.h"
+#include "protocol/journal_methods.h"
+#include "protocol/volume_methods.h"
 #include "runtime/thread.h"
 
 namespace strew {

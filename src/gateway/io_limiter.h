@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/units.h"
-#include "protocol/controller.pb.h"
+#include "protocol/records.pb.h"
 
 namespace strew {
 

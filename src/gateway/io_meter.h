@@ -7,7 +7,7 @@
 
 #include "gateway/session.h"
 #include "placement/ids.h"
-#include "protocol/controller.pb.h"
+#include "protocol/journal_service.pb.h"
 #include "runtime/runtime.h"
 
 namespace strew {

@@ -2,13 +2,14 @@
 
 #include "chunk/node_relay.h"
 #include "protocol/volume_fence.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kLookupTimeout = 10s;
-constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kAccessRetryDelay = 200ms;
 constexpr Duration kCheckInterval = 500ms;
 // How long after its last connection a credential is still accepted without a controller.
 constexpr Duration kUnusedGrantTimeout = std::chrono::hours(24);
@@ -103,7 +104,7 @@ Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential cre
     if (runtime_.now() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "no controller is available to confirm the credentials");
     }
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kAccessRetryDelay);
     location = co_await locate_volume(credential.volume);
   }
   if (!location || !credential.is_valid_for(location->volume())) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/journal_methods.h"
+#include "protocol/node_methods.h"
+
 namespace strew {
 namespace {
 

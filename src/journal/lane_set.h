@@ -17,6 +17,9 @@
 #include <vector>
 
 #include "journal/cluster_services.h"
+#include "protocol/journal_service.pb.h"
+#include "protocol/node.pb.h"
+#include "protocol/records.pb.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -86,7 +89,8 @@ class LaneSet {
   uint64_t get_evacuation_target() const;
   // A member that may have held a batch below this sequence has been opened again, which can hide a rollback.
   uint64_t get_reopened_end_sequence() const { return reopened_end_sequence_; }
-  // The disks of the lanes that hold needed batches, each with its entry of journal_disk_start_ids (controller.proto).
+  // The disks of the lanes that hold needed batches, each with its entry of journal_disk_start_ids
+  // (journal_service.proto).
   std::map<DiskId, uint64_t> get_needed_disks() const;
   void set_lanes_over_rack_limit(std::span<const uint64_t> lane_ids);
   // Even an unused lane with a damaged member lets a takeover tolerate one failure less.

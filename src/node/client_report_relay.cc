@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/volume_methods.h"
+
 namespace strew {
 namespace {
 

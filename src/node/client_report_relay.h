@@ -6,7 +6,9 @@
 #include <map>
 #include <string>
 
+#include "protocol/common.pb.h"
 #include "protocol/controller_client.h"
+#include "protocol/volume_service.pb.h"
 
 namespace strew {
 

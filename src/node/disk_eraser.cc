@@ -9,14 +9,14 @@ namespace strew {
 namespace {
 
 constexpr Duration kOpenTimeout = 5s;
-constexpr Duration kOpenRetryDelay = 100ms;
+constexpr Duration kErasureOpenRetryDelay = 100ms;
 constexpr uint64_t kStepBytes = kMiB;
 
 Task<Result<>> erase_device(Runtime& runtime, const std::string& path, wire::DiskErasure& erasure) {
   const TimePoint deadline = runtime.now() + kOpenTimeout;
   Result<std::unique_ptr<Device>> opened = co_await runtime.open_device(path);
   while (!opened && runtime.now() < deadline) {
-    co_await sleep_for(kOpenRetryDelay);
+    co_await sleep_for(kErasureOpenRetryDelay);
     opened = co_await runtime.open_device(path);
   }
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Device> device, std::move(opened));

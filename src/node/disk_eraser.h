@@ -7,7 +7,7 @@
 #include <list>
 #include <string>
 
-#include "protocol/controller.pb.h"
+#include "protocol/membership_service.pb.h"
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/version.h"
+#include "protocol/membership_methods.h"
 
 namespace strew {
 namespace {

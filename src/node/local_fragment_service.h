@@ -1,7 +1,8 @@
 // Writes fragments on the disks of this node, without RPC.
 #pragma once
 
-#include "protocol/methods.h"
+#include "protocol/node.pb.h"
+#include "rpc/message.h"
 #include "runtime/task.h"
 
 namespace strew {

@@ -9,6 +9,10 @@
 #include "node/heartbeat_sender.h"
 #include "node/repair/repair_worker.h"
 #include "node/sweeper.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/node_methods.h"
+
 namespace strew {
 namespace {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "placement/ids.h"
-#include "protocol/controller.pb.h"
+#include "protocol/membership_service.pb.h"
 #include "runtime/task.h"
 
 namespace strew {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership_methods.h"
+
 namespace strew {
 namespace {
 

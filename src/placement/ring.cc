@@ -11,7 +11,7 @@ namespace {
 
 // The points of a disk of mean weight. The load bounds correct the remaining variance of arc lengths.
 constexpr double kPointsPerDisk = 48;
-constexpr uint32_t kProbeCount = 64;
+constexpr uint32_t kRingProbeCount = 64;
 
 size_t get_bucket(RingPosition position, size_t bucket_count) { return (uint64_t{position} * bucket_count) >> 32; }
 
@@ -104,7 +104,8 @@ std::optional<Layout> Ring::draw_layout(uint64_t key, const std::function<bool(D
     machines.push_back(disk.machine);
   };
   for (const bool requires_preference : {true, false}) {
-    for (uint32_t attempt = 0; attempt < kProbeCount * kFragmentCount && machines.size() < kFragmentCount; ++attempt) {
+    for (uint32_t attempt = 0; attempt < kRingProbeCount * kFragmentCount && machines.size() < kFragmentCount;
+         ++attempt) {
       add_member(disks_[probe_disk(key, machines.size(), attempt)], requires_preference);
     }
     // Probes can miss a rare candidate.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
+
 namespace strew {
 namespace {
 

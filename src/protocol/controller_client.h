@@ -1,4 +1,5 @@
-// Calls to whichever controller leads.
+// Calls to whichever controller leads. Only the leader answers; the others return kNotLeader.
+// Replies show committed state only. Every request may be repeated after an unknown outcome, and may arrive late.
 //
 // The load on the leader does not grow with the number of gateways: the more journals the cluster view reports, the
 // less often each gateway polls, and the fewer calls about single volumes it has in flight.
@@ -9,7 +10,6 @@
 #include <vector>
 
 #include "protocol/control_epoch.h"
-#include "protocol/methods.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/controller.pb.h"
+#include "protocol/records.pb.h"
 #include "rpc/message.h"
 
 namespace strew {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "protocol/controller.pb.h"
+#include "protocol/records.pb.h"
 #include "protocol/volume_name.h"
 
 namespace strew {

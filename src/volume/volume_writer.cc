@@ -9,7 +9,7 @@
 namespace strew {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kWriteRetryDelay = 50ms;
 
 enum class WriteKind : uint8_t {
   kData,
@@ -80,7 +80,7 @@ Task<Result<>> wait_for_admission(Volume& volume, WriteKind kind, TimePoint dead
     }
     if (admission || volume.get_phase() == Volume::Phase::kClosed) co_return {};
     volume.get_runtime().count_event("volume.write_delayed");
-    co_await context.journal_truncated.wait(std::min(deadline, now + kRetryDelay));
+    co_await context.journal_truncated.wait(std::min(deadline, now + kWriteRetryDelay));
   }
 }
 
@@ -134,10 +134,10 @@ Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest re
       co_return co_await volume.get_context().journal.wait_until_acknowledged(
           *sequence, postpone_deadline(deadline, start_time, volume.get_runtime().now()));
     }
-    if (volume.get_runtime().now() + kRetryDelay >= deadline || has_error(sequence, ErrorCode::kSessionEnded)) {
+    if (volume.get_runtime().now() + kWriteRetryDelay >= deadline || has_error(sequence, ErrorCode::kSessionEnded)) {
       co_return std::unexpected(sequence.error());
     }
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kWriteRetryDelay);
   }
 }
 
@@ -191,7 +191,7 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
       // A retryable error would pause the guest for a write that can never succeed.
       const Error error = classify_read_error(volume, extent, fetched.error());
       if (error.code == ErrorCode::kDataLoss) co_return std::unexpected(error);
-      co_await sleep_for(kRetryDelay);
+      co_await sleep_for(kWriteRetryDelay);
     }
   }
   const Buffer merged = Buffer::copy_from(content.span());
@@ -309,7 +309,7 @@ Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
     if (context.journal.get_lanes().has_unexpired_lease() &&
         context.services.chunks.check_writable(wire::TRAFFIC_CLIENT))
       co_return {};
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kWriteRetryDelay);
   }
 }
 

@@ -1,7 +1,7 @@
 // The handshake and the frames of an RPC connection. The first section's kind selects the side under test, and whether
 // the peer authenticates before it sends the other sections. A server must still serve another client afterwards, and a
 // client's calls must all end.
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 #include "rpc/client.h"
 #include "rpc/handshake.h"
 #include "rpc/server.h"

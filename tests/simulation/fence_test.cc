@@ -1,4 +1,5 @@
 // Clients that have closed, lost or been deprived of their connections, against the clients that follow them.
+#include "protocol/api_methods.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {

@@ -1,4 +1,5 @@
 // Races between a volume's change of owner and its sessions, which random faults are too coarse to hit.
+#include "protocol/gateway_methods.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {

@@ -1,4 +1,5 @@
 // A volume's index in a whole cluster.
+#include "protocol/gateway_methods.h"
 #include "tests/simulation/session_fixture.h"
 #include "tests/unit/volume/version_1_base.h"
 

@@ -4,7 +4,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kQueueDepth = 64;
+constexpr size_t kLimitedQueueDepth = 64;
 constexpr Duration kMeasuredPeriod = 10s;
 // The clocks' rates differ by up to 1%, and a burst adds 1% of kMeasuredPeriod.
 constexpr double kTolerance = 0.03;
@@ -29,7 +29,8 @@ class LimitsTest : public SessionFixture {
     SimulatedProcess& gateway = get_gateway(gateway_index);
     Client& client = clients.emplace_back(open_session(gateway, volume_index).value());
     client.tasks = std::make_unique<TaskScope>(gateway);
-    for (size_t index = 0; index < kQueueDepth; ++index) client.tasks->spawn(send_requests(client, block_count, index));
+    for (size_t index = 0; index < kLimitedQueueDepth; ++index)
+      client.tasks->spawn(send_requests(client, block_count, index));
     return client;
   }
 

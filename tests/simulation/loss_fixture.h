@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/conversions.h"
+#include "protocol/view_methods.h"
 #include "tests/simulation/harness/stripe_corruptor.h"
 #include "tests/simulation/session_fixture.h"
 

@@ -7,19 +7,19 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMachineCount = 13;
+constexpr size_t kOverloadMachineCount = 13;
 constexpr size_t kGatewayCount = 8;
 constexpr size_t kMinVolumeCount = 16;
-constexpr uint64_t kVolumeBytes = 4 * kMiB;
+constexpr uint64_t kOverloadVolumeBytes = 4 * kMiB;
 // Low, so that a backlog longer than every timeout takes little memory.
 constexpr uint64_t kLowBytesPerSecond = kMiB;
 
 ClusterSettings make_cluster_settings(size_t gateway_count, bool has_merges) {
-  ClusterSettings settings{.machine_count = kMachineCount,
+  ClusterSettings settings{.machine_count = kOverloadMachineCount,
                            .disk_bytes = 2 * kGiB,
                            .gateway_count = gateway_count,
                            .volume_count = std::max(gateway_count, kMinVolumeCount),
-                           .volume_bytes = kVolumeBytes};
+                           .volume_bytes = kOverloadVolumeBytes};
   settings.node = {};
   settings.gateway = {};
   // With more gateways, no journal grows long enough for a flush. This one must not start to flush between two phases.
@@ -78,7 +78,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
     }
     for (size_t index = 0; index < volume_count; ++index) {
       // With one chunk per volume, the fullest disk would set the throughput of reads.
-      for (uint64_t offset = 0; offset < kVolumeBytes; offset += kMiB) {
+      for (uint64_t offset = 0; offset < kOverloadVolumeBytes; offset += kMiB) {
         ASSERT_TRUE(get_gateway(index % gateway_count).run(sessions[index]->write(offset, data.slice(0, kMiB))));
       }
     }
@@ -90,7 +90,8 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
     for (uint64_t sent_bytes = 0; !is_stopping; sent_bytes += load.size_bytes) {
       const bool is_rewrite = sent_bytes < load.rewritten_bytes;
       const uint64_t offset =
-          is_rewrite ? sent_bytes : runtime.generate_random() % (kVolumeBytes / load.size_bytes) * load.size_bytes;
+          is_rewrite ? sent_bytes
+                     : runtime.generate_random() % (kOverloadVolumeBytes / load.size_bytes) * load.size_bytes;
       const TimePoint start_time = runtime.now();
       Result<> result;
       if (is_rewrite || runtime.generate_random() % 100 < load.write_percent) {
@@ -153,7 +154,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
     // Queued large writes share a chunk, and a read of a larger chunk uses fewer disks. Both samples read equal chunks.
     Load idle_load = load;
     if (load.size_bytes == kMiB && load.write_percent > 0) {
-      idle_load.rewritten_bytes = kVolumeBytes;
+      idle_load.rewritten_bytes = kOverloadVolumeBytes;
       idle_duration += 1100ms;  // The time of the rewrite.
     }
     const auto measure_idle_p99_seconds = [&] {
@@ -190,7 +191,7 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
 
   const size_t gateway_count = cluster.get_settings().gateway_count;
   const size_t volume_count = cluster.get_settings().volume_count;
-  const Buffer data = make_block(1, kVolumeBytes / kBlockBytes);
+  const Buffer data = make_block(1, kOverloadVolumeBytes / kBlockBytes);
   std::vector<std::unique_ptr<Session>> sessions;
   std::vector<VolumeStatistics> statistics{volume_count};
   bool is_stopping = false;

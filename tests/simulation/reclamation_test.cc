@@ -7,10 +7,10 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMachineCount = 13;
+constexpr size_t kReclamationMachineCount = 13;
 constexpr uint64_t kDiskBytes = 32 * kMiB;
 constexpr uint64_t kLargeWriteBytes = 256 * kKiB;  // It goes straight into a chunk.
-constexpr size_t kQueueDepth = 48;
+constexpr size_t kReclamationQueueDepth = 48;
 
 struct Scenario {
   std::string name;
@@ -25,8 +25,8 @@ void PrintTo(const Scenario& scenario, std::ostream* stream) { *stream << scenar
 
 ClusterSettings make_cluster_settings(const Scenario& scenario) {
   const uint64_t live_bytes =
-      kMachineCount * kDiskBytes * kDataFragmentCount / kFragmentCount * scenario.live_percent / 100;
-  ClusterSettings settings{.machine_count = kMachineCount,
+      kReclamationMachineCount * kDiskBytes * kDataFragmentCount / kFragmentCount * scenario.live_percent / 100;
+  ClusterSettings settings{.machine_count = kReclamationMachineCount,
                            .disk_bytes = kDiskBytes,
                            .gateway_count = scenario.gateway_count,
                            .volume_count = scenario.gateway_count,
@@ -93,7 +93,7 @@ class ReclamationTest : public testing::TestWithParam<Scenario> {
     const TimePoint end_time = runtime.now() + 20s;
     const std::vector<uint64_t>& sizes = GetParam().write_sizes;
     TaskScope writers(runtime);
-    for (size_t count = 0; count < kQueueDepth; ++count) {
+    for (size_t count = 0; count < kReclamationQueueDepth; ++count) {
       writers.spawn([&]() -> Task<> {
         while (runtime.now() < end_time) {
           const uint64_t size_bytes = sizes[runtime.generate_random() % sizes.size()];

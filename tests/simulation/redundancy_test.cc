@@ -5,7 +5,10 @@
 #include "chunk/cluster_view.h"
 #include "chunk/codec/fragment_format.h"
 #include "protocol/conversions.h"
+#include "protocol/journal_methods.h"
 #include "protocol/loss_limits.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
 #include "tests/simulation/harness/status_monitor.h"
 #include "tests/simulation/harness/stripe_corruptor.h"
 #include "tests/simulation/session_fixture.h"
@@ -15,7 +18,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr size_t kChunkBlockCount = 64;
+constexpr size_t kFullChunkBlockCount = 64;
 
 class RedundancyTest : public SessionFixture {
  protected:
@@ -105,7 +108,7 @@ class RedundancyTest : public SessionFixture {
 TEST_F(RedundancyTest, ReleasedVolumeIsDegradedUntilItsLastChunksAreComplete) {
   StripeCorruptor observer(cluster);
   partition_from_nodes(get_gateway(0), {0, 1});
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   const ChunkId chunk = observer.get_chunks().begin()->first;
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "s"}}));
   // A rollback releases the volume, and the snapshot keeps the chunk.
@@ -125,7 +128,7 @@ TEST_F(RedundancyTest, GatewayWithoutAReportMayHaveWrittenOnlyTenFragments) {
   const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
   partition_from_controllers(get_gateway(0));
   partition_from_nodes(get_gateway(0), {0, 1});
-  ASSERT_TRUE(get_gateway(0).run(session->write(0, make_block('a', kChunkBlockCount))));
+  ASSERT_TRUE(get_gateway(0).run(session->write(0, make_block('a', kFullChunkBlockCount))));
   simulator.run_for(1s);
   expect_degraded_for(10s, 2);
   crash_nodes({2});
@@ -162,7 +165,7 @@ TEST_F(RedundancyTest, RollbackOfADiskThatTheGatewayCannotReachDegradesItsBatche
 }
 
 TEST_F(RedundancyTest, ChunkWriteThatSpansARollbackOfOneOfItsDisksIsChecked) {
-  ASSERT_TRUE(is_success(write_blocks(0, 512, 'y', kChunkBlockCount)));  // Opens the connections.
+  ASSERT_TRUE(is_success(write_blocks(0, 512, 'y', kFullChunkBlockCount)));  // Opens the connections.
   const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
   StripeCorruptor observer(cluster);
   SimulatedDisk::Snapshot snapshot = get_disk(0).take_snapshot();
@@ -170,7 +173,8 @@ TEST_F(RedundancyTest, ChunkWriteThatSpansARollbackOfOneOfItsDisksIsChecked) {
     simulator.get_network().set_link_delay(get_gateway(0), cluster.get_node(index).process, 3s);
   }
   Result<> written = make_error(ErrorCode::kTimeout, "the write has not ended");
-  get_gateway(0).spawn([&]() -> Task<> { written = co_await session->write(0, make_block('a', kChunkBlockCount)); });
+  get_gateway(0).spawn(
+      [&]() -> Task<> { written = co_await session->write(0, make_block('a', kFullChunkBlockCount)); });
   simulator.run_for(200ms);
   roll_back_disk(0, std::move(snapshot));
   ASSERT_TRUE(wait_for_event("repair.restarted_disk_checked"));
@@ -205,7 +209,7 @@ TEST_F(RedundancyTest, CorruptSliceOnANodeThatTheGatewayCannotReachDegradesItsBa
 
 TEST_F(RedundancyTest, ReportedCorruptionCountsWhileRepairCannotReadTheFragment) {
   StripeCorruptor corruptor(cluster);
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
   ASSERT_TRUE(corruptor.corrupt_chunk(chunk, 0b1));
@@ -235,7 +239,7 @@ class PendingCopyRedundancyTest : public RedundancyTest {
 
   void write_and_isolate_target() {
     for (size_t index = 0; index < 15; ++index)
-      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+      ASSERT_TRUE(write_blocks(0, index * kFullChunkBlockCount, 'a', kFullChunkBlockCount));
     ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node12", {{"is_draining", true}}));
     simulator.run_for(30s);
     ASSERT_EQ(get_status().at("disk_counts").at("drained"), 2);
@@ -316,7 +320,7 @@ TEST_F(ReportLimitTest, DamageBeyondTheLimitIsRepairedBeforeHealthIsOk) {
   partition_from_controllers(get_gateway(0));
   partition_from_nodes(get_gateway(0), {0});
   for (size_t index = 0; index < 8; ++index) {
-    const Buffer data = make_block('a', kChunkBlockCount);
+    const Buffer data = make_block('a', kFullChunkBlockCount);
     ASSERT_TRUE(get_gateway(0).run(session->write(index * data.size(), data)));
   }
   simulator.run_for(15s);
@@ -332,7 +336,7 @@ class SpareMachineRedundancyTest : public RedundancyTest {
 
 TEST_F(SpareMachineRedundancyTest, UndecodableChunkOfAHeldRangeIsReportedUntilItsDisksReturn) {
   StripeCorruptor corruptor(cluster);
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
   // The chunks of a cloned snapshot are never rewritten, which would end the report too.
@@ -367,7 +371,7 @@ TEST_F(SpareMachineRedundancyTest, UndecodableChunkOfAHeldRangeIsReportedUntilIt
 TEST_F(SpareMachineRedundancyTest, CorruptionThatOnlyRepairHasFoundInAHeldRangeIsRepaired) {
   constexpr FragmentSet kCorruptFragments{0b1110'0000'0000};
   StripeCorruptor corruptor(cluster);
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
   const Range range = fetch_range(chunk);
@@ -393,7 +397,7 @@ TEST_F(SpareMachineRedundancyTest, CorruptionThatOnlyRepairHasFoundInAHeldRangeI
 
 TEST_F(SpareMachineRedundancyTest, ChunkThatIsUndecodableAgainWithinAMinuteIsListed) {
   StripeCorruptor corruptor(cluster);
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
   ClusterMember& node = find_node(fetch_range(chunk).layout[0]);
@@ -418,7 +422,7 @@ class ScatteredCorruptionTest : public SpareMachineRedundancyTest {
   void SetUp() override {
     SpareMachineRedundancyTest::SetUp();
     StripeCorruptor corruptor(cluster);
-    ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+    ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
     simulator.run_for(1s);
     chunk = corruptor.get_chunks().begin()->first;
     for (uint64_t index = 0; index <= kParityFragmentCount; ++index) {
@@ -428,9 +432,9 @@ class ScatteredCorruptionTest : public SpareMachineRedundancyTest {
 
   void expect_readable_chunk() {
     const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
-    const Result<BufferChain> data = get_gateway(0).run(session->read(0, kChunkBlockCount * kBlockBytes));
+    const Result<BufferChain> data = get_gateway(0).run(session->read(0, kFullChunkBlockCount * kBlockBytes));
     ASSERT_TRUE(data) << data.error().message;
-    EXPECT_TRUE(std::ranges::equal(flatten(*data), make_block('a', kChunkBlockCount)));
+    EXPECT_TRUE(std::ranges::equal(flatten(*data), make_block('a', kFullChunkBlockCount)));
   }
   void expect_full_recovery() {
     simulator.run_for(60s);
@@ -462,7 +466,7 @@ TEST_F(ScatteredCorruptionTest, DrainsKeepTheValidBlocksOfTheCorruptFragments) {
 
 TEST_F(SpareMachineRedundancyTest, MachineDrainLeavesHealthOk) {
   for (size_t index = 0; index < 8; ++index)
-    ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+    ASSERT_TRUE(write_blocks(0, index * kFullChunkBlockCount, 'a', kFullChunkBlockCount));
   simulator.run_for(1s);
   ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node0", {{"is_draining", true}}));
   simulator.run_for(1ms);
@@ -522,10 +526,10 @@ class OrphanFragmentTest : public RedundancyTest {
 
   void expect_sweep_after_failures(size_t failure_count) {
     StripeCorruptor observer(cluster);
-    ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
-    const Chunk chunk{observer.get_chunks().begin()->first, kChunkBlockCount};
+    ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
+    const Chunk chunk{observer.get_chunks().begin()->first, kFullChunkBlockCount};
     while (count_fragments(chunk.id) != 0) {
-      ASSERT_TRUE(is_success(write_blocks(0, 0, 'b', kChunkBlockCount)));
+      ASSERT_TRUE(is_success(write_blocks(0, 0, 'b', kFullChunkBlockCount)));
       simulator.run_for(1s);
     }
     simulator.run_for(30s);  // The tombstones expire.
@@ -551,7 +555,7 @@ TEST_F(OrphanFragmentTest, GarbageThatHoldsTheRebuildOfThreeDisksIsSwept) { expe
 
 TEST_F(OrphanFragmentTest, LostChunkBehindAFullListOfGarbageIsReported) {
   StripeCorruptor corruptor(cluster);
-  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
   simulator.run_for(1s);
   const ChunkId chunk = corruptor.get_chunks().begin()->first;
   const Range range = fetch_range(chunk);

@@ -6,7 +6,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kChunkBlockCount = 64;
+constexpr size_t kRaceChunkBlockCount = 64;
 
 class RepairRaceTest : public SessionFixture {
  protected:
@@ -21,7 +21,7 @@ class RepairRaceTest : public SessionFixture {
 
   void write_chunks() {
     for (size_t index = 0; index < 8; ++index) {
-      ASSERT_TRUE(write_blocks(0, index * kChunkBlockCount, 'a', kChunkBlockCount));
+      ASSERT_TRUE(write_blocks(0, index * kRaceChunkBlockCount, 'a', kRaceChunkBlockCount));
     }
   }
 
@@ -34,7 +34,7 @@ class RepairRaceTest : public SessionFixture {
 TEST_F(RepairRaceTest, DiskThatReturnsOnlyWhileAChunkIsUndecodableGetsItsFragmentLater) {
   crash_nodes({0, 1});
   simulator.run_for(2s);
-  ASSERT_TRUE(write_blocks(0, 0, 'a', kChunkBlockCount));
+  ASSERT_TRUE(write_blocks(0, 0, 'a', kRaceChunkBlockCount));
   simulator.run_for(1s);
   crash_nodes({2, 3, 4});
   start_nodes({0});
@@ -66,7 +66,7 @@ TEST_F(StaleWriterTest, ChunksWrittenWithAnOldLayoutReachTheNewHome) {
   ASSERT_TRUE(wait_for_event("repair.move_committed"));
   simulator.run_for(5s);
   for (size_t index = 0; index < 8; ++index) {
-    const Buffer data = make_block('a', kChunkBlockCount);
+    const Buffer data = make_block('a', kRaceChunkBlockCount);
     ASSERT_TRUE(get_gateway(0).run(session->write(index * data.size(), data)));
   }
   simulator.run_for(1s);

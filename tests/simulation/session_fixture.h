@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/methods.h"
+#include "protocol/volume_methods.h"
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
 

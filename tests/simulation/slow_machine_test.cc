@@ -12,11 +12,11 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr size_t kMachineCount = 24;
+constexpr size_t kSlowClusterMachineCount = 24;
 constexpr size_t kFailedNode = 0;
 constexpr size_t kSlowNode = 5;
-constexpr uint64_t kChunkBlocks = 128;  // The smallest with the Clay code.
-constexpr uint64_t kChunkBytes = kChunkBlocks * kBlockBytes;
+constexpr uint64_t kFilledChunkBlocks = 128;  // The smallest with the Clay code.
+constexpr uint64_t kFilledChunkBytes = kFilledChunkBlocks * kBlockBytes;
 constexpr uint64_t kLostFragmentCount = 420;
 // With these, the rebuild lasts about 30 s.
 constexpr uint64_t kRebuildLinkBytesPerSecond = 300'000;
@@ -39,24 +39,24 @@ std::string get_part_name(const testing::TestParamInfo<SlowPart>& info) {
       std::to_underlying(info.param));
 }
 
-ClusterSettings make_settings() {
-  ClusterSettings settings{.machine_count = kMachineCount,
+ClusterSettings make_slow_cluster_settings() {
+  ClusterSettings settings{.machine_count = kSlowClusterMachineCount,
                            .disk_bytes = 256 * kMiB,
                            .gateway_count = 1,
                            .controller_count = 1,
                            .volume_count = 1,
-                           .volume_bytes = 2 * kLostFragmentCount * kChunkBytes,
+                           .volume_bytes = 2 * kLostFragmentCount * kFilledChunkBytes,
                            .controller = {}};
   // These shrink with the chunks and the links, which the polls of more tasks would fill.
   settings.controller.placement.repair_window_factor = 1;
   settings.controller.placement.max_tasks_per_node = 4;
-  settings.node.repair.memory_bytes = 4 * kChunkBytes;
+  settings.node.repair.memory_bytes = 4 * kFilledChunkBytes;
   return settings;
 }
 
 class SlowCluster {
  public:
-  explicit SlowCluster(ClusterSettings settings = make_settings()) : cluster(1, std::move(settings)) {
+  explicit SlowCluster(ClusterSettings settings = make_slow_cluster_settings()) : cluster(1, std::move(settings)) {
     EXPECT_TRUE(is_success(cluster.bring_up([this](SimulatedProcess& /*process*/, SessionProvider& provider) -> Task<> {
       sessions_ = &provider;
       co_return;
@@ -72,9 +72,9 @@ class SlowCluster {
   uint64_t get_repaired_bytes() { return simulator.get_event_count("repair.written_bytes"); }
 
   void append_chunks(uint64_t count) {
-    const Buffer data = Buffer::allocate(kChunkBytes);
+    const Buffer data = Buffer::allocate(kFilledChunkBytes);
     gateway_.fill_secure_random(data.span());
-    for (; count > 0; --count) ASSERT_TRUE(gateway_.run(session_->write(chunk_count_++ * kChunkBytes, data)));
+    for (; count > 0; --count) ASSERT_TRUE(gateway_.run(session_->write(chunk_count_++ * kFilledChunkBytes, data)));
   }
 
   size_t count_fragments(size_t node_index) {
@@ -90,7 +90,7 @@ class SlowCluster {
     std::vector<Duration> latencies;
     while (latencies.size() < 1000) {
       const Duration start_time = simulator.get_time();
-      const uint64_t span_bytes = (is_write ? 1 : chunk_count_) * kChunkBytes;
+      const uint64_t span_bytes = (is_write ? 1 : chunk_count_) * kFilledChunkBytes;
       const uint64_t offset = simulator.get_random().generate_below(span_bytes / data.size()) * data.size();
       EXPECT_TRUE(is_write ? gateway_.run(session_->write(offset, data)).has_value()
                            : gateway_.run(session_->read(offset, data.size())).has_value());
@@ -103,7 +103,7 @@ class SlowCluster {
   // Also ends the faults of links.
   void limit_links(uint64_t bytes_per_second) {
     link_bytes_per_second_ = bytes_per_second;
-    for (size_t index = 0; index < kMachineCount; ++index) {
+    for (size_t index = 0; index < kSlowClusterMachineCount; ++index) {
       simulator.get_network().set_link_conditions(get_node(index).process, {.bytes_per_second = bytes_per_second});
     }
   }
@@ -120,7 +120,7 @@ class SlowCluster {
       SimulatedCluster::get_disk(node, 0).set_faults({.bytes_per_second = link_bytes_per_second_ / 30});
     }
     if (part == SlowPart::kFrozen) node.process.pause();
-    for (size_t index = 0; part == SlowPart::kPartition && index < kMachineCount; index += 2) {
+    for (size_t index = 0; part == SlowPart::kPartition && index < kSlowClusterMachineCount; index += 2) {
       network.partition(node.process, get_node(index).process);
     }
   }
@@ -152,10 +152,11 @@ struct RebuildResult {
 };
 
 // The fault starts fault_delay after the disk has failed, or before it if that is negative.
-RebuildResult measure_rebuild(SlowPart part, Duration fault_delay, ClusterSettings settings = make_settings()) {
-  constexpr uint64_t kDataBlocks = kLostFragmentCount * kChunkBlocks;
+RebuildResult measure_rebuild(SlowPart part, Duration fault_delay,
+                              ClusterSettings settings = make_slow_cluster_settings()) {
+  constexpr uint64_t kDataBlocks = kLostFragmentCount * kFilledChunkBlocks;
   const uint64_t data_chunk_count =
-      kDataBlocks / std::min<uint64_t>(kChunkBlocks, settings.gateway.volume.chunk_blocks);
+      kDataBlocks / std::min<uint64_t>(kFilledChunkBlocks, settings.gateway.volume.chunk_blocks);
   settings.gateway.chunk_client.benchmark_disks = {kFailedNode + 1};
   SlowCluster test(std::move(settings));
   test.append_chunks(kLostFragmentCount);
@@ -188,7 +189,7 @@ RebuildResult measure_rebuild(SlowPart part, Duration fault_delay, ClusterSettin
   test.limit_links(0);
   test.simulator.run_for(10s);
   for (const nlohmann::json& disk : test.list_disks()) {
-    EXPECT_LE(disk.at("repair_written_bytes").get<uint64_t>(), 2 * lost_bytes / (kMachineCount - 1));
+    EXPECT_LE(disk.at("repair_written_bytes").get<uint64_t>(), 2 * lost_bytes / (kSlowClusterMachineCount - 1));
   }
   EXPECT_TRUE(is_success(wait_for_health(test.cluster, "ok")));
   EXPECT_TRUE(is_success(verify_chunks(test.cluster)));
@@ -208,9 +209,9 @@ TEST(SaturatedRebuildTest, LinkThatWasSlowBeforeDoesNotSetThePace) {
 
 // All of the target's ranges have many chunks and are in progress.
 TEST(SaturatedRebuildTest, ChunksThatAFrozenTargetHasCompletedAreNotRebuiltAgain) {
-  ClusterSettings settings = make_settings();
+  ClusterSettings settings = make_slow_cluster_settings();
   settings.gateway.volume.chunk_blocks = 4 * kDataFragmentCount;
-  settings.node.repair.memory_bytes = kChunkBytes;
+  settings.node.repair.memory_bytes = kFilledChunkBytes;
   settings.controller.placement.ranges_per_disk = 48;
   settings.controller.placement.max_tasks_per_node = 32;
   const RebuildResult result = measure_rebuild(SlowPart::kFrozen, 25s, settings);
@@ -338,7 +339,7 @@ INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineLatencyTest,
 TEST(UnevenDiskTest, VariationAmongHealthyDisksMarksNone) {
   SlowCluster test;
   for (int period = 0; period < 12; ++period) {
-    for (size_t index = 0; index < kMachineCount; ++index) {
+    for (size_t index = 0; index < kSlowClusterMachineCount; ++index) {
       constexpr std::array<Duration, 8> kLatencies{200us, 6000us, 300us, 500us, 2000us, 600us, 1500us, 700us};
       SimulatedCluster::get_disk(test.get_node(index), 0)
           .set_faults({.extra_latency = kLatencies.at((index + period) % kLatencies.size())});

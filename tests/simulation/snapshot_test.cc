@@ -1,4 +1,5 @@
 // Snapshots with a fault at a chosen step. harness/snapshot_workload.h covers random ones.
+#include "protocol/api_methods.h"
 #include "tests/simulation/session_fixture.h"
 #include "volume/index/volume_root.h"
 
@@ -7,13 +8,13 @@ namespace {
 
 using Role = ClusterMember::Role;
 
-constexpr size_t kBlockCount = 512;
+constexpr size_t kSnapshotBlockCount = 512;
 // Every chunk keeps one block in this many when the rest is overwritten.
 constexpr size_t kStride = 8;
 
 class SnapshotTest : public SessionFixture {
  protected:
-  SnapshotTest() : SessionFixture({.volume_count = 1, .volume_bytes = kBlockCount * kBlockBytes}) {}
+  SnapshotTest() : SessionFixture({.volume_count = 1, .volume_bytes = kSnapshotBlockCount * kBlockBytes}) {}
 
   Result<> call_until_success(const std::string& method, const std::string& path, const nlohmann::json& body = {}) {
     return cluster.wait_until(
@@ -34,7 +35,7 @@ class SnapshotTest : public SessionFixture {
     return read_session(*session);
   }
   Result<std::string> read_session(Session& session) {
-    ASSIGN_OR_RETURN(const BufferChain pieces, get_gateway(1).run(session.read(0, kBlockCount * kBlockBytes)));
+    ASSIGN_OR_RETURN(const BufferChain pieces, get_gateway(1).run(session.read(0, kSnapshotBlockCount * kBlockBytes)));
     const Buffer data = flatten(pieces);
     std::string values;
     for (size_t offset = 0; offset < data.size(); offset += kBlockBytes)
@@ -61,10 +62,10 @@ class SnapshotTest : public SessionFixture {
   }
   // Leaves the snapshot "old" as the only user of most blocks in its chunks, and returns the content of "new".
   std::string write_two_snapshots() {
-    EXPECT_TRUE(write_blocks(0, 0, 'a', kBlockCount));
+    EXPECT_TRUE(write_blocks(0, 0, 'a', kSnapshotBlockCount));
     EXPECT_TRUE(create_snapshot("old"));
     std::string expected;
-    for (size_t block = 0; block < kBlockCount; block += kStride) {
+    for (size_t block = 0; block < kSnapshotBlockCount; block += kStride) {
       EXPECT_TRUE(write_blocks(0, block + 1, 'b', kStride - 1));
       expected += 'a' + std::string(kStride - 1, 'b');
     }
@@ -88,7 +89,7 @@ TEST_F(SnapshotTest, CompactionKeepsOneCopyForTheVolumeAndItsSnapshot) {
   EXPECT_EQ(cluster.call_api("GET", "/v1/volumes/volume0").value().at("snapshot_bytes"), 0)
       << "the volume still refers to every chunk";
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
-  ASSERT_TRUE(wait_for_stored_blocks(kBlockCount));
+  ASSERT_TRUE(wait_for_stored_blocks(kSnapshotBlockCount));
   EXPECT_EQ(read_volume("volume0"), expected);
   EXPECT_EQ(read_snapshot("new"), expected);
 }
@@ -103,9 +104,10 @@ TEST_F(SnapshotTest, OpenExportAndItsBitmapSurviveCompaction) {
   const auto check_export = [&] {
     EXPECT_EQ(read_session(*session), expected);
     std::string states;
-    const auto extents = gateway.run(session->get_dirty_extents("new", 0, kBlockCount * kBlockBytes, 100)).value();
+    const auto extents =
+        gateway.run(session->get_dirty_extents("new", 0, kSnapshotBlockCount * kBlockBytes, 100)).value();
     for (const auto& extent : extents) states.append(extent.size_bytes / kBlockBytes, extent.is_allocated ? '1' : '0');
-    EXPECT_EQ(states, std::string(kBlockCount, '0').replace(kStride, 2, "11"));
+    EXPECT_EQ(states, std::string(kSnapshotBlockCount, '0').replace(kStride, 2, "11"));
   };
   check_export();
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
@@ -135,7 +137,7 @@ TEST_F(SnapshotTest, FlattenedClonesOutliveTheirParentDespiteWritesAndCrashes) {
     request.set_path("/v1/volumes/" + name + "/flatten");
     (void)cluster.get_admin().run(cluster.get_admin_controller().call(kApi, request, 2ms));
     for (size_t index = 0; index < write_count; ++index) {
-      const size_t block = index * 37 % kBlockCount;
+      const size_t block = index * 37 % kSnapshotBlockCount;
       const bool is_trim = index % 2 == 0;
       ASSERT_TRUE(gateway.run(is_trim ? session->write_zeros(block * kBlockBytes, kBlockBytes)
                                       : session->write(block * kBlockBytes, make_block('c'))));
@@ -176,7 +178,7 @@ TEST_F(SnapshotTest, ChunksOfAClonedSnapshotStayUntilTheCloneIsDeleted) {
   EXPECT_EQ(simulator.get_event_count("snapshot.blocks_compacted"), 0);
   EXPECT_EQ(read_volume("new"), expected);
   ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/new"));
-  EXPECT_TRUE(wait_for_stored_blocks(kBlockCount));
+  EXPECT_TRUE(wait_for_stored_blocks(kSnapshotBlockCount));
 }
 
 TEST_F(SnapshotTest, SessionThatTheControllerDidNotSeeEndsWithARollback) {
@@ -211,7 +213,7 @@ TEST_P(SnapshotCrashTest, CrashDuringCompactionChangesNoContent) {
   ASSERT_TRUE(wait_for_event("snapshot.blocks_compacted"));
   crash_and_restart_role();
   // A crash between the snapshot's move and the volume's leaves each with a copy of the moved blocks.
-  ASSERT_TRUE(wait_for_stored_blocks(kBlockCount + kBlockCount / kStride));
+  ASSERT_TRUE(wait_for_stored_blocks(kSnapshotBlockCount + kSnapshotBlockCount / kStride));
   EXPECT_EQ(read_volume("volume0"), expected);
   EXPECT_EQ(read_snapshot("new"), expected);
   EXPECT_TRUE(wait_for_health(cluster, "ok"));

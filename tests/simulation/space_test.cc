@@ -6,18 +6,18 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMachineCount = 16;
-constexpr uint64_t kDiskBytes = 128 * kMiB;
-constexpr uint64_t kVolumeBytes = 908 * kMiB;  // 70% of the usable capacity.
+constexpr size_t kSpaceMachineCount = 16;
+constexpr uint64_t kSpaceDiskBytes = 128 * kMiB;
+constexpr uint64_t kSpaceVolumeBytes = 908 * kMiB;  // 70% of the usable capacity.
 constexpr uint64_t kOverwriteBytes = 128 * kKiB;
 constexpr size_t kClientCount = 8;
 
-ClusterSettings make_cluster_settings() {
-  ClusterSettings settings{.machine_count = kMachineCount,
-                           .disk_bytes = kDiskBytes,
+ClusterSettings make_space_cluster_settings() {
+  ClusterSettings settings{.machine_count = kSpaceMachineCount,
+                           .disk_bytes = kSpaceDiskBytes,
                            .gateway_count = 1,
                            .volume_count = 1,
-                           .volume_bytes = kVolumeBytes};
+                           .volume_bytes = kSpaceVolumeBytes};
   settings.gateway = {};
   return settings;
 }
@@ -29,7 +29,7 @@ class SpaceTest : public testing::Test {
     ASSERT_TRUE(cluster.bring_up([this](SimulatedProcess& process, SessionProvider& sessions) -> Task<> {
       co_await is_started.wait();
       const std::unique_ptr<Session> session = (co_await sessions.open_session(cluster.get_volumes()[0].name)).value();
-      for (uint64_t offset = 0; offset < kVolumeBytes; offset += data.size()) {
+      for (uint64_t offset = 0; offset < kSpaceVolumeBytes; offset += data.size()) {
         EXPECT_TRUE(co_await session->write(offset, data));
       }
       TaskScope clients(process);
@@ -37,13 +37,13 @@ class SpaceTest : public testing::Test {
       co_await clients.join();
     }));
     is_started.set();
-    ASSERT_TRUE(simulator.run_until([&] { return overwritten_bytes >= kVolumeBytes / 2; }));
+    ASSERT_TRUE(simulator.run_until([&] { return overwritten_bytes >= kSpaceVolumeBytes / 2; }));
     ASSERT_GT(simulator.get_event_count("gc.blocks_written"), 0);
   }
 
   Task<> overwrite_blocks(Runtime& runtime, Session& session) {
     while (true) {
-      const uint64_t offset = runtime.generate_random() % (kVolumeBytes / kOverwriteBytes) * kOverwriteBytes;
+      const uint64_t offset = runtime.generate_random() % (kSpaceVolumeBytes / kOverwriteBytes) * kOverwriteBytes;
       const TimePoint start_time = runtime.now();
       EXPECT_TRUE(co_await session.write(offset, data.slice(0, kOverwriteBytes)));
       max_latency = std::max(max_latency, runtime.now() - start_time);
@@ -57,7 +57,7 @@ class SpaceTest : public testing::Test {
   Duration write_interval = 10ms;
   Duration max_latency{};
   uint64_t overwritten_bytes = 0;
-  SimulatedCluster cluster{1, make_cluster_settings()};
+  SimulatedCluster cluster{1, make_space_cluster_settings()};
   Simulator& simulator = cluster.get_simulator();
 };
 

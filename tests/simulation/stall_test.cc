@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kMaxStall = 100ms;
 constexpr Duration kFaultDuration = 20s;
-constexpr size_t kClientCount = 4;
+constexpr size_t kStallClientCount = 4;
 
 // With 12 machines of one disk each, every node and disk is in every lane and every chunk.
 ClusterSettings make_cluster_settings() {
@@ -24,7 +24,7 @@ class StallTest : public testing::Test {
     ASSERT_TRUE(cluster.bring_up([this](SimulatedProcess& process, SessionProvider& sessions) -> Task<> {
       co_await is_started.wait();
       TaskScope clients(process);
-      for (size_t index = 0; index < kClientCount; ++index) clients.spawn(send_requests(process, sessions));
+      for (size_t index = 0; index < kStallClientCount; ++index) clients.spawn(send_requests(process, sessions));
       co_await clients.join();
     }));
     is_started.set();

@@ -1,6 +1,7 @@
 // Status agrees with the state of the data and with what clients experience.
 #include <gmock/gmock.h>
 
+#include "protocol/api_methods.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {

@@ -1,10 +1,11 @@
 // A gateway whose clock stops with it, as in a suspended VM, so that its lease seems valid after a takeover.
+#include "protocol/gateway_methods.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
 namespace {
 
-constexpr uint64_t kChunkBlockCount = 256;
+constexpr uint64_t kSuspensionChunkBlockCount = 256;
 
 // The parameters are the blocks per read, and whether the gateway's connections are reset during the suspension.
 class SuspendedGatewayTest : public SessionFixture, public testing::WithParamInterface<std::tuple<uint64_t, bool>> {
@@ -24,7 +25,7 @@ class SuspendedGatewayTest : public SessionFixture, public testing::WithParamInt
 
 TEST_P(SuspendedGatewayTest, ReadsFromNodesUntilItIsReplaced) {
   const auto session = open_session(get_gateway(0), 0).value();
-  ASSERT_TRUE(write_blocks(0, 0, 'a', kChunkBlockCount));
+  ASSERT_TRUE(write_blocks(0, 0, 'a', kSuspensionChunkBlockCount));
   // The snapshot keeps the old chunk readable.
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "old"}}));
   get_gateway(0).suspend();
@@ -36,7 +37,7 @@ TEST_P(SuspendedGatewayTest, ReadsFromNodesUntilItIsReplaced) {
 
   simulator.run_for(50ms);
   get_gateway(0).suspend();
-  ASSERT_TRUE(is_success(write_blocks(1, 0, 'b', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(1, 0, 'b', kSuspensionChunkBlockCount)));
   resume_gateway();
   EXPECT_EQ(read_first_byte(*session).value_or('b'), 'b');
 }
@@ -54,7 +55,7 @@ TEST_P(SuspendedGatewayTest, AnswersNothingFromMemoryAfterItIsReplaced) {
 
 // With an outdated list, `strew verify` would check none of the chunks that the volume has now.
 TEST_F(SuspendedGatewayTest, ListsNoChunksAfterItIsReplaced) {
-  ASSERT_TRUE(write_blocks(0, 0, 'a', kChunkBlockCount));
+  ASSERT_TRUE(write_blocks(0, 0, 'a', kSuspensionChunkBlockCount));
   SimulatedProcess& admin = cluster.get_admin();
   wire::LocateVolumeRequest locate_request;
   locate_request.set_volume(locate_volume(0).id());
@@ -64,7 +65,7 @@ TEST_F(SuspendedGatewayTest, ListsNoChunksAfterItIsReplaced) {
   ASSERT_TRUE(admin.run(cluster.get_admin_rpc().call(kListChunks, location.serving_address(), request)));
   simulator.run_for(50ms);
   get_gateway(0).suspend();
-  ASSERT_TRUE(is_success(write_blocks(1, 0, 'b', kChunkBlockCount)));
+  ASSERT_TRUE(is_success(write_blocks(1, 0, 'b', kSuspensionChunkBlockCount)));
   for (const ClusterMember& member : cluster.get_members()) {
     if (member.role != ClusterMember::Role::kGateway) simulator.get_network().partition(get_gateway(0), member.process);
   }

@@ -6,6 +6,9 @@
 #include "erasure/checksum.h"
 #include "journal/format.pb.h"
 #include "journal/lane_set.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/journal_methods.h"
+#include "protocol/node_methods.h"
 #include "tests/simulation/session_fixture.h"
 #include "volume/applied_writes.h"
 

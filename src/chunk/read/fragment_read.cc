@@ -1,6 +1,7 @@
 #include "chunk/read/fragment_read.h"
 
 #include "chunk/fragment_requests.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

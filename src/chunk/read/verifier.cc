@@ -10,6 +10,10 @@
 #include "chunk/codec/chunk_codec.h"
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

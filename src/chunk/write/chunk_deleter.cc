@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

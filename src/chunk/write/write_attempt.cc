@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 #include "protocol/restart_check.h"
 #include "protocol/space_reserve.h"
 

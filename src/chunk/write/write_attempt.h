@@ -6,6 +6,7 @@
 
 #include "chunk/codec/chunk_codec.h"
 #include "chunk/write/position_chooser.h"
+#include "protocol/node.pb.h"
 
 namespace strew {
 

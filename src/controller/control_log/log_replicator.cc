@@ -3,7 +3,7 @@
 #include "controller/control_log/record_stream.h"
 #include "protocol/control_epoch.h"
 #include "protocol/control_log.h"
-#include "protocol/methods.h"
+#include "protocol/control_log_methods.h"
 
 namespace strew {
 namespace {

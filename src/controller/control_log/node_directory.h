@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "protocol/controller.pb.h"
+#include "protocol/membership_service.pb.h"
 #include "runtime/runtime.h"
 
 namespace strew {

@@ -8,7 +8,7 @@
 #include "controller/store/version_1_check.h"
 #include "protocol/control_epoch.h"
 #include "protocol/control_log.h"
-#include "protocol/methods.h"
+#include "protocol/control_log_methods.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/control_state.h"
+#include "protocol/api_service.pb.h"
 
 namespace strew::api {
 

@@ -2,6 +2,7 @@
 
 #include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
+#include "protocol/api_methods.h"
 
 namespace strew::api {
 namespace {

@@ -6,6 +6,7 @@
 
 #include <functional>
 
+#include "protocol/api_service.pb.h"
 #include "protocol/controller_client.h"
 
 namespace strew::api {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "protocol/controller.pb.h"
+#include "protocol/api_service.pb.h"
 
 namespace strew::api {
 

@@ -1,6 +1,6 @@
 #include "controller/http/control_plane_monitor.h"
 
-#include "protocol/methods.h"
+#include "protocol/view_methods.h"
 
 namespace strew {
 namespace {

@@ -1,8 +1,8 @@
 #include "controller/http/credential_api.h"
 
 #include "controller/store/request_history.h"
-#include "protocol/methods.h"
 #include "protocol/volume_credential.h"
+#include "protocol/volume_methods.h"
 
 namespace strew::api {
 namespace {

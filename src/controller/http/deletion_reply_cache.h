@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "protocol/controller.pb.h"
+#include "protocol/api_service.pb.h"
 
 namespace strew::api {
 

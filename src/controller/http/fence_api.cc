@@ -3,14 +3,14 @@
 #include <fmt/ranges.h>
 
 #include "controller/http/client_reports.h"
-#include "protocol/methods.h"
+#include "protocol/gateway_methods.h"
 
 namespace strew::api {
 namespace {
 
 using Volume = VolumeCatalog::Volume;
 
-constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kFenceConfirmationTimeout = 1s;
 constexpr Duration kDisconnectTimeout = 1500ms;
 constexpr Duration kDisconnectPollInterval = 20ms;
 
@@ -110,7 +110,7 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
     return {};
   };
   CO_RETURN_IF_ERROR(command.apply(record_fence, step));
-  const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;
+  const TimePoint deadline = state.runtime.now() + kFenceConfirmationTimeout;
   while (true) {
     const Result<> confirmed = co_await fence_at_owner(state, *volume);
     if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
@@ -127,7 +127,8 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
   record.set_fence_count(record.fence_count() + 1);
-  for (const TimePoint deadline = state.runtime.now() + kConfirmationTimeout;; co_await sleep_for(kOwnerRetryDelay)) {
+  for (const TimePoint deadline = state.runtime.now() + kFenceConfirmationTimeout;;
+       co_await sleep_for(kOwnerRetryDelay)) {
     const Result<> confirmed = co_await fence_at_former_owner(state, record);
     if (confirmed) break;
     if (state.runtime.now() < deadline) continue;
@@ -139,7 +140,7 @@ Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord reco
 }
 
 Task<> complete_deletions(ControlState& state) {
-  for (;; co_await sleep_for(kConfirmationTimeout)) {
+  for (;; co_await sleep_for(kFenceConfirmationTimeout)) {
     std::vector<Task<Result<>>> fences;
     for (wire::VolumeRecord& record : state.deletions.list_unconfirmed_volumes())
       fences.push_back(fence_deleted_volume(state, std::move(record)));

@@ -1,7 +1,7 @@
 #include "controller/http/flatten_api.h"
 
 #include "controller/http/fence_api.h"
-#include "protocol/methods.h"
+#include "protocol/gateway_methods.h"
 
 namespace strew::api {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "controller/http/api_json.h"
-#include "protocol/controller.pb.h"
+#include "protocol/records.pb.h"
 
 namespace strew::api {
 

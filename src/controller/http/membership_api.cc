@@ -18,11 +18,11 @@ using LaneIndexes = std::map<DiskId, std::vector<int>>;
 
 constexpr std::string_view kDiskPathPrefix = "/v1/disks/";
 constexpr std::string_view kMachinePathPrefix = "/v1/machines/";
-constexpr Duration kConfirmationTimeout = 1500ms;
+constexpr Duration kNodeConfirmationTimeout = 1500ms;
 constexpr Duration kConfirmationPollInterval = 50ms;
 constexpr size_t kMaxDevicePathBytes = 512;
 constexpr int kMaxAddedDeviceCount = 256;
-constexpr size_t kMaxQuotedNameBytes = 200;
+constexpr size_t kMaxQuotedMachineNameBytes = 200;
 constexpr size_t kDisksPerYield = 256;
 
 LaneIndexes list_lane_indexes(const ControlState& state) {
@@ -162,7 +162,8 @@ Result<const DiskEntry*> get_disk(const ControlState& state, const std::string& 
   uint32_t id = 0;
   const DiskEntry* disk = absl::SimpleAtoi(id_text, &id) ? state.disks.find_disk(DiskId{id}) : nullptr;
   if (disk != nullptr) return disk;
-  return make_error(ErrorCode::kNotFound, "there is no disk {}", serialize(id_text.substr(0, kMaxQuotedNameBytes)));
+  return make_error(ErrorCode::kNotFound, "there is no disk {}",
+                    serialize(id_text.substr(0, kMaxQuotedMachineNameBytes)));
 }
 
 Json describe_single_disk(ControlState& state, const DiskEntry& disk) {
@@ -174,7 +175,8 @@ Json describe_single_disk(ControlState& state, const DiskEntry& disk) {
 
 Result<const Machine*> get_machine(const ControlState& state, const std::string& name) {
   if (const Machine* machine = state.registry.find_machine(name)) return machine;
-  return make_error(ErrorCode::kNotFound, "there is no machine {}", serialize(name.substr(0, kMaxQuotedNameBytes)));
+  return make_error(ErrorCode::kNotFound, "there is no machine {}",
+                    serialize(name.substr(0, kMaxQuotedMachineNameBytes)));
 }
 
 Json describe_machine(const Machine& machine) {
@@ -216,7 +218,7 @@ Task<std::optional<DiskId>> find_unconfirmed_disk(const ControlState& state) {
   for (Duration waited{};; waited += kConfirmationPollInterval) {
     const auto disk = std::ranges::find_if(state.disks.get_disks(), is_unconfirmed);
     if (disk == state.disks.get_disks().end()) co_return std::nullopt;
-    if (waited >= kConfirmationTimeout) co_return disk->first;
+    if (waited >= kNodeConfirmationTimeout) co_return disk->first;
     co_await sleep_for(kConfirmationPollInterval);
   }
 }

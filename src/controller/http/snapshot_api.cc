@@ -6,7 +6,7 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/volume_api.h"
 #include "controller/store/request_history.h"
-#include "protocol/methods.h"
+#include "protocol/gateway_methods.h"
 #include "protocol/volume_name.h"
 
 namespace strew::api {

@@ -8,7 +8,7 @@
 namespace strew::api {
 namespace {
 
-constexpr size_t kVolumesPerYield = 10'000;
+constexpr size_t kQueriedVolumesPerYield = 10'000;
 
 Result<Json> parse_query(const std::string& text) {
   const std::set<std::string> names = {"prefix", "gateway", "after", "sort", "offset", "limit"};
@@ -69,7 +69,7 @@ Task<Result<std::vector<VolumeId>>> select_volumes(const ControlState& state, co
     if ((get_gateway_name(state, volume) + '/').starts_with(gateway_prefix)) {
       matches.emplace_back(get_sort_value(key, volume, clients), volume.get_id());
     }
-    if (++visited_count % kVolumesPerYield != 0) continue;
+    if (++visited_count % kQueriedVolumesPerYield != 0) continue;
     const std::string name = volume.get_record().name();
     co_await yield_to_io();
     entry = ids.upper_bound(name);

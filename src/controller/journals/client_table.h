@@ -4,7 +4,7 @@
 #include <map>
 
 #include "placement/ids.h"
-#include "protocol/controller.pb.h"
+#include "protocol/journal_service.pb.h"
 
 namespace strew {
 

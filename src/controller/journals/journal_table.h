@@ -1,5 +1,5 @@
 // The journals, their lanes and their recoverers, and the gateways that own them. The rules of each request are in
-// protocol/controller.proto.
+// protocol/journal_service.proto.
 //
 // Invariants:
 // - A journal goes from OPEN to RECOVERING to DECIDED to deleted, and never back. A gateway name has at most one OPEN.

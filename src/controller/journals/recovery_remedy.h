@@ -4,6 +4,7 @@
 #include <string>
 
 #include "controller/membership/disk_table.h"
+#include "protocol/records.pb.h"
 
 namespace strew {
 

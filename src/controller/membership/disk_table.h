@@ -14,7 +14,6 @@
 #include "base/units.h"
 #include "controller/view/disk_feed.h"
 #include "placement/ring.h"
-#include "protocol/controller.pb.h"
 
 namespace strew {
 

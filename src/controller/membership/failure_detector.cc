@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

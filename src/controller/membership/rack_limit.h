@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/membership/disk_table.h"
+#include "protocol/records.pb.h"
 
 namespace strew {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/conversions.h"
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

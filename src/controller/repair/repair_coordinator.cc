@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/scope_exit.h"
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

@@ -12,14 +12,14 @@ namespace strew {
 namespace {
 
 // More than the ranges of a machine with 12 disks, so that one plan balances them all.
-constexpr size_t kMaxBatchSize = 65'536;
-constexpr size_t kStepsPerYield = 512;
+constexpr size_t kMaxPlanningBatchSize = 65'536;
+constexpr size_t kPlanningStepsPerYield = 512;
 // Ranges are never merged, so a small plan must not cut them far below their usual size.
 constexpr uint64_t kMaxPiecesPerDisk = 16'384;
 // A range that is not measured is planned as an empty one, which can overload its target.
 constexpr size_t kMeasureAttemptCount = 5;
 // These bound the size of a reply, and the requests in flight.
-constexpr size_t kIntervalsPerRequest = 64;
+constexpr size_t kMeasuredIntervalsPerRequest = 64;
 constexpr size_t kMaxConcurrentRequests = 2048;
 
 // Prefers the disks most likely to hold every chunk of the range, and to answer quickly. A disk that has failed to
@@ -70,7 +70,7 @@ void RepairPlanning::update_ring() {
 }
 
 Task<> RepairPlanning::plan_batch() {
-  std::vector<RingPosition> positions = queue_.list_unplanned(kMaxBatchSize);
+  std::vector<RingPosition> positions = queue_.list_unplanned(kMaxPlanningBatchSize);
   if (positions.empty()) co_return;
   const bool accepts_slow_targets = queue_.find_item(positions.front())->accepts_impaired_target;
   std::erase_if(positions, [&](RingPosition first) {
@@ -81,7 +81,7 @@ Task<> RepairPlanning::plan_batch() {
   uint64_t total_bytes = 0;
   co_await measure_items(positions);
   for (size_t index = 0; index < positions.size(); ++index) {
-    if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+    if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
     std::optional<MoveRequest> request = make_request(positions[index]);
     if (!request) continue;
     total_bytes += request->stored_bytes * request->fragments.count();
@@ -97,10 +97,10 @@ Task<> RepairPlanning::plan_batch() {
     for (size_t index = 0; index < requests.size(); ++index) {
       planner.add_request(requests[index]);
       requests[index].chunks = {};
-      if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+      if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
     }
     for (size_t count = 1; planner.assign_next_piece(); ++count) {
-      if (count % kStepsPerYield == 0) co_await yield_to_io();
+      if (count % kPlanningStepsPerYield == 0) co_await yield_to_io();
     }
     while (planner.reduce_max_load()) {
       context_.runtime.count_event("repair.max_load_reduced");
@@ -109,7 +109,7 @@ Task<> RepairPlanning::plan_batch() {
     if (piece_size == PieceSize::kNormal && planner.needs_finer_pieces()) continue;
     for (size_t index = 0; index < requests.size(); ++index) {
       queue_.apply_plan(requests[index].range, requests[index].fragments, planner.get_pieces(index));
-      if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+      if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
     }
     break;
   }
@@ -125,7 +125,7 @@ Task<> RepairPlanning::retry_placements() {
   }
   for (size_t index = 0; index < positions.size(); ++index) {
     queue_.retry_placement(positions[index]);
-    if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+    if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
   }
 }
 
@@ -134,7 +134,7 @@ Task<> RepairPlanning::reassess_targets() {
   for (const auto& [first, item] : queue_.get_items()) positions.push_back(first);
   for (size_t index = 0; index < positions.size(); ++index) {
     queue_.reassess_targets(positions[index]);
-    if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+    if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
   }
 }
 
@@ -147,7 +147,7 @@ Task<> RepairPlanning::measure_items(const std::vector<RingPosition>& positions)
   const std::vector<std::optional<IntervalUsage>> usages = co_await measure_ranges(ranges, false);
   for (size_t index = 0; index < ranges.size(); ++index) {
     queue_.set_measurement(ranges[index], usages[index]);
-    if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+    if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
   }
 }
 
@@ -187,17 +187,17 @@ Task<std::vector<std::optional<IntervalUsage>>> RepairPlanning::measure_ranges(c
     std::map<DiskId, std::vector<std::vector<size_t>>> groups;
     for (size_t index = 0; index < ranges.size(); ++index) {
       if (usages[index]) continue;
-      if (index % kStepsPerYield == kStepsPerYield - 1) co_await yield_to_io();
+      if (index % kPlanningStepsPerYield == kPlanningStepsPerYield - 1) co_await yield_to_io();
       const std::optional<DiskId> disk = choose_measured_disk(ranges[index], queue_.find_item(ranges[index].first),
                                                               context_.disks, unresponsive_disks);
       if (!disk) continue;
       std::vector<std::vector<size_t>>& disk_groups = groups[*disk];
-      if (disk_groups.empty() || disk_groups.back().size() == kIntervalsPerRequest) disk_groups.emplace_back();
+      if (disk_groups.empty() || disk_groups.back().size() == kMeasuredIntervalsPerRequest) disk_groups.emplace_back();
       disk_groups.back().push_back(index);
     }
     for (size_t count = 1; auto& [disk, disk_groups] : groups) {
       for (std::vector<size_t>& indexes : disk_groups) scope.spawn(measure_group(disk, std::move(indexes)));
-      if (count++ % kStepsPerYield == 0) co_await yield_to_io();
+      if (count++ % kPlanningStepsPerYield == 0) co_await yield_to_io();
       co_await scope.join(kMaxConcurrentRequests);
     }
     co_await scope.join();

@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-constexpr std::string_view kKey = "placement/rebuilt";
+constexpr std::string_view kRebuiltBytesKey = "placement/rebuilt";
 // Limits the writes to the metadata store to about 100 KB/s.
 constexpr Duration kFlushIntervalPerDisk = 100us;
 // A disk takes at most 19 bytes of the stored page.
@@ -14,7 +14,7 @@ constexpr int kMaxStoredDiskCount = ChangeGroup::kMaxBytes / 20;
 }  // namespace
 
 Task<Result<>> RebuiltBytes::load() {
-  CO_ASSIGN_OR_RETURN(const auto pages, co_await store_.load<stored::ProgressPage>(std::string(kKey)));
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await store_.load<stored::ProgressPage>(std::string(kRebuiltBytesKey)));
   for (const stored::ProgressPage& page : pages) {
     for (const auto& entry : page.entries()) bytes_by_disk_[DiskId{entry.disk()}] = entry.repair_written_bytes();
   }
@@ -36,7 +36,7 @@ void RebuiltBytes::clear() {
   if (bytes_by_disk_.empty()) return;
   bytes_by_disk_.clear();
   has_unstaged_bytes_ = false;
-  store_.stage(std::move(ChangeGroup().erase(kKey)));
+  store_.stage(std::move(ChangeGroup().erase(kRebuiltBytesKey)));
 }
 
 void RebuiltBytes::flush() {
@@ -50,7 +50,7 @@ void RebuiltBytes::flush() {
     entry.set_disk(std::to_underlying(disk));
     entry.set_repair_written_bytes(bytes);
   }
-  store_.stage_put(kKey, page);
+  store_.stage_put(kRebuiltBytesKey, page);
 }
 
 }  // namespace strew

@@ -8,9 +8,9 @@
 namespace strew {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRestartPollInterval = 250ms;
 constexpr Duration kSecondPassDelay = 30s;
-constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kRestartCheckTimeout = 5s;
 // The attempts span about two minutes, in which a restarted cluster loads its catalogs. Repair then takes the ranges.
 constexpr uint32_t kMaxAttemptCount = 30;
 constexpr size_t kRangesPerBatch = 131'072;
@@ -53,7 +53,7 @@ size_t RestartChecker::count_unchecked_machines() const {
 
 Task<> RestartChecker::run() {
   while (true) {
-    co_await disk_added_.wait(checks_.empty() ? kNoDeadline : context_.runtime.now() + kPollInterval);
+    co_await disk_added_.wait(checks_.empty() ? kNoDeadline : context_.runtime.now() + kRestartPollInterval);
     co_await yield_to_io();
     disk_added_.reset();
     if (!start_due_checks()) continue;
@@ -119,7 +119,8 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
     if (measurement.intervals.empty() || !is_reachable(context_.disks.get_disk(DiskId{id}))) continue;
     requests.spawn([this, id, &measurement, &interval_slots]() -> Task<> {
       const Semaphore::Permit permit = co_await interval_slots.acquire(measurement.intervals.size());
-      auto usages = co_await measure_intervals(context_, DiskId{id}, measurement.intervals, false, kRequestTimeout);
+      auto usages =
+          co_await measure_intervals(context_, DiskId{id}, measurement.intervals, false, kRestartCheckTimeout);
       if (usages) measurement.usages = std::move(*usages);
     });
   }
@@ -192,7 +193,7 @@ void RestartChecker::finish_checks() {
   for (auto& [disk, check] : checks_) {
     if (!std::exchange(check.is_running, false)) continue;
     if (std::exchange(check.is_incomplete, false)) {
-      check.due_time = now + kPollInterval * ++check.attempt_count;
+      check.due_time = now + kRestartPollInterval * ++check.attempt_count;
     } else {
       context_.runtime.count_event("repair.restarted_disk_checked");
       check = {.due_time = now + kSecondPassDelay, .is_first_pass = false};

@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/controller.pb.h"
+#include "protocol/common.pb.h"
+#include "protocol/view_service.pb.h"
 
 namespace strew {
 

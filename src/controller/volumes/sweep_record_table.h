@@ -9,7 +9,7 @@
 
 #include "base/units.h"
 #include "placement/ids.h"
-#include "protocol/controller.pb.h"
+#include "protocol/membership_service.pb.h"
 
 namespace strew {
 

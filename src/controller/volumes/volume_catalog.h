@@ -19,6 +19,7 @@
 #include "controller/volumes/attachment_log.h"
 #include "controller/volumes/detached_volume_queue.h"
 #include "controller/volumes/sweep_record_table.h"
+#include "protocol/volume_service.pb.h"
 
 namespace strew {
 

@@ -2,6 +2,8 @@
 
 #include "base/version.h"
 #include "gateway/ownership/volume_moves.h"
+#include "protocol/journal_methods.h"
+#include "protocol/volume_methods.h"
 #include "volume/index/volume_loader.h"
 
 namespace strew {

@@ -1,5 +1,7 @@
 #include "gateway/ownership/move_batcher.h"
 
+#include "protocol/volume_methods.h"
+
 namespace strew {
 namespace {
 

@@ -5,6 +5,7 @@
 
 #include "placement/ids.h"
 #include "protocol/controller_client.h"
+#include "protocol/volume_service.pb.h"
 
 namespace strew {
 

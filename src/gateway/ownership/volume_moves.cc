@@ -1,5 +1,6 @@
 #include "gateway/ownership/volume_moves.h"
 
+#include "protocol/volume_methods.h"
 #include "volume/flush.h"
 #include "volume/index/checkpoint.h"
 #include "volume/loss/loss_reports.h"
@@ -7,7 +8,7 @@
 namespace strew {
 namespace {
 
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMoveRetryDelay = 100ms;
 constexpr Duration kDrainTimeout = 2s;
 
 using Move = wire::MoveVolumesRequest::Move;
@@ -37,7 +38,7 @@ Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context,
     if (record || record.error().code == ErrorCode::kNotFound) co_return record;
     if (record.error().code == ErrorCode::kFenced) context.journal.get_lanes().fence();
     context.services.runtime.count_event("volume.move_retried");
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(kMoveRetryDelay);
   }
 }
 

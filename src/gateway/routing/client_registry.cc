@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "protocol/client_relay.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

@@ -13,6 +13,7 @@
 #include "chunk/cluster_view.h"
 #include "gateway/settings.h"
 #include "protocol/controller_client.h"
+#include "protocol/volume_service.pb.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

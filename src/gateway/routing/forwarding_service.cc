@@ -2,7 +2,9 @@
 
 #include "gateway/ownership/volume_moves.h"
 #include "protocol/conversions.h"
+#include "protocol/gateway_methods.h"
 #include "protocol/volume_credential.h"
+#include "protocol/volume_methods.h"
 #include "volume/index/index_scan.h"
 #include "volume/snapshot/snapshot_capture.h"
 #include "volume/volume_reader.h"

@@ -1,6 +1,7 @@
 #include "gateway/routing/routed_session.h"
 
 #include "base/deadline.h"
+#include "protocol/gateway_methods.h"
 #include "volume/volume_reader.h"
 
 namespace strew {

@@ -1,6 +1,7 @@
 #include "gateway/routing/snapshot_exports.h"
 
 #include "chunk/node_relay.h"
+#include "protocol/volume_methods.h"
 #include "volume/index/volume_loader.h"
 #include "volume/loss/lost_records.h"
 #include "volume/snapshot/index_comparison.h"

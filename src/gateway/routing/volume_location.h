@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "protocol/controller.pb.h"
+#include "protocol/volume_service.pb.h"
 #include "runtime/sync.h"
 
 namespace strew {

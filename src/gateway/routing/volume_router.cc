@@ -5,11 +5,12 @@
 #include "chunk/node_relay.h"
 #include "gateway/ownership/volume_moves.h"
 #include "gateway/routing/limited_session.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {
 
-constexpr Duration kOpenTimeout = 45s;
+constexpr Duration kRouteOpenTimeout = 45s;
 constexpr Duration kLookupTimeout = 1s;
 constexpr Duration kLookupInterval = 50ms;
 constexpr Duration kRouteRetention = 10min;
@@ -206,7 +207,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   if (const Result<> valid = validate_volume_reference(export_name); !valid) {
     co_return make_error(ErrorCode::kNotFound, "{}", valid.error().message);
   }
-  const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
+  const TimePoint deadline = services_.runtime.now() + kRouteOpenTimeout;
   CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
   CO_RETURN_IF_ERROR(check_export_name(record, export_name));
   std::shared_ptr<Route> route = routes_[VolumeId{record.id()}];

@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "journal/lane_set.h"
+#include "protocol/journal_methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

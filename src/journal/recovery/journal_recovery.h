@@ -7,6 +7,8 @@
 
 #include "journal/cluster_services.h"
 #include "journal/recovery/spare_slices.h"
+#include "protocol/node.pb.h"
+#include "protocol/records.pb.h"
 #include "runtime/task_scope.h"
 
 namespace strew {

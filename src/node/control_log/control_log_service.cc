@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/control_log_methods.h"
+
 namespace strew {
 namespace {
 

@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "base/units.h"
-#include "protocol/controller.pb.h"
+#include "protocol/membership_service.pb.h"
 
 namespace strew {
 

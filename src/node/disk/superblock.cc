@@ -10,7 +10,7 @@ namespace strew {
 namespace {
 
 // The superblock and its checksum lie in the first 512 bytes, which a crash cannot tear.
-constexpr size_t kChecksumOffset = 508;
+constexpr size_t kSuperblockChecksumOffset = 508;
 // The offsets of docs/formats/disk.md.
 static_assert(offsetof(Superblock, format_version) == 8 && offsetof(Superblock, uuid) == 80 &&
               offsetof(Superblock, disk_id) == 112 && offsetof(Superblock, checkpoint_slot) == 136 &&
@@ -37,16 +37,18 @@ Buffer encode_superblock(const Superblock& superblock) {
   Buffer sector = Buffer::allocate_aligned(kSectorBytes);
   std::ranges::fill(sector, uint8_t{0});
   store_value(sector.data(), superblock);
-  store_value(sector.data() + kChecksumOffset, compute_checksum(sector.span().first(kChecksumOffset)));
+  store_value(sector.data() + kSuperblockChecksumOffset,
+              compute_checksum(sector.span().first(kSuperblockChecksumOffset)));
   return sector;
 }
 
 Result<Superblock> decode_superblock(Bytes sector) {
-  if (sector.size() < kChecksumOffset + sizeof(uint32_t) ||
+  if (sector.size() < kSuperblockChecksumOffset + sizeof(uint32_t) ||
       load_value<Superblock>(sector.data()).magic != Superblock().magic) {
     return make_error(ErrorCode::kNotFound, "the sector has no superblock");
   }
-  if (load_value<uint32_t>(sector.data() + kChecksumOffset) != compute_checksum(sector.first(kChecksumOffset))) {
+  if (load_value<uint32_t>(sector.data() + kSuperblockChecksumOffset) !=
+      compute_checksum(sector.first(kSuperblockChecksumOffset))) {
     return make_error(ErrorCode::kCorrupt, "the superblock fails its checksum");
   }
   const auto superblock = load_value<Superblock>(sector.data());

@@ -13,7 +13,7 @@
 #include "node/catalog/catalog.h"
 #include "node/fragments/tombstone_set.h"
 #include "node/sweep_batch.h"
-#include "protocol/methods.h"
+#include "protocol/node.pb.h"
 
 namespace strew {
 

@@ -15,7 +15,8 @@
 #include <vector>
 
 #include "node/lanes/lane_log.h"
-#include "protocol/methods.h"
+#include "protocol/node.pb.h"
+#include "rpc/message.h"
 
 namespace strew {
 

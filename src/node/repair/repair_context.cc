@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "chunk/fragment_requests.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

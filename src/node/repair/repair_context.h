@@ -11,7 +11,7 @@
 #include "node/local_fragment_service.h"
 #include "node/repair/repair_budget.h"
 #include "node/repair/repair_settings.h"
-#include "protocol/methods.h"
+#include "protocol/membership_service.pb.h"
 #include "rpc/client.h"
 #include "runtime/thread.h"
 

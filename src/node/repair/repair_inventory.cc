@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

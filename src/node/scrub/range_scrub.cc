@@ -1,6 +1,7 @@
 #include "node/scrub/range_scrub.h"
 
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kPacketBytes = 9000;
+constexpr size_t kPartitionedPacketBytes = 9000;
 constexpr Duration kMaxRetransmitDelay = 200ms;  // The minimum retransmission timeout of Linux.
 
 struct PortPath {
@@ -63,7 +63,7 @@ class PartitionedSocket final : public Socket {
 
   Task<> wait_for_delivery(PortPath path, size_t size_bytes) {
     co_await wait_until_unblocked(path, size_bytes);
-    for (size_t offset = 0; offset < size_bytes; offset += kPacketBytes) {
+    for (size_t offset = 0; offset < size_bytes; offset += kPartitionedPacketBytes) {
       if (std::cmp_greater_equal(runtime_.generate_random() % 100, path.get_loss_percent())) continue;
       co_await sleep_for(Duration(runtime_.generate_random() % kMaxRetransmitDelay.count()));
       break;

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "protocol/volume_methods.h"
 #include "volume/index/index_scan.h"
 
 namespace strew {

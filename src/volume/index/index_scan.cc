@@ -5,7 +5,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kExtentsPerStep = 2048;
+constexpr size_t kScannedExtentsPerStep = 2048;
 
 Result<> check_snapshots_known(Volume& volume) {
   if (volume.get_shared_chunks().is_known()) return {};
@@ -25,7 +25,7 @@ Task<Result<>> scan_all_extents(const VolumeIndex& index, absl::FunctionRef<void
           if (needs_page) return false;
           visit(extent);
           cursor = extent.blocks.end;
-          return ++visited_count % kExtentsPerStep != 0;
+          return ++visited_count % kScannedExtentsPerStep != 0;
         },
         IndexAccess::kBackground);
     if (needs_page) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/loss_limits.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

@@ -1,6 +1,7 @@
 // Tells the controller about a volume's lost and undecided blocks.
 #pragma once
 
+#include "protocol/volume_service.pb.h"
 #include "volume/volume.h"
 
 namespace strew {

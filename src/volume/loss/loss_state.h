@@ -13,7 +13,7 @@
 
 #include "base/result.h"
 #include "protocol/chunk.h"
-#include "protocol/controller.pb.h"
+#include "protocol/records.pb.h"
 
 namespace strew {
 

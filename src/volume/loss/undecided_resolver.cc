@@ -1,5 +1,6 @@
 #include "volume/loss/undecided_resolver.h"
 
+#include "protocol/journal_methods.h"
 #include "volume/index/checkpoint.h"
 #include "volume/loss/loss_reports.h"
 #include "volume/loss/lost_records.h"

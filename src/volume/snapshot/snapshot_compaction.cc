@@ -19,7 +19,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentChunks = 4;
-constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kCompactionRetryDelay = 250ms;
 constexpr size_t kMaxRefusalCount = 240;
 constexpr Duration kDeletionTimeout = 30s;
 constexpr size_t kAssignedExtentsPerStep = 1024;
@@ -84,7 +84,7 @@ class Compaction {
         co_return make_error(ErrorCode::kConflict, "the snapshots of volume {} have changed", volume_.get_id());
       }
       if (is_first_step && is_complete) break;
-      if (!is_applied) co_await sleep_for(kRetryDelay);
+      if (!is_applied) co_await sleep_for(kCompactionRetryDelay);
       if (!is_complete && is_applied) co_await delete_replaced_indexes();
     }
     co_return co_await relocate_volume_extents();
@@ -284,7 +284,7 @@ class Compaction {
   Task<Result<Chunk>> write_base_chunk(BufferChain data) {
     Result<UncommittedChunk> written = co_await volume_.write_chunk(data, wire::TRAFFIC_GC);
     while (has_error(written, ErrorCode::kNoSpace) && volume_.get_runtime().now() < deletion_deadline_) {
-      co_await sleep_for(kRetryDelay);
+      co_await sleep_for(kCompactionRetryDelay);
       written = co_await volume_.write_chunk(data, wire::TRAFFIC_GC);
     }
     CO_RETURN_IF_ERROR(written);

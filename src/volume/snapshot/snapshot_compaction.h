@@ -5,6 +5,7 @@
 // which of the old and new chunks are unreferenced, whatever the outcome was.
 #pragma once
 
+#include "protocol/volume_service.pb.h"
 #include "volume/volume.h"
 
 namespace strew {

@@ -1,5 +1,6 @@
 #include "volume/snapshot/snapshot_index.h"
 
+#include "protocol/volume_methods.h"
 #include "volume/index/index_scan.h"
 #include "volume/index/volume_loader.h"
 

@@ -1,6 +1,7 @@
 // A volume's snapshots as its owner sees them: their roots in the catalog, and their indexes.
 #pragma once
 
+#include "protocol/volume_service.pb.h"
 #include "volume/volume.h"
 
 namespace strew {

@@ -4,6 +4,7 @@
 // Invariant: as in snapshot_compaction.h. A new root only adds runs, so it retains all that the snapshot's clones read.
 #pragma once
 
+#include "protocol/volume_service.pb.h"
 #include "volume/loss/undecided_resolver.h"
 
 namespace strew {

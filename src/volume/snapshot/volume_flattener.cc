@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kReplyTimeout = 1s;
 constexpr Duration kPollInterval = 50ms;
 // A step holds the base lock, which GC and merges wait for.
-constexpr size_t kExtentsPerStep = 16384;
-constexpr uint64_t kChunksPerStep = 16;
+constexpr size_t kFlattenedExtentsPerStep = 16384;
+constexpr uint64_t kFlattenedChunksPerStep = 16;
 // Each step rewrites the indexes of the snapshots, and holds its extents in memory.
 constexpr size_t kChunksPerSnapshotStep = 256;
 
@@ -37,11 +37,11 @@ Result<> check_attached(const Volume& volume) {
 // Returns the inherited extents of one step, and advances cursor past them.
 Task<Result<std::vector<LiveExtent>>> find_inherited_extents(Volume& volume, uint64_t& cursor) {
   std::vector<LiveExtent> inherited;
-  uint64_t remaining_blocks = kChunksPerStep * volume.get_context().settings.chunk_blocks;
-  for (size_t visited_count = 0; visited_count < kExtentsPerStep && cursor < kBlockAddressLimit;) {
+  uint64_t remaining_blocks = kFlattenedChunksPerStep * volume.get_context().settings.chunk_blocks;
+  for (size_t visited_count = 0; visited_count < kFlattenedExtentsPerStep && cursor < kBlockAddressLimit;) {
     CO_ASSIGN_OR_RETURN(const auto extents,
                         co_await list_first_extents(volume.get_state().get_index(), {cursor, kBlockAddressLimit},
-                                                    kExtentsPerStep - visited_count));
+                                                    kFlattenedExtentsPerStep - visited_count));
     visited_count += extents.size();
     for (const Extent& extent : extents) {
       cursor = extent.blocks.end;

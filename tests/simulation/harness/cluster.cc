@@ -1,6 +1,7 @@
 #include "tests/simulation/harness/cluster.h"
 
 #include "base/scope_exit.h"
+#include "protocol/api_methods.h"
 
 namespace strew {
 namespace {

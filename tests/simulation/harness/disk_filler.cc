@@ -2,7 +2,7 @@
 
 #include "chunk/codec/chunk_codec.h"
 #include "protocol/conversions.h"
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

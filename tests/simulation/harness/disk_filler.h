@@ -4,6 +4,7 @@
 // which sweep removes, and the slices of a lane that no journal has.
 #pragma once
 
+#include "protocol/node.pb.h"
 #include "tests/simulation/harness/cluster.h"
 
 namespace strew {

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "protocol/conversions.h"
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 #include "rpc/frame.h"
 #include "tests/simulation/harness/machine_matching.h"
 

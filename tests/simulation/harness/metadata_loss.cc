@@ -1,5 +1,7 @@
 #include "tests/simulation/harness/metadata_loss.h"
 
+#include "protocol/api_methods.h"
+
 namespace strew {
 
 void damage_metadata(SimulatedCluster& cluster, const SimulatedMetadataStore::Snapshot& old_snapshot) {

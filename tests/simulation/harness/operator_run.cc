@@ -24,7 +24,7 @@ enum class CommandKind : uint8_t {
   kDeletion
 };
 
-ClusterSettings generate_cluster_settings(SeededRandom& random, bool is_logging_enabled) {
+ClusterSettings generate_operator_settings(SeededRandom& random, bool is_logging_enabled) {
   ClusterSettings settings;
   settings.machine_count = random.generate_between(12, 14);
   settings.volume_count = 2;
@@ -43,7 +43,7 @@ struct VolumeModel {
 class OperatorRun {
  public:
   OperatorRun(uint64_t seed, bool is_logging_enabled)
-      : random_(seed), cluster_(seed, generate_cluster_settings(random_, is_logging_enabled)) {}
+      : random_(seed), cluster_(seed, generate_operator_settings(random_, is_logging_enabled)) {}
 
   Simulator& get_simulator() { return cluster_.get_simulator(); }
 

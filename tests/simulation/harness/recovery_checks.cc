@@ -7,11 +7,14 @@
 #include "chunk/codec/fragment_format.h"
 #include "chunk/read/verifier.h"
 #include "protocol/conversions.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {
 
-constexpr Duration kRecoveryTimeout = 300s;
+constexpr Duration kRecoveryCheckTimeout = 300s;
 
 Result<std::vector<VolumeId>> list_volume_ids(SimulatedCluster& cluster) {
   ASSIGN_OR_RETURN(const nlohmann::json volumes, cluster.call_api("GET", "/v1/volumes"));
@@ -129,20 +132,20 @@ Result<> wait_for_health(SimulatedCluster& cluster, std::string_view expected_he
     if (status.at("health").get<std::string>() == expected_health) return {};
     return make_error(ErrorCode::kUnavailable, "health is not {}: {}", expected_health, status.dump());
   };
-  return cluster.wait_until(check_health, kRecoveryTimeout);
+  return cluster.wait_until(check_health, kRecoveryCheckTimeout);
 }
 
 Result<> check_recovery(SimulatedCluster& cluster, Workload& workload) {
   cluster.get_admin().get_logger().info("recovery_check_started");
-  RETURN_IF_ERROR(workload.wait_for_progress(kRecoveryTimeout));
+  RETURN_IF_ERROR(workload.wait_for_progress(kRecoveryCheckTimeout));
   RETURN_IF_ERROR(workload.suspend());
-  RETURN_IF_ERROR(workload.read_all_volumes(kRecoveryTimeout));
+  RETURN_IF_ERROR(workload.read_all_volumes(kRecoveryCheckTimeout));
   RETURN_IF_ERROR(workload.get_history().check_linearizability());
   RETURN_IF_ERROR(wait_for_health(cluster, "ok"));
-  RETURN_IF_ERROR(cluster.wait_until([&] { return check_rebalanced(cluster); }, kRecoveryTimeout));
-  RETURN_IF_ERROR(cluster.wait_until([&] { return check_no_leaked_space(cluster); }, kRecoveryTimeout, 2s));
-  RETURN_IF_ERROR(cluster.wait_until([&] { return verify_chunks(cluster); }, kRecoveryTimeout, 10s));
-  return cluster.wait_until([&] { return check_no_retries(cluster); }, kRecoveryTimeout);
+  RETURN_IF_ERROR(cluster.wait_until([&] { return check_rebalanced(cluster); }, kRecoveryCheckTimeout));
+  RETURN_IF_ERROR(cluster.wait_until([&] { return check_no_leaked_space(cluster); }, kRecoveryCheckTimeout, 2s));
+  RETURN_IF_ERROR(cluster.wait_until([&] { return verify_chunks(cluster); }, kRecoveryCheckTimeout, 10s));
+  return cluster.wait_until([&] { return check_no_retries(cluster); }, kRecoveryCheckTimeout);
 }
 
 }  // namespace strew

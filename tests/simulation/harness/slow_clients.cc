@@ -1,6 +1,7 @@
 #include "tests/simulation/harness/slow_clients.h"
 
 #include "gateway/nbd/nbd_stream.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

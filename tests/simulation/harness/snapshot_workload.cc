@@ -4,12 +4,10 @@
 #include <cstring>
 
 #include "base/scope_exit.h"
-#include "protocol/methods.h"
+#include "protocol/api_methods.h"
 
 namespace strew {
 namespace {
-
-using Kind = ClientRequest::Kind;
 
 constexpr uint64_t kVolumeBlocks = 256;
 constexpr uint64_t kVolumeBytes = kVolumeBlocks * kBlockBytes;
@@ -150,15 +148,16 @@ Task<Result<>> SnapshotWorkload::send_write(Session& session, Volume& volume) {
   if (!volume.pending_write) {
     const uint64_t block_count = random_.generate_between(1, random_.generate_bool(0.04) ? kVolumeBlocks / 2 : 3);
     const bool is_zeros = random_.generate_bool(0.1);
-    volume.pending_write = {.kind = is_zeros ? Kind::kWriteZeros : Kind::kWrite,
+    volume.pending_write = {.kind = is_zeros ? ClientRequest::Kind::kWriteZeros : ClientRequest::Kind::kWrite,
                             .offset = random_.generate_between(0, kVolumeBlocks - block_count) * kBlockBytes,
                             .size_bytes = block_count * kBlockBytes,
                             .id = is_zeros ? 0 : ++last_id_};
     if (volume.open_snapshot != nullptr) volume.open_snapshot->concurrent_writes.push_back(*volume.pending_write);
   }
   const ClientRequest write = *volume.pending_write;
-  CO_RETURN_IF_ERROR(co_await (write.kind == Kind::kWrite ? session.write(write.offset, generate_write_data(write))
-                                                          : session.write_zeros(write.offset, write.size_bytes)));
+  CO_RETURN_IF_ERROR(co_await (write.kind == ClientRequest::Kind::kWrite
+                                   ? session.write(write.offset, generate_write_data(write))
+                                   : session.write_zeros(write.offset, write.size_bytes)));
   apply_write(write, volume.content);
   volume.pending_write.reset();
   co_return {};

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "node/disk_set.h"
+#include "protocol/volume_methods.h"
 #include "tests/simulation/harness/machine_matching.h"
 #include "tests/simulation/harness/recovery_checks.h"
 
@@ -10,7 +11,7 @@ namespace strew {
 namespace {
 
 // Delays are counted in replies, so that the time without a leader does not count.
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kStatusPollInterval = 250ms;
 // An incomplete write is promised to show after about 1 s, and a silent machine after 2 s.
 constexpr size_t kMaxFalseReplyCount = 6;
 constexpr uint64_t kDetectionReplyCount = 8;
@@ -28,7 +29,7 @@ StatusMonitor::StatusMonitor(SimulatedCluster& cluster, bool expects_false_statu
 
 Task<> StatusMonitor::run() {
   while (cluster_.check_no_violation()) {
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(kStatusPollInterval);
     const Result<nlohmann::json> status = co_await cluster_.send_api_request("GET", "/v1/status");
     if (!status || !status->contains("tolerated_failure_count")) continue;
     ++reply_count_;

@@ -3,11 +3,10 @@
 #include <fmt/ranges.h>
 
 #include "base/scope_exit.h"
+#include "protocol/api_methods.h"
 
 namespace strew {
 namespace {
-
-using Kind = ClientRequest::Kind;
 
 constexpr double kSequentialReadProbability = 0.01;
 constexpr double kWriteBurstProbability = 0.004;
@@ -44,7 +43,9 @@ Result<> Workload::wait_for_progress(Duration timeout) {
   successes_.clear();
   const auto check_progress = [this]() -> Result<> {
     for (const TestVolume& volume : cluster_.get_volumes()) {
-      if (successes_.contains({volume.id, Kind::kRead}) && successes_.contains({volume.id, Kind::kWrite})) continue;
+      if (successes_.contains({volume.id, ClientRequest::Kind::kRead}) &&
+          successes_.contains({volume.id, ClientRequest::Kind::kWrite}))
+        continue;
       return make_error(ErrorCode::kTimeout, "no progress on volume={}", volume.id);
     }
     return {};
@@ -81,7 +82,8 @@ Result<> Workload::delete_filler_volume() {
 
 // Its data is not checked.
 Task<> Workload::fill_cluster(SessionProvider& sessions) {
-  const Buffer data = generate_write_data({.kind = Kind::kWrite, .size_bytes = kFillerWriteBytes, .id = UINT32_MAX});
+  const Buffer data =
+      generate_write_data({.kind = ClientRequest::Kind::kWrite, .size_bytes = kFillerWriteBytes, .id = UINT32_MAX});
   while (true) {
     co_await sleep_for(1s);
     const std::string export_name = filler_export_name_;
@@ -170,7 +172,8 @@ Task<> Workload::use_session(Connection connection) {
     tasks.spawn([&]() -> Task<> {
       co_await sleep_until(end_time);
       TaskScope write(process);
-      if (is_enabled_.is_set()) write.spawn(execute_write(connection, {Kind::kWrite, volume, 0, kHotBytes}));
+      if (is_enabled_.is_set())
+        write.spawn(execute_write(connection, {ClientRequest::Kind::kWrite, volume, 0, kHotBytes}));
       is_finished.set();
       co_await write.join();
     });
@@ -193,7 +196,7 @@ Task<> Workload::send_requests(Connection connection, TimePoint end_time) {
     if (volumes_to_scan_.contains(volume)) {
       for (uint64_t offset = 0; result && offset < session.get_size_bytes(); offset += kScanBytes) {
         const uint64_t size_bytes = std::min(kScanBytes, session.get_size_bytes() - offset);
-        result = co_await execute_read(connection, {Kind::kRead, volume, offset, size_bytes});
+        result = co_await execute_read(connection, {ClientRequest::Kind::kRead, volume, offset, size_bytes});
       }
       if (result) volumes_to_scan_.erase(volume);
     } else if (is_enabled_.is_set() && random.generate_bool(kSequentialReadProbability)) {
@@ -202,8 +205,8 @@ Task<> Workload::send_requests(Connection connection, TimePoint end_time) {
       result = co_await write_concurrently(connection);
     } else if (is_enabled_.is_set()) {
       const ClientRequest request = generate_request(volume);
-      result = co_await (request.kind == Kind::kRead ? execute_read(connection, request)
-                                                     : execute_write(connection, request));
+      result = co_await (request.kind == ClientRequest::Kind::kRead ? execute_read(connection, request)
+                                                                    : execute_write(connection, request));
     }
     if (has_error(result, ErrorCode::kSessionEnded)) co_return;
     // Wake-ups on a grid of the clock make the requests of one session overlap in time.
@@ -220,7 +223,8 @@ Task<> Workload::poll_hot_blocks(Connection connection, TimePoint end_time) {
          !connection.client.has_closed()) {
     if (is_enabled_.is_set()) {
       const uint64_t offset = kBlockBytes * random.generate_below(kHotBytes / kBlockBytes);
-      const Result<> result = co_await execute_read(connection, {Kind::kRead, connection.volume, offset, kBlockBytes});
+      const Result<> result =
+          co_await execute_read(connection, {ClientRequest::Kind::kRead, connection.volume, offset, kBlockBytes});
       if (has_error(result, ErrorCode::kSessionEnded)) co_return;
     }
     co_await sleep_for(random.generate_duration(settings_.poll_interval));
@@ -232,8 +236,8 @@ Task<Result<>> Workload::read_sequentially(Connection connection) {
   ClientRequest request = generate_request(connection.volume);
   for (int count = 0; count < 16 && request.offset + request.size_bytes <= connection.session.get_size_bytes();
        ++count) {
-    CO_RETURN_IF_ERROR(
-        co_await execute_read(connection, {Kind::kRead, request.volume, request.offset, request.size_bytes}));
+    CO_RETURN_IF_ERROR(co_await execute_read(
+        connection, {ClientRequest::Kind::kRead, request.volume, request.offset, request.size_bytes}));
     request.offset += request.size_bytes;
   }
   co_return {};
@@ -246,7 +250,7 @@ Task<Result<>> Workload::write_concurrently(Connection connection) {
   std::vector<Task<Result<>>> writes;
   for (int count = 0; count < 3; ++count) {
     const uint64_t offset = cluster_.get_simulator().get_random().generate_between(0, last_block) * kBlockBytes;
-    writes.push_back(execute_write(connection, {Kind::kWrite, connection.volume, offset, size_bytes}));
+    writes.push_back(execute_write(connection, {ClientRequest::Kind::kWrite, connection.volume, offset, size_bytes}));
   }
   const std::vector<Result<>> results = co_await await_all(std::move(writes));
   for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
@@ -255,9 +259,10 @@ Task<Result<>> Workload::write_concurrently(Connection connection) {
 
 ClientRequest Workload::generate_request(VolumeId volume) {
   SeededRandom& random = cluster_.get_simulator().get_random();
-  ClientRequest request{.kind = Kind::kRead, .volume = volume};
+  ClientRequest request{.kind = ClientRequest::Kind::kRead, .volume = volume};
   if (!random.generate_bool(settings_.read_probability)) {
-    request.kind = random.generate_bool(settings_.write_zeros_probability) ? Kind::kWriteZeros : Kind::kWrite;
+    request.kind = random.generate_bool(settings_.write_zeros_probability) ? ClientRequest::Kind::kWriteZeros
+                                                                           : ClientRequest::Kind::kWrite;
   }
   const uint64_t volume_bytes = cluster_.get_settings().volume_bytes;
   const uint64_t unit_bytes = random.generate_bool(0.3) ? kTestSectorBytes : kBlockBytes;
@@ -310,14 +315,14 @@ Task<Result<>> Workload::execute_write(Connection connection, ClientRequest requ
     runtime.count_event(is_acknowledged ? "client.write_acknowledged" : "client.write_unacknowledged");
     runtime.get_logger().debug("client_write request={} volume={} offset={} size={} is_zeros={} is_acknowledged={}",
                                request.id, request.volume, request.offset, request.size_bytes,
-                               request.kind == Kind::kWriteZeros, is_acknowledged);
+                               request.kind == ClientRequest::Kind::kWriteZeros, is_acknowledged);
   });
   if (connection.client.has_queue()) {
     co_await sleep_for(cluster_.get_simulator().get_random().generate_duration(kQueueDelay));
   }
-  const Result<> result =
-      co_await (request.kind == Kind::kWrite ? session.write(request.offset, generate_write_data(request))
-                                             : session.write_zeros(request.offset, request.size_bytes));
+  const Result<> result = co_await (request.kind == ClientRequest::Kind::kWrite
+                                        ? session.write(request.offset, generate_write_data(request))
+                                        : session.write_zeros(request.offset, request.size_bytes));
   if (!result) {
     record_error(runtime, request, result.error());
     co_return result;
@@ -326,14 +331,14 @@ Task<Result<>> Workload::execute_write(Connection connection, ClientRequest requ
   if (is_fenced)
     cluster_.report_violation(fmt::format("request={} was sent after a fence and acknowledged", request.id));
   ++counts_.write_count;
-  if (request.kind == Kind::kWrite) counts_.written_bytes += request.size_bytes;
+  if (request.kind == ClientRequest::Kind::kWrite) counts_.written_bytes += request.size_bytes;
   successes_.insert({request.volume, request.kind});
   co_return {};
 }
 
 void Workload::record_error(Runtime& runtime, const ClientRequest& request, const Error& error) {
-  ++(request.kind == Kind::kRead ? counts_.read_errors : counts_.write_errors)[error.code];
-  runtime.count_event(request.kind == Kind::kRead ? "client.read_error" : "client.write_error");
+  ++(request.kind == ClientRequest::Kind::kRead ? counts_.read_errors : counts_.write_errors)[error.code];
+  runtime.count_event(request.kind == ClientRequest::Kind::kRead ? "client.read_error" : "client.write_error");
   runtime.get_logger().info("client_error request={} code={} error={}", request.id, std::to_underlying(error.code),
                             error.message);
   if (error.code == ErrorCode::kDataLoss) {

@@ -5,6 +5,10 @@
 
 #include "chunk/codec/fragment_format.h"
 #include "protocol/conversions.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

@@ -6,6 +6,9 @@
 #include <vector>
 
 #include "chunk/chunk_client.h"
+#include "protocol/gateway.pb.h"
+#include "protocol/node.pb.h"
+#include "protocol/volume_service.pb.h"
 #include "rpc/server.h"
 #include "runtime/simulator/simulator.h"
 

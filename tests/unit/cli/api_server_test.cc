@@ -4,7 +4,7 @@
 #include "cli/api_client.h"
 #include "cli/key_file.h"
 #include "cli/metrics.h"
-#include "protocol/methods.h"
+#include "protocol/api_methods.h"
 #include "rpc/server.h"
 #include "tests/unit/runtime/linux/linux_fixture.h"
 

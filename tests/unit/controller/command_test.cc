@@ -3,6 +3,9 @@
 
 #include "controller/http/api_caller.h"
 #include "controller/http/command_routes.h"
+#include "protocol/api_methods.h"
+#include "protocol/journal_methods.h"
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,4 +1,6 @@
 #include "controller/store/leader_store.h"
+#include "protocol/api_methods.h"
+#include "protocol/view_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,3 +1,6 @@
+#include "protocol/journal_methods.h"
+#include "protocol/membership_methods.h"
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,5 +1,6 @@
 #include "controller/volumes/snapshot_catalog.h"
 
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

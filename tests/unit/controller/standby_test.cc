@@ -1,4 +1,5 @@
 #include "chunk/cluster_view.h"
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -2,6 +2,14 @@
 
 #include "base/scope_exit.h"
 #include "chunk/map_relay.h"
+#include "protocol/api_methods.h"
+#include "protocol/control_log_methods.h"
+#include "protocol/gateway_methods.h"
+#include "protocol/journal_methods.h"
+#include "protocol/membership_methods.h"
+#include "protocol/node_methods.h"
+#include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {

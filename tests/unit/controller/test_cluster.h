@@ -7,7 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/controller.h"
+#include "protocol/control_log.pb.h"
 #include "protocol/controller_client.h"
+#include "protocol/journal_service.pb.h"
+#include "protocol/membership_service.pb.h"
 #include "rpc/server.h"
 #include "runtime/simulator/metadata_store.h"
 #include "runtime/simulator/simulator.h"

@@ -1,5 +1,6 @@
 #include "chunk/cluster_view.h"
 #include "controller/repair/placement_store.h"
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,6 +1,9 @@
 #include "controller/volumes/volume_catalog.h"
 
 #include "controller/http/api_caller.h"
+#include "protocol/api_methods.h"
+#include "protocol/membership_methods.h"
+#include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {

@@ -1,5 +1,6 @@
 #include "protocol/control_log.h"
 #include "controller/control_log/record_stream.h"
+#include "protocol/control_log_methods.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 #include "rpc/client.h"
 #include "rpc/handshake.h"
 #include "rpc/server.h"

@@ -8,12 +8,12 @@
 namespace strew {
 namespace {
 
-constexpr uint64_t kBlockCount = 8192;
+constexpr uint64_t kMappedBlockCount = 8192;
 
 // Most are short, so that leaves fill and split. A few span several leaves.
 Extent generate_extent(std::mt19937& random, uint32_t sequence) {
-  const uint64_t first = random() % kBlockCount;
-  const uint64_t end = std::min(kBlockCount, first + 1 + random() % (random() % 200 == 0 ? kMaxChunkBlocks : 4));
+  const uint64_t first = random() % kMappedBlockCount;
+  const uint64_t end = std::min(kMappedBlockCount, first + 1 + random() % (random() % 200 == 0 ? kMaxChunkBlocks : 4));
   if (random() % 8 == 0) return {{first, end}, Extent::Kind::kZeros};
   return {{first, end}, Extent::Kind::kStored, {{.sequence = sequence}, kMaxChunkBlocks}};
 }
@@ -21,8 +21,9 @@ Extent generate_extent(std::mt19937& random, uint32_t sequence) {
 TEST(ExtentMapTest, MatchesAnArrayThroughSplitsAndRemovalsOfLeaves) {
   std::mt19937 random(1);
   ExtentMap map;
-  std::vector<Extent> expected(kBlockCount);
-  for (uint64_t block = 0; block < kBlockCount; ++block) expected[block] = {{block, block + 1}, Extent::Kind::kUnknown};
+  std::vector<Extent> expected(kMappedBlockCount);
+  for (uint64_t block = 0; block < kMappedBlockCount; ++block)
+    expected[block] = {{block, block + 1}, Extent::Kind::kUnknown};
   std::map<ChunkId, uint64_t> live_blocks;
   for (uint32_t sequence = 1; sequence <= 20'000; ++sequence) {
     const Extent extent = generate_extent(random, sequence);
@@ -44,7 +45,7 @@ TEST(ExtentMapTest, MatchesAnArrayThroughSplitsAndRemovalsOfLeaves) {
     ASSERT_EQ(covered, expected_covered);
     ASSERT_EQ(map.get_chunk_count(), live_blocks.size());
 
-    BlockRange range = sequence % 1000 == 0 ? BlockRange{0, kBlockCount} : generate_extent(random, 0).blocks;
+    BlockRange range = sequence % 1000 == 0 ? BlockRange{0, kMappedBlockCount} : generate_extent(random, 0).blocks;
     map.visit_extents(range, [&](const Extent& found) {
       EXPECT_EQ(found.blocks.first, range.first);
       for (; range.first < found.blocks.end; ++range.first) {

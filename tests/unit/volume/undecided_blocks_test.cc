@@ -11,7 +11,7 @@
 namespace strew {
 namespace {
 
-constexpr uint64_t kBlockCount = 3;
+constexpr uint64_t kUndecidedVolumeBlocks = 3;
 constexpr VolumeId kVolume{5};
 
 Record make_data_record(BlockRange blocks, uint8_t value) {
@@ -38,7 +38,7 @@ uint8_t read_value(const VolumeState& state, uint64_t block) {
 
 std::vector<Extent> list_index(const VolumeState& state, const BlockSet& excluded_blocks) {
   std::vector<Extent> extents;
-  excluded_blocks.visit_gaps({0, kBlockCount}, [&](BlockRange gap) {
+  excluded_blocks.visit_gaps({0, kUndecidedVolumeBlocks}, [&](BlockRange gap) {
     state.get_index().visit_extents(gap, [&](const Extent& extent) {
       extents.push_back(extent);
       return true;
@@ -51,7 +51,7 @@ class RandomHistory {
  public:
   explicit RandomHistory(uint64_t seed) : random_(seed) {
     allowed_values_.fill({0});
-    record_.set_size_bytes(kBlockCount * kBlockBytes);
+    record_.set_size_bytes(kUndecidedVolumeBlocks * kBlockBytes);
     loss_.apply_record(record_);
     open_journal();
     // Each history omits some kinds of steps, which makes long sequences of the others likelier.
@@ -126,7 +126,7 @@ class RandomHistory {
   }
 
   void check_reads(const BlockSet& excluded_blocks = {}) {
-    for (uint64_t block = 0; block < kBlockCount; ++block) {
+    for (uint64_t block = 0; block < kUndecidedVolumeBlocks; ++block) {
       if (state_.get_undecided().overlaps({block, block + 1}) || excluded_blocks.overlaps({block, block + 1})) continue;
       const uint8_t value = read_value(state_, block);
       EXPECT_THAT(allowed_values_.at(block), testing::Contains(value)) << "block " << block;
@@ -153,8 +153,8 @@ class RandomHistory {
   }
 
   void write_blocks() {
-    const uint64_t first = draw_between(0, kBlockCount - 1);
-    const Extent zeros{{first, draw_between(first + 1, kBlockCount)}};
+    const uint64_t first = draw_between(0, kUndecidedVolumeBlocks - 1);
+    const Extent zeros{{first, draw_between(first + 1, kUndecidedVolumeBlocks)}};
     if (draw_between(0, 3) == 0) return submit_record(make_extent_record(RecordType::kMapping, {&zeros, 1}), 0);
     ++last_value_;
     submit_record(make_data_record(zeros.blocks, last_value_), last_value_);
@@ -286,7 +286,7 @@ class RandomHistory {
 
   std::mt19937_64 random_;
   std::vector<uint64_t> step_kinds_;
-  std::array<std::set<uint8_t>, kBlockCount> allowed_values_;
+  std::array<std::set<uint8_t>, kUndecidedVolumeBlocks> allowed_values_;
   uint8_t last_value_ = 0;
   std::map<uint64_t, ModelJournal> journals_;  // Those that are not deleted.
   wire::VolumeRecord record_;

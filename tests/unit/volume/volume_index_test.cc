@@ -15,18 +15,18 @@
 namespace strew {
 namespace {
 
-constexpr uint64_t kBlockCount = 400;
+constexpr uint64_t kIndexedBlockCount = 400;
 constexpr uint16_t kChunkBlocks = 16;
 
 // An index with a cache of a few pages, beside an array of its expected content.
 class VolumeIndexModelTest : public testing::Test {
  public:
   VolumeIndexModelTest() {
-    for (uint64_t block = 0; block < kBlockCount; ++block) expected[block].blocks = {block, block + 1};
+    for (uint64_t block = 0; block < kIndexedBlockCount; ++block) expected[block].blocks = {block, block + 1};
   }
 
   void assign_random_extent() {
-    const uint64_t first = random() % (kBlockCount - kChunkBlocks);
+    const uint64_t first = random() % (kIndexedBlockCount - kChunkBlocks);
     Extent extent{{first, first + 1 + random() % kChunkBlocks},
                   static_cast<Extent::Kind>(std::min<uint32_t>(random() % 6, 2))};
     if (extent.kind == Extent::Kind::kStored) {
@@ -112,7 +112,7 @@ class VolumeIndexModelTest : public testing::Test {
   MemoryChunkStore store;
   IndexCache cache{kKiB};
   VolumeIndex index;
-  std::vector<Extent> expected{kBlockCount};
+  std::vector<Extent> expected{kIndexedBlockCount};
   std::set<ChunkId> undeleted;
   uint32_t last_sequence = 0;
 };
@@ -122,7 +122,7 @@ TEST_F(VolumeIndexModelTest, MatchesAnArrayAndDeletesExactlyTheDeadChunksThrough
     for (uint32_t count = random() % 20; count > 0; --count) assign_random_extent();
     if (random() % 3 == 0) merge_during_changes();
     if (random() % 5 == 0) process.run(index.unload());
-    for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(look_up(block), expected[block]);
+    for (uint64_t block = 0; block < kIndexedBlockCount; ++block) ASSERT_EQ(look_up(block), expected[block]);
     EXPECT_LT(cache.get_page_bytes(), 4 * kKiB);
     if (random() % 2 == 0) continue;
     resolve_changes();
@@ -160,7 +160,7 @@ TEST_F(VolumeIndexModelTest, Version1BaseIsReadAndMigratedByAMerge) {
     for (size_t count = 0; count < 10; ++count) assign_random_extent();
     resolve_changes();
     ASSERT_EQ(undeleted, list_referenced());
-    for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(look_up(block), expected[block]);
+    for (uint64_t block = 0; block < kIndexedBlockCount; ++block) ASSERT_EQ(look_up(block), expected[block]);
     merge_during_changes();
   }
 }
@@ -312,7 +312,7 @@ TEST_F(SegmentedIndexTest, OverlappingRunsLoadAsTheOverlayThatWroteThem) {
 }
 
 TEST_F(VolumeIndexModelTest, ComparisonSkipsSharedSegmentsAndMissesNoChange) {
-  constexpr uint64_t kSizeBytes = kBlockCount * kBlockBytes;
+  constexpr uint64_t kSizeBytes = kIndexedBlockCount * kBlockBytes;
   for (int round = 0; round < 30; ++round) {
     for (int count = 0; count < 20; ++count) assign_random_extent();
     merge_during_changes();
@@ -333,7 +333,7 @@ TEST_F(VolumeIndexModelTest, ComparisonSkipsSharedSegmentsAndMissesNoChange) {
         ASSERT_EQ(extent.is_allocated, before != expected[block]) << block;
       }
     }
-    EXPECT_EQ(block, kBlockCount);
+    EXPECT_EQ(block, kIndexedBlockCount);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace strew {
 namespace {
 
-Chunk make_chunk(uint32_t sequence, uint16_t block_count = 64) {
+Chunk make_state_chunk(uint32_t sequence, uint16_t block_count = 64) {
   return {.id = {.position = sequence * 7919, .volume = VolumeId{1}, .epoch = 1, .sequence = sequence},
           .block_count = block_count};
 }
@@ -85,18 +85,18 @@ TEST(AppliedWritesTest, ReplayKeepsOnlyTheTagsOfWritesThatCannotBeDiscarded) {
 
 TEST(VolumeIndexTest, ReassigningAChunksOnlyExtentKeepsTheChunk) {
   VolumeIndex index;
-  const Extent extent{{5, 9}, Extent::Kind::kStored, make_chunk(1)};
+  const Extent extent{{5, 9}, Extent::Kind::kStored, make_state_chunk(1)};
   index.assign({&extent, 1});
   EXPECT_THAT(index.assign({&extent, 1}), testing::IsEmpty());
   EXPECT_EQ(index.get_live_blocks(), 4);
 }
 
 TEST(ExtentTest, EncodingRoundTripsAndRejectsAnExtentBeyondItsChunk) {
-  const std::vector<Extent> extents{{{3, 5}, Extent::Kind::kStored, make_chunk(1), 62},
+  const std::vector<Extent> extents{{{3, 5}, Extent::Kind::kStored, make_state_chunk(1), 62},
                                     {{5, 1000}},
                                     {{kBlockAddressLimit - 1, kBlockAddressLimit}, Extent::Kind::kLost}};
   EXPECT_EQ(decode_extents(encode_extents(extents).span()).value(), extents);
-  const Extent overflowing{{0, 3}, Extent::Kind::kStored, make_chunk(1), 62};
+  const Extent overflowing{{0, 3}, Extent::Kind::kStored, make_state_chunk(1), 62};
   EXPECT_TRUE(has_error(decode_extents(encode_extents({&overflowing, 1}).span()), ErrorCode::kCorrupt));
 }
 
@@ -130,7 +130,7 @@ TEST(VolumeStateTest, UnacknowledgedWriteIsHiddenFromReadsButNotFromPartialWrite
 
 TEST(VolumeStateTest, RelocationLeavesANewerMemtableBlockButMappingReplacesIt) {
   VolumeState state;
-  const Extent extent{{4, 5}, Extent::Kind::kStored, make_chunk(1)};
+  const Extent extent{{4, 5}, Extent::Kind::kStored, make_state_chunk(1)};
   ASSERT_TRUE(state.replay(make_data_record(4, 7)));
   ASSERT_TRUE(state.replay(make_record(RecordType::kRelocation, extent)));
   EXPECT_TRUE(std::holds_alternative<Buffer>(find_applied(state, 4)));
@@ -170,12 +170,12 @@ TEST(VolumeStateTest, MemtableSnapshotIgnoresLaterWritesAndTrims) {
 TEST(VolumeStateTest, NewRootReleasesOnlyTheRunsThatItDrops) {
   VolumeState state;
   wire::VolumeRoot root;
-  *root.add_runs()->mutable_chunk() = to_wire(make_chunk(1));
-  *root.add_runs()->mutable_chunk() = to_wire(make_chunk(2));
+  *root.add_runs()->mutable_chunk() = to_wire(make_state_chunk(1));
+  *root.add_runs()->mutable_chunk() = to_wire(make_state_chunk(2));
   state.set_root(root);
   root.mutable_runs()->DeleteSubrange(0, 1);
   state.add_pending({.type = RecordType::kRoot, .payload = encode_root(root)}, nullptr);
-  EXPECT_THAT(state.apply_pending(1), testing::ElementsAre(make_chunk(1).id));
+  EXPECT_THAT(state.apply_pending(1), testing::ElementsAre(make_state_chunk(1).id));
 }
 
 TEST(VolumeStateTest, ReplaySkipsTheIndexChangesThatTheRootHolds) {
@@ -184,7 +184,7 @@ TEST(VolumeStateTest, ReplaySkipsTheIndexChangesThatTheRootHolds) {
   root.set_first_sequence(1);
   state.set_root(root);
   ASSERT_TRUE(state.replay(make_data_record(4, 7)));
-  ASSERT_TRUE(state.replay(make_record(RecordType::kMapping, {{4, 5}, Extent::Kind::kStored, make_chunk(1)})));
+  ASSERT_TRUE(state.replay(make_record(RecordType::kMapping, {{4, 5}, Extent::Kind::kStored, make_state_chunk(1)})));
   EXPECT_TRUE(state.get_memtable().empty());
   EXPECT_EQ(state.get_index().get_extent_count(), 0);
 }

@@ -7,7 +7,7 @@
 #include "controller/repair/repair_assessment.h"
 #include "placement/ring.h"
 #include "protocol/conversions.h"
-#include "protocol/methods.h"
+#include "protocol/node_methods.h"
 
 namespace strew {
 namespace {

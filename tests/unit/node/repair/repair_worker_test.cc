@@ -6,6 +6,7 @@
 #include "chunk/codec/chunk_codec.h"
 #include "node/repair/repair_inventory.h"
 #include "protocol/conversions.h"
+#include "protocol/node_methods.h"
 #include "rpc/server.h"
 #include "runtime/simulator/simulator.h"
 

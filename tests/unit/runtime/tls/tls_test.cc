@@ -14,7 +14,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr Secret kKey{1, 2, 3};
+constexpr Secret kTlsKey{1, 2, 3};
 constexpr auto kAddress = "server:1";
 constexpr std::string_view kMessage = "the content of a volume";
 constexpr size_t kTlsFlagOffset = 12;
@@ -72,8 +72,8 @@ class TlsTest : public testing::Test {
 
   bool authenticate_rpc(Encryption client_encryption, Encryption server_encryption) {
     connect();
-    const ClusterKey client_key{kKey, client_encryption};
-    const ClusterKey server_key{kKey, server_encryption};
+    const ClusterKey client_key{kTlsKey, client_encryption};
+    const ClusterKey server_key{kTlsKey, server_encryption};
     const auto run_server = [&]() -> Task<Result<>> {
       CO_RETURN_IF_ERROR(co_await authenticate_as_server(process, server, server_key));
       co_return {};
@@ -87,10 +87,11 @@ class TlsTest : public testing::Test {
     connect();
     client = std::make_unique<TlsSocket>(std::move(client), context, 3);
     server = std::make_unique<TlsSocket>(std::move(server), server_context, 3);
-    return run_both(get_tls(client).handshake_as_client("name", kKey), get_tls(server).handshake_as_server(find_key));
+    return run_both(get_tls(client).handshake_as_client("name", kTlsKey),
+                    get_tls(server).handshake_as_server(find_key));
   }
   void start_tls() {
-    ASSERT_TRUE(start_tls(context, [](std::string_view) { return kKey; })[1]);
+    ASSERT_TRUE(start_tls(context, [](std::string_view) { return kTlsKey; })[1]);
   }
 
   Result<std::string> transfer(Socket& sender, Socket& receiver, const BufferChain& data, size_t receive_bytes = kKiB) {
@@ -186,7 +187,8 @@ TEST_F(TlsTest, WrongKeyFailsAtBothEnds) {
 }
 
 TEST_F(TlsTest, ClientRefusesAServerThatAnswersWithACertificateInsteadOfTheKey) {
-  const TlsCredentials credentials = CertificateAuthority(kKey, "CA").issue_credentials({"server", {"server"}}).value();
+  const TlsCredentials credentials =
+      CertificateAuthority(kTlsKey, "CA").issue_credentials({"server", {"server"}}).value();
   const auto results = start_tls(TlsContext::create_server(credentials).value(), [](auto) { return std::nullopt; });
   ASSERT_FALSE(results[0]);
   EXPECT_THAT(results[0].error().message, HasSubstr("certificate verify failed"));
@@ -226,7 +228,7 @@ TEST_F(TlsTest, ClearingTheTlsFlagInTransitFailsAuthentication) {
 }
 
 TEST(TlsContextTest, InvalidCredentialsGiveErrorsThatDoNotQuoteThem) {
-  const CertificateAuthority authority(kKey, "CA");
+  const CertificateAuthority authority(kTlsKey, "CA");
   const TlsCredentials valid = authority.issue_credentials({"server", {"host", "::1"}}).value();
   const std::string other_key = authority.issue_credentials({"server", {"host"}})->private_key_pem;
   EXPECT_TRUE(TlsContext::create_server(valid));

@@ -1,0 +1,15 @@
+// The RPC methods of gateway.proto, which states their contracts.
+#pragma once
+
+#include "protocol/gateway.pb.h"
+#include "rpc/message.h"
+
+namespace strew {
+
+inline constexpr Method<wire::RelayFenceRequest, wire::ForwardResponse> kRelayFence{360};
+inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};
+inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{301};
+inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};
+inline constexpr Method<wire::FlattenVolumeRequest, wire::FlattenVolumeResponse> kFlattenVolume{351};
+
+}  // namespace strew
