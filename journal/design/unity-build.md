@@ -24,3 +24,4 @@ The two changes were not timed separately. The split matters for edits rather th
 - A batch hides a missing include. The `lint` preset is therefore configured without unity, and never built. clang-tidy reads its file list.
 - A unity file includes by absolute path, so `__FILE__` differs between checkouts. `-fmacro-prefix-map` removes that prefix.
 - An object now pulls in all that its batch refers to. `cli_test` had linked without the allocator only because it used none of the files that call it.
+- `--wrap` intercepts only calls between objects, so 18 tests of coding faults failed until the coding kernel left its batch.

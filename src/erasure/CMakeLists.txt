@@ -1,1 +1,3 @@
 strew_add_library(erasure strew_runtime isal)
+# tests/simulation/coding_faults intercepts the kernel with --wrap, which sees only calls from other objects.
+set_source_files_properties(matrix_kernel.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
