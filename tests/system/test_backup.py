@@ -3,11 +3,13 @@
 import os
 import random
 import re
+import shutil
 
 import nbd
 import pytest
 
-from bench.local_cluster import BLOCK_BYTES, MIB, REPOSITORY_ROOT
+from bench.local_cluster import BLOCK_BYTES, MIB
+from manual import read_shell_block, run_shell_block
 from support import assert_refused, connect_nbd, run_tool
 from volume_content import hash_volume, open_volume, read_volume
 
@@ -37,29 +39,71 @@ def list_dirty_blocks(uri, older_name, flags=0):
     return blocks
 
 
-def test_manual_backs_up_only_the_change_and_restores_into_another_cluster(start_cluster, strew_binary, data_directory):
+def run_backup_step(cluster, heading, working_directory, replaced_tools=None):
+    return run_shell_block(cluster, read_shell_block("backup.md", heading), working_directory, replaced_tools)
+
+
+def assert_step_succeeds(cluster, heading, working_directory):
+    result = run_backup_step(cluster, heading, working_directory)
+    assert result.returncode == 0, result.stderr
+
+
+def list_snapshot_names(cluster):
+    return [snapshot["name"] for snapshot in cluster.query_list("snapshot", "list", "vm1")]
+
+
+def test_manual_backs_up_only_the_change_and_restores_into_another_cluster(start_cluster, data_directory):
     source, target = start_cluster(), start_cluster()
-    first, nightly, restore = re.findall(r"```bash\n(.*?)```", (REPOSITORY_ROOT / "docs/backup.md").read_text(), re.S)
-
-    def run_script(cluster, script):
-        variables = {"STREW_CONFIG": str(cluster.config_path), "PATH": f"{strew_binary.parent}:{os.environ['PATH']}"}
-        run_tool("bash", "-euo", "pipefail", "-c", script, cwd=data_directory, env=os.environ | variables)
-
     source.create_volume("vm1", 5120 * MIB)
     with open_volume(source, "vm1") as handle:
         for offset in range(0, 64 * MIB, 4 * MIB):
             handle.pwrite(os.urandom(4 * MIB), offset)
-        run_script(source, first)
+        assert_step_succeeds(source, "The first backup", data_directory)
         handle.pwrite(os.urandom(MIB), 4999 * MIB)
         handle.pwrite(b"unaligned", 12345)
         handle.trim(40 * MIB, 8 * MIB)
         source.run_command("volume", "resize", "vm1", "--size", "6G")
-        run_script(source, nightly)
+        assert_step_succeeds(source, "Each night", data_directory)
     assert (data_directory / "monday.qcow2").stat().st_size > 64 * MIB
     assert (data_directory / "tuesday.qcow2").stat().st_size < 2 * MIB
-    run_script(target, restore)
+    assert_step_succeeds(target, "Restoring", data_directory)
     assert target.query_object("volume", "show", "vm1")["size_bytes"] == 6144 * MIB
     run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", source.get_uri("vm1"), target.get_uri("vm1"))
+
+
+def test_manual_overwrites_no_volume_and_no_backup(cluster, data_directory):
+    cluster.create_volume("vm1", 2 * MIB)
+    with open_volume(cluster, "vm1") as handle:
+        handle.pwrite(b"A" * MIB, 0)
+        assert_step_succeeds(cluster, "The first backup", data_directory)
+        assert_step_succeeds(cluster, "Each night", data_directory)
+        handle.pwrite(b"B" * 2 * MIB, 0)
+    assert run_backup_step(cluster, "Restoring", data_directory).returncode != 0
+    assert read_volume(cluster, "vm1") == b"B" * 2 * MIB
+
+    # A week later the snapshot names are free again, but the files are still needed.
+    backups = {path: path.read_bytes() for path in data_directory.glob("*.qcow2")}
+    cluster.run_command("snapshot", "delete", "vm1", "tuesday")
+    assert run_backup_step(cluster, "The first backup", data_directory).returncode != 0
+    cluster.run_command("snapshot", "create", "vm1", "monday")
+    assert run_backup_step(cluster, "Each night", data_directory).returncode != 0
+    assert len(backups) == 2 and backups == {path: path.read_bytes() for path in backups}
+
+
+def test_failed_nightly_copy_keeps_the_previous_snapshot_and_can_be_repeated(cluster, data_directory):
+    cluster.create_volume("vm1", 2 * MIB)
+    assert_step_succeeds(cluster, "The first backup", data_directory)
+    with open_volume(cluster, "vm1") as handle:
+        handle.pwrite(b"A" * MIB, 0)
+    # The real qemu-io gets a read beyond the end, which fails, and then the reads of the block.
+    failing_copy = f'(echo "read -q 4M 4k"; cat) | {shutil.which("qemu-io")} "$@"'
+    for tools in ({"qemu-io": failing_copy}, {"nbdinfo": "exit 1"}):
+        assert run_backup_step(cluster, "Each night", data_directory, tools).returncode != 0
+        assert list_snapshot_names(cluster) == ["monday", "tuesday"]
+        assert not (data_directory / "tuesday.qcow2").exists()
+        cluster.run_command("snapshot", "delete", "vm1", "tuesday")
+    assert_step_succeeds(cluster, "Each night", data_directory)
+    run_tool("qemu-img", "compare", "-F", "raw", data_directory / "tuesday.qcow2", cluster.get_uri("vm1"))
 
 
 def test_bitmap_has_exactly_the_changed_blocks_across_a_crash_and_a_rollback(start_cluster):
