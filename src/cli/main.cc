@@ -19,6 +19,7 @@
 #include "cli/vhost_command.h"
 #include "cli/volume_commands.h"
 #include "gateway/vhost/connection_holder.h"
+#include "protocol/label.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/process_setup.h"
 
@@ -36,6 +37,14 @@ CLI::Validator make_decimal_validator() {
     return {};
   };
   return {normalize_number, ""};
+}
+
+CLI::Validator make_label_transform() {
+  const auto trim_text = [](std::string& text) {
+    text = trim_label(text);
+    return std::string();
+  };
+  return {trim_text, ""};
 }
 
 class CommandLine {
@@ -264,6 +273,7 @@ class CommandLine {
 
   void add_uri_options(CLI::App& uri) {
     uri.add_option("--gateway", access_.gateway_name, "[default: the gateway that serves the volume, or any]")
+        ->transform(make_label_transform())
         ->type_name("NAME");
     uri.add_option("--credentials", access_.directory, "For TLS: a directory from `strew volume credentials`")
         ->type_name("DIR");
@@ -351,7 +361,9 @@ class CommandLine {
     add_command(disk, "list", "List the disks", bind_config(list_disks, format_));
     CLI::App& add = add_command(disk, "add", "Add an empty device to a running node, and fill it",
                                 bind_config(add_disk, membership_, format_));
-    add.add_option("MACHINE", membership_.machine_name, "A name from `strew machine list`")->required();
+    add.add_option("MACHINE", membership_.machine_name, "A name from `strew machine list`")
+        ->transform(make_label_transform())
+        ->required();
     add.add_option("PATH", membership_.path, "The absolute path of a block device or file on it")->required();
     CLI::App& drain = add_by_id("drain", "Copy a disk's data to other disks", drain_disk);
     drain.add_flag("--cancel", membership_.cancel, "Use the disk again, and refill it");
@@ -371,14 +383,21 @@ class CommandLine {
     CLI::App& machine = *add_command(app_, "machine", "Manage storage machines").require_subcommand(0, 1);
     const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
       CLI::App& command = add_command(machine, name, description, bind_config(function, membership_, format_));
-      command.add_option("NAME", membership_.machine_name, "A name from `strew machine list`")->required();
+      command.add_option("NAME", membership_.machine_name, "A name from `strew machine list`")
+          ->transform(make_label_transform())
+          ->required();
       return command;
     };
     add_command(machine, "list", "List the machines", bind_config(list_machines, format_));
     add_named("check-stop", "Succeed only if the machine can be stopped safely now", check_machine_stop)
-        .add_flag("--wait", membership_.wait, "Wait until it can");
-    add_named("maintain", "Begin maintenance: the machine's silence no longer fails its disks", begin_maintenance)
-        .add_flag("--force", membership_.force, "Also if the machine cannot be stopped safely");
+        .add_flag("--wait", membership_.wait, "Wait until it can and, in maintenance, until it has restarted");
+    CLI::App& maintain =
+        add_named("maintain", "Begin maintenance: the machine's silence no longer fails its disks", begin_maintenance);
+    maintain.add_flag("--force", membership_.force, "Also if the machine cannot be stopped safely");
+    maintain.add_flag("--wait", membership_.wait, "Wait until it can be stopped safely")->excludes("--force");
+    add_named("wait", "Wait for a change of the machine", wait_for_machine_restart)
+        .add_flag("--restarted", "Its node has started again since `machine maintain`, or else since this command")
+        ->required();
     CLI::App& drain = add_named("drain", "Copy the data of all its disks to other machines", drain_machine);
     drain.add_flag("--cancel", membership_.cancel, "Use its disks again, and refill them");
     drain.add_flag("--wait", membership_.wait, "Return when its disks can be removed")->excludes("--cancel");
@@ -439,6 +458,7 @@ class CommandLine {
     add_command(gateway, "remove", "Forget a retired gateway", bind_config(remove_gateway, gateway_name_, format_))
         .preparse_callback(make_listen_optional)
         ->add_option("NAME", gateway_name_, "A name from `strew gateway list`")
+        ->transform(make_label_transform())
         ->required();
   }
 

@@ -18,6 +18,8 @@ constexpr Duration kRegistrationTimeout = 60s;
 // An error that the node reported before it received the request is outdated after this long.
 constexpr Duration kDeviceReportDelay = 4s;
 constexpr Duration kErasureProgressTimeout = 8s;
+// The leader's refusal of a maintenance has it too.
+constexpr std::string_view kUnsafeStopText = "cannot be stopped safely";
 
 std::string make_disk_path(const MembershipOptions& options) { return fmt::format("/v1/disks/{}", options.disk_id); }
 std::string make_machine_path(const std::string& name) { return "/v1/machines/" + escape_url_component(name); }
@@ -59,6 +61,14 @@ Result<> check_device_is_usable(ApiClient& api, const MembershipOptions& options
 
 Result<> change_machine(const Config& config, const MembershipOptions& options, const Json& body, OutputFormat format) {
   return print_reply(ApiClient(config).call("PATCH", make_machine_path(options.machine_name), body), format);
+}
+
+// Returns an empty text if the machine can be stopped.
+std::string describe_stop_objection(const Json& machine) {
+  if (get_field(machine, "can_stop") == true) return "";
+  const Json& objections = get_field(machine, "stop_objections");
+  return fmt::format("machine {} {}: {}", get_text(machine, "name"), kUnsafeStopText,
+                     objections.is_array() && !objections.empty() ? serialize_json(objections.front()) : "");
 }
 
 }  // namespace
@@ -156,22 +166,44 @@ Result<> list_machines(const Config& config, OutputFormat format) {
 Result<> check_machine_stop(const Config& config, const MembershipOptions& options, OutputFormat format) {
   ApiClient api(config);
   const std::string path = make_machine_path(options.machine_name);
-  const auto describe_objections = [&](const Json& machine) {
-    if (get_field(machine, "can_stop") == true) return std::string();
-    const Json& objections = get_field(machine, "stop_objections");
-    return fmt::format("machine {} cannot be stopped safely: {}", options.machine_name,
-                       objections.is_array() && !objections.empty() ? serialize_json(objections.front()) : "");
+  const auto describe_wait = [&](const Json& machine) {
+    if (get_field(machine, "is_in_maintenance") == true && get_field(machine, "has_restarted") == false) {
+      return fmt::format("machine {} has not restarted since its maintenance began", options.machine_name);
+    }
+    return describe_stop_objection(machine);
   };
   Result<Json> machine = api.get(path);
-  if (machine && options.wait) machine = poll_resource(api, path, describe_objections);
+  if (machine && options.wait) machine = poll_resource(api, path, describe_wait);
   RETURN_IF_ERROR(print_reply(machine, format));
-  const std::string objections = describe_objections(*machine);
-  if (objections.empty()) return {};
-  return make_error(ErrorCode::kConflict, "{}", objections);
+  const std::string objection = describe_stop_objection(*machine);
+  if (objection.empty()) return {};
+  return make_error(ErrorCode::kConflict, "{}", objection);
+}
+
+Result<> wait_for_machine_restart(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  ApiClient api(config);
+  const std::string path = make_machine_path(options.machine_name);
+  ASSIGN_OR_RETURN(const Json initial, api.get(path));
+  const auto describe_wait = [&](const Json& machine) {
+    if (get_field(initial, "has_restarted") != true &&
+        get_field(machine, "start_id") == get_field(initial, "start_id")) {
+      return fmt::format("machine {} has not restarted yet", options.machine_name);
+    }
+    return get_field(machine, "state") == "up" ? "" : fmt::format("machine {} is silent", options.machine_name);
+  };
+  return print_reply(poll_resource(api, path, describe_wait), format);
 }
 
 Result<> begin_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {
-  return change_machine(config, options, {{"is_in_maintenance", true}, {"force", options.force}}, format);
+  ApiClient api(config);
+  const std::string path = make_machine_path(options.machine_name);
+  if (options.wait) RETURN_IF_ERROR(api.get(path));
+  while (true) {
+    if (options.wait) RETURN_IF_ERROR(poll_resource(api, path, describe_stop_objection));
+    const Result<Json> reply = api.call("PATCH", path, {{"is_in_maintenance", true}, {"force", options.force}});
+    // A new objection may have arisen since the poll.
+    if (reply || !options.wait || !reply.error().message.contains(kUnsafeStopText)) return print_reply(reply, format);
+  }
 }
 
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {

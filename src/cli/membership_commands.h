@@ -28,7 +28,11 @@ Result<> reweight_disk(const Config& config, const MembershipOptions& options, O
 Result<> rebalance_disks(const Config& config, const MembershipOptions& options, OutputFormat format);
 
 Result<> list_machines(const Config& config, OutputFormat format);
+// With options.wait, a machine in maintenance must also have restarted, because its shutdown may not have begun yet.
 Result<> check_machine_stop(const Config& config, const MembershipOptions& options, OutputFormat format);
+// Returns when the node is up after a start that followed the latest begin_maintenance or, outside maintenance, this
+// call.
+Result<> wait_for_machine_restart(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> begin_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> drain_machine(const Config& config, const MembershipOptions& options, OutputFormat format);

@@ -18,6 +18,7 @@
 #include "controller/controller.h"
 #include "erasure/self_test.h"
 #include "gateway/vhost/socket_directory.h"
+#include "protocol/label.h"
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/etcd_store.h"
@@ -57,7 +58,8 @@ Result<std::string> choose_advertised_address(const std::string& listen_address,
 
 template <typename Settings>
 Result<Settings> complete_settings(Settings settings, const Config& config, const RoleOptions& options) {
-  settings.name = options.name.empty() ? get_host_name() : options.name;
+  settings.name = trim_label(options.name);
+  if (settings.name.empty()) settings.name = get_host_name();
   settings.listen_address = options.listen_address;
   ASSIGN_OR_RETURN(settings.advertised_address,
                    choose_advertised_address(options.listen_address, options.advertised_address, "--advertise"));
@@ -268,7 +270,7 @@ class GatewayProcess {
 Result<> run_node(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(NodeSettings settings, complete_settings(config.node, config, options));
   settings.disk_paths = options.disk_paths;
-  settings.rack = options.rack;
+  settings.rack = trim_label(options.rack);
   if (!options.runtime_directory.empty()) {
     ASSIGN_OR_RETURN(settings.disk.registration_cache, open_registration_cache(options.runtime_directory));
   }

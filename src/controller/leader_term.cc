@@ -230,7 +230,10 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   drop_cloned_disks(request);
   // Evaluated again, because the delay and the dropped disks can each end the need to register.
   const bool is_registration = state_.registry.is_registration(request);
-  if (is_registration) CO_RETURN_IF_ERROR(co_await verify_registration(request));
+  if (is_registration) {
+    CO_RETURN_IF_ERROR(co_await verify_registration(request));
+    CO_RETURN_IF_ERROR(state_.registry.check_rack_label(request));
+  }
   // A disk takes its fences from its first reply, and one that a running node has reopened commits no registration.
   const auto is_reopened = [](const auto& disk) { return disk.has_start_generation() && disk.failure().empty(); };
   if (!is_registration && std::ranges::any_of(request.disks(), is_reopened)) {

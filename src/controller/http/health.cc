@@ -50,6 +50,8 @@ class HealthAssessment {
     check_gateways();
     check_down_gateways();
     check_control_plane();
+    for (const std::string& conflict : state_.registry.list_rack_label_conflicts())
+      add_problem(Health::kOk, "{}", conflict);
     for (const auto& [address, refusal] : state_.detector.get_refusals()) {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }

@@ -187,6 +187,9 @@ Json describe_machine(const Machine& machine) {
           {"address", machine.record.address()},
           {"state", machine.record.is_silent() ? "silent" : "up"},
           {"is_in_maintenance", machine.record.is_in_maintenance()},
+          {"start_id", fmt::format("{:016x}", machine.record.start_id())},
+          {"has_restarted",
+           machine.record.is_in_maintenance() && machine.record.start_id() != machine.record.maintenance_start_id()},
           {"version", machine.version},
           {"disk_ids", disk_ids},
           {"unusable_devices", machine.unusable_devices}};

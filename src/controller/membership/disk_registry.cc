@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/label.h"
+
 namespace strew {
 namespace {
 
@@ -47,6 +49,7 @@ Task<Result<>> DiskRegistry::load() {
   for (const stored::Machine& record : machines) {
     const MachineId id{record.id()};
     machines_[id].record = record;
+    set_rack(machines_[id], record.rack());
     machines_by_name_[record.name()] = id;
     table_.set_machine({id, record.name(), record.address()});
   }
@@ -120,6 +123,39 @@ bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) co
   });
 }
 
+// A machine may keep a label that an earlier release accepted, so that an upgrade locks no node out.
+Result<> DiskRegistry::check_rack_label(const wire::NodeHeartbeatRequest& request) const {
+  const std::string label = trim_label(request.rack());
+  const Machine* sender = find_machine(request);
+  const auto rack = rack_ids_.find(normalize_label(label));
+  if (rack == rack_ids_.end() || (sender != nullptr && sender->record.rack() == label)) return {};
+  const Machine* conflicting = nullptr;
+  for (const auto& [id, machine] : machines_) {
+    if (&machine == sender || machine.disks.empty() || machine.rack != rack->second) continue;
+    if (machine.record.rack() == label) return {};
+    conflicting = &machine;
+  }
+  if (conflicting == nullptr) return {};
+  return make_error(ErrorCode::kConflict,
+                    "--rack {:?} of machine {} differs only by case from {:?} of machine {}: correct the label", label,
+                    request.machine_name(), conflicting->record.rack(), conflicting->record.name());
+}
+
+std::vector<std::string> DiskRegistry::list_rack_label_conflicts() const {
+  std::map<RackId, std::set<std::string_view>> labels_by_rack;
+  for (const auto& [id, machine] : machines_) {
+    if (!machine.disks.empty()) labels_by_rack[machine.rack].insert(machine.record.rack());
+  }
+  std::vector<std::string> conflicts;
+  for (const auto& [rack, labels] : labels_by_rack) {
+    if (labels.size() == 1) continue;
+    conflicts.push_back(fmt::format(
+        "the labels {:?} and {:?} differ only by case, and count as one rack: correct --rack of their nodes",
+        *labels.begin(), *labels.rbegin()));
+  }
+  return conflicts;
+}
+
 void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response) {
   Machine& machine = register_machine(request);
   machine.unusable_devices.clear();
@@ -166,13 +202,20 @@ DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatR
   rename_machine(machine, request.machine_name());
   machine.record.set_address(request.address());
   machine.record.set_start_id(request.start_id());
-  machine.record.set_rack(request.rack());
+  set_rack(machine, request.rack());
   // The observers of the disks come first, as in save_disk.
   for (const DiskId disk : machine.disks) publish_disk(disks_.at(disk));
   save_machine(machine);
   if (known == nullptr) reclaim_added_devices(machine);
   runtime_.get_logger().info("node_registered machine={} address={}", request.machine_name(), request.address());
   return machine;
+}
+
+// Earlier releases stored labels as they were typed.
+void DiskRegistry::set_rack(Machine& machine, const std::string& label) {
+  machine.record.set_rack(trim_label(label));
+  const RackId next_id{static_cast<uint32_t>(rack_ids_.size())};
+  machine.rack = rack_ids_.try_emplace(normalize_label(label), next_id).first->second;
 }
 
 // A node with all --disk devices of a machine looks like its rename, until that machine returns. Added devices that the
@@ -402,6 +445,7 @@ void DiskRegistry::set_maintenance(MachineId id, bool is_in_maintenance) {
   runtime_.get_logger().info("maintenance_changed machine={} is_in_maintenance={}", machine.record.name(),
                              is_in_maintenance);
   machine.record.set_is_in_maintenance(is_in_maintenance);
+  machine.record.set_maintenance_start_id(machine.record.start_id());
   save_machine(machine);
 }
 
@@ -454,8 +498,6 @@ void DiskRegistry::publish_disk(const Disk& disk) {
   wire::DiskState state = disk.suspicion == Suspicion::kNone ? wire::DISK_UP : wire::DISK_SUSPECT;
   if (disk.record.is_draining() && disk.suspicion != Suspicion::kSilent) state = wire::DISK_DRAINING;
   if (disk.is_failed()) state = wire::DISK_FAILED;
-  const std::string& rack = machines_.at(disk.get_machine()).record.rack();
-  const RackId rack_id = rack_ids_.try_emplace(rack, RackId{static_cast<uint32_t>(rack_ids_.size())}).first->second;
   const bool is_silent = state == wire::DISK_SUSPECT && disk.suspicion == Suspicion::kSilent;
   table_.set_disk({.id = disk.get_id(),
                    .machine = disk.get_machine(),
@@ -468,7 +510,7 @@ void DiskRegistry::publish_disk(const Disk& disk) {
                    .is_draining = disk.record.is_draining(),
                    .is_removed = disk.record.is_removed(),
                    .weight_bytes = disk.record.weight_bytes(),
-                   .rack = rack_id,
+                   .rack = machines_.at(disk.get_machine()).rack,
                    .start_id = disk.record.start_id() + disk.record.corrupt_slice_count(),
                    .is_slow = disk.is_slow});
 }

@@ -43,6 +43,7 @@ class DiskRegistry {
   };
   struct Machine {
     stored::Machine record;
+    RackId rack{};
     std::set<DiskId> disks;                     // Without the removed ones.
     std::vector<std::string> unusable_devices;  // Path and cause, for devices that are no known disk.
     std::string version;                        // Both as of its latest heartbeat in this term.
@@ -66,6 +67,9 @@ class DiskRegistry {
 
   // True if the heartbeat would register a start or a disk.
   bool is_registration(const wire::NodeHeartbeatRequest& request) const;
+  // Returns kConflict if the sender would introduce a label that differs from another machine's only by case.
+  Result<> check_rack_label(const wire::NodeHeartbeatRequest& request) const;
+  std::vector<std::string> list_rack_label_conflicts() const;
   // Precondition: if is_registration(request), its sender is the node that runs now.
   void apply_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
 
@@ -88,6 +92,7 @@ class DiskRegistry {
 
  private:
   Machine& register_machine(const wire::NodeHeartbeatRequest& request);
+  void set_rack(Machine& machine, const std::string& label);
   void reclaim_added_devices(const Machine& returned);
   void rename_machine(Machine& machine, const std::string& name);
   Disk* apply_disk_report(Machine& machine, const DiskReport& report);
@@ -106,7 +111,7 @@ class DiskRegistry {
   std::map<MachineId, Machine> machines_;
   absl::flat_hash_map<std::string, Disk*> disks_by_uuid_;
   std::map<std::string, MachineId> machines_by_name_;
-  std::map<std::string, RackId> rack_ids_ = {{"", RackId{}}};  // Valid for this term only.
+  std::map<std::string, RackId> rack_ids_ = {{"", RackId{}}};  // By normalize_label. Valid for this term only.
   std::set<uint32_t> dirty_pages_;
 };
 
