@@ -12,7 +12,7 @@
 
 namespace strew {
 
-inline constexpr uint32_t kRpcVersion = 3;
+inline constexpr uint32_t kRpcVersion = 4;
 
 struct HandshakeLimits {
   TimePoint proof_deadline = kNoDeadline;

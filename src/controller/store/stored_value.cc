@@ -3,7 +3,7 @@
 namespace strew {
 namespace {
 
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 
 }  // namespace
 

@@ -10,7 +10,7 @@
 
 namespace strew {
 
-inline constexpr uint32_t kDiskFormatVersion = 2;
+inline constexpr uint32_t kDiskFormatVersion = 3;
 // Each version extends the previous one, so an upgrade changes only the superblock.
 inline constexpr uint32_t kMinDiskFormatVersion = 1;
 inline constexpr std::array<uint64_t, 2> kSuperblockSectors = {0, 4};

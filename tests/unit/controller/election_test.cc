@@ -199,6 +199,20 @@ TEST_F(ElectionTest, LeaderCutOffFromAllNodesResigns) {
   EXPECT_EQ(count_events("disk_failed"), 0);
 }
 
+// Releases up to 0.2.0 stop if the first byte of the leader key is above 2, and each of their transactions compares it.
+TEST(LeaderStoreTest, FirstWriteOfAControllerExcludesEarlierReleases) {
+  Simulator simulator(1);
+  SimulatedMetadataStore metadata(simulator);
+  SimulatedProcess& process = simulator.add_process("c0");
+  ASSERT_TRUE(process.run(metadata.commit({.changes = {{std::string(kLeaderKey), "\x02"}}})));
+  const Leadership earlier = process.run(read_leadership(metadata)).value();
+  ASSERT_TRUE(process.run(Election(process, metadata, "c0").campaign()));
+  const auto entries = metadata.take_snapshot().entries;
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_GT(entries.at(std::string(kLeaderKey)).value.front(), 2);
+  EXPECT_FALSE(process.run(metadata.commit(make_leader_transaction(earlier, "\x02"))));
+}
+
 TEST(LeaderStoreTest, GroupsCommitInOrderInFewTransactions) {
   Simulator simulator(1);
   SimulatedMetadataStore metadata(simulator);

@@ -135,7 +135,7 @@ TEST_F(DiskTest, DiskOfFormatVersion1IsUpgradedWhenItOpens) {
   restart_node();
   EXPECT_TRUE(check_fragment(make_chunk(1)));
   for (const uint64_t sector : kSuperblockSectors) {
-    EXPECT_EQ(decode_superblock(disk.read_bytes(sector * kSectorBytes, kSectorBytes)).value().format_version, 2);
+    EXPECT_EQ(decode_superblock(disk.read_bytes(sector * kSectorBytes, kSectorBytes)).value().format_version, 3);
   }
 }
 
