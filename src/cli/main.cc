@@ -396,7 +396,8 @@ class CommandLine {
     maintain.add_flag("--force", membership_.force, "Also if the machine cannot be stopped safely");
     maintain.add_flag("--wait", membership_.wait, "Wait until it can be stopped safely")->excludes("--force");
     add_named("wait", "Wait for a change of the machine", wait_for_machine_restart)
-        .add_flag("--restarted", "Its node has started again since `machine maintain`, or else since this command")
+        .add_flag("--restarted")
+        ->description("Its node has started again since `machine maintain`, or else since this command")
         ->required();
     CLI::App& drain = add_named("drain", "Copy the data of all its disks to other machines", drain_machine);
     drain.add_flag("--cancel", membership_.cancel, "Use its disks again, and refill them");
