@@ -26,7 +26,10 @@ Journal::Journal(ClusterServices services, const wire::JournalRecord& record, Jo
     : services_(services),
       settings_(settings),
       id_(JournalId{record.id()}),
-      lanes_(services, record),
+      lanes_(services, record, [this] { read_barrier_.wake_readers(); }),
+      read_barrier_(services.runtime, lanes_),
+      prober_(services, lanes_, read_barrier_),
+      replacer_(services, lanes_, record.revision()),
       tasks_(services.runtime) {
   lanes_.set_truncation(kFirstSequence);
   // A slice is an eighth of its batch, so this takes at most 1/64 of each disk.
@@ -40,7 +43,9 @@ Task<> Journal::run(Observer observer) {
     tasks_.cancel_all();
     for (const std::shared_ptr<Batch>& batch : batches_) batch->acknowledged.notify_all();
   });
-  tasks_.spawn(lanes_.run());
+  tasks_.spawn(prober_.probe_periodically());
+  tasks_.spawn(prober_.confirm_reads());
+  tasks_.spawn(replacer_.run());
   tasks_.spawn(seal_batches());
   tasks_.spawn(store_commit_watermark());
   co_await lanes_.get_fenced_event().wait();
@@ -48,13 +53,14 @@ Task<> Journal::run(Observer observer) {
 
 void Journal::open_batch() {
   batches_.push_back(std::make_shared<Batch>());
-  batches_.back()->sequence = first_unacknowledged_ + batches_.size() - 1;
+  batches_.back()->sequence = get_last_sequence();
 }
 
 uint64_t Journal::append(Record record) {
   const uint64_t size_bytes = get_coded_bytes(record) + kRecordOverheadBytes;
   const TimePoint previous_seal_time = get_seal_time();
-  if (batches_.size() == sealed_count_ || batches_.back()->size_bytes + size_bytes > settings_.max_batch_bytes) {
+  if (batches_.size() == count_sealed_batches() ||
+      batches_.back()->size_bytes + size_bytes > settings_.max_batch_bytes) {
     open_batch();
   }
   Batch& batch = *batches_.back();
@@ -68,11 +74,11 @@ uint64_t Journal::append(Record record) {
 }
 
 Task<Result<>> Journal::wait_until_acknowledged(uint64_t sequence, TimePoint deadline) {
-  while (sequence >= first_unacknowledged_) {
+  while (sequence >= get_first_unacknowledged()) {
     if (lanes_.get_fenced_event().is_set()) {
       co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", id_);
     }
-    if (!co_await batches_[sequence - first_unacknowledged_]->acknowledged.wait(deadline)) {
+    if (!co_await batches_[sequence - get_first_unacknowledged()]->acknowledged.wait(deadline)) {
       co_return make_error(ErrorCode::kTooFewHomes, "the write reached fewer than {} of {} machines", kWriteQuorum,
                            kFragmentCount);
     }
@@ -81,26 +87,26 @@ Task<Result<>> Journal::wait_until_acknowledged(uint64_t sequence, TimePoint dea
 }
 
 bool Journal::is_stalled() const {
-  return sealed_count_ > 0 && services_.runtime.now() - batches_.front()->seal_time > kStallThreshold;
+  return count_sealed_batches() > 0 && services_.runtime.now() - batches_.front()->seal_time > kStallThreshold;
 }
 
 TimePoint Journal::get_seal_time() const {
-  // A batch that waits only for its marker is not in flight.
-  const size_t in_flight_count = first_unacknowledged_ + sealed_count_ - quorum_end_;
-  if (sealed_count_ == batches_.size() || in_flight_count >= settings_.max_batches_in_flight) return kNoDeadline;
+  const size_t in_flight_count = commit_.count_batches_in_flight();
+  if (count_sealed_batches() == batches_.size() || in_flight_count >= settings_.max_batches_in_flight)
+    return kNoDeadline;
   const Batch& batch = *batches_.back();
-  if (sealed_count_ + 1 < batches_.size() || batch.size_bytes >= settings_.min_pipelined_batch_bytes) {
+  if (count_sealed_batches() + 1 < batches_.size() || batch.size_bytes >= settings_.min_pipelined_batch_bytes) {
     return TimePoint::min();
   }
   if (in_flight_count > 0 && last_batch_has_records_) return kNoDeadline;
-  return batch.is_deferrable && !is_marker_urgent_ ? deferred_seal_time_ : TimePoint::min();
+  return batch.is_deferrable && !commit_.is_marker_urgent() ? deferred_seal_time_ : TimePoint::min();
 }
 
 Task<> Journal::seal_batches() {
   while (true) {
     while (services_.runtime.now() < get_seal_time()) co_await seal_time_changed_.wait(get_seal_time());
     co_await defer_until_idle();
-    const std::shared_ptr<Batch> batch = batches_[sealed_count_++];
+    const std::shared_ptr<Batch> batch = batches_[count_sealed_batches()];
     seal_batch(*batch);
     tasks_.spawn(replicate_batch(batch));
   }
@@ -110,9 +116,9 @@ Task<> Journal::seal_batches() {
 // fallen below 8 slices only as a possible loss.
 Task<> Journal::store_commit_watermark() {
   while (true) {
-    const uint64_t observed_sequence = first_unacknowledged_;
+    const uint64_t observed_sequence = get_first_unacknowledged();
     co_await sleep_for(kIdleCheckInterval);
-    if (first_unacknowledged_ != observed_sequence || !batches_.empty() || uncommitted_sequence_ == 0) continue;
+    if (get_first_unacknowledged() != observed_sequence || !batches_.empty() || uncommitted_sequence_ == 0) continue;
     open_batch();
     seal_time_changed_.notify_all();
   }
@@ -121,16 +127,17 @@ Task<> Journal::store_commit_watermark() {
 void Journal::seal_batch(Batch& batch) {
   last_batch_has_records_ = !batch.records.empty();
   if (last_batch_has_records_) uncommitted_sequence_ = batch.sequence;
-  if (uncommitted_sequence_ < first_unacknowledged_) uncommitted_sequence_ = 0;
-  batch.quorum_end = quorum_end_;
-  batch.needs_marker = batch.data_bytes > settings_.max_inline_data_bytes;
-  const uint64_t inline_bytes = batch.needs_marker ? 0 : batch.data_bytes;
-  is_marker_urgent_ = false;
+  if (uncommitted_sequence_ < get_first_unacknowledged()) uncommitted_sequence_ = 0;
+  const CommitRule rule =
+      batch.data_bytes > settings_.max_inline_data_bytes ? CommitRule::kMarker : CommitRule::kQuorum;
+  const uint64_t inline_bytes = rule == CommitRule::kQuorum ? batch.data_bytes : 0;
+  const CommitState::SealedBatch sealed = commit_.seal_batch(rule, batch.is_deferrable);
+  STREW_CHECK(sealed.sequence == batch.sequence && lanes_.get_truncation() <= sealed.commit);
   batch.slices = encode_batch({.journal = id_,
-                               .sequence = batch.sequence,
-                               .commit = first_unacknowledged_,
+                               .sequence = sealed.sequence,
+                               .commit = sealed.commit,
                                .truncation = lanes_.get_truncation(),
-                               .quorum_end = quorum_end_,
+                               .quorum_end = sealed.quorum_end,
                                .has_inline_data = inline_bytes > 0},
                               batch.records);
   batch.seal_time = services_.runtime.now();
@@ -162,14 +169,15 @@ Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
     const TimePoint deadline = services_.runtime.now() + delay;
     const auto should_move = [&] {
       const Attempt& attempt = batch->attempts[attempt_index];
-      return (attempt.durable | attempt.outstanding).count() < kWriteQuorum && lanes_.get_active() != lane;
+      return (attempt.durable.get_indexes() | attempt.outstanding).count() < kWriteQuorum &&
+             lanes_.get_active() != lane;
     };
     while (!batch->quorum_time && !should_move() && co_await batch->attempt_ended.wait(deadline)) {
     }
     if (batch->quorum_time) co_return;
     // When no member has answered, the delay is more likely in this process than in the lane.
     const Attempt& attempt = batch->attempts[attempt_index];
-    for (size_t index = 0; index < kFragmentCount && attempt.durable.any(); ++index) {
+    for (size_t index = 0; index < kFragmentCount && attempt.durable.get_indexes().any(); ++index) {
       if (attempt.outstanding[index]) lanes_.report_failure(*lane, index, ErrorCode::kTimeout);
     }
     delay = std::min(2 * delay, kMaxResendDelay);
@@ -183,7 +191,8 @@ size_t Journal::send_missing_slices(const std::shared_ptr<Batch>& batch) {
   const size_t attempt_index = std::ranges::find(batch->attempts, lane, &Attempt::lane) - batch->attempts.begin();
   if (attempt_index == batch->attempts.size()) batch->attempts.push_back({.lane = lane});
   lane->end_sequence = std::max(lane->end_sequence, batch->sequence + 1);
-  const FragmentSet missing = ~(batch->attempts[attempt_index].durable | batch->attempts[attempt_index].outstanding);
+  const Attempt& attempt = batch->attempts[attempt_index];
+  const FragmentSet missing = ~(attempt.durable.get_indexes() | attempt.outstanding);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (missing[index]) tasks_.spawn(send_slice(batch, attempt_index, index));
   }
@@ -193,7 +202,7 @@ size_t Journal::send_missing_slices(const std::shared_ptr<Batch>& batch) {
 Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index) {
   Lane& lane = *batch->attempts[attempt_index].lane;
   Lane::Member& member = lane.members[index];
-  const wire::DiskInfo* disk = services_.view.find_disk(DiskId{member.target.disk()});
+  const wire::DiskInfo* disk = member.find_disk(services_.view);
   if (disk == nullptr || member.outstanding_bytes > kMaxOutstandingBytesPerMember) {
     lanes_.report_failure(lane, index, ErrorCode::kBusy);
     co_return;
@@ -219,15 +228,15 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
 }
 
 void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine) {
-  attempt.durable.set(index);
-  if (std::ranges::find(attempt.machines, machine) == attempt.machines.end()) attempt.machines.push_back(machine);
-  if (attempt.machines.size() == kFragmentCount) {
+  attempt.durable.add_slice(index, machine);
+  commit_.record_durable_slices(batch.sequence, attempt.durable);
+  if (attempt.durable.is_complete()) {
     batch.is_complete = true;
     incomplete_batches_.erase(batch.sequence);
   } else if (const auto entry = incomplete_batches_.find(batch.sequence); entry != incomplete_batches_.end()) {
-    if (entry->second.lane == attempt.lane) entry->second.durable = attempt.durable;
+    if (entry->second.lane == attempt.lane) entry->second.durable = attempt.durable.get_indexes();
   }
-  if (attempt.machines.size() < kWriteQuorum) return;
+  if (!attempt.durable.has_quorum()) return;
   const TimePoint now = services_.runtime.now();
   if (batch.quorum_time) {
     if (now - *batch.quorum_time > kStragglerThreshold)
@@ -235,41 +244,33 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
     return;
   }
   batch.quorum_time = now;
-  // One stall delays all batches in flight, so only batches that followed each other show a backlog.
-  if (batch.seal_time >= sample_end_time_) {
-    const Duration latency = now - batch.seal_time;
-    backlog_latency_ = std::min(std::exchange(sampled_latency_, latency), latency);
-    sample_end_time_ = now;
-  }
-  mean_quorum_latency_ += (std::min(now - batch.seal_time, kMaxResendDelay) - mean_quorum_latency_) / 16;
+  sample_quorum_latency(batch.seal_time, now);
   batch.attempt_ended.notify_all();
-  marked_end_ = std::max(marked_end_, batch.quorum_end);
-  advance_quorum_end();
+  // The next batch to be sealed is the marker. It is an empty one if no record arrives before it is due.
+  if (commit_.is_marker_due() && count_sealed_batches() == batches_.size()) open_batch();
+  seal_time_changed_.notify_all();
   acknowledge_batches();
 }
 
-// The next batch to be sealed is the marker. It is an empty one if no record arrives before it is due.
-void Journal::advance_quorum_end() {
-  for (; quorum_end_ < first_unacknowledged_ + sealed_count_; ++quorum_end_) {
-    const Batch& batch = *batches_[quorum_end_ - first_unacknowledged_];
-    if (!batch.quorum_time) break;
-    if (!batch.needs_marker) continue;
-    is_marker_urgent_ |= !batch.is_deferrable;
-    if (sealed_count_ == batches_.size()) open_batch();
+void Journal::sample_quorum_latency(TimePoint seal_time, TimePoint quorum_time) {
+  const Duration latency = quorum_time - seal_time;
+  // One stall delays all batches in flight, so only batches that followed each other show a backlog.
+  if (seal_time >= sample_end_time_) {
+    backlog_latency_ = std::min(std::exchange(sampled_latency_, latency), latency);
+    sample_end_time_ = quorum_time;
   }
-  seal_time_changed_.notify_all();
+  mean_quorum_latency_ += (std::min(latency, kMaxResendDelay) - mean_quorum_latency_) / 16;
 }
 
 void Journal::acknowledge_batches() {
-  while (sealed_count_ > 0 && first_unacknowledged_ < (batches_.front()->needs_marker ? marked_end_ : quorum_end_)) {
+  while (commit_.acknowledge_next_batch()) {
     const std::shared_ptr<Batch> batch = std::move(batches_.front());
     batches_.pop_front();
-    --sealed_count_;
-    ++first_unacknowledged_;
+    STREW_CHECK(batch->sequence + 1 == get_first_unacknowledged());
     if (!batch->is_complete) {
-      const auto best =
-          std::ranges::max_element(batch->attempts, {}, [](const Attempt& attempt) { return attempt.machines.size(); });
-      incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable};
+      const auto best = std::ranges::max_element(
+          batch->attempts, {}, [](const Attempt& attempt) { return attempt.durable.count_machines(); });
+      incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable.get_indexes()};
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
@@ -279,7 +280,7 @@ void Journal::acknowledge_batches() {
 uint64_t Journal::find_truncation_for_length(uint64_t length_bytes) const {
   const uint64_t min_offset = end_offset_ - std::min(end_offset_, length_bytes);
   const uint64_t count = std::ranges::lower_bound(offsets_, min_offset) - offsets_.begin();
-  return std::min(lanes_.get_truncation() + count, first_unacknowledged_);
+  return std::min(lanes_.get_truncation() + count, get_first_unacknowledged());
 }
 
 uint64_t Journal::get_redundancy_target() const {
@@ -296,7 +297,7 @@ uint64_t Journal::get_redundancy_target() const {
     }
   }
   if (!has_healthy_lane) target = std::max(target, find_improvable_end_sequence());
-  return std::min(target, first_unacknowledged_);
+  return std::min(target, get_first_unacknowledged());
 }
 
 uint64_t Journal::find_improvable_end_sequence() const {
@@ -314,7 +315,7 @@ uint64_t Journal::find_improvable_end_sequence() const {
 }
 
 void Journal::truncate(uint64_t watermark) {
-  STREW_CHECK(watermark <= first_unacknowledged_);
+  STREW_CHECK(watermark <= get_first_unacknowledged());
   if (watermark <= lanes_.get_truncation()) return;
   offsets_.erase(offsets_.begin(), offsets_.begin() + static_cast<ptrdiff_t>(watermark - lanes_.get_truncation()));
   const bool was_degraded = is_degraded();
@@ -335,7 +336,7 @@ bool Journal::is_degraded() const {
 size_t Journal::count_missing_slices(const IncompleteBatch& batch) const {
   FragmentSet missing = ~batch.durable;
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{batch.lane->members[index].target.disk()});
+    const wire::DiskInfo* disk = batch.lane->members[index].find_disk(services_.view);
     if (disk == nullptr || disk->state() == wire::DISK_SUSPECT || disk->state() == wire::DISK_FAILED)
       missing.set(index);
   }

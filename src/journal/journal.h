@@ -3,10 +3,7 @@
 // Invariants:
 // - A batch's sequence and content never change, and it is resent until it is acknowledged or the journal is fenced.
 // - No batch is sent on a lane in which the latest probes have reached fewer than 10 members.
-// - A batch has its quorum when 10 slices are durable within one lane on distinct machines.
-// - It is acknowledged when it has its quorum and all earlier batches are acknowledged. If it has coded data, a
-// marker
-//   for it must have its quorum too. Only then are its records passed to the observer.
+// - A batch's records are passed to the observer only when CommitState has acknowledged it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -15,15 +12,18 @@
 #include <functional>
 
 #include "journal/batch_format.h"
-#include "journal/lane_set.h"
+#include "journal/commit_state.h"
+#include "journal/lane_prober.h"
+#include "journal/lane_replacer.h"
 #include "journal/settings.h"
+#include "runtime/task_scope.h"
 
 namespace strew {
 
 class Journal {
  public:
   using Observer = std::function<void(const Record& record, uint64_t sequence)>;
-  static constexpr uint64_t kFirstSequence = 1;
+  static constexpr uint64_t kFirstSequence = CommitState::kFirstSequence;
 
   Journal(ClusterServices services, const wire::JournalRecord& record, JournalSettings settings);
 
@@ -32,13 +32,14 @@ class Journal {
 
   JournalId get_id() const { return id_; }
   LaneSet& get_lanes() { return lanes_; }
+  ReadBarrier& get_read_barrier() { return read_barrier_; }
 
   // Fixes the record's position and returns the sequence of its batch. It never refuses: callers check the length.
   uint64_t append(Record record);
   // Returns kTooFewHomes at the deadline, and kSessionEnded once the journal is fenced. The outcome is then unknown.
   Task<Result<>> wait_until_acknowledged(uint64_t sequence, TimePoint deadline = kNoDeadline);
-  uint64_t get_first_unacknowledged() const { return first_unacknowledged_; }
-  uint64_t get_last_sequence() const { return first_unacknowledged_ + batches_.size() - 1; }
+  uint64_t get_first_unacknowledged() const { return commit_.get_first_unacknowledged(); }
+  uint64_t get_last_sequence() const { return get_first_unacknowledged() + batches_.size() - 1; }
   // True while a batch has been waiting for its quorum for over a second.
   bool is_stalled() const;
 
@@ -61,8 +62,7 @@ class Journal {
   struct Attempt {
     std::shared_ptr<Lane> lane;
     FragmentSet outstanding;
-    FragmentSet durable;
-    absl::InlinedVector<uint32_t, kFragmentCount> machines;  // Distinct.
+    DurableSlices durable;
   };
   struct Batch {
     uint64_t sequence = 0;
@@ -73,8 +73,6 @@ class Journal {
     std::vector<Attempt> attempts;
     TimePoint seal_time;
     std::optional<TimePoint> quorum_time;
-    uint64_t quorum_end = 0;  // Of its header.
-    bool needs_marker = false;
     bool is_deferrable = true;
     bool is_complete = false;
     Condition attempt_ended;
@@ -87,6 +85,7 @@ class Journal {
     FragmentSet durable;
   };
 
+  size_t count_sealed_batches() const { return commit_.get_sealed_end() - get_first_unacknowledged(); }
   // When the first unsealed batch is due, or kNoDeadline if there is none or it waits for a quorum.
   TimePoint get_seal_time() const;
   void open_batch();
@@ -97,7 +96,7 @@ class Journal {
   size_t send_missing_slices(const std::shared_ptr<Batch>& batch);
   Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
   void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
-  void advance_quorum_end();
+  void sample_quorum_latency(TimePoint seal_time, TimePoint quorum_time);
   void acknowledge_batches();
   size_t count_missing_slices(const IncompleteBatch& batch) const;
   // Follows the last overdue batch that has fewer slices than the active lane has healthy members, or is 0.
@@ -107,14 +106,13 @@ class Journal {
   JournalSettings settings_;
   JournalId id_;
   LaneSet lanes_;
+  ReadBarrier read_barrier_;
+  LaneProber prober_;
+  LaneReplacer replacer_;
   Observer observer_;
   uint64_t length_limit_ = 0;
-  uint64_t first_unacknowledged_ = kFirstSequence;
-  std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The first sealed_count_ are sealed.
-  size_t sealed_count_ = 0;
-  uint64_t quorum_end_ = kFirstSequence;  // Every batch below it has its quorum.
-  uint64_t marked_end_ = kFirstSequence;  // The highest quorum_end of a batch that has its quorum.
-  bool is_marker_urgent_ = false;         // A batch that is not deferrable waits for the next one to be sealed.
+  CommitState commit_;
+  std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The sealed ones come first.
   bool last_batch_has_records_ = false;
   uint64_t uncommitted_sequence_ = 0;  // The last batch with records, or 0 if a sealed commit watermark is above it.
   TimePoint deferred_seal_time_ = TimePoint::min();

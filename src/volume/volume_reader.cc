@@ -154,11 +154,10 @@ std::vector<AllocationExtent> find_allocation(Volume& volume, uint64_t offset, u
   return extents;
 }
 
-Task<Result<>> confirm_ownership(Volume& volume, uint64_t round, TimePoint deadline) {
-  const Result<> leased = co_await volume.get_context().journal.get_lanes().wait_for_confirmation(round, deadline);
-  if (has_error(leased, ErrorCode::kSessionEnded))
-    co_return make_error(ErrorCode::kNotOwner, "{}", leased.error().message);
-  co_return leased;
+// A fenced journal ends no session, because the volume continues at its next owner.
+Error translate_barrier_error(Error error) {
+  if (error.code == ErrorCode::kSessionEnded) error.code = ErrorCode::kNotOwner;
+  return error;
 }
 
 }  // namespace
@@ -185,15 +184,11 @@ Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t 
   const BlockRange blocks = get_touched_blocks(offset, size_bytes);
   if (!volume.is_readable(blocks)) CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(blocks, deadline));
   continue_read_ahead(volume, blocks);
-  const TimePoint start_time = volume.get_runtime().now();
-  const uint64_t round = volume.get_context().journal.get_lanes().request_confirmation();
-  Result<BufferChain> result = co_await read_sources(volume, find_sources(volume, blocks), deadline);
-  // A loss is an answer too, and another owner may have overwritten the block.
-  if (!result && result.error().code != ErrorCode::kDataLoss) co_return result;
-  // A long queue must not use up the time for the renewal.
-  deadline += std::min(volume.get_runtime().now() - start_time, kNoDeadline - deadline);
-  CO_RETURN_IF_ERROR(co_await confirm_ownership(volume, round, deadline));
-  CO_ASSIGN_OR_RETURN(BufferChain data, std::move(result));
+  ReadBarrier& barrier = volume.get_context().journal.get_read_barrier();
+  Result<Result<BufferChain>> confirmed =
+      co_await barrier.run_read(read_sources(volume, find_sources(volume, blocks), deadline), deadline);
+  if (!confirmed) co_return std::unexpected(translate_barrier_error(confirmed.error()));
+  CO_ASSIGN_OR_RETURN(BufferChain data, std::move(*confirmed));
   const uint64_t head_bytes = offset % kBlockBytes;
   const uint64_t tail_bytes = blocks.end * kBlockBytes - (offset + size_bytes);
   if (head_bytes > 0) data.front() = data.front().slice(head_bytes, data.front().size() - head_bytes);
@@ -215,8 +210,8 @@ Task<Result<std::vector<AllocationExtent>>> get_volume_allocation(Volume& volume
     if (volume.get_runtime().now() >= deadline) co_return std::unexpected(loaded.error());
     co_await sleep_for(kRetryDelay);
   }
-  const uint64_t round = volume.get_context().journal.get_lanes().request_confirmation();
-  CO_RETURN_IF_ERROR(co_await confirm_ownership(volume, round, deadline));
+  const Result<> confirmed = co_await volume.get_context().journal.get_read_barrier().confirm_ownership(deadline);
+  if (!confirmed) co_return std::unexpected(translate_barrier_error(confirmed.error()));
   co_return extents;
 }
 

@@ -2,12 +2,12 @@
 #include "journal/lane_set.h"
 
 #include "chunk/chunk_client.h"
+#include "journal/lane_replacer.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
 namespace {
 
-// The simulator does not run it, so the lease renewals that it starts never end.
 class AdvancingClockProcess : public SimulatedProcess {
  public:
   AdvancingClockProcess(Simulator& simulator, Runtime& source)
@@ -46,7 +46,9 @@ TEST_F(LaneSetTest, MembersMayRecoverAtAnyPointOfAnUpdate) {
   for (const int index : {0, 2}) record.mutable_lanes(index)->mutable_members(0)->set_disk(UINT32_MAX);
   AdvancingClockProcess process(simulator, admin);
   for (Duration offset{}; offset < 20ns; ++offset) {
-    LaneSet lanes({process, cluster.get_admin_rpc(), cluster.get_admin_controller(), view, chunks}, record);
+    const ClusterServices services{process, cluster.get_admin_rpc(), cluster.get_admin_controller(), view, chunks};
+    LaneSet lanes(services, record, [] {});
+    LaneReplacer replacer(services, lanes, record.revision());
     ASSERT_EQ(lanes.get_active()->id, LaneId{2});
     admin.run([&]() -> Task<> {
       for (const size_t index : {0, 1}) {
@@ -55,7 +57,7 @@ TEST_F(LaneSetTest, MembersMayRecoverAtAnyPointOfAnUpdate) {
       lanes.select_active();
       EXPECT_EQ(lanes.get_active()->id, LaneId{1});
       TaskScope updates(admin);
-      updates.spawn(lanes.run());
+      updates.spawn(replacer.run());
       co_await sleep_for(kUpdateInterval * 5 / 2);
     });
     EXPECT_EQ(lanes.get_active()->id, LaneId{2});

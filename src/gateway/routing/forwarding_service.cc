@@ -173,14 +173,14 @@ Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* o
   if (!volume.is_readable(kAllBlocks)) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is not being served at present", request.volume());
   }
-  Message<wire::ListChunksResponse> reply;
-  const uint64_t round = volume.get_context().journal.get_lanes().request_confirmation();
-  CO_ASSIGN_OR_RETURN(const std::vector<Chunk> chunks, co_await list_chunks(volume));
-  if (!co_await volume.get_context().journal.get_lanes().wait_for_confirmation(
-          round, volume.get_runtime().now() + kLeaseDuration)) {
+  Result<Result<std::vector<Chunk>>> confirmed = co_await volume.get_context().journal.get_read_barrier().run_read(
+      list_chunks(volume), volume.get_runtime().now() + kLeaseDuration);
+  if (!confirmed) {
     co_return make_error(ErrorCode::kNotOwner, "the nodes do not confirm this gateway as the owner of volume {}",
                          request.volume());
   }
+  CO_ASSIGN_OR_RETURN(const std::vector<Chunk> chunks, std::move(*confirmed));
+  Message<wire::ListChunksResponse> reply;
   for (const Chunk& chunk : chunks) {
     if (chunk.id.get_serial() < request.first_serial()) continue;
     reply.body.set_has_more(reply.body.chunks_size() == kChunksPerPage);

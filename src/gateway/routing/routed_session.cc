@@ -74,10 +74,10 @@ Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline)
     CO_ASSIGN_OR_RETURN(const Destination destination, co_await router_.find_destination(*route_, deadline));
     if (destination.local != nullptr) {
       // After a pause, the volume may have another owner, and a session that opens here would end at once.
-      LaneSet& lanes = destination.local->get_volume().get_context().journal.get_lanes();
+      Journal& journal = destination.local->get_volume().get_context().journal;
       const TimePoint check_deadline = runtime_.now() + kOwnershipCheckTimeout;
-      if (!lanes.has_unexpired_lease() && check_deadline < deadline) {
-        const Result<> confirmed = co_await lanes.wait_for_confirmation(lanes.request_confirmation(), check_deadline);
+      if (!journal.get_lanes().has_unexpired_lease() && check_deadline < deadline) {
+        const Result<> confirmed = co_await journal.get_read_barrier().confirm_ownership(check_deadline);
         if (has_error(confirmed, ErrorCode::kSessionEnded)) {
           co_await sleep_for(kFencedOwnerRetryDelay);
           continue;

@@ -1,0 +1,42 @@
+#include "journal/read_barrier.h"
+
+namespace strew {
+
+uint64_t ReadBarrier::request_round() {
+  requested_round_ = get_next_round();
+  round_requested_.notify_all();
+  return requested_round_;
+}
+
+void ReadBarrier::record_acceptances(uint64_t round, size_t member_count) {
+  STREW_CHECK(round <= last_started_round_ && member_count <= kFragmentCount);
+  if (member_count != kLeaseQuorum) return;
+  confirmed_round_ = std::max(confirmed_round_, round);
+  state_changed_.notify_all();
+}
+
+Task<> ReadBarrier::wait_for_request() {
+  while (confirmed_round_ >= requested_round_) co_await round_requested_.wait();
+}
+
+Task<> ReadBarrier::wait_for_round(uint64_t round, TimePoint deadline) {
+  while (confirmed_round_ < round && co_await state_changed_.wait(deadline)) {
+  }
+}
+
+Task<Result<>> ReadBarrier::wait_for_confirmation(uint64_t round, TimePoint deadline) {
+  while (true) {
+    if (lanes_.get_fenced_event().is_set()) {
+      co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", lanes_.get_journal());
+    }
+    if (confirmed_round_ >= round) co_return {};
+    if (!lanes_.has_unexpired_lease()) runtime_.count_event("journal.lease_awaited");
+    if (!co_await state_changed_.wait(deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the read lease has expired: fewer than {} disks of any lane of journal {} answer",
+                           kLeaseQuorum, lanes_.get_journal());
+    }
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,63 @@
+// Delays the result of a read until the nodes have confirmed that the journal had no other owner at its arrival.
+//
+// A round is a set of requests to the members of one lane, which a fenced member refuses. No clock is involved, because
+// that of a suspended VM stands still.
+//
+// Invariants:
+// - A round gets its number before its first request is sent.
+// - A read returns only after 8 members have accepted one round whose number was taken after the read's arrival.
+// - confirmed_round <= last_started_round, and requested_round <= last_started_round + 1.
+#pragma once
+
+#include "journal/lane_set.h"
+
+namespace strew {
+
+class ReadBarrier {
+ public:
+  ReadBarrier(Runtime& runtime, LaneSet& lanes) : runtime_(runtime), lanes_(lanes) {}
+
+  // Runs read concurrently with its confirmation. Concurrent reads share rounds. The outer error is that of
+  // confirm_ownership. The read's own duration extends the deadline, so that a long queue does not use it up.
+  template <typename T>
+  Task<Result<Result<T>>> run_read(Task<Result<T>> read, TimePoint deadline) {
+    const TimePoint start_time = runtime_.now();
+    const uint64_t round = request_round();
+    Result<T> result = co_await read;
+    // kDataLoss describes the volume's content too, and another owner may have overwritten the block.
+    if (result || result.error().code == ErrorCode::kDataLoss) {
+      deadline += std::min(runtime_.now() - start_time, kNoDeadline - deadline);
+      CO_RETURN_IF_ERROR(co_await wait_for_confirmation(round, deadline));
+    }
+    co_return Result<Result<T>>(std::in_place, std::move(result));
+  }
+  // For a result that is already known. Returns kSessionEnded once the journal is fenced, and kUnavailable at the
+  // deadline.
+  Task<Result<>> confirm_ownership(TimePoint deadline) { return wait_for_confirmation(request_round(), deadline); }
+
+  // For the senders of rounds.
+  uint64_t start_round() { return ++last_started_round_; }
+  // member_count distinct members of the round's lane have accepted it so far.
+  void record_acceptances(uint64_t round, size_t member_count);
+  uint64_t get_next_round() const { return last_started_round_ + 1; }
+  // Returns when a read needs a round that is not confirmed.
+  Task<> wait_for_request();
+  // Returns when the round or a later one is confirmed, or at the deadline.
+  Task<> wait_for_round(uint64_t round, TimePoint deadline);
+  // Must be called when the journal is fenced.
+  void wake_readers() { state_changed_.notify_all(); }
+
+ private:
+  uint64_t request_round();
+  Task<Result<>> wait_for_confirmation(uint64_t round, TimePoint deadline);
+
+  Runtime& runtime_;
+  LaneSet& lanes_;
+  uint64_t last_started_round_ = 0;
+  uint64_t requested_round_ = 0;
+  uint64_t confirmed_round_ = 0;
+  Condition round_requested_;
+  Condition state_changed_;
+};
+
+}  // namespace strew
