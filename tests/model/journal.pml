@@ -21,8 +21,15 @@
 #error "Spare slices are modelled for one lane, one batch and one tolerated fault."
 #endif
 
-/* HAS_MARKERS selects the commit rule of batch format 3. A marker for batch s is a slice of a later batch whose header has
- * quorum_end > s. Without it, the model is that of formats 1 and 2, whose journals a takeover still reads. */
+/* HAS_MARKERS selects the commit rule of batch formats 3 and 4. A marker for batch s is a slice of a later batch whose header
+ * has quorum_end > s. Without it, the model is that of formats 1 and 2, whose journals a takeover still reads.
+ *
+ * HAS_LOW_RATE adds the batches of format 4 that LOW_RATE_DATA_COUNT slices decode. They need no marker once
+ * LOW_RATE_QUORUM members of one lane have them.
+ *
+ * CONFIRMATION_QUORUM and FENCE_QUORUM are those of the journal's record. No rule uses a clock. */
+#define GET_DECODING_COUNT(batch) \
+  (HAS(self_contained, batch) -> 1 : (HAS(low_rate, batch) -> LOW_RATE_DATA_COUNT : DATA_COUNT))
 
 /* The state of one read at the owner, with HAS_READ_CONFIRMATION. */
 #define NO_READ 0
@@ -43,15 +50,9 @@
 
 /* The phase of the current recoverer. */
 #define FENCING 0
-#define WAITING_FOR_LEASE 1
-#define DECIDING 2
-#define SERVING_UNDECIDED 3
-#define SERVING_DECIDED 4
-
-/* The owner's lease. EXPIRING means that it was timed from before the start of the recoverer's wait. */
-#define EXPIRED 0
-#define VALID 1
-#define EXPIRING 2
+#define DECIDING 1
+#define SERVING_UNDECIDED 2
+#define SERVING_DECIDED 3
 
 typedef Member {
   byte condition;
@@ -91,13 +92,14 @@ byte sealed_count;
 byte first_unacknowledged;
 byte quorum_end;      /* Every batch below it has had WRITE_QUORUM slices in one lane. */
 byte self_contained;  /* The batches that one slice restores. */
+byte low_rate;
 byte read_state = NO_READ;
 byte read_lanes;      /* The lanes that were in use when the read arrived. */
+byte sent_before_read[LANE_COUNT];
 byte owner_truncation;
 byte used_lanes = 1;
 byte retiring_lanes;
 byte sent[LANE_COUNT];
-byte lease = EXPIRED;
 byte header_commit[BATCH_COUNT];
 byte header_quorum_end[BATCH_COUNT];
 byte header_truncation[BATCH_COUNT];
@@ -121,7 +123,6 @@ bool is_replaced_recoverer_serving;
 
 /* History, which only the properties read. */
 byte observed_blocks;
-bool has_new_write;
 
 /* Temporaries, which are not part of the state. */
 hidden byte each_lane, each_index, sequence, count, first, end, commit, known_batches, lost_blocks, checked_blocks;
@@ -129,7 +130,7 @@ hidden byte result, is_decided, needs_operator, slice_count, possible_slice_coun
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
 hidden byte marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
-hidden byte is_intact_block_unreadable, each_batch;
+hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -184,11 +185,21 @@ inline check_reads() {
 }
 
 /* Reads every block at every gateway that would answer. The owner returns exactly the acknowledged writes.
+ * Once a recoverer serves, it may have overwritten a block, so no lane may confirm a read of the owner. A round is most
+ * likely to succeed if every member handles it at once; HAS_READ_CONFIRMATION adds rounds that take several steps.
  * Then sorts the columns: no rule depends on a slice index, so states that differ by a permutation are equivalent. */
 inline finish_step() {
   check_reads();
-  is_read_stale = has_new_write && (lease != EXPIRED || is_replaced_recoverer_serving);
-  assert(!is_read_stale);
+  if
+  :: phase >= SERVING_UNDECIDED ->
+     is_read_stale = is_replaced_recoverer_serving;
+     FOR(each_lane, LANE_COUNT) {
+       COUNT_MEMBERS(IS_ACCEPTING(MEMBER(each_lane, each_index)));
+       is_read_stale = is_read_stale || (HAS(used_lanes, each_lane) && count >= CONFIRMATION_QUORUM)
+     }
+     assert(!is_read_stale)
+  :: else
+  fi;
 #if !HAS_SPARES  /* A spare slice names the index of another column. */
   c_code { qsort(now.column, sizeof(now.column) / sizeof(now.column[0]), sizeof(now.column[0]), compare_columns); }
 #endif
@@ -199,14 +210,23 @@ c_code { static int compare_columns(const void* left, const void* right) { retur
 
 /* The decision: journal/recovery/recovery_decision.cc */
 
+/* A removed disk is final without a fence. Progress: up to MEMBER_COUNT - DATA_COUNT silent members block no takeover. */
 inline check_fenced() {
   result = true;
+  is_within_bound = true;
   FOR(each_lane, LANE_COUNT) {
+#if defined(WEAKEN_REMOVED_DISK_IS_NOT_COUNTED)
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_known_fenced);
-    is_possible = count >= FENCE_QUORUM;
+#else
+    COUNT_MEMBERS((MEMBER(each_lane, each_index).is_known_fenced || MEMBER(each_lane, each_index).is_final));
+#endif
+    result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM);
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final);
-    result = result && (!HAS(recovered_lanes, each_lane) || is_possible || count == MEMBER_COUNT)
+    is_within_bound = is_within_bound &&
+        (!HAS(recovered_lanes, each_lane) || count >= MAX(DATA_COUNT, MEMBER_COUNT - DATA_COUNT + 1))
   }
+  is_fence_blocked = is_within_bound && !result;
+  assert(!is_fence_blocked)
 }
 
 #if HAS_SPARES
@@ -253,7 +273,9 @@ inline count_slices() {
   count = count + silent_count;
 #endif
   possible_slice_count = (slice_count == 0 && count > 0 -> MEMBER_COUNT : possible_slice_count);
-  slice_count = (slice_count > 0 && HAS(self_contained, sequence) -> MEMBER_COUNT : slice_count);
+  /* The callers compare both counts with DATA_COUNT. */
+  possible_slice_count = (possible_slice_count >= GET_DECODING_COUNT(sequence) -> MEMBER_COUNT : possible_slice_count);
+  slice_count = (slice_count >= GET_DECODING_COUNT(sequence) -> MEMBER_COUNT : slice_count);
 #endif
 #if HAS_SPARES
   lost_index = MEMBER_COUNT;
@@ -277,8 +299,9 @@ inline check_lane_damage() {
   (member.is_complete && !HAS(member.sequences, sequence) && !(needs_proof && HAS(member.known_unproven, sequence)))
 
 #if HAS_MARKERS
-/* No marker is known, so an intact member that has answered lacks it. */
-#define LACKS_MARKER(member) (member.is_complete && !(needs_proof && HAS(member.known_unproven, sequence)))
+/* No marker is known, so an intact member that has answered lacks it. A low-rate slice takes the role of a marker. */
+#define LACKS_MARKER(member) \
+  (member.is_complete && !(needs_proof && HAS(member.known_unproven, sequence)) && !HAS(member.sequences & low_rate, sequence))
 
 inline check_discardable() {
   count_slices();
@@ -378,12 +401,12 @@ inline check_loss_is_real() {
   :: else
   fi;
 #endif
-  is_decodable_batch_lost = count >= (HAS(self_contained, sequence) -> 1 : DATA_COUNT);
+  is_decodable_batch_lost = count >= GET_DECODING_COUNT(sequence);
   assert(!is_decodable_batch_lost)
 }
 
 /* The batch at sequence is neither decodable nor discardable. If at most MEMBER_COUNT - DATA_COUNT members of each lane are
- * silent or damaged, that is permitted only for a coded batch that is incomplete and has had its quorum or was kept. */
+ * silent or damaged, that is permitted only for an 8+4 batch that is incomplete and has had its quorum or was kept. */
 inline check_availability() {
 #if CHECKS_AVAILABILITY
   is_within_bound = true;
@@ -395,7 +418,7 @@ inline check_availability() {
     is_complete_batch = is_complete_batch || count == MEMBER_COUNT
   }
   is_intact_block_unreadable = is_within_bound &&
-      (HAS(self_contained, sequence) || is_complete_batch || sequence >= MAX(quorum_end, recorded_kept_end));
+      (HAS(self_contained | low_rate, sequence) || is_complete_batch || sequence >= MAX(quorum_end, recorded_kept_end));
   assert(!is_intact_block_unreadable)
 #else
   skip
@@ -550,13 +573,20 @@ inline serve_undecided() {
 #define MAY_SERVE_UNDECIDED IS_DECISION_RECORDED
 #endif
 
+/* A kept self-contained or low-rate batch gets spare slices until it tolerates as many faults as a stripe. */
+#if defined(WEAKEN_LOW_RATE_HAS_ONE_SPARE_FEWER)
+#define GET_PROTECTED_COUNT(batch) (GET_DECODING_COUNT(batch) + MEMBER_COUNT - DATA_COUNT - HAS(low_rate, batch))
+#else
+#define GET_PROTECTED_COUNT(batch) (GET_DECODING_COUNT(batch) + MEMBER_COUNT - DATA_COUNT)
+#endif
+
 inline record_decision() {
   is_durable = true;
 #if HAS_MARKERS && !IS_SEQUENTIAL && !defined(WEAKEN_END_IS_RECORDED_BEFORE_COPIES)
   FOR(each_batch, BATCH_COUNT) {
     COUNT_MEMBERS(HAS(MEMBER(0, each_index).sequences | MEMBER(LANE_COUNT - 1, each_index).sequences, each_batch));
-    is_durable = is_durable && (each_batch < MAX(first, commit) || each_batch >= end || !HAS(self_contained, each_batch) ||
-                                count > MEMBER_COUNT - DATA_COUNT)
+    is_durable = is_durable && (each_batch < MAX(first, commit) || each_batch >= end ||
+                                !HAS(self_contained | low_rate, each_batch) || count >= GET_PROTECTED_COUNT(each_batch))
   }
 #endif
 #if HAS_SPARES && !defined(WEAKEN_END_IS_RECORDED_BEFORE_SPARES)
@@ -571,7 +601,7 @@ inline record_decision() {
   fi
 }
 
-/* The owner: journal/journal.cc and journal/lane_set.cc */
+/* The owner: commit_state.cc, read_barrier.cc, lane_set.cc and lane_replacer.cc in journal/ */
 
 inline seal_batch(blocks) {
   header_commit[sealed_count] = first_unacknowledged;
@@ -591,7 +621,12 @@ inline seal_batch(blocks) {
 
 proctype run_owner() {
   do
+#if HAS_HIGH_RATE
   :: d_step { sealed_count < DATA_BATCH_COUNT -> seal_batch(BIT(sealed_count)) }
+#endif
+#if HAS_LOW_RATE
+  :: d_step { sealed_count < DATA_BATCH_COUNT -> low_rate = low_rate | BIT(sealed_count); seal_batch(BIT(sealed_count)) }
+#endif
 #if HAS_SELF_CONTAINED
   :: d_step { sealed_count < DATA_BATCH_COUNT -> self_contained = self_contained | BIT(sealed_count); seal_batch(BIT(sealed_count)) }
 #endif
@@ -607,6 +642,7 @@ proctype run_owner() {
   :: d_step {
        read_state == NO_READ ->
        read_state = (phase >= SERVING_UNDECIDED -> LATE_READ : CURRENT_READ);
+       FOR(each_lane, LANE_COUNT) { sent_before_read[each_lane] = sent[each_lane] }
        read_lanes = used_lanes
      }
 #endif
@@ -667,6 +703,12 @@ proctype run_lane(byte lane) {
        COUNT_MEMBERS((MEMBER(lane, each_index).confirmed & marker_batches) != 0);
 #endif
        result = HAS(self_contained, first_unacknowledged) || count >= MARKER_QUORUM;
+#if defined(WEAKEN_LOW_RATE_ACROSS_LANES)
+       COUNT_MEMBERS(HAS(MEMBER(0, each_index).confirmed | MEMBER(1, each_index).confirmed, first_unacknowledged));
+#else
+       COUNT_MEMBERS(HAS(MEMBER(lane, each_index).confirmed, first_unacknowledged));
+#endif
+       result = result || (HAS(low_rate, first_unacknowledged) && count >= LOW_RATE_QUORUM);
        first_unacknowledged = first_unacknowledged + result;
        finish_step()
      }
@@ -674,22 +716,21 @@ proctype run_lane(byte lane) {
 #if HAS_READ_CONFIRMATION
   :: d_step {  /* The owner answers the read. No clock is involved. */
        read_state == LATE_READ ->
+#if defined(WEAKEN_CONFIRMATION_ACROSS_LANES)
+       COUNT_MEMBERS(MEMBER(0, each_index).has_confirmed_read + MEMBER(1, each_index).has_confirmed_read);
+#else
        COUNT_MEMBERS(MEMBER(lane, each_index).has_confirmed_read);
-       is_read_stale = count >= LEASE_QUORUM;
+#endif
+       is_read_stale = count >= CONFIRMATION_QUORUM;
        assert(!is_read_stale)
      }
 #endif
-  :: d_step {  /* A renewal is most likely to succeed if every member handles it at the time that it is sent. */
-       HAS_LEASE && HAS(used_lanes, lane) && lease != VALID ->
-       COUNT_MEMBERS(IS_ACCEPTING(MEMBER(lane, each_index)));
-       lease = (count >= LEASE_QUORUM -> VALID : lease);
-       finish_step()
-     }
   :: d_step {
        lane == created_lane_count && CAN_UPDATE_LANES ->
        created_lane_count++;
        recorded_lanes = recorded_lanes | BIT(lane);
-       used_lanes = used_lanes | BIT(lane)
+       used_lanes = used_lanes | BIT(lane);
+       finish_step()
      }
   :: d_step {
        HAS(used_lanes, lane) && used_lanes != BIT(lane) && IS_RETIRABLE(lane) ->
@@ -704,7 +745,8 @@ proctype run_lane(byte lane) {
 #if defined(WEAKEN_RETIRED_LANE_IS_ADOPTED_AGAIN)
        used_lanes = used_lanes | BIT(lane);
 #endif
-       recorded_lanes = recorded_lanes & ~BIT(lane)
+       recorded_lanes = recorded_lanes & ~BIT(lane);
+       finish_step()
      }
   od
 }
@@ -728,6 +770,20 @@ proctype run_slice(byte lane; byte index; byte batch) {
        SELF.confirmed = SELF.confirmed | BIT(batch);
        finish_step()
      }
+#if HAS_READ_CONFIRMATION
+  :: d_step {  /* The owner counts the reply to an append, if the batch was first sent on this lane after the read arrived. */
+       read_state != NO_READ && !SELF.has_confirmed_read &&
+#if defined(WEAKEN_EARLIER_APPEND_CONFIRMS)
+       HAS(SELF.confirmed, batch) ->
+#elif defined(WEAKEN_APPEND_PASSES_FENCE)
+       batch < sealed_count && !HAS(sent_before_read[lane], batch) && HAS(used_lanes, lane) ->
+#else
+       HAS(SELF.confirmed & ~sent_before_read[lane], batch) ->
+#endif
+       SELF.has_confirmed_read = true;
+       finish_step()
+     }
+#endif
   :: d_step {
        CAN_FAIL && HAS(SELF.stored, batch) ->
        fault_count++;
@@ -737,12 +793,12 @@ proctype run_slice(byte lane; byte index; byte batch) {
        finish_step()
      }
 #if HAS_MARKERS
-  :: d_step {  /* The recoverer stores a copy of a self-contained batch as a spare slice, which passes the fence. */
-       !IS_SEQUENTIAL && phase >= DECIDING && batch >= recorded_kept_end && HAS(self_contained, batch) && SELF.is_known_fenced &&
+  :: d_step {  /* The recoverer stores a spare slice, which passes the fence. Here it has its member's own index. */
+       !IS_SEQUENTIAL && phase >= DECIDING && batch >= recorded_kept_end && HAS(self_contained | low_rate, batch) && SELF.is_known_fenced &&
        HAS_VALID_INCARNATION(SELF) && !HAS(SELF.sequences, batch) && batch >= SELF.truncation ->
        COUNT_MEMBERS(HAS(MEMBER(0, each_index).sequences | MEMBER(LANE_COUNT - 1, each_index).sequences, batch));
        if
-       :: count > 0 && count <= MEMBER_COUNT - DATA_COUNT ->
+       :: count >= GET_DECODING_COUNT(batch) && count < GET_PROTECTED_COUNT(batch) ->
           SELF.stored = SELF.stored | BIT(batch);
           SELF.sequences = SELF.sequences | BIT(batch)
        :: else
@@ -899,8 +955,8 @@ inline clear_evidence() {
 
 proctype run_takeover() {
   do
-  :: d_step {  /* The controller may suspect a live gateway. It replaces a recoverer once that has lost its lease. */
-       recoverer_count < MAX_RECOVERER_COUNT && !has_new_write ->
+  :: d_step {  /* The controller may suspect a live gateway. It replaces a recoverer once that one's journal is decided. */
+       recoverer_count < MAX_RECOVERER_COUNT ->
        recoverer_count++;
 #if defined(WEAKEN_DECISION_IS_NOT_RECORDED)
        journal_state = RECOVERING;
@@ -916,25 +972,13 @@ proctype run_takeover() {
        phase = FENCING;
        view.readable = 0;
        view.written = 0;
-       lease = (lease == EXPIRING -> VALID : lease);
        clear_evidence();
        finish_step()
      }
   :: d_step {
        recoverer_count > 0 && phase == FENCING ->
        check_fenced();
-       if
-       :: result && (journal_state == DECIDED || !HAS_LEASE) -> phase = DECIDING
-       :: result && journal_state != DECIDED && HAS_LEASE -> phase = WAITING_FOR_LEASE; lease = (lease == VALID -> EXPIRING : lease)
-       :: else
-       fi
-     }
-  :: d_step {
-       phase == WAITING_FOR_LEASE ->
-#if !defined(WEAKEN_NO_LEASE_WAIT) && !HAS_SUSPENSION
-       lease = (lease == EXPIRING -> EXPIRED : lease);
-#endif
-       phase = DECIDING
+       phase = (result -> DECIDING : FENCING)
      }
   :: d_step {
        phase == DECIDING || phase == SERVING_UNDECIDED ->
@@ -948,11 +992,6 @@ proctype run_takeover() {
        :: !IS_DECISION_RECORDED && (is_decided || (!MAY_SERVE_UNDECIDED && phase == DECIDING)) -> record_decision()
        :: else
        fi;
-       finish_step()
-     }
-  :: d_step {  /* The recoverer adopts a volume and overwrites it. Its own journal is another instance of this model. */
-       HAS_LEASE && phase >= SERVING_UNDECIDED && !has_new_write ->
-       has_new_write = true;
        finish_step()
      }
   od

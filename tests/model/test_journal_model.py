@@ -15,6 +15,7 @@ STALE_READ = "is_read_stale"
 DECODABLE_BATCH_LOST = "is_decodable_batch_lost"
 TAKEOVER_BLOCKED = "is_takeover_blocked"
 KEPT_BATCH_FRAGILE = "is_kept_batch_fragile"
+FENCE_BLOCKED = "is_fence_blocked"
 INTACT_BLOCK_UNREADABLE = "is_intact_block_unreadable"
 LOSS_REPORTED_WITHOUT_DAMAGE = "is_loss_reported_without_damage"
 
@@ -27,9 +28,17 @@ def make_quorums(member_count, data_count, write_quorum):
         "WRITE_QUORUM": write_quorum,
         "MARKER_QUORUM": write_quorum,
         "ABSENCE_QUORUM": member_count - write_quorum + 1,
-        "LEASE_QUORUM": data_count,
-        "FENCE_QUORUM": member_count - data_count + 1,
+        "CONFIRMATION_QUORUM": member_count - data_count + 1,
+        "FENCE_QUORUM": data_count,
+        "LOW_RATE_DATA_COUNT": member_count - write_quorum + 1,
+        "LOW_RATE_QUORUM": member_count,
     }
+
+
+def use_released_quorums(macros):
+    """A journal of batch formats 1 to 3 has no quorums in its record, and keeps those of its writer."""
+    return macros | {"CONFIRMATION_QUORUM": macros["DATA_COUNT"],
+                     "FENCE_QUORUM": macros["MEMBER_COUNT"] - macros["DATA_COUNT"] + 1}
 
 
 FULL = make_quorums(12, 8, 10)
@@ -42,8 +51,11 @@ UNANIMOUS = make_quorums(3, 2, 3)
 
 def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, truncation=False, resending=True,
                        spares=False, detected=True, undetected=False, power_loss=False):
-    """Without resending, batch s is sent only on lane s. detected and undetected select the kinds of disk faults."""
-    return quorums | {
+    """Batch formats 1 and 2.
+
+    Without resending, batch s is sent only on lane s. detected and undetected select the kinds of disk faults.
+    """
+    return use_released_quorums(quorums) | {
         "LANE_COUNT": lanes,
         "BATCH_COUNT": batches,
         "MAX_FAULT_COUNT": faults,
@@ -55,23 +67,33 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "HAS_UNDETECTED_ROLLBACKS": int(undetected),
         "HAS_POWER_LOSS": int(power_loss),
         "DATA_BATCH_COUNT": batches,
-        "HAS_LEASE": 1,
-    } | dict.fromkeys(["HAS_MARKERS", "HAS_SELF_CONTAINED", "CHECKS_AVAILABILITY", "HAS_SUSPENSION",
+        "HAS_HIGH_RATE": 1,
+    } | dict.fromkeys(["HAS_MARKERS", "HAS_SELF_CONTAINED", "CHECKS_AVAILABILITY", "HAS_LOW_RATE",
                        "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL"], 0)
 
 
 def make_marker_configuration(quorums, batches=2, data_batches=1, self_contained=False, effective=False,
                               sequential=False, reads=False, **options):
-    """effective omits rollbacks that remove no slice. With sequential, appends precede faults, and those answers."""
+    """Batch format 3.
+
+    effective omits rollbacks that remove no slice. With sequential, appends precede faults, and those answers.
+    """
     return make_configuration(quorums, batches=batches, **({"detected": False} | options)) | {
         "HAS_MARKERS": 1,
         "CHECKS_AVAILABILITY": 1,
-        "HAS_LEASE": 0,
         "DATA_BATCH_COUNT": data_batches,
         "HAS_SELF_CONTAINED": int(self_contained),
         "HAS_ONLY_EFFECTIVE_FAULTS": int(effective),
         "IS_SEQUENTIAL": int(sequential),
         "HAS_READ_CONFIRMATION": int(reads),
+    }
+
+
+def make_current_configuration(quorums, batches=1, high_rate=False, **options):
+    """Batch format 4, with the quorums of a new journal. high_rate adds 8+4 batches to those that are coded 3+9."""
+    return make_marker_configuration(quorums, batches=batches, **options) | quorums | {
+        "HAS_LOW_RATE": 1,
+        "HAS_HIGH_RATE": int(high_rate),
     }
 
 
@@ -94,7 +116,17 @@ CONFIGURATIONS = {
     "marker_two_lanes": make_marker_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, resending=False,
                                                   effective=True),
     "marker_resending": make_marker_configuration(UNANIMOUS, faults=1, undetected=True, lanes=2, effective=True),
-    "confirmed_reads": make_marker_configuration(FULL, batches=1, data_batches=0, reads=True, recoverers=2),
+    "released_confirmed_reads": make_marker_configuration(FULL, batches=1, data_batches=0, reads=True, recoverers=2),
+    "confirmed_reads": make_current_configuration(FULL, data_batches=0, reads=True, recoverers=2),
+    "confirming_appends": make_current_configuration(SIX_MEMBERS, reads=True),
+    "confirmation_two_lanes": make_current_configuration(FOUR_MEMBERS, data_batches=0, reads=True, lanes=2),
+    "removed_disks": make_current_configuration(FULL, data_batches=0, faults=2, detected=True, undetected=True),
+    "low_rate_rollbacks": make_current_configuration(FULL, faults=5, undetected=True, effective=True, sequential=True),
+    "low_rate_two_recoverers": make_current_configuration(SIX_MEMBERS, faults=1, detected=True, recoverers=2),
+    "low_rate_two_lanes": make_current_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, effective=True,
+                                                     sequential=True),
+    "low_rate_with_marker": make_current_configuration(SIX_MEMBERS, batches=2, faults=2, undetected=True,
+                                                       effective=True, sequential=True),
 }
 DEEP_CONFIGURATIONS = {
     "marker_full_size_rollbacks": make_marker_configuration(FULL, faults=5, undetected=True, effective=True,
@@ -104,8 +136,17 @@ DEEP_CONFIGURATIONS = {
     "marker_full_size_power_loss": make_marker_configuration(FULL, power_loss=True),
     "marker_three_batches": make_marker_configuration(FOUR_MEMBERS, batches=3, data_batches=2, recoverers=2,
                                                       self_contained=True),
-    "confirmed_reads_with_faults": make_marker_configuration(FULL, batches=1, data_batches=0, reads=True, faults=2,
-                                                             detected=True, undetected=True, recoverers=2),
+    "confirmed_reads_with_faults": make_current_configuration(FULL, data_batches=0, reads=True, faults=2,
+                                                              detected=True, undetected=True, recoverers=2),
+    "confirming_appends_with_fault": make_current_configuration(SIX_MEMBERS, reads=True, faults=1, detected=True,
+                                                                undetected=True),
+    "low_rate_full_size_power_loss": make_current_configuration(FULL, power_loss=True, recoverers=2),
+    "low_rate_full_size_mixed_faults": make_current_configuration(FULL, faults=4, detected=True, undetected=True,
+                                                                  effective=True, sequential=True),
+    "low_rate_full_size_with_marker": make_current_configuration(FULL, batches=2, faults=5, undetected=True,
+                                                                 effective=True, sequential=True),
+    "all_batch_kinds": make_current_configuration(FOUR_MEMBERS, batches=3, data_batches=2, high_rate=True,
+                                                  self_contained=True, truncation=True),
     "full_size_rollbacks": make_configuration(FULL, faults=4, detected=False, undetected=True),
     "mixed_faults": make_configuration(SCALED, faults=2, recoverers=2, undetected=True),
     "truncation_with_rollbacks": make_configuration(MINIMAL, batches=2, faults=2, recoverers=2, truncation=True,
@@ -121,8 +162,7 @@ DEEP_CONFIGURATIONS = {
 
 # The name, a configuration in which the built rules hold, the changed macros, and the first violation found.
 WEAKENED_RULES = [
-    ("fence_one_fewer", "full_size", {"FENCE_QUORUM": 4}, STALE_READ),
-    ("lease_one_fewer", "full_size", {"LEASE_QUORUM": 7}, STALE_READ),
+    ("released_fence_one_fewer", "full_size", {"FENCE_QUORUM": 4}, STALE_READ),
     ("acknowledge_one_fewer", "full_size", {"WRITE_QUORUM": 9}, ACKNOWLEDGED_WRITE_MISSING),
     ("absent_one_fewer", "full_size", {"ABSENCE_QUORUM": 2}, ACKNOWLEDGED_WRITE_MISSING),
     ("no_markers", "undetected_rollbacks", {"WEAKEN_NO_MARKERS": 1}, ACKNOWLEDGED_WRITE_MISSING),
@@ -130,8 +170,14 @@ WEAKENED_RULES = [
      INTACT_BLOCK_UNREADABLE),
     ("marker_one_fewer", "marker_rollbacks", {"MARKER_QUORUM": 4}, ACKNOWLEDGED_WRITE_MISSING),
     ("marker_absent_from_one_lane", "marker_two_lanes", {"WEAKEN_ABSENT_FROM_ONE_LANE": 1}, ACKNOWLEDGED_WRITE_MISSING),
-    ("confirmation_one_fewer", "confirmed_reads", {"LEASE_QUORUM": 7}, STALE_READ),
-    ("lease_with_suspension", "full_size", {"HAS_SUSPENSION": 1}, STALE_READ),
+    ("released_confirmation_one_fewer", "released_confirmed_reads", {"CONFIRMATION_QUORUM": 7}, STALE_READ),
+    ("confirmation_one_fewer", "confirmed_reads", {"CONFIRMATION_QUORUM": 4}, STALE_READ),
+    ("fence_one_fewer", "confirmed_reads", {"FENCE_QUORUM": 7}, STALE_READ),
+    ("fence_one_more", "confirmed_reads", {"FENCE_QUORUM": 9}, FENCE_BLOCKED),
+    ("released_recoverer_of_new_journal", "confirmed_reads", {"FENCE_QUORUM": 5}, STALE_READ),
+    ("low_rate_one_slice_fewer", "low_rate_rollbacks", {"LOW_RATE_QUORUM": 11}, ACKNOWLEDGED_WRITE_MISSING),
+    ("low_rate_one_data_slice_more", "low_rate_rollbacks", {"LOW_RATE_DATA_COUNT": 4}, ACKNOWLEDGED_WRITE_MISSING),
+    ("low_rate_one_rollback_more", "low_rate_rollbacks", {"MAX_FAULT_COUNT": 6}, ACKNOWLEDGED_WRITE_MISSING),
 ] + [
     (rule, configuration, {f"WEAKEN_{rule.upper()}": 1}, violation)
     for rule, configuration, violation in [
@@ -141,7 +187,12 @@ WEAKENED_RULES = [
         ("truncate_at_quorum", "marker_truncation", ACKNOWLEDGED_WRITE_MISSING),
         ("end_is_recorded_before_copies", "marker_two_recoverers", INTACT_BLOCK_UNREADABLE),
         ("markers_across_lanes", "marker_resending", ACKNOWLEDGED_WRITE_MISSING),
-        ("no_lease_wait", "full_size", STALE_READ),
+        ("earlier_append_confirms", "confirming_appends", STALE_READ),
+        ("append_passes_fence", "confirming_appends", STALE_READ),
+        ("confirmation_across_lanes", "confirmation_two_lanes", STALE_READ),
+        ("removed_disk_is_not_counted", "removed_disks", FENCE_BLOCKED),
+        ("low_rate_across_lanes", "low_rate_two_lanes", ACKNOWLEDGED_WRITE_MISSING),
+        ("low_rate_has_one_spare_fewer", "low_rate_two_recoverers", INTACT_BLOCK_UNREADABLE),
         ("erased_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("rolled_back_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
         ("corrupt_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
@@ -189,11 +240,11 @@ def test_weakened_rule_violates_several_properties(rule, configuration, violatio
     assert violations <= set(list_violations(MODEL_NAME, macros, tmp_path, is_exhaustive=True))
 
 
-@pytest.mark.parametrize("header, constant, macro", [
-    ("erasure/geometry.h", "kDataFragmentCount", "DATA_COUNT"),
-    ("erasure/geometry.h", "kWriteQuorum", "WRITE_QUORUM"),
-    ("journal/lane_set.h", "kLeaseQuorum", "LEASE_QUORUM"),
-    ("protocol/volume_constants.h", "kFenceQuorum", "FENCE_QUORUM"),
+@pytest.mark.parametrize("header, constant, value", [
+    ("erasure/geometry.h", "kDataFragmentCount", FULL["DATA_COUNT"]),
+    ("erasure/geometry.h", "kWriteQuorum", FULL["WRITE_QUORUM"]),
+    ("journal/lane_set.h", "kLeaseQuorum", use_released_quorums(FULL)["CONFIRMATION_QUORUM"]),
+    ("protocol/volume_constants.h", "kFenceQuorum", use_released_quorums(FULL)["FENCE_QUORUM"]),
 ])
-def test_full_size_quorum_equals_source_constant(header, constant, macro):
-    assert f" {constant} = {FULL[macro]};" in (SOURCE_DIRECTORY / header).read_text()
+def test_full_size_quorum_equals_source_constant(header, constant, value):
+    assert f" {constant} = {value};" in (SOURCE_DIRECTORY / header).read_text()
