@@ -1,14 +1,16 @@
 """Serves the cloud load from machines with 12 disks each, encrypted, at the reference bandwidth and in GC's steady
-state, also through the death of a machine."""
+state, also through the death of a machine. Like a real cluster, it has 8 gateways per machine, so few requests share a
+batch. It reports the cost of a request."""
 
 import argparse
 import time
+from collections import Counter
 
 from bench.benchmark_cluster import create_client_parser, create_load, create_volumes, run_client_cluster, save_results
 from bench.client_measurement import measure_load, parse_report
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import JsonObject, LocalCluster
-from bench.process_metrics import sum_cpu_seconds
+from bench.process_metrics import read_thread_usage, sum_cpu_seconds
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
@@ -16,7 +18,7 @@ DISKS_PER_MACHINE = 12
 
 
 def parse_options() -> argparse.Namespace:
-    parser = create_client_parser(__doc__, gateway_count=14)
+    parser = create_client_parser(__doc__, gateway_count=112)
     parser.set_defaults(disk_mib=1024, seconds=10)
     parser.add_argument("--machines", type=int, default=14)
     parser.add_argument("--open-percent", type=int, default=8,
@@ -32,6 +34,26 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def read_role_usage(pids: dict[str, int]) -> Counter[str]:
+    usage: Counter[str] = Counter()
+    for name, pid in pids.items():
+        if (role := name.rstrip("0123456789")) in ("gateway", "node"):
+            for thread_id, thread in read_thread_usage(pid).items():
+                usage[f"{role}_{'main' if thread_id == pid else 'other'}_us"] += thread.cpu_ns // 1000
+                usage[f"{role}_context_switches"] += thread.scheduled_count
+    return usage
+
+
+def compute_request_cost(report: JsonObject, counters: Counter[str]) -> dict[str, float]:
+    """report["usage"] covers the marked interval of the load, and `counters` all of it."""
+    marked_count, total_count = (max(1, report[section]["reads"]["count"] + report[section]["writes"]["count"])
+                                 for section in ("marked", "total"))
+    totals = {"gateway_packets": counters["data_segs_out"], "gateway_sent_bytes": counters["bytes_sent"],
+              "synced_writes": counters["disk.synced"], "disk_written_bytes": counters["disk.written_bytes"]}
+    return ({name: round(value / marked_count, 1) for name, value in sorted(report["usage"].items())} |
+            {name: round(value / total_count, 1) for name, value in totals.items()})
+
+
 def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, iops_per_machine: int,
                 burst_factor: int, victim: str | None = None) -> JsonObject:
     """Kills the victim, if any, at the start of the measurement."""
@@ -42,14 +64,16 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
                         options.load_threads, "--volume-skew", options.volume_skew,
                         "--burst-factor", burst_factor) as run:
             run.wait_for_increase("write_count", 1)  # After all have connected, it takes 2 s.
-            pids = [run.pid, *(pid for name, pid in cluster.get_pids().items() if name != victim)]
-            cpu_seconds = sum_cpu_seconds(pids)
+            pids = {name: pid for name, pid in cluster.get_pids().items() if name != victim} | {"client": run.pid}
+            usage = read_role_usage(pids)
+            cpu_seconds = sum_cpu_seconds(pids.values())
             with run.mark_interval():
                 start_time = time.monotonic()
                 if victim:
                     cluster.kill_processes([victim])
                 time.sleep(start_time + options.seconds - time.monotonic())
-            report["cores"] = round((sum_cpu_seconds(pids) - cpu_seconds) / options.seconds, 1)
+            report["cores"] = round((sum_cpu_seconds(pids.values()) - cpu_seconds) / options.seconds, 1)
+            report["usage"] = read_role_usage(pids) - usage
             report.update(run.stop())
         return report
 
@@ -64,7 +88,9 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
                                                      report["total"]["writes"]["bytes"])["write_amplification"],
         "paced_writes": counters["volume.write_paced"], "blocked_writes": counters["volume.write_delayed"]}
     print("   ", *(f"{name}={value}" for name, value in figures.items()), flush=True)
-    return row | figures | {"counters": counters, "report": report}
+    request_cost = compute_request_cost(report, counters)
+    print("    per request:", *(f"{name}={value}" for name, value in request_cost.items()), flush=True)
+    return row | figures | {"request_cost": request_cost, "counters": counters, "report": report}
 
 
 def main() -> None:

@@ -1,10 +1,12 @@
 """Reads the CPU time, memory and event counters of a local cluster's processes."""
 
+import contextlib
 import os
 import re
 import signal
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
 
 from bench.local_cluster import KIB, LocalCluster, open_processes, wait_until
@@ -17,6 +19,22 @@ def sum_cpu_seconds(pids: Iterable[int]) -> float:
         if path.exists():
             tick_count += sum(map(int, path.read_text().rpartition(")")[2].split()[11:13]))
     return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+@dataclass(frozen=True)
+class ThreadUsage:
+    cpu_ns: int
+    scheduled_count: int  # Wake-ups and preemptions.
+
+
+def read_thread_usage(pid: int) -> dict[int, ThreadUsage]:
+    """Returns the totals by thread ID. That of the main thread is `pid`."""
+    usage = {}
+    for directory in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The kernel's io_uring workers exit.
+            cpu_ns, _, scheduled_count = map(int, (directory / "schedstat").read_text().split())
+            usage[int(directory.name)] = ThreadUsage(cpu_ns, scheduled_count)
+    return usage
 
 
 def read_status_bytes(pid: int, field: str) -> int:
@@ -47,3 +65,7 @@ def read_host_idle_seconds() -> float:
     """Returns the idle time of all cores together."""
     idle_ticks, io_wait_ticks = map(int, Path("/proc/stat").read_text().split()[4:6])
     return (idle_ticks + io_wait_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def read_processor_name() -> str:
+    return str(re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[0])

@@ -16,7 +16,7 @@ from bench.benchmark_cluster import (create_data_directory, create_load, create_
 from bench.focused_fill import fill_disks
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
-from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, sum_cpu_seconds
+from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, read_processor_name, sum_cpu_seconds
 from bench.rebuild_measurement import compute_shares, find_first_read_seconds, read_settled_disks, time_recovery
 from bench.rebuild_profiles import PROFILES, SMALL_REQUEST_OPTIONS, Profile, draw_profile
 from bench.rebuild_report import Rebuild, format_rebuild, format_summary, make_results
@@ -147,6 +147,7 @@ def create_double_size_disks(directory: Path, shape: ClusterShape) -> None:
 def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path) -> list[Rebuild]:
     shape = ClusterShape(profile.machines, profile.disks_per_machine, profile.disk_mib * MIB, profile.gateways,
                          ("cluster.encryption=always", *options.set))
+    print(f"Processor: {os.cpu_count()} x {read_processor_name()}")
     print(f"Starting {profile.machines} machines x {profile.disks_per_machine} disks at "
           f"1/{profile.bandwidth_divisor or 1} of the bandwidth in {directory}", flush=True)
     if options.mixed_weights:
@@ -179,7 +180,8 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
     options = parser.parse_args(arguments)
     overrides = {name: getattr(options, name) for name in field_names if getattr(options, name) is not None}
     for name, value in overrides.items():
-        minimum = 0 if name in ("lost_mib", "iops", "bandwidth_divisor", "small_lost_mib", "quiet_seconds") else 1
+        minimum = 0 if name in ("lost_mib", "iops", "bandwidth_divisor", "small_lost_mib", "quiet_seconds",
+                                "cloud_load") else 1
         if value < minimum:
             parser.error(f"--{name.replace('_', '-')} must be at least {minimum}, not {value}")
     profile = draw_profile(random.Random(options.seed)) if options.profile == "random" else PROFILES[options.profile]

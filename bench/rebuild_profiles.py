@@ -11,6 +11,7 @@ READ_BYTES_PER_LOST_BYTE = {"Reed-Solomon": 8, "Clay": 2.75}
 
 SMALL_REQUEST_OPTIONS = ("--sizes", "4K,8K,12K,16K", "--write-percent", 75, "--pattern", "zipf", "--volume-skew", 0.8,
                          "--uniform-read-percent", 50)
+CLOUD_OPTIONS = ("--preset", "cloud", "--volume-skew", 0.8, "--uniform-read-percent", 50)
 # Small requests saturate only the disks of the journals' lanes. These saturate every link in both directions.
 SATURATING_OPTIONS = ("--sizes", "4M", "--write-percent", 40, "--pattern", "uniform", "--depth", 4, "--threads", 4)
 
@@ -35,10 +36,12 @@ class Profile:
     small_lost_mib: int = 0
     quiet_seconds: int = 0  # The least time without repair traffic before a failure.
     peak_percent: int = 0  # If set, replaces iops by this share of the highest rate that the cluster serves.
+    cloud_load: int = 0  # 1 replaces the small requests by the cloud load.
 
     @property
     def load_options(self) -> tuple[object, ...]:
-        return ("--rate", self.iops, *SMALL_REQUEST_OPTIONS) if self.iops else SATURATING_OPTIONS
+        request_options = CLOUD_OPTIONS if self.cloud_load else SMALL_REQUEST_OPTIONS
+        return (*request_options, "--rate", self.iops) if self.iops else SATURATING_OPTIONS
 
     @property
     def bandwidth_scale(self) -> float:
@@ -73,6 +76,9 @@ PROFILES = {
     "small": Profile(24, 4, 10, iops=4800, failures=2, lost_mib=0, fill_mib_per_disk=96, disk_mib=256,
                      warmup_seconds=5),
     "full-rate": FULL_RATE,
+    # On 32 cores, a machine then has the processor time of a real one, and a gateway the request rate of a real one.
+    "quarter-rate": dataclasses.replace(FULL_RATE, bandwidth_divisor=4, iops=5250, gateways=28, volumes=28, failures=1,
+                                        lost_mib=3072, small_lost_mib=0, quiet_seconds=0, warmup_seconds=5),
     "peak": dataclasses.replace(FULL_RATE, peak_percent=80, failures=4, quiet_seconds=0),
     "latency": LATENCY,
     "doubled": dataclasses.replace(LATENCY, bandwidth_divisor=5),

@@ -19,7 +19,7 @@ from typing import IO
 
 from bench.benchmark_cluster import create_data_directory, create_parser, preallocate_file, save_results
 from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, JsonObject, reserve_ports, wait_until
-from bench.process_metrics import read_peak_memory_bytes, sum_cpu_seconds
+from bench.process_metrics import read_peak_memory_bytes, read_thread_usage, sum_cpu_seconds
 
 DISK_COUNT = 12
 HELPER_PORT_COUNT = 144
@@ -28,6 +28,9 @@ LINK_BYTES_PER_SECOND = 1_250_000_000
 MAX_DRIVER_THREAD_COUNT = 12
 # Above this share of its cores, the driver may have been the limit.
 MAX_DRIVER_UTILIZATION = 0.8
+# Counted under the cloud load at 190 IOPS per gateway, with commit f58c9f2. They are fixed, so that all versions get
+# the same requests.
+RPCS_PER_CLIENT_REQUEST = {"append": 13.2, "renewal": 3.3, "read": 0.57}
 
 
 def parse_options() -> argparse.Namespace:
@@ -40,13 +43,19 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--baseline-seconds", type=int, default=10, help="the duration with clients alone")
     parser.add_argument("--warmup-seconds", type=int, default=2, help="before each of the two")
     parser.add_argument("--connections", type=int, default=1600, help="of gateways")
-    parser.add_argument("--append-rate", type=float, default=13_500, help="per second")
-    parser.add_argument("--read-rate", type=float, default=400, help="per second")
+    parser.add_argument("--iops", type=float, default=1500, help="of the clients, per machine")
+    for kind, count in RPCS_PER_CLIENT_REQUEST.items():
+        parser.add_argument(f"--{kind}-rate", type=float, help=f"per second, instead of {count} times --iops")
     parser.add_argument("--disk-mib", type=int, default=320, help="the size of each disk, of which peers read 40%%")
     parser.add_argument("--chunks-per-range", type=int, default=24, help="a full disk has 3,333")
     parser.add_argument("--full-catalogs", type=int, choices=range(DISK_COUNT + 1), default=0, metavar="COUNT",
                         help="this many disks also list 16 million fragments, for 2.5 GiB of memory each")
     options = parser.parse_args()
+    for kind, count in RPCS_PER_CLIENT_REQUEST.items():
+        if getattr(options, f"{kind}_rate") is None:
+            setattr(options, f"{kind}_rate", count * options.iops)
+        if getattr(options, f"{kind}_rate") < 0:
+            parser.error(f"--iops and --{kind}-rate must not be negative")
     for name in ("cores", "seconds", "baseline_seconds", "connections", "append_rate", "disk_mib", "chunks_per_range"):
         if getattr(options, name) <= 0:
             parser.error(f"--{name.replace('_', '-')} must be positive")
@@ -98,7 +107,9 @@ class NodeRun:
         """Also makes the node log and reset its iteration profile."""
         cpu_ms = {f"{name}_cpu_ms": round(1000 * sum_cpu_seconds([process.pid]))
                   for name, process in (("node", self.node), ("driver", self.driver))}
-        cpu_ms["main_thread_cpu_ms"] = int(Path(f"/proc/{self.node.pid}/schedstat").read_text().split()[0]) // 10**6
+        for thread_id, usage in read_thread_usage(self.node.pid).items():
+            cpu_ms[f"thread{thread_id}_cpu_ms"] = usage.cpu_ns // 10**6
+        cpu_ms["main_thread_cpu_ms"] = cpu_ms[f"thread{self.node.pid}_cpu_ms"]
         cpu_ms["node_cores_cpu_ms"] = read_busy_ms(os.sched_getaffinity(self.node.pid))
         line_count = len(self.read_log_fields("iteration_profile"))
         self.node.send_signal(signal.SIGUSR1)
@@ -110,8 +121,9 @@ class NodeRun:
         start_counters = self.sample_counters()
         totals = self.read_driver_line()
         counters = self.sample_counters() - start_counters
+        counters["busiest_thread_cpu_ms"] = max(count for name, count in counters.items() if name.startswith("thread"))
         cores = {name: counters[f"{name}_cpu_ms"] / 1000 / totals["seconds"]
-                 for name in ("node", "main_thread", "node_cores", "driver")}
+                 for name in ("node", "main_thread", "busiest_thread", "node_cores", "driver")}
         return totals | self.read_driver_line() | {"counters": counters, "cores": cores,
                                                    "iterations": self.read_log_fields("iteration_profile")[-1]}
 
@@ -165,9 +177,9 @@ def print_report(options: argparse.Namespace, results: JsonObject) -> None:
     print(f"One node on {options.cores} cores, {options.code}, disks in {options.data_directory}, "
           f"{'unthrottled' if options.unthrottled else 'reference bandwidth'}")
     for title, phase in (("Clients alone", results["baseline"]), ("With repair", results["repair"])):
-        print("{}, {:.0f} s: node {node:.2f} cores, its main thread {main_thread:.2f}, driver {driver:.2f}".format(
-            title, phase["seconds"], **phase["cores"]))
-        for kind in ("appends", "reads"):
+        print("{}, {:.0f} s: node {node:.2f} cores, its main thread {main_thread:.2f}, its busiest "
+              "{busiest_thread:.2f}, driver {driver:.2f}".format(title, phase["seconds"], **phase["cores"]))
+        for kind in ("appends", "renewals", "reads"):
             print("  {:.0f} {}/s: p50 {p50_ms:.2f} ms, p99 {p99_ms:.2f} ms, worst second's p99 "
                   "{worst_second_p99_ms:.2f} ms".format(phase[kind]["count"] / phase["seconds"], kind, **phase[kind]))
         print("  CPU time of the main thread's {count} iterations: p50 {p50_us} us, p99.9 {p999_us} us, "

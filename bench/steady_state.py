@@ -25,13 +25,14 @@ def run_cloud_load(load: LoadGenerator, rate: int, written_bytes: float, *option
 
 
 def read_tcp_bytes(pids: Iterable[int]) -> Counter[str]:
-    """Returns the bytes of each open TCP connection of the processes, under `bytes_sent|bytes_received ADDRESSES`."""
+    """Returns the bytes of each open TCP connection of the processes, under `bytes_sent|bytes_received ADDRESSES`,
+    and its sent packets under `data_segs_out ADDRESSES`."""
     owners = [f"pid={pid}," for pid in pids]
     counts: Counter[str] = Counter()
     for line in subprocess.run(["ss", "-tinpOH"], check=True, capture_output=True, text=True).stdout.splitlines():
         if any(owner in line for owner in owners):
             counts.update({f"{name} {line.split()[3:5]}": int(count)
-                           for name, count in re.findall(r"(bytes_sent|bytes_received):(\d+)", line)})
+                           for name, count in re.findall(r"(bytes_sent|bytes_received|data_segs_out):(\d+)", line)})
     return counts
 
 

@@ -8,11 +8,32 @@ namespace {
 constexpr size_t kSliceHeaderBytes = 64;
 constexpr uint64_t kSlicesPerTruncation = 32;
 constexpr size_t kMaxConcurrentHandshakes = 16;
+// The client data in the batches of the cloud load at 190 IOPS per gateway, and the frequency of each size. A batch
+// without data is a marker, or the index change of a write that went straight into a chunk.
+constexpr std::array<size_t, 9> kBatchKib{0, 4, 8, 12, 16, 32, 64, 128, 256};
+constexpr std::array<double, 9> kBatchWeights{55, 45, 18, 7, 8, 6, 7, 5, 2.6};
+
+// A batch of one block is copied into every slice.
+constexpr size_t get_slice_bytes(size_t batch_bytes) {
+  return kSliceHeaderBytes + (batch_bytes == kBlockBytes ? batch_bytes : batch_bytes / kDataFragmentCount);
+}
+
+template <typename Request>
+Request make_lane_request(size_t gateway_index) {
+  Request request;
+  request.mutable_target()->set_disk(1 + gateway_index % kDiskCount);
+  request.mutable_target()->set_lane(1 + gateway_index);
+  request.mutable_target()->set_journal(1 + gateway_index);
+  return request;
+}
 
 }  // namespace
 
 ClientLoad::ClientLoad(DriverContext& context, SourceLoad& sources, uint32_t connection_count)
-    : context_(context), sources_(sources) {
+    : context_(context),
+      sources_(sources),
+      slice_content_(generate_random_bytes(get_slice_bytes(kBatchKib.back() * kKiB), 1)),
+      batch_size_indexes_(kBatchWeights.begin(), kBatchWeights.end()) {
   const RpcSettings settings = add_missing_link(context.runtime, {});
   while (gateways_.size() < connection_count) gateways_.emplace_back(context, settings);
 }
@@ -26,28 +47,29 @@ Task<> ClientLoad::open_connections() {
   co_await scope.join();
 }
 
-// The slice is that of one write of 4 to 16 KiB.
 Task<> ClientLoad::append_slice(size_t gateway_index) {
   Gateway& gateway = gateways_[gateway_index];
-  wire::AppendSliceRequest request;
-  request.mutable_target()->set_disk(1 + gateway_index % kDiskCount);
-  request.mutable_target()->set_lane(1 + gateway_index);
-  request.mutable_target()->set_journal(1 + gateway_index);
+  auto request = make_lane_request<wire::AppendSliceRequest>(gateway_index);
   request.set_sequence(gateway.next_sequence++);
   request.set_truncation((std::max<uint64_t>(request.sequence() / kSlicesPerTruncation, 1) - 1) * kSlicesPerTruncation);
-  const size_t write_bytes = (1 + context_.runtime.generate_random() % 4) * kBlockBytes;
-  const Buffer slice = slice_content_.slice(0, kSliceHeaderBytes + write_bytes / kDataFragmentCount);
+  const Buffer slice = slice_content_.slice(0, get_slice_bytes(kBatchKib[batch_size_indexes_(random_)] * kKiB));
   get_value_or_abort(co_await gateway.rpc.call(kAppendSlice, context_.node_address, request,
                                                {.timeout = kCallTimeout, .payload = {slice}}));
 }
 
-Task<ClientLoad::Measurement> ClientLoad::send_requests(uint32_t second_count, double appends_per_second,
-                                                        double reads_per_second) {
+Task<> ClientLoad::renew_lease(size_t gateway_index) {
+  get_value_or_abort(co_await gateways_[gateway_index].rpc.call(
+      kRenewLease, context_.node_address, make_lane_request<wire::RenewLeaseRequest>(gateway_index),
+      {.timeout = kCallTimeout}));
+}
+
+Task<ClientLoad::Measurement> ClientLoad::send_requests(uint32_t second_count, Rates rates) {
   Runtime& runtime = context_.runtime;
-  std::mt19937_64 random(runtime.generate_random());
-  std::exponential_distribution gap_seconds(appends_per_second + reads_per_second);
-  std::bernoulli_distribution is_read(reads_per_second / (appends_per_second + reads_per_second));
-  Measurement measurement{Latencies(second_count), Latencies(second_count)};
+  std::exponential_distribution gap_seconds(rates.appends_per_second + rates.renewals_per_second +
+                                            rates.reads_per_second);
+  enum Kind : uint8_t { kAppend, kRenewal, kRead };
+  std::discrete_distribution<int> kinds{rates.appends_per_second, rates.renewals_per_second, rates.reads_per_second};
+  Measurement measurement{Latencies(second_count), Latencies(second_count), Latencies(second_count)};
   const TimePoint start_time = runtime.now();
   const auto time_request = [&](Task<> request, Latencies& latencies, Duration offset) -> Task<> {
     co_await request;
@@ -55,12 +77,20 @@ Task<ClientLoad::Measurement> ClientLoad::send_requests(uint32_t second_count, d
   };
   TaskScope requests(runtime);
   for (Duration offset{}; offset < second_count * 1s;
-       offset += std::chrono::round<Duration>(gap_seconds(random) * 1s)) {
+       offset += std::chrono::round<Duration>(gap_seconds(random_) * 1s)) {
     if (const Duration delay = start_time + offset - runtime.now(); delay > 0s) co_await sleep_for(delay);
-    const size_t gateway_index = random() % gateways_.size();
-    requests.spawn(is_read(random)
-                       ? time_request(sources_.read_as_client(gateways_[gateway_index].rpc), measurement.reads, offset)
-                       : time_request(append_slice(gateway_index), measurement.appends, offset));
+    const size_t gateway_index = random_() % gateways_.size();
+    switch (static_cast<Kind>(kinds(random_))) {
+      case kAppend:
+        requests.spawn(time_request(append_slice(gateway_index), measurement.appends, offset));
+        break;
+      case kRenewal:
+        requests.spawn(time_request(renew_lease(gateway_index), measurement.renewals, offset));
+        break;
+      case kRead:
+        requests.spawn(time_request(sources_.read_as_client(gateways_[gateway_index].rpc), measurement.reads, offset));
+        break;
+    }
   }
   co_await requests.join();
   co_return measurement;

@@ -1,4 +1,4 @@
-// The gateways of a cluster as one node sees them: Poisson arrivals of unbatched appends and small reads, on one
+// The gateways of a cluster as one node sees them: Poisson arrivals of appends, renewals and small reads, on one
 // connection and one lane for each gateway. A latency counts from the time at which the request was due.
 #pragma once
 
@@ -14,13 +14,20 @@ class ClientLoad {
   using Latencies = std::vector<std::vector<Duration>>;
   struct Measurement {
     Latencies appends;
+    Latencies renewals;
     Latencies reads;
+  };
+
+  struct Rates {
+    double appends_per_second;
+    double renewals_per_second;
+    double reads_per_second;
   };
 
   ClientLoad(DriverContext& context, SourceLoad& sources, uint32_t connection_count);
 
   Task<> open_connections();
-  Task<Measurement> send_requests(uint32_t second_count, double appends_per_second, double reads_per_second);
+  Task<Measurement> send_requests(uint32_t second_count, Rates rates);
 
  private:
   struct Gateway {
@@ -31,11 +38,14 @@ class ClientLoad {
   };
 
   Task<> append_slice(size_t gateway_index);
+  Task<> renew_lease(size_t gateway_index);
 
   DriverContext& context_;
   SourceLoad& sources_;
   std::deque<Gateway> gateways_;
-  Buffer slice_content_ = generate_random_bytes(kBlockBytes, 1);
+  Buffer slice_content_;
+  std::mt19937_64 random_{context_.runtime.generate_random()};
+  std::discrete_distribution<size_t> batch_size_indexes_;
 };
 
 }  // namespace strew::node_bench

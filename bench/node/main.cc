@@ -109,7 +109,8 @@ class NodeDriver {
   }
 
   Task<ClientLoad::Measurement> send_client_requests(uint32_t second_count) {
-    return clients_.send_requests(second_count, options_.at("append_rate"), options_.at("read_rate"));
+    return clients_.send_requests(second_count,
+                                  {options_.at("append_rate"), options_.at("renewal_rate"), options_.at("read_rate")});
   }
 
   Task<> measure_phase(uint32_t second_count) {
@@ -122,7 +123,9 @@ class NodeDriver {
     print_line({{"seconds", to_seconds(context_.runtime.now() - start_time)},
                 {"inbound_bytes", context_.inbound.total_bytes - inbound_start},
                 {"outbound_bytes", context_.outbound.total_bytes - outbound_start}});
-    print_line({{"appends", summarize_latencies(latencies.appends)}, {"reads", summarize_latencies(latencies.reads)}});
+    print_line({{"appends", summarize_latencies(latencies.appends)},
+                {"renewals", summarize_latencies(latencies.renewals)},
+                {"reads", summarize_latencies(latencies.reads)}});
   }
 
   const json& options_;

@@ -48,12 +48,13 @@ def test_main_job_reports_rebuild(run_benchmark, data_directory, name, options):
                                                           ("--code reed-solomon --unthrottled", 8)])
 def test_single_node_repairs_in_both_directions_beside_its_clients(run_benchmark, options, bytes_read_per_byte):
     output, results = run_benchmark("single_node", f"{options} --cores 1 --seconds 2 --baseline-seconds 1 "
-                                    "--warmup-seconds 0 --connections 24 --append-rate 500 --disk-mib 32 "
-                                    "--chunks-per-range 1")
+                                    "--warmup-seconds 0 --connections 24 --append-rate 500 --renewal-rate 200 "
+                                    "--read-rate 400 --disk-mib 32 --chunks-per-range 1")
     assert output.endswith(f"{results['summary']['cpu_seconds_per_gb']:.2f} CPU s/GB\n")
     repair = results["repair"]
     assert repair["inbound_bytes"] > 0 and repair["outbound_bytes"] > 0
-    assert repair["appends"]["count"] > 500 and repair["reads"]["count"] > 400
+    assert repair["appends"]["count"] > 500 and repair["reads"]["count"] > 400 and repair["renewals"]["count"] > 200
+    assert repair["cores"]["busiest_thread"] >= repair["cores"]["main_thread"] > 0
     assert 0 < repair["iterations"]["p999_us"] <= repair["iterations"]["max_us"]
     counters = results["final_counters"]
     assert counters["rpc.tls_started"] > 24
