@@ -1,6 +1,7 @@
 """Saves a small crashed cluster as an archive, and restores one.
 
-An image holds the disks, a snapshot of etcd, the config, the key, and `expected.json`, which describes the content.
+An image holds the disks, a snapshot of etcd, the config, the key, the gateways' state directories (from f58c9f2 on),
+and `expected.json`, which describes the content.
 A release that changes a format adds one:
 
     PYTHONPATH=. /usr/bin/python3 tests/system/cluster_image.py tests/system/images/VERSION.tar.xz
@@ -30,7 +31,8 @@ ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
 RECORDED_BASE_PORT = 27100  # In the image of 0.1.0.
 SAVED_BASE_PORT = 19000  # In later images. No test cluster has it.
-# They hold the same data. The parent has a snapshot, of which UNDECIDED_CLONE is a clone.
+# They hold the same data. The parent has a snapshot, of which UNDECIDED_CLONE is a clone. In the image of df37df9 that
+# snapshot has undecided blocks too. Later releases refuse to take such a snapshot.
 UNDECIDED_VOLUMES = ["undecided-attached", "undecided-detached", "undecided-parent"]
 UNDECIDED_CLONE = "undecided-clone"
 
@@ -111,6 +113,9 @@ def store_undecided_roots(cluster):
     handles = [connect_nbd(cluster.create_volume(name, MIB, "gateway0")) for name in UNDECIDED_VOLUMES]
     for handle in handles:
         handle.pwrite(content, 0)
+    cluster.run_command("snapshot", "create", "undecided-parent", "first")
+    cluster.run_command("volume", "clone", "undecided-parent", "first", UNDECIDED_CLONE)
+    snapshot_digest = hashlib.sha256(content).hexdigest()
     cluster.wait_for_health("ok")
     with partition_network(cluster, ["gateway0"], ["node0", "node1", "node2"]):
         for offset, size_bytes in ((512 * KIB, BLOCK_BYTES), (0, 64 * KIB), (256 * KIB, BLOCK_BYTES)):
@@ -123,13 +128,12 @@ def store_undecided_roots(cluster):
         with open_volume(cluster, name, "gateway1") as handle:
             write_blocks(handle, MIB - BLOCK_BYTES, BLOCK_BYTES, 1)
     cluster.end_processes(["gateway1"], signal.SIGTERM)  # This moves the roots to the control state.
-    cluster.run_command("snapshot", "create", "undecided-parent", "first")
-    cluster.run_command("volume", "clone", "undecided-parent", "first", UNDECIDED_CLONE)
     cluster.start_processes(["gateway0", "gateway1"])
     wait_until(lambda: all(gateway["is_up"] for gateway in cluster.api.get("/v1/gateways")), "gateways are up")
     digest = hashlib.sha256(content).hexdigest()
     return {name: {"size_bytes": MIB, "iops_limit": volume["iops_limit"], "export_name": volume["export_name"],
-                   "sha256": digest, "snapshots": {"first": digest} if name == "undecided-parent" else {}}
+                   "sha256": snapshot_digest if name == UNDECIDED_CLONE else digest,
+                   "snapshots": {"first": snapshot_digest} if name == "undecided-parent" else {}}
             for volume in cluster.query_list("volume", "list")
             if (name := volume["name"]) in (*UNDECIDED_VOLUMES, UNDECIDED_CLONE)}
 
@@ -167,8 +171,11 @@ def save_image(cluster, image_path):
     endpoint = cluster.cluster_settings["etcd_endpoints"][0]
     run_etcdctl("--endpoints", endpoint, "snapshot", "save", cluster.directory / "etcd.db")
     disk_paths = sorted(path.relative_to(cluster.directory) for path in cluster.directory.glob("node*/disk*"))
+    state_paths = [path.relative_to(cluster.directory) for path in sorted(cluster.directory.glob("gateway*/**/*"))
+                   if path.is_file()]
     run_tool("tar", "--create", "--sparse", "--xz", "--file", image_path, "--directory", cluster.directory,
-             "--owner=0", "--group=0", "expected.json", "strew.toml", "cluster.key", "etcd.db", *disk_paths)
+             "--owner=0", "--group=0", "expected.json", "strew.toml", "cluster.key", "etcd.db", *disk_paths,
+             *state_paths)
 
 
 @contextlib.contextmanager

@@ -16,7 +16,7 @@ from support import assert_fully_redundant
 from volume_content import hash_volume, open_volume
 
 IMAGE_DIRECTORY = Path(__file__).parent / "images"
-VERSIONS = ["0.1.0", "df37df9"]
+VERSIONS = ["0.1.0", "df37df9", "f58c9f2"]
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -55,7 +55,7 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
 
 
 @pytest.mark.parametrize("version", VERSIONS)
-@pytest.mark.parametrize("first_late_index", [3, 6])  # In df37df9, node3 to node5 lack the last writes.
+@pytest.mark.parametrize("first_late_index", [3, 6])  # After 0.1.0, node3 to node5 lack the last writes.
 def test_image_of_a_release_opens_whole_after_3_nodes_start_late(strew_binary, data_directory, version,
                                                                  first_late_index):
     late_nodes = {f"node{first_late_index + index}" for index in range(3)}
