@@ -103,6 +103,7 @@ class ClusterShape:
     disk_size_bytes: int = 256 * MIB
     gateway_count: int = 1
     settings: tuple[str, ...] = ()  # Each is SECTION.KEY=VALUE.
+    nbd_transport: str | None = "tcp"  # None is the binary's default. `settings` overrides it.
 
     def count_ports(self) -> int:
         thread_count = int(dict(setting.split("=", 1) for setting in self.settings).get("gateway.threads", 0))
@@ -191,10 +192,12 @@ class LocalCluster:
         return dict(json.loads(self.run_command(*arguments, "--json")))
 
     def start(self) -> None:
+        transport_options = ["--nbd-transport", self.shape.nbd_transport] if self.shape.nbd_transport else []
         self.run_command("local", "up", self.directory, "--machines", self.shape.machine_count,
                          "--disks-per-machine", self.shape.disks_per_machine,
                          "--disk-size", self.shape.disk_size_bytes, "--gateways", self.shape.gateway_count,
-                         "--base-port", self.base_port, *(f"--set={setting}" for setting in self.shape.settings))
+                         "--base-port", self.base_port, *transport_options,
+                         *(f"--set={setting}" for setting in self.shape.settings))
 
     def stop(self) -> None:
         self.run_command("local", "down", self.directory)

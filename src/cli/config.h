@@ -23,7 +23,7 @@ struct LocalSettings {
   uint32_t gateway_count = 2;
   uint32_t rack_count = 0;  // Node N is in rack N modulo this. 0 for no labels.
   uint32_t base_port = 0;   // 0 if the cluster is not local.
-  std::string nbd_transport = "tcp";
+  std::string nbd_transport = "unix";
   // "unix" saves about 15% of the processor time of small requests (journal/client-path.md). It is off because a real
   // cluster uses TCP, and `local partition` needs ports. Turn it on to measure one machine's throughput.
   std::string node_transport = "tcp";

@@ -1,4 +1,6 @@
 // The command line of the strew binary. It only declares options and calls one command. docs/cli.md describes them.
+#include <sys/stat.h>
+
 #include <CLI/CLI.hpp>
 #include <functional>
 
@@ -119,7 +121,10 @@ class CommandLine {
 
   CLI::App& add_local_command(CLI::App& local, const std::string& name, const std::string& description,
                               Result<> (*function)(const LocalOptions&, OutputFormat)) {
-    CLI::App& command = add_command(local, name, description, [this, function] { return function(local_, format_); });
+    CLI::App& command = add_command(local, name, description, [this, function] {
+      ::umask(::umask(0) | S_IWOTH);  // Write access to a socket of the cluster opens its volumes.
+      return function(local_, format_);
+    });
     command.add_option("DIR", local_.directory, "The directory of the cluster")->required();
     return command;
   }
@@ -135,7 +140,7 @@ class CommandLine {
     add_setting("--gateways", "local.gateways", "N", "Gateways [default: 2]");
     add_setting("--racks", "local.racks", "N", "Spread the machines over this many rack labels [default: none]");
     add_setting("--base-port", "local.base_port", "N", "First of the consecutive ports [default: any free ones]");
-    add_setting("--nbd-transport", "local.nbd_transport", "tcp|unix|tls", "How gateways serve NBD [default: tcp]");
+    add_setting("--nbd-transport", "local.nbd_transport", "tcp|unix|tls", "How gateways serve NBD [default: unix]");
     add_setting("--disk-grace-period", "controller.disk_grace_period", "DURATION", "Until a silent disk has failed");
     add_setting("--machine-grace-period", "controller.machine_grace_period", "DURATION",
                 "Until a silent machine has failed");

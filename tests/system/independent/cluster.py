@@ -67,6 +67,7 @@ class Cluster:
     def create(self, machine_count, code, base_port, settings):
         self.run_local_command(
             "up", "--machines", machine_count, "--disks-per-machine", 2, "--disk-size", "128M",
+            "--nbd-transport", "tcp",
             "--gateways", GATEWAY_COUNT, "--disk-grace-period", f"{DISK_GRACE_SECONDS}s",
             "--machine-grace-period", f"{MACHINE_GRACE_SECONDS}s",
             "--set", f"gateway.code={code}", "--set", "gateway.merge_age=10s",
