@@ -120,11 +120,9 @@ format: ## Format the C++ sources in place
 test-unit: test-dependencies ## Run the unit and simulation tests
 	$(CTEST) --test-dir build
 
-# Seeds that show a known defect of status.
-FALSE_STATUS_SEEDS := 209
 test-seeds: test-dependencies ## Simulate SEED_COUNT seeds of random faults, and every seed that has ever failed
 	build/bin/strew_simulate --seed-count $(SEED_COUNT) --jobs $(JOBS) --cpu-limit 600 \
-		--extra-seeds $$(sed 's/#.*//' tests/simulation/failed_seeds.txt) $(FALSE_STATUS_SEEDS:%=--false-status-seeds %)
+		--extra-seeds $$(sed 's/#.*//' tests/simulation/failed_seeds.txt)
 	build/bin/strew_simulate --exceed-fault-bound --seed-count $$((($(SEED_COUNT) + 9) / 10)) --jobs $(JOBS) --cpu-limit 600 --quiet
 	build/bin/strew_simulate --operator --seed-count $$((($(SEED_COUNT) + 19) / 20)) --jobs $(JOBS) --cpu-limit 600 --quiet
 

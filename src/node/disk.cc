@@ -149,6 +149,7 @@ void Disk::resume_cached_registration() {
   stores_->lanes.restore_fences(registration);
   assignment_.machine = MachineId{registration.machine()};
   is_resumed_ = true;
+  runtime_.count_event("disk.registration_resumed");
   runtime_.get_logger().info("disk_registration_resumed path={} id={}", path_, superblock.disk_id);
 }
 

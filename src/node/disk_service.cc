@@ -158,7 +158,8 @@ Task<Result<Message<wire::Empty>>> DiskService::drop_fragments(Message<wire::Dro
 
 Task<Result<Message<wire::MeasureRangesResponse>>> DiskService::measure_ranges(
     Message<wire::MeasureRangesRequest> request) {
-  CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
+  // The reply ends the leader's restart check, after which status counts the disk.
+  CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.disk()}));
   Message<wire::MeasureRangesResponse> response;
   CO_ASSIGN_OR_RETURN(response.body, co_await disk->get_fragments().measure_ranges(request.body));
   co_return response;

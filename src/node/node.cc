@@ -52,9 +52,10 @@ Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<w
   Message<wire::ProbeNodeResponse> response;
   response.body.set_start_id(heartbeat_sender.get_start_id());
   for (const auto& disk : disks.get_disks()) {
-    if (!disk->check_open() || disk->get_scheduler().is_hung()) continue;
-    const DiskId id = disk->find_superblock()->disk_id;
-    if (id != DiskId{}) response.body.add_healthy_disks(std::to_underlying(id));
+    // The leader counts the fragments of a listed disk. A resumed registration does not suffice: the disk may be an
+    // older copy, which only the check that follows a registration finds.
+    if (!disk->check_registered() || disk->get_scheduler().is_hung()) continue;
+    response.body.add_healthy_disks(std::to_underlying(disk->find_superblock()->disk_id));
   }
   co_return response;
 }

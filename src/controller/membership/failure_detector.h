@@ -4,6 +4,7 @@
 // - Silence is measured in observed time, which does not advance while this controller is paused or has no lease, and
 //   starts at zero in each term. So the controller's own outage is never evidence against a disk.
 // - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
+// - A probe's reply proves only the disks that have registered since their node's start.
 // - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
 // - A disk that loads its catalog makes progress, however long that takes.
 #pragma once

@@ -214,8 +214,6 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--stop-on-failure", options.stops_on_failure, "Start no further seed after one has failed");
   app.add_option("--exclude", options.run.excluded_fault_kinds, "Fault kinds to leave out, such as fault.bit_rot");
-  app.add_option("--false-status-seeds", options.run.false_status_seeds,
-                 "Seeds that must fail the status check, and pass all others");
   app.add_option("--fault-density", options.run.fault_density, "Inject this many times more faults in the same time")
       ->check(CLI::Range(1, 100));
   app.add_flag("--exceed-fault-bound", options.exceeds_fault_bound,

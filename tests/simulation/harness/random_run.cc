@@ -113,13 +113,9 @@ RunReport run_random_simulation(uint64_t seed, const RandomRunSettings& settings
   FaultSchedule faults(cluster, excluded_kinds, settings.fault_density);
   // A random draw would change the faults of every recorded seed.
   if (seed % 3 == 0 && !excluded_kinds.contains("fault.alternating_outages")) faults.request_alternating_outages();
-  const bool expects_false_status = settings.false_status_seeds.contains(seed);
-  StatusMonitor status_monitor(cluster, expects_false_status);
+  StatusMonitor status_monitor(cluster);
 
   Result<> result = run_phases(cluster, workload, snapshots.get(), faults, random);
-  if (result && expects_false_status && !status_monitor.has_found_false_status()) {
-    result = make_error(ErrorCode::kConflict, "status was never false: remove seed {} from --false-status-seeds", seed);
-  }
   return make_run_report(std::move(result), cluster.get_simulator());
 }
 

@@ -15,8 +15,6 @@ struct RandomRunSettings {
   std::set<std::string> excluded_fault_kinds;
   // Multiplies the number of faults, and divides the time between them.
   uint32_t fault_density = 1;
-  // These show a known defect. Each must fail the status check, and pass all others.
-  std::set<uint64_t> false_status_seeds;
 };
 
 struct RunReport {

@@ -22,8 +22,7 @@ constexpr size_t kRackLimit = 2;
 
 }  // namespace
 
-StatusMonitor::StatusMonitor(SimulatedCluster& cluster, bool expects_false_status)
-    : cluster_(cluster), expects_false_status_(expects_false_status), scope_(cluster.get_admin()) {
+StatusMonitor::StatusMonitor(SimulatedCluster& cluster) : cluster_(cluster), scope_(cluster.get_admin()) {
   scope_.spawn(run());
 }
 
@@ -42,11 +41,6 @@ Task<> StatusMonitor::run() {
     co_await checks.join();
     co_await check_unreadable_data(*status);
   }
-}
-
-void StatusMonitor::report_false_status(std::string message) {
-  has_found_false_status_ = true;
-  if (!expects_false_status_) cluster_.report_violation(std::move(message));
 }
 
 void StatusMonitor::add_detected_corruption(const ChunkId& chunk, FragmentSet indexes) {
@@ -157,7 +151,7 @@ Task<> StatusMonitor::check_batches(Claim claim, const nlohmann::json& status) {
     const auto location = co_await cluster_.get_admin_controller().call(kLocateVolume, request);
     if (!location && !has_error(location, ErrorCode::kNotFound)) continue;
     if (location && JournalId{location->volume().journal()} == owner.first) {
-      report_false_status(fmt::format("{}, but status is {}", description, status.dump()));
+      cluster_.report_violation(fmt::format("{}, but status is {}", description, status.dump()));
     }
     for (const auto& [batch, false_count] : false_counts_by_batch_) {
       if (batch.first == owner.first)
@@ -190,7 +184,7 @@ Task<> StatusMonitor::check_chunks(Claim claim, const nlohmann::json& status) {
     for (const ChunkId& chunk : overdue) {
       chunks.erase(chunk);
       if (!referenced.contains(chunk)) continue;
-      report_false_status(fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}",
+      cluster_.report_violation(fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}",
                                       volume, chunk.get_serial(), chunk.position, holders.at(chunk), status.dump()));
     }
   }
@@ -216,7 +210,7 @@ Task<> StatusMonitor::check_unreadable_data(const nlohmann::json& status) {
       working_disks.size() < kReadableCount ||
       std::ranges::any_of(holders, [](const auto& chunk) { return chunk.second.size() < kReadableCount; });
   if (!was_data_unreadable_ && ++false_unreadable_count_ > kMaxFalseReplyCount) {
-    report_false_status(fmt::format("every chunk is readable, but status is {}", status.dump()));
+    cluster_.report_violation(fmt::format("every chunk is readable, but status is {}", status.dump()));
   }
 }
 

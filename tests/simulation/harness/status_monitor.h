@@ -13,10 +13,8 @@ class Disk;
 
 class StatusMonitor {
  public:
-  // With expects_false_status, a false status is only recorded, and the run continues.
-  explicit StatusMonitor(SimulatedCluster& cluster, bool expects_false_status = false);
+  explicit StatusMonitor(SimulatedCluster& cluster);
 
-  bool has_found_false_status() const { return has_found_false_status_; }
   // The cluster has found these fragments corrupt. From now on their stored copies do not count.
   void add_detected_corruption(const ChunkId& chunk, FragmentSet indexes);
 
@@ -33,7 +31,6 @@ class StatusMonitor {
   };
 
   Task<> run();
-  void report_false_status(std::string message);
   void observe_machines();
   Claim get_claim(const nlohmann::json& status) const;
   ChunkHolders list_chunk_holders(const std::function<bool(DiskId)>& is_included) const;
@@ -43,8 +40,6 @@ class StatusMonitor {
   Task<> check_unreadable_data(const nlohmann::json& status);
 
   SimulatedCluster& cluster_;
-  bool expects_false_status_;
-  bool has_found_false_status_ = false;
   uint64_t reply_count_ = 0;
   std::map<size_t, MachineState> machines_;                         // By process index.
   std::set<std::tuple<ChunkId, DiskId, uint32_t>> corrupt_copies_;  // With the low part of the first sector.

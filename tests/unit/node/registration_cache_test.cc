@@ -1,21 +1,10 @@
 #include "node/disk/registration_cache.h"
 
+#include "tests/unit/node/memory_registration_cache.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {
 namespace {
-
-struct MemoryRegistrationCache final : RegistrationCache {
-  Result<> store_entry(Bytes disk_uuid, const std::string& entry) override {
-    if (is_read_only) return make_error(ErrorCode::kUnavailable, "the cache is read-only");
-    entries[std::string(to_string_view(disk_uuid))] = entry;
-    return {};
-  }
-  std::string load_entry(Bytes disk_uuid) override { return entries[std::string(to_string_view(disk_uuid))]; }
-
-  std::map<std::string, std::string> entries;
-  bool is_read_only = false;
-};
 
 class RegistrationCacheTest : public testing::Test, public NodeHarness {
  protected:
@@ -60,6 +49,20 @@ TEST_F(RegistrationCacheTest, RolledBackDiskKeepsItsFencesAndIsDetectedLater) {
   const RecoveredLane lane = recover_lane(3).value();
   EXPECT_FALSE(lane.is_complete);
   EXPECT_TRUE(lane.slices.contains(0));
+}
+
+TEST_F(RegistrationCacheTest, ResumedDiskGivesTheLeaderNoProofUntilItRegisters) {
+  wire::MeasureRangesRequest measure;
+  measure.set_disk(1);
+  roll_back_in_control_outage();
+  ASSERT_TRUE(renew_lease(1));
+  EXPECT_EQ(call(kProbeNode, {}).value().body.healthy_disks_size(), 0);
+  EXPECT_EQ(get_error_code(call(kMeasureRanges, measure)), ErrorCode::kUnavailable);
+
+  is_controller_up = true;
+  simulator.run_for(10s);
+  EXPECT_THAT(call(kProbeNode, {}).value().body.healthy_disks(), testing::Contains(1));
+  EXPECT_TRUE(call(kMeasureRanges, measure));
 }
 
 TEST_F(RegistrationCacheTest, DiskWithoutAnEntryWaitsForAController) {
