@@ -21,6 +21,14 @@ so the loss is listed again after an acceptance. The cost: the acceptance takes 
 Each probe of the audit waited 60 s for that disk. Now, after one such timeout, background reads of a suspect or failed disk fail without a request for 60 s.
 The first timeout remains. A shorter one would keep the audit partial while a disk is only slow, and so prevent the rewrite of the blocks that only it has. The test is `test_hung_disk_hides_a_proven_loss.py`.
 
-**What remains.** A rebuild may record a disk as a target just before that disk is found silent. The fragment's homes are then a removed disk and a silent one, and its blocks are reported as unavailable instead of lost.
-No fix was built. A gateway cannot tell whether the target received the fragment before it stopped, and listing the blocks would let `loss accept` give up data that may return.
-Probing each target first would only narrow the window. The second case of `test_silent_disk_hides_a_proven_loss.py` is expected to fail.
+**Blocks in doubt.** A rebuild may record a disk as a target just before that disk is found silent. The fragment's homes are then a removed disk and a silent one, so its blocks are neither readable nor proven lost,
+and `loss list` omitted them. An operator who restored the listed ranges from a backup missed these.
+
+| Option | Outcome |
+|---|---|
+| List them as lost | Not built. A gateway cannot tell whether the target received the fragment, and `loss accept` would give up data that may return. |
+| Probe each target before it is recorded | Not built. It only narrows the window. |
+| Audit every chunk whose read fails | Not built. Each outage of 5 machines would start a scan of the indexes of all active volumes, and the list would still cover only what clients have read. |
+| The audit reports what it could not read (built) | The record has unavailable ranges and snapshots, which each audit replaces. An acceptance is bounded by the counts of proven blocks, so it cannot cover them. |
+
+The tests are `UnavailableBlocksTest` and the second case of `test_silent_disk_hides_a_proven_loss.py`.

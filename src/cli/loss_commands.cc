@@ -7,7 +7,8 @@ namespace strew {
 Result<> list_losses(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json losses, ApiClient(config).get("/v1/losses"));
   print_rows(format, losses,
-             {"volume", "lost_bytes", "has_lost_writes", "lost_chunk_count", "undecided_bytes", "snapshots"});
+             {"volume", "lost_bytes", "has_lost_writes", "lost_chunk_count", "unavailable_bytes", "undecided_bytes",
+              "snapshots", "unavailable_snapshots"});
   return {};
 }
 

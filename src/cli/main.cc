@@ -226,7 +226,7 @@ class CommandLine {
 
   void add_loss_commands() {
     CLI::App& loss = *add_command(app_, "loss", "Show and accept lost data").require_subcommand(0, 1);
-    add_command(loss, "list", "List the volumes that have lost data", bind_config(list_losses, format_));
+    add_command(loss, "list", "List the volumes that have lost or unavailable data", bind_config(list_losses, format_));
     CLI::App& accept = add_command(loss, "accept", "Make a loss final, and free the chunks that were kept for it",
                                    bind_config(accept_losses, loss_, format_));
     accept.add_option("VOLUME", loss_.volume_name, "The name of the volume");

@@ -66,10 +66,71 @@ TEST_F(LossAcceptanceTest, ProvenLossIsListedAndAcceptedWithoutTheBlocksOfASilen
   ASSERT_EQ(wait_for_loss()["lost_bytes"], 5 * 8 * kBlockBytes);
   accept_loss();
   simulator.run_for(60s);
+  EXPECT_EQ(wait_for_loss()["unavailable_bytes"], 8 * kBlockBytes);
   EXPECT_THAT(get_problems(), HasSubstr("without redundancy"));
   cluster.start_all();
   expect_full_recovery();
   EXPECT_EQ(read_fragment_values("volume0"), "!!!!!aaa");
+}
+
+// The first 4 fragments of a chunk are corrupt, and the disk of the fifth is silent, so no block is proven lost.
+class UnavailableBlocksTest : public LossAcceptanceTest {
+ protected:
+  void SetUp() override {
+    LossAcceptanceTest::SetUp();
+    ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+    create_snapshot();
+    simulator.run_for(30s);
+    chunk = list_written_chunks(true).front();
+    crash_holder(chunk, 4);
+    simulator.run_for(5s);
+    corrupt_chunks(true, 0b1111);
+    report_corruption(chunk);
+  }
+
+  ChunkId chunk;
+};
+
+nlohmann::json make_block_range(uint64_t first_block, uint64_t block_count) {
+  return {{"offset", first_block * kBlockBytes}, {"size_bytes", block_count * kBlockBytes}};
+}
+
+TEST_F(UnavailableBlocksTest, AreListedAndSurviveAnAcceptance) {
+  const nlohmann::json loss = wait_for_loss();
+  ASSERT_FALSE(loss.empty());
+  EXPECT_EQ(loss.at("lost_bytes"), 0);
+  EXPECT_EQ(loss.at("unavailable_bytes"), 5 * 8 * kBlockBytes);
+  EXPECT_EQ(loss.at("unavailable_ranges"), nlohmann::json::array({make_block_range(0, 5 * 8)}));
+  EXPECT_EQ(loss.at("unavailable_snapshots"), nlohmann::json::array({"golden"}));
+  EXPECT_THAT(get_problems(), HasSubstr("volume0 has 163840 unavailable bytes"));
+  EXPECT_TRUE(cluster.call_api("DELETE", "/v1/losses").value().at("accepted").empty());
+  simulator.run_for(60s);
+  EXPECT_EQ(wait_for_loss(), loss);
+  cluster.start_all();
+  expect_full_recovery();
+  EXPECT_TRUE(cluster.call_api("GET", "/v1/losses").value().empty());
+  EXPECT_EQ(read_fragment_values("volume0"), "aaaaaaaa");
+}
+
+TEST_F(UnavailableBlocksTest, AreListedAsLostAfterTheRemovalOfTheirDisk) {
+  ASSERT_EQ(wait_for_loss()["unavailable_bytes"], 5 * 8 * kBlockBytes);
+  accept_loss();
+  remove_failed_disks();
+  simulator.run_for(40s);
+  const nlohmann::json loss = wait_for_loss();
+  EXPECT_EQ(loss.at("ranges"), nlohmann::json::array({make_block_range(0, 5 * 8)}));
+  EXPECT_EQ(loss.at("lost_chunk_count"), 1);
+  EXPECT_EQ(loss.at("snapshots"), nlohmann::json::array({"golden"}));
+  EXPECT_EQ(loss.at("unavailable_bytes"), 0);
+  EXPECT_TRUE(loss.at("unavailable_snapshots").empty());
+}
+
+TEST_F(UnavailableBlocksTest, LeaveTheListWhenTheyAreOverwritten) {
+  ASSERT_EQ(wait_for_loss()["unavailable_bytes"], 5 * 8 * kBlockBytes);
+  ASSERT_TRUE(write_blocks(0, 8, 'b', 4));
+  simulator.run_for(40s);
+  EXPECT_EQ(wait_for_loss()["unavailable_ranges"],
+            nlohmann::json::array({make_block_range(0, 8), make_block_range(12, 28)}));
 }
 
 TEST_F(LossAcceptanceTest, OnlySnapshotsAndClonesWithALostWriteAreListed) {

@@ -11,6 +11,10 @@ Json describe_ranges(const google::protobuf::RepeatedPtrField<wire::LossReport::
   return array;
 }
 
+Json describe_snapshots(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  return std::vector<std::string>(names.begin(), names.end());
+}
+
 Result<> check_no_new_loss(const Command& command, const VolumeCatalog::Volume& volume) {
   if (volume.durable.loss_cursor() <= command.get_binding().catalog_cursor()) return {};
   return make_error(
@@ -42,8 +46,11 @@ Json describe_losses(const ControlState& state) {
                       {"lost_bytes", report.lost_bytes()},
                       {"has_lost_writes", loss.has_lost_writes()},
                       {"lost_chunk_count", report.lost_serials_size()},
-                      {"snapshots", std::vector<std::string>(report.snapshots().begin(), report.snapshots().end())},
+                      {"snapshots", describe_snapshots(report.snapshots())},
                       {"ranges", describe_ranges(report.ranges())},
+                      {"unavailable_bytes", report.unavailable_bytes()},
+                      {"unavailable_ranges", describe_ranges(report.unavailable_ranges())},
+                      {"unavailable_snapshots", describe_snapshots(report.unavailable_snapshots())},
                       {"undecided_bytes", loss.undecided().size_bytes()},
                       {"undecided_ranges", describe_ranges(loss.undecided().ranges())}});
   }

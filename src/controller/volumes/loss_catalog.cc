@@ -7,6 +7,7 @@
 #include "controller/volumes/snapshot_catalog.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/loss_limits.h"
+#include "protocol/loss_report.h"
 
 namespace strew {
 namespace {
@@ -72,7 +73,7 @@ void LossCatalog::index_losses() {
 
 void LossCatalog::index_loss(VolumeId id, const wire::VolumeLoss& loss) {
   for (const uint64_t journal : loss.undecided().journals()) journals_.add_dependent_volume(JournalId{journal}, id);
-  if (loss.retained_serial() != 0 || loss.undecided().size_bytes() > 0) {
+  if (loss.retained_serial() != 0 || loss.undecided().size_bytes() > 0 || has_unavailable_data(loss.report())) {
     affected_ids_.insert(id);
   } else {
     affected_ids_.erase(id);
@@ -235,6 +236,12 @@ std::vector<const VolumeCatalog::Volume*> LossCatalog::list_suspected_volumes() 
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {
   const wire::VolumeLoss& loss = volume.get_record().loss();
   const wire::LossReport& report = loss.report();
+  if (loss.retained_serial() == 0 && has_unavailable_data(report)) {
+    return fmt::format(
+        "volume {} has {} unavailable bytes and {} unavailable snapshots; see `strew loss list`, then restore the "
+        "silent or failed disks, or run `strew disk remove --force` for those that are destroyed",
+        volume.get_record().name(), report.unavailable_bytes(), report.unavailable_snapshots_size());
+  }
   if (loss.retained_serial() == 0) {
     return fmt::format(
         "reads of {} bytes of volume {} wait for journal {} unless they are overwritten; see `strew loss list`",
@@ -246,11 +253,12 @@ std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {
   const std::string snapshots =
       report.snapshots().empty() ? ""
                                  : fmt::format(", and snapshots are damaged ({})", fmt::join(report.snapshots(), ", "));
+  const std::string unavailable =
+      report.unavailable_bytes() == 0 ? "" : fmt::format(", {} more are unavailable", report.unavailable_bytes());
   return fmt::format(
-      "volume {0} has lost {1}: {2} bytes are known to return EIO{3}; see `strew loss list`, then restore the disks or "
-      "run "
-      "`strew loss accept {0}`",
-      volume.get_record().name(), fmt::join(causes, " and "), report.lost_bytes(), snapshots);
+      "volume {0} has lost {1}: {2} bytes are known to return EIO{3}{4}; see `strew loss list`, then restore the disks "
+      "or run `strew loss accept {0}`",
+      volume.get_record().name(), fmt::join(causes, " and "), report.lost_bytes(), unavailable, snapshots);
 }
 
 }  // namespace strew

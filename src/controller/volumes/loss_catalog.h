@@ -25,7 +25,7 @@ class LossCatalog {
   // Returns false if the volume has no loss to accept.
   bool accept_loss(const VolumeCatalog::Volume& volume);
 
-  // The volumes with a loss that is not accepted or with undecided blocks, in ID order.
+  // The volumes with a loss that is not accepted, or with undecided or unavailable blocks, in ID order.
   std::vector<const VolumeCatalog::Volume*> list_affected_volumes() const;
   // The volumes that still refer to a chunk with fewer than 8 fragments, also in a snapshot, in ID order.
   std::vector<const VolumeCatalog::Volume*> list_damaged_volumes() const;

@@ -12,6 +12,14 @@ namespace {
 
 constexpr size_t kMaxConcurrentChunks = 8;
 
+// Visits the addresses of a stored extent that are at the given offsets of its chunk.
+void visit_addresses(const Extent& extent, const BlockSet& chunk_offsets, absl::FunctionRef<void(BlockRange)> visit) {
+  const uint64_t first_offset = extent.chunk_offset;
+  chunk_offsets.visit_overlaps({first_offset, first_offset + extent.blocks.get_count()}, [&](BlockRange offsets) {
+    visit({extent.blocks.first + (offsets.first - first_offset), extent.blocks.first + (offsets.end - first_offset)});
+  });
+}
+
 class LossAudit {
  public:
   LossAudit(Volume& volume, AuditScope scope) : volume_(volume), scope_(std::move(scope)) {}
@@ -38,6 +46,7 @@ class LossAudit {
   // The references of one index that cannot be read, or not all.
   struct IndexDamage {
     BlockSet lost_blocks;             // Those that the index itself gives as lost.
+    BlockSet unavailable_blocks;      // Neither readable nor proven lost.
     std::vector<Extent> extents;      // In lost chunks.
     std::vector<Chunk> index_chunks;  // All that hold the index, lost or not.
   };
@@ -80,6 +89,9 @@ class LossAudit {
     findings_.has_marked_blocks = !findings_.lost_blocks.get_intervals().empty() && !has_unreadable_index(damage);
     for (const Extent& extent : damage.extents) findings_.visit_unreadable_blocks(extent, add_lost_blocks);
     findings_.data_extents = std::move(damage.extents);
+    for (const auto& [first, end] : damage.unavailable_blocks.get_intervals()) {
+      memtable_blocks.visit_gaps({first, end}, [&](BlockRange gap) { findings_.unavailable_blocks.add(gap); });
+    }
     for (const wire::VolumeRoot::Run& run : root.runs()) {
       if (const Chunk chunk = from_wire(run.chunk()).value(); is_lost(chunk)) findings_.run_chunks.push_back(chunk);
     }
@@ -100,6 +112,9 @@ class LossAudit {
       if (std::ranges::any_of(damage.extents, std::bind_front(&LossAudit::is_unreadable, this), &Extent::chunk) ||
           has_unreadable_index(damage) || !damage.lost_blocks.get_intervals().empty()) {
         findings_.snapshot_names.push_back(snapshot.name());
+      }
+      if (!damage.unavailable_blocks.get_intervals().empty()) {
+        findings_.unavailable_snapshot_names.push_back(snapshot.name());
       }
       if (snapshot.is_cloned()) continue;
       for (const Extent& extent : damage.extents) findings_.snapshot_data_serials.insert(extent.chunk.id.get_serial());
@@ -128,7 +143,7 @@ class LossAudit {
     // The scan gives the addresses of an unavailable page as lost too.
     if (std::exchange(has_unavailable_index_chunk_, false) && !damage.lost_blocks.get_intervals().empty()) {
       findings_.has_unavailable_index = true;
-      damage.lost_blocks = {};
+      damage.unavailable_blocks = std::exchange(damage.lost_blocks, {});
     }
     for (const Chunk& chunk : damage.index_chunks) {
       if (is_candidate(chunk.id) || failed_index_serials_.contains(chunk.id.get_serial())) add_candidate(chunk);
@@ -143,6 +158,11 @@ class LossAudit {
       for (size_t segment_index = 0; segment_index < base.get_segment_count(); ++segment_index) {
         examine_stream(get_stream_layout(base.get_segment(segment_index)));
       }
+    }
+    for (const Extent& extent : damage.extents) {
+      const auto offsets = unavailable_offsets_.find(extent.chunk.id.get_serial());
+      if (offsets == unavailable_offsets_.end()) continue;
+      visit_addresses(extent, offsets->second, [&](BlockRange blocks) { damage.unavailable_blocks.add(blocks); });
     }
     std::erase_if(damage.extents, [&](const Extent& extent) { return !is_lost(extent.chunk); });
     co_return damage;
@@ -197,6 +217,7 @@ class LossAudit {
     if (data) co_return;
     if (!is_chunk_loss(data.error())) {
       findings_.unavailable_serials.insert(chunk.id.get_serial());
+      unavailable_offsets_[chunk.id.get_serial()].add(offsets);
     } else if (offsets.get_count() == 1 || data.error().code == ErrorCode::kNotFound) {
       LostChunk& lost = findings_.chunks[chunk.id.get_serial()];
       lost.chunk = chunk;
@@ -211,7 +232,8 @@ class LossAudit {
   Volume& volume_;
   AuditScope scope_;
   SerialSet failed_index_serials_;
-  bool has_unavailable_index_chunk_ = false;  // In the index that is being examined.
+  std::map<uint64_t, BlockSet> unavailable_offsets_;  // By serial.
+  bool has_unavailable_index_chunk_ = false;          // In the index that is being examined.
   LossFindings findings_;
 };
 
@@ -234,14 +256,7 @@ bool LossFindings::is_readable(const ChunkId& id) const {
 
 void LossFindings::visit_unreadable_blocks(const Extent& extent, absl::FunctionRef<void(BlockRange)> visit) const {
   const auto lost = chunks.find(extent.chunk.id.get_serial());
-  if (lost == chunks.end()) return;
-  const uint64_t end_offset = extent.chunk_offset + extent.blocks.get_count();
-  const auto to_address = [&](uint64_t offset) {
-    return extent.blocks.first + std::clamp<uint64_t>(offset, extent.chunk_offset, end_offset) - extent.chunk_offset;
-  };
-  for (const auto& [first, end] : lost->second.unreadable_offsets.get_intervals()) {
-    if (to_address(first) < to_address(end)) visit({to_address(first), to_address(end)});
-  }
+  if (lost != chunks.end()) visit_addresses(extent, lost->second.unreadable_offsets, visit);
 }
 
 Task<Result<LossFindings>> audit_volume(Volume& volume, AuditScope scope) {

@@ -36,6 +36,9 @@ struct LossFindings {
   // Blocks of these chunks are neither readable nor lost, as on a silent disk. chunks has only their proven damage.
   SerialSet unavailable_serials;
   bool has_unavailable_index = false;  // So any chunk may have references that the audit has missed.
+  // The addresses of the volume in those blocks or in unavailable index pages, and the snapshots that have any.
+  BlockSet unavailable_blocks;
+  std::vector<std::string> unavailable_snapshot_names;
 
   bool is_partial() const { return has_unavailable_index || !unavailable_serials.empty(); }
   // Whether the audit may have missed damage of the chunk.

@@ -1,6 +1,7 @@
 #include "volume/loss/loss_maintainer.h"
 
 #include "protocol/loss_limits.h"
+#include "protocol/loss_report.h"
 #include "volume/loss/loss_reports.h"
 #include "volume/loss/loss_rewrite.h"
 
@@ -65,6 +66,19 @@ void list_serials(const wire::LossReport& previous, const LossFindings& findings
   }
 }
 
+// Each audit replaces this part of the report. An address or a snapshot with a proven loss is listed only as lost.
+void list_unavailable_data(const LossFindings& findings, const BlockSet& lost_blocks, uint64_t volume_bytes,
+                           wire::LossReport& report) {
+  BlockSet blocks;
+  for (const auto& [first, end] : findings.unavailable_blocks.get_intervals()) {
+    lost_blocks.visit_gaps({first, end}, [&](BlockRange gap) { blocks.add(gap); });
+  }
+  report.set_unavailable_bytes(list_byte_ranges(blocks, volume_bytes, *report.mutable_unavailable_ranges()));
+  for (const std::string& name : findings.unavailable_snapshot_names) {
+    if (std::ranges::count(report.snapshots(), name) == 0) report.add_unavailable_snapshots(name);
+  }
+}
+
 wire::LossReport make_report(const LossState& loss, const LossFindings& findings) {
   const wire::LossReport& previous = loss.get_recorded().report();
   wire::LossReport report;
@@ -83,6 +97,7 @@ wire::LossReport make_report(const LossState& loss, const LossFindings& findings
   for (const std::string& name : findings.snapshot_names) {
     if (std::ranges::count(kept.snapshots(), name) == 0) report.add_snapshots(name);
   }
+  list_unavailable_data(findings, lost_blocks, loss.get_volume_bytes(), report);
   return report;
 }
 
@@ -134,7 +149,7 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
   const auto is_checked = [&](uint64_t serial) {
     return findings.chunks.contains(serial) || !findings.is_unresolved(serial);
   };
-  if (!findings.chunks.empty() || loss.get_recorded().ByteSizeLong() > 0) {
+  if (!findings.chunks.empty() || findings.is_partial() || loss.get_recorded().ByteSizeLong() > 0) {
     wire::ReportLossRequest request;
     request.set_revision(recorded.revision());
     *request.mutable_report() = make_report(loss, findings);
@@ -179,7 +194,7 @@ bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
   const wire::VolumeLoss& recorded = loss.get_recorded();
   const bool has_unaccepted_loss = recorded.retained_serial() != 0;
   if (loss.get_suspects().empty() && !has_unaccepted_loss && recorded.report().accepted_serials().empty() &&
-      recorded.report().unrepairable_serials().empty())
+      recorded.report().unrepairable_serials().empty() && !has_unavailable_data(recorded.report()))
     return false;
   const bool is_serving = volume->get_phase() == Volume::Phase::kServing;
   // Without a write quorum a volume stays in kRecovered, and only an audit lists the addresses of its lost writes.

@@ -184,8 +184,9 @@ Task<> StatusMonitor::check_chunks(Claim claim, const nlohmann::json& status) {
     for (const ChunkId& chunk : overdue) {
       chunks.erase(chunk);
       if (!referenced.contains(chunk)) continue;
-      cluster_.report_violation(fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}",
-                                      volume, chunk.get_serial(), chunk.position, holders.at(chunk), status.dump()));
+      cluster_.report_violation(
+          fmt::format("volume={} serial={} position={} has (fragment: machines) {}, but status is {}", volume,
+                      chunk.get_serial(), chunk.position, holders.at(chunk), status.dump()));
     }
   }
 }

@@ -117,7 +117,9 @@ def get_volume(cluster, name):
 
 
 def list_losses(cluster):
-    return cluster.api.get("/v1/losses")
+    """Leaves out the volumes that are listed only for unavailable blocks."""
+    return [loss for loss in cluster.api.get("/v1/losses")
+            if loss["lost_chunk_count"] or loss["has_lost_writes"] or loss["undecided_bytes"]]
 
 
 def has_undecided_blocks(cluster):
