@@ -86,8 +86,8 @@ class SnapshotTest : public SessionFixture {
 TEST_F(SnapshotTest, CompactionKeepsOneCopyForTheVolumeAndItsSnapshot) {
   const std::string expected = write_two_snapshots();
   simulator.run_for(30s);
-  EXPECT_EQ(cluster.call_api("GET", "/v1/volumes/volume0").value().at("snapshot_bytes"), 0)
-      << "the volume still refers to every chunk";
+  EXPECT_EQ(cluster.call_api("GET", "/v1/volumes/volume0").value().at("snapshot_bytes"),
+            (kSnapshotBlockCount - kSnapshotBlockCount / kStride) * kBlockBytes);
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/old"));
   ASSERT_TRUE(wait_for_stored_blocks(kSnapshotBlockCount));
   EXPECT_EQ(read_volume("volume0"), expected);

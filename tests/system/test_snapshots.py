@@ -6,7 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
-from inspection import get_used_bytes, wait_for_disk_state, wait_for_free_disks
+from inspection import fetch_metrics, get_used_bytes, wait_for_disk_state, wait_for_free_disks
 from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, write_until_full
 from volume_content import hash_snapshot, hash_volume, open_volume, read_volume
 
@@ -118,6 +118,16 @@ def test_verify_covers_chunks_that_only_a_snapshot_refers_to(cluster):
     connect_nbd(load.uris[0]).trim(32 * MIB, 0)
     wait_until(lambda: cluster.api.get("/v1/volumes/volume0")["snapshot_bytes"] >= 32 * MIB, "the snapshot holds all")
     assert cluster.query_object("verify")["read_bytes"] >= 48 * MIB
+
+
+def test_billing_metrics_count_the_blocks_of_a_snapshot_in_partly_live_chunks(cluster):
+    handle = connect_nbd(create_filled_load(cluster, 1, 16 * MIB).uris[0])
+    cluster.run_command("snapshot", "create", "volume0", "filled")
+    for offset in range(0, 16 * MIB, 4 * BLOCK_BYTES):
+        handle.trim(3 * BLOCK_BYTES, offset)
+    expected = {'strew_volume_live_bytes{volume="volume0"}': 4 * MIB,
+                'strew_volume_snapshot_bytes{volume="volume0"}': 12 * MIB}
+    wait_until(lambda: expected.items() <= fetch_metrics(cluster, "/metrics/volumes").items(), "the bill is 16 MiB")
 
 
 def fill_to_usage(cluster, usage):

@@ -50,6 +50,7 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
   owned->get_volume().apply_loss_record(record);
   if (record.snapshot_revision() != 0) {
     owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
+    owned->get_volume().get_shared_chunks().get_usage().set_snapshot_only_blocks(std::nullopt);
     watch_snapshots(*owned, record.snapshot_revision());
   }
   return owned;
@@ -208,14 +209,15 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     const auto& [id, volume] = *next++;
     last_usage_volume_ = id;
     if (volume->get_phase() != Volume::Phase::kServing) continue;
-    const VolumeUsage usage = get_usage(*volume);
-    const auto [reported, is_new] = reported_usages_.try_emplace(id, usage);
-    if (std::exchange(reported->second, usage) == usage && !is_new) continue;
+    const std::optional<VolumeUsage> usage = find_usage(*volume);
+    if (!usage) continue;
+    const auto [reported, is_new] = reported_usages_.try_emplace(id, *usage);
+    if (std::exchange(reported->second, *usage) == *usage && !is_new) continue;
     wire::GatewayHeartbeatRequest::VolumeUsage& entry = *request.add_usages();
     entry.set_volume(std::to_underlying(id));
-    entry.set_live_bytes(usage.live_bytes);
-    entry.set_stored_bytes(usage.stored_bytes);
-    entry.set_snapshot_bytes(usage.snapshot_bytes);
+    entry.set_live_bytes(usage->live_bytes);
+    entry.set_stored_bytes(usage->stored_bytes);
+    entry.set_snapshot_bytes(usage->snapshot_bytes);
   }
   return request;
 }

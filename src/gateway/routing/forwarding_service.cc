@@ -202,7 +202,7 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
                       co_await capture_snapshot(volume, volume.get_runtime().now() + kCaptureStartTimeout));
   Message<wire::CaptureSnapshotResponse> reply;
   reply.body.set_root(std::string(to_string_view(root.span())));
-  reply.body.set_live_bytes(get_usage(volume).live_bytes);
+  reply.body.set_live_bytes(get_live_bytes(volume));
   co_return reply;
 }
 

@@ -30,16 +30,33 @@ void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
   }
   entry.is_cloned = entry.is_cloned || is_cloned;
   const uint64_t end_offset = std::min(extent.chunk_offset + extent.blocks.get_count(), 8 * entry.live_bits.size());
+  const uint32_t previous_count = entry.usage.live_blocks;
   for (uint64_t offset = extent.chunk_offset; offset < end_offset; ++offset) {
     uint8_t& bits = entry.live_bits[offset / 8];
     entry.usage.live_blocks += 1 - (bits >> offset % 8 & 1);
     bits |= 1 << offset % 8;
   }
+  live_blocks_ += entry.usage.live_blocks - previous_count;
   if (entry.usage.live_blocks == entry.usage.chunk.block_count) entry.live_bits = std::vector<uint8_t>();
 }
 
+std::optional<uint32_t> RetainedChunks::count_live_blocks(const Extent& extent) {
+  const Entry* entry = entries_.find(extent.chunk.id.get_serial());
+  if (entry == nullptr) return std::nullopt;
+  if (entry->live_bits.empty()) return extent.blocks.get_count();
+  const uint64_t end_offset = std::min(extent.chunk_offset + extent.blocks.get_count(), 8 * entry->live_bits.size());
+  uint32_t count = 0;
+  for (uint64_t offset = extent.chunk_offset; offset < end_offset; ++offset) {
+    count += entry->live_bits[offset / 8] >> offset % 8 & 1;
+  }
+  return count;
+}
+
 void RetainedChunks::add_chunk(const Chunk& chunk, bool is_index) {
-  if (!is_index && !entries_.contains(chunk.id.get_serial())) stored_blocks_ += chunk.block_count;
+  if (!is_index && !entries_.contains(chunk.id.get_serial())) {
+    stored_blocks_ += chunk.block_count;
+    live_blocks_ += chunk.block_count;
+  }
   entries_.find_or_insert(chunk.id.get_serial(), ChunkUsage{chunk, chunk.block_count}, is_index);
 }
 
@@ -66,10 +83,7 @@ void SharedChunks::set_known(uint64_t generation) {
 }
 
 void SharedChunks::release_chunk(const ChunkId& id) {
-  if (const Chunk* indexed = indexed_chunks_.find(id.get_serial())) {
-    get_indexed_blocks(id) -= indexed->block_count;
-    indexed_chunks_.erase(id.get_serial());
-  }
+  usage_.release_chunk(id);
   // A retained chunk becomes a candidate when its last snapshot is gone.
   if (id.volume == volume_ && !retained_.contains(id)) add_deletion_candidate(id);
 }
@@ -91,27 +105,7 @@ Task<> SharedChunks::free_memory() {
   set_unknown(kSerialLimit);
   co_await std::exchange(retained_, {}).take_entries().free_memory();
   co_await deletion_candidates_.free_memory();
-  co_await indexed_chunks_.free_memory();
-}
-
-Task<> SharedChunks::set_indexed_chunks(SerialMap<Chunk> chunks) {
-  SerialMap<Chunk> shared;
-  uint64_t indexed_blocks = 0;
-  uint64_t inherited_blocks = 0;
-  co_await chunks.visit_gradually([&](const Chunk& chunk) {
-    if (chunk.id.volume == volume_ && !retained_.get_entries().contains(chunk.id.get_serial())) return;
-    shared.find_or_insert(chunk.id.get_serial(), chunk);
-    (chunk.id.volume == volume_ ? indexed_blocks : inherited_blocks) += chunk.block_count;
-  });
-  std::swap(indexed_chunks_, shared);
-  indexed_blocks_ = indexed_blocks;
-  inherited_blocks_ = inherited_blocks;
-  co_await shared.free_memory();
-  co_await chunks.free_memory();
-}
-
-uint64_t SharedChunks::get_snapshot_blocks() const {
-  return retained_.get_stored_blocks() - std::min(indexed_blocks_, retained_.get_stored_blocks());
+  co_await usage_.free_memory();
 }
 
 }  // namespace strew

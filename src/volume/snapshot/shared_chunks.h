@@ -10,6 +10,7 @@
 
 #include "journal/extent.h"
 #include "volume/index/serial_map.h"
+#include "volume/snapshot/shared_usage.h"
 
 namespace strew {
 
@@ -39,12 +40,17 @@ class RetainedChunks {
   SerialMap<Entry> take_entries() && { return std::move(entries_); }
   // The blocks of all chunks that hold data.
   uint64_t get_stored_blocks() const { return stored_blocks_; }
+  // Those of them that a snapshot refers to.
+  uint64_t get_live_blocks() const { return live_blocks_; }
+  // Returns how many blocks of the stored extent a snapshot refers to, or nothing if its chunk has no entry.
+  std::optional<uint32_t> count_live_blocks(const Extent& extent);
 
  private:
   void add_extent(const Extent& extent, bool is_cloned);
 
   SerialMap<Entry> entries_;
   uint64_t stored_blocks_ = 0;
+  uint64_t live_blocks_ = 0;
   uint64_t unlisted_end_serial_ = 0;
 };
 
@@ -85,24 +91,16 @@ class SharedChunks {
   // For a closed volume. It does not hold the event loop, as the destructor would.
   Task<> free_memory();
 
-  // For the usage figures: the data chunks that the volume's index refers to.
-  Task<> set_indexed_chunks(SerialMap<Chunk> chunks);
-  // The data blocks that only snapshots refer to, and those that belong to the parent.
-  uint64_t get_snapshot_blocks() const;
-  uint64_t get_inherited_blocks() const { return inherited_blocks_; }
+  SharedUsage& get_usage() { return usage_; }
 
  private:
-  uint64_t& get_indexed_blocks(const ChunkId& id) { return id.volume == volume_ ? indexed_blocks_ : inherited_blocks_; }
-
   VolumeId volume_;
   RetainedChunks retained_;
   bool is_capturing_ = false;
   uint64_t unknown_end_serial_ = 0;
   uint64_t generation_ = 0;
   SerialMap<ChunkId> deletion_candidates_;
-  SerialMap<Chunk> indexed_chunks_;  // Only those that are retained or inherited.
-  uint64_t indexed_blocks_ = 0;
-  uint64_t inherited_blocks_ = 0;
+  SharedUsage usage_;
 };
 
 }  // namespace strew

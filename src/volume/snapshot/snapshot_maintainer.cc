@@ -123,7 +123,9 @@ Task<Result<>> SnapshotMaintainer::maintain_volume(Watch& watch) {
   if (!shared.is_known() || watch.needs_full_scan || watch.announced_revision > watch.listing.revision()) {
     CO_RETURN_IF_ERROR(co_await update_retained_chunks(watch));
   }
+  watch.needs_volume_scan |= watch.usage_counter.is_scan_due(*watch.volume);
   CO_RETURN_IF_ERROR(co_await delete_unreferenced_chunks(watch));
+  co_await watch.usage_counter.update_counts(*watch.volume);
   if (!watch.journal_readers.empty()) {
     const Result<bool> has_written = co_await resolve_snapshots(*watch.volume, watch.listing, watch.journal_readers);
     watch.needs_full_scan = has_written.value_or(true);
@@ -176,7 +178,7 @@ Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
   if (candidates.empty() && !watch.needs_volume_scan) co_return {};
   const Semaphore::Permit permit = co_await scan_slots_.acquire();
   const Result<std::vector<Chunk>> index_chunks = co_await list_index_chunks(volume);
-  Result<ChunkMap> data_chunks = co_await list_data_chunks(volume.get_state().get_index());
+  Result<ChunkMap> data_chunks = co_await watch.usage_counter.scan_volume(volume);
   if (!index_chunks || !data_chunks) {
     for (const ChunkId& id : candidates) shared.add_deletion_candidate(id);
     co_return std::unexpected(index_chunks ? data_chunks.error() : index_chunks.error());
@@ -190,7 +192,7 @@ Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
     if (!volume.is_chunk_shared(id)) volume.get_runtime().count_event("snapshot.chunk_deleted");
     volume.delete_chunks({&id, 1}, /*is_scanned=*/true);
   }
-  co_await shared.set_indexed_chunks(std::move(*data_chunks));
+  co_await data_chunks->free_memory();
   watch.needs_volume_scan = false;
   co_return {};
 }

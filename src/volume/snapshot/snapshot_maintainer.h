@@ -11,6 +11,7 @@
 #include <map>
 
 #include "volume/snapshot/snapshot_resolution.h"
+#include "volume/snapshot/usage_counter.h"
 #include "volume/volume.h"
 
 namespace strew {
@@ -40,6 +41,7 @@ class SnapshotMaintainer {
     JournalReaders journal_readers;       // For their undecided blocks.
     bool needs_full_scan = true;
     bool needs_volume_scan = false;
+    UsageCounter usage_counter;
     double examined_threshold = 0;  // At which the retained chunks had no victims.
     uint32_t failed_compaction_count = 0;
     TimePoint next_compaction_time = TimePoint::min();
