@@ -12,7 +12,10 @@ groups:
         expr: max by (health) (strew_health{health=~"read_only|unavailable"}) == 1
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "Health is {{ $labels.health }}. Run `strew status`."}
+        annotations:
+          summary: >-
+            {{ if query "strew_status_unknown{field='health'} == 1" }}Health is unknown: most machines are down, or the leader
+            is cut off.{{ else }}Health is {{ $labels.health }}.{{ end }} Run `strew status`.
       - alert: StrewWritesRefused
         expr: max by (gateway, cause) (increase(strew_client_failures_total{cause!="io_error"}[5m])) > 0
         labels: {severity: critical}
@@ -38,7 +41,10 @@ groups:
         expr: min(strew_tolerated_failures) < 2
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "The worst stripe survives {{ $value }} more failures. Stop no machine."}
+        annotations:
+          summary: >-
+            {{ if query "strew_status_unknown{field='tolerated_failure_count'} == 1" }}Redundancy is unknown. At worst, the{{ else }}The{{ end }}
+            worst stripe survives {{ $value }} more failures. Stop no machine.
       - alert: StrewRepairBlocked
         expr: max(strew_repair_ranges_short_of_space + strew_repair_ranges_short_of_machines) > 0
         for: 5m
@@ -75,7 +81,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Machine {{ $labels.machine }} is still in maintenance, so its failure starts no rebuild."}
       - alert: StrewSpaceLow
-        expr: max(strew_used_bytes / strew_capacity_bytes) > 0.8
+        expr: >
+          max(strew_used_bytes / (strew_used_bytes + strew_free_bytes)
+            unless on (instance) strew_status_unknown{field="free_bytes"} == 1) > 0.8
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full."}

@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <array>
 #include <limits>
 #include <map>
@@ -26,8 +27,10 @@ constexpr auto kStatusMetrics = std::to_array<FieldMetric>({
     {"tolerated_failure_count", "strew_tolerated_failures", "Further machine failures that the worst stripe survives."},
     {"down_controller_count", "strew_controllers_down", "Controllers that do not answer the leader."},
     {"down_etcd_member_count", "strew_etcd_members_down", "Members of etcd that do not answer the leader."},
-    {"capacity_bytes", "strew_capacity_bytes", "Raw capacity of the disks that have not failed."},
+    {"capacity_bytes", "strew_capacity_bytes", "Raw capacity of the disks that are neither failed nor draining."},
     {"used_bytes", "strew_used_bytes", "Raw usage of the disks that have not failed."},
+    {"free_bytes", "strew_free_bytes", "Raw space that client writes can still fill."},
+    {"unreported_gateway_count", "strew_gateways_unreported", "Gateways whose client figures are missing or old."},
     {"volume_count", "strew_volumes", "Volumes."},
     {"term", "strew_leader_elections_total", "Terms of controller leadership."},
 });
@@ -35,6 +38,7 @@ constexpr auto kRepairMetrics = std::to_array<FieldMetric>({
     {"degraded_ranges", "strew_repair_degraded_ranges", "Ranges under repair that lack full redundancy."},
     {"ranges_short_of_space", "strew_repair_ranges_short_of_space", "Ranges for which no disk has free space."},
     {"ranges_short_of_machines", "strew_repair_ranges_short_of_machines", "Ranges for which no machine is eligible."},
+    {"is_partial", "strew_repair_partial", "1 while the counts of ranges may be too low."},
     {"remaining_bytes", "strew_repair_remaining_bytes", "Bytes of queued moves."},
     {"progress", "strew_repair_progress_ratio", "Progress of the current repair."},
     {"rebalance_remaining_bytes", "strew_rebalance_remaining_bytes", "Bytes that the current rebalance has to copy."},
@@ -57,6 +61,7 @@ constexpr auto kDiskIoMetrics = std::to_array<FieldMetric>({
 });
 constexpr auto kGatewayMetrics = std::to_array<FieldMetric>({
     {"is_up", "strew_gateway_up", "1 if the gateway sends heartbeats."},
+    {"is_io_current", "strew_gateway_io_current", "1 if its client figures are from the last second."},
     {"is_refusing_connections", "strew_gateway_refusing_connections", "1 if it refused one in the last 5 s."},
     {"connection_count", "strew_gateway_connections", "Open client connections."},
 });
@@ -67,12 +72,13 @@ constexpr auto kGatewayIoMetrics = std::to_array<FieldMetric>({
 constexpr auto kVolumeMetrics = std::to_array<FieldMetric>({
     {"size_bytes", "strew_volume_size_bytes", "Size of the volume."},
     {"connection_count", "strew_volume_connections", "Open client connections."},
+    {"is_io_current", "strew_volume_io_current", "0 while the figures of one of its clients are missing or old."},
 });
 constexpr auto kVolumeUsageMetrics = std::to_array<FieldMetric>({
     {"live_bytes", "strew_volume_live_bytes", "Written and not trimmed, before coding."},
     {"stored_bytes", "strew_volume_stored_bytes",
      "The volume's own chunks, with garbage and snapshots, before coding."},
-    {"snapshot_bytes", "strew_volume_snapshot_bytes", "Stored bytes that only snapshots refer to."},
+    {"snapshot_bytes", "strew_volume_snapshot_bytes", "Blocks that only snapshots refer to, before coding."},
 });
 constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({
     {"request_count", "strew_volume_requests_total", "Successful client requests."},
@@ -177,6 +183,11 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
   for (const char* health : {"ok", "degraded", "read_only", "unavailable"}) {
     metrics.add_value("strew_health", "1 for the current health.", {{"health", health}},
                       get_field(status, "health") == health ? 1 : 0);
+  }
+  const Json& unknown_fields = get_field(status, "unknown_fields");
+  for (const char* field : {"health", "tolerated_failure_count", "is_writable", "free_bytes"}) {
+    metrics.add_value("strew_status_unknown", "1 while the field of status holds the worst case.", {{"field", field}},
+                      std::find(unknown_fields.begin(), unknown_fields.end(), field) != unknown_fields.end() ? 1 : 0);
   }
   metrics.add_fields(repair, kRepairMetrics);
   for (const auto& entry : get_field(repair, "ranges_by_fragments_lost").items()) {

@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kWatchInterval = 1s;
 
+// Replaces the worst-case values that the API gives for the fields in unknown_fields.
+void mark_unknown_fields(Json& status) {
+  const Json names = get_field(status, "unknown_fields");
+  for (const Json& name : names) {
+    if (!name.is_string()) continue;
+    const auto& field = name.get_ref<const std::string&>();
+    const uint64_t lower_bound = get_count(status, field);
+    status[field] = lower_bound > 0 ? fmt::format("unknown, at least {}", lower_bound) : "unknown";
+  }
+  status.erase("unknown_fields");
+}
+
 }  // namespace
 
 Result<> show_status(const Config& config, OutputFormat format) {
@@ -16,6 +28,7 @@ Result<> show_status(const Config& config, OutputFormat format) {
   // The leader sorts the fields by name.
   Json status = {{"health", nullptr}, {"problems", nullptr}, {"tolerated_failure_count", nullptr}};
   if (reply.is_object()) status.update(reply);
+  if (format != OutputFormat::kJson) mark_unknown_fields(status);
   return print_reply(status, format);
 }
 
@@ -25,7 +38,9 @@ Result<> show_repair_status(const Config& config, bool watch, OutputFormat forma
   while (true) {
     ASSIGN_OR_RETURN(const Json status, api.get("/v1/status"));
     ASSIGN_OR_RETURN(const Json repair, api.get("/v1/repair"));
-    Json sample = {{"health", get_field(status, "health")}};
+    Json shown_status = status;
+    if (format != OutputFormat::kJson && status.is_object()) mark_unknown_fields(shown_status);
+    Json sample = {{"health", get_field(shown_status, "health")}};
     if (repair.is_object()) sample.update(repair);
     fmt::print("{}\n", format == OutputFormat::kJson ? serialize_json(sample) : format_fields(sample));
     std::fflush(stdout);

@@ -41,7 +41,8 @@ Result<> list_volumes(const Config& config, const VolumeOptions& options, Output
   ASSIGN_OR_RETURN(Json volumes, ApiClient(config, kListTimeout).get("/v1/volumes" + query));
   for (Json& volume : volumes) {
     if (format != OutputFormat::kTable) break;
-    const auto sum_rates = [&](const char* name) {
+    const auto sum_rates = [&](const char* name) -> Json {
+      if (get_field(volume, "is_io_current") == false) return "unknown";
       return static_cast<uint64_t>(volume["reads"].value(name, 0.0) + volume["writes"].value(name, 0.0));
     };
     volume.update({{"iops", sum_rates("requests_per_second")}, {"bandwidth_bytes", sum_rates("bytes_per_second")}});

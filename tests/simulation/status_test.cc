@@ -69,6 +69,66 @@ TEST_F(StatusTest, EachStoppedMachineLowersTheToleratedFailuresAndIsNamedFirst) 
   EXPECT_EQ(get_json_after_leader_change("/v1/status").at("tolerated_failure_count"), 0);
 }
 
+TEST_F(StatusTest, NewLeaderStatesNoAssumptionAsAFact) {
+  nlohmann::json status = get_json_after_leader_change("/v1/status");
+  EXPECT_THAT(status.at("unknown_fields"), testing::Contains("tolerated_failure_count"));
+  for (size_t count = 0; count < 200; ++count) {
+    const std::set<std::string> unknown_fields = status.at("unknown_fields");
+    ASSERT_TRUE(status.at("tolerated_failure_count") == 4 || unknown_fields.contains("tolerated_failure_count"));
+    ASSERT_TRUE(status.at("is_writable") == true || unknown_fields.contains("is_writable"));
+    ASSERT_THAT(status.at("problems").dump(), testing::Not(testing::ContainsRegex("survives [0-9]")));
+    simulator.run_for(10ms);
+    status = get_json("/v1/status");
+  }
+  EXPECT_EQ(status.at("unknown_fields").dump(), "[]");
+}
+
+TEST_F(StatusTest, CutOffLeaderStatesNoOutageAsAFact) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  for (const Role role : {Role::kNode, Role::kGateway}) {
+    for (const ClusterMember& member : cluster.list_members(role)) partition_from_controllers(member.process);
+  }
+  size_t unknown_count = 0;
+  for (size_t count = 0; count < 400; ++count) {
+    if (count == 300) simulator.get_network().heal();
+    simulator.run_for(100ms);
+    ASSERT_TRUE(is_success(get_gateway(0).run(session->write(0, make_block('b')))));
+    const Result<nlohmann::json> status = cluster.call_api("GET", "/v1/status");
+    if (!status || status->at("health") == "ok" || status->at("health") == "degraded") continue;
+    ASSERT_THAT(status->at("unknown_fields").get<std::set<std::string>>(),
+                testing::IsSupersetOf({"health", "tolerated_failure_count", "is_writable"}))
+        << *status;
+    ++unknown_count;
+  }
+  EXPECT_GT(unknown_count, 0);
+}
+
+TEST_F(StatusTest, OutageIsAFactIfTheSilentMachinesAreTooFewToServe) {
+  crash_nodes({0, 1, 2, 3, 4});
+  simulator.run_for(8s);
+  const nlohmann::json status = get_json("/v1/status");
+  EXPECT_EQ(status.at("health"), "unavailable");
+  EXPECT_EQ(status.at("unknown_fields").dump(), R"(["free_bytes"])");
+}
+
+TEST_F(StatusTest, GatewaysThatAreCutOffOnlyFromTheControllersAreNoOutage) {
+  for (const size_t index : {0, 1}) partition_from_controllers(get_gateway(index));
+  simulator.run_for(10s);
+  EXPECT_EQ(get_health(), "degraded") << get_problems();
+}
+
+TEST_F(StatusTest, FiguresOfAnUnreportedGatewayAreMarkedAsPartial) {
+  EXPECT_EQ(get_json("/v1/top-volumes").at("is_partial"), false);
+  partition_from_controllers(get_gateway(0));
+  for (size_t count = 0; count < 10; ++count) {
+    simulator.run_for(1500ms);
+    EXPECT_EQ(get_json("/v1/status").at("unreported_gateway_count"), 1);
+    EXPECT_EQ(get_json("/v1/gateways").at(0).at("is_io_current"), false);
+    EXPECT_EQ(get_json("/v1/gateways").at(1).at("is_io_current"), true);
+    EXPECT_EQ(get_json("/v1/top-volumes").at("is_partial"), true);
+  }
+}
+
 TEST_F(StatusTest, SnapshotsClonesAndRollbacksLeaveHealthOk) {
   std::set<std::string> problems;
   TaskScope sampler(cluster.get_admin());

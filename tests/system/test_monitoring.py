@@ -142,6 +142,45 @@ def test_page_marks_its_data_as_old_while_its_controller_hangs_or_is_dead(cluste
         wait_for_text(page, "#health, #error", r"^ok\n\Z")
 
 
+def test_page_marks_latency_as_partial_and_lists_the_volumes_of_a_hung_gateway(start_cluster, data_directory):
+    cluster = start_cluster(gateway_count=2)
+    with contextlib.ExitStack() as stack:
+        page = stack.enter_context(open_cluster_page(cluster, data_directory))
+        for name, gateway in (("running", "gateway0"), ("stalled", "gateway1")):
+            load = LoadGenerator([cluster.create_volume(name, 16 * MIB, gateway)], data_directory / name)
+            stack.enter_context(load.start("--rate", 50, "--write-percent", 0, "--duration", 0, allow_errors=True))
+            wait_for_text(page, "#busiest", name)
+        wait_for_text(page, "#reads", r"^p99 .* ms\Z")
+        with open_processes(["gateway1"], cluster.get_pids) as processes:
+            processes.send_signal(signal.SIGSTOP)
+            try:
+                wait_until(lambda: cluster.api.get("/v1/volumes/stalled")["gateway"] == "gateway0", "the takeover ends")
+                wait_for_text(page, "#reads, #reads-coverage", r"^p99 .* \(partial\)\n1 gateway does not report\Z")
+                wait_for_text(page, "#unreported td", r"^stalled\nno report from gateway1\Z")
+                assert re.search(r"^stalled .* unknown +unknown$", cluster.run_command("volume", "list"), re.MULTILINE)
+                assert fetch_metrics(cluster, "/metrics/volumes")['strew_volume_io_current{volume="stalled"}'] == 0
+            finally:
+                processes.send_signal(signal.SIGCONT)
+        wait_for_text(page, "#reads, #unreported", r"^p99 .* ms\n\Z")
+
+
+def test_cut_off_leader_shows_health_and_redundancy_as_unknown(cluster, data_directory):
+    handle = connect_nbd(cluster.create_volume("volume", MIB))
+    handle.pwrite(b"a" * 4 * KIB, 0)
+    controllers = ",".join(cluster.get_pids("controller"))
+    others = ",".join([*cluster.get_pids("node"), "gateway0"])
+    with open_cluster_page(cluster, data_directory) as page:
+        for sources, destinations in ((controllers, others), (others, controllers)):
+            cluster.run_command("local", "partition", cluster.directory, "--from", sources, "--to", destinations)
+        wait_for_text(page, "#health, #error, #redundancy, #space", r"^unknown\n\nunknown\nunknown\Z")
+        wait_until(lambda: re.search(r"^health: +unknown$.*is cut off.*^tolerated failure count: +unknown$",
+                                     cluster.try_command("status").stdout, re.MULTILINE | re.DOTALL),
+                   "the command shows health as unknown")
+        handle.pwrite(b"b" * 4 * KIB, 0)
+        cluster.run_command("local", "heal", cluster.directory)
+        wait_for_text(page, "#health, #redundancy", r"^ok\n4 more failures\Z")
+
+
 def test_page_lists_the_busiest_and_slowest_volumes_and_shows_failing_writes(start_cluster, data_directory):
     cluster = start_cluster(settings=("gateway.write_timeout=6s",))
     handle = connect_nbd(cluster.create_volume("writer", MIB))

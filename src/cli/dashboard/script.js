@@ -52,7 +52,8 @@ function sumClientRequests(first, last, operation) {
   const sum = {requestCount: 0, byteCount: 0, buckets: new Map(), isComplete: first !== last};
   for (const gateway of last.gateways) {
     const [before, after] = [earlierTotals.get(gateway.name), gateway[operation]];
-    if (!before || !after || after.request_count < before.request_count) {
+    if (!after) continue;  // Status counts it as unreported, unless it is a thread that no longer exists.
+    if (!before || after.request_count < before.request_count) {
       sum.isComplete = false;
       continue;
     }
@@ -79,55 +80,85 @@ function formatSymptom(reports) {
   return waitSeconds >= MIN_SHOWN_WAIT_SECONDS ? `waiting for ${Math.floor(waitSeconds)} s` : "";
 }
 
-function drawVolumes(topVolumes) {
-  for (const [id, volumes] of Object.entries(topVolumes)) {
-    getElement(id).replaceChildren(...volumes.map((volume) => {
-      const symptom = formatSymptom([volume]);
-      const texts = [volume.name, `${Math.round(volume.requests_per_second)} IOPS`,
-                     `${formatBytes(volume.bytes_per_second)}/s`,
-                     symptom || `mean ${(1000 * volume.mean_latency_seconds).toFixed(2)} ms`];
-      const row = createElement("tr", symptom ? "failing" : "");
-      row.append(...texts.map((text) => createElement("td", "", text)));
-      return row;
-    }));
-  }
+function createRow(className, texts) {
+  const row = createElement("tr", className);
+  row.append(...texts.map((text) => createElement("td", "", text)));
+  return row;
 }
 
-function drawClients(first, last, seconds) {
+function drawVolumes(topVolumes) {
+  for (const id of ["busiest", "slowest"]) {
+    getElement(id).replaceChildren(...topVolumes[id].map((volume) => {
+      const symptom = formatSymptom([volume]);
+      return createRow(symptom ? "failing" : "", [
+        volume.name, `${Math.round(volume.requests_per_second)} IOPS`, `${formatBytes(volume.bytes_per_second)}/s`,
+        symptom || `mean ${(1000 * volume.mean_latency_seconds).toFixed(2)} ms`]);
+    }));
+  }
+  for (const note of document.querySelectorAll(".ranking-note")) {
+    note.textContent = topVolumes.is_partial ? " (partial)" : "";
+  }
+  const rows = topVolumes.unreported.map(
+      (volume) => createRow("", [volume.name, `no report from ${volume.gateways.join(", ")}`]));
+  const omittedCount = topVolumes.unreported_count - rows.length;
+  if (omittedCount) rows.push(createRow("", [`and ${omittedCount} more`]));
+  getElement("unreported").replaceChildren(...rows);
+  getElement("unreported-section").hidden = rows.length === 0;
+}
+
+function drawClients(first, last, seconds, unreportedCount) {
+  const gatewayText = unreportedCount === 1 ? "1 gateway does" : `${unreportedCount} gateways do`;
   for (const operation of ["reads", "writes"]) {
     const sum = sumClientRequests(first, last, operation);
     const isIdle = sum.requestCount === 0;
+    const isComplete = sum.isComplete && !unreportedCount;
     const symptom = formatSymptom(last.gateways.flatMap((gateway) => gateway[operation] ?? []));
-    const idleText = sum.isComplete ? "idle" : "unknown";
-    setText(operation, symptom || (isIdle ? idleText : `p99 ${formatPercentile(sum, 0.99)}`));
-    getElement(operation).classList.toggle("failing", Boolean(symptom));
+    const idleText = isComplete ? "idle" : "unknown";
+    const latencyText = `p99 ${formatPercentile(sum, 0.99)}${isComplete ? "" : " (partial)"}`;
+    setText(operation, symptom || (isIdle ? idleText : latencyText));
+    getElement(operation).className = `figure ${symptom ? "failing" : isComplete ? "" : "partial"}`;
     setText(`${operation}-detail`, isIdle ? "" : `p50 ${formatPercentile(sum, 0.5)}, ` +
         `${Math.round(sum.requestCount / seconds)} IOPS, ${formatBytes(sum.byteCount / seconds)}/s`);
+    setText(`${operation}-coverage`, unreportedCount ? `${gatewayText} not report` : "");
   }
 }
 
 function drawRepair(repair) {
   const isRepairing = repair.state === "repairing";
   const eta = repair.eta_seconds === null ? "" : `, ${Math.ceil(repair.eta_seconds)} s left`;
-  setText("repair", isRepairing ? `${Math.floor(100 * repair.progress)}%${eta}` : repair.state);
+  setText("repair", isRepairing ? `${Math.floor(100 * repair.progress)}%${eta}` : repair.is_partial ? "unknown" : repair.state);
   Object.assign(getElement("repair-progress"), {value: repair.progress, hidden: !isRepairing});
   const details = [];
   if (isRepairing) details.push(`${formatBytes(repair.bytes_per_second)}/s`);
-  if (repair.degraded_ranges) details.push(`${repair.degraded_ranges} degraded ranges`);
+  if (repair.degraded_ranges) {
+    details.push(`${repair.is_partial ? "at least " : ""}${repair.degraded_ranges} degraded ranges`);
+  }
   if (repair.rebalance_state !== "idle") {
     details.push(`rebalance ${repair.rebalance_state}, ${formatBytes(repair.rebalance_remaining_bytes)} planned`);
   }
   setText("repair-detail", details.join(", "));
 }
 
+function drawRedundancy(failureCount, isKnown) {
+  const text = `${failureCount} more ${failureCount === 1 ? "failure" : "failures"}`;
+  setText("redundancy", isKnown ? text : "unknown");
+  setText("redundancy-detail", isKnown || failureCount === 0 ? "" : `at least ${text}`);
+  getElement("redundancy").className = `figure ${isKnown ? (failureCount < 2 ? "failing" : "") : "partial"}`;
+}
+
+function drawSpace(status, isKnown) {
+  const usedPercent = Math.round(100 * status.used_bytes / Math.max(1, status.used_bytes + status.free_bytes));
+  setText("space", isKnown ? `${usedPercent}% used` : "unknown");
+  getElement("space").classList.toggle("partial", !isKnown);
+  setText("space-detail",
+          `${formatBytes(status.used_bytes)} used${isKnown ? `, ${formatBytes(status.free_bytes)} free` : ""}`);
+}
+
 function drawStatus(status, diskCount) {
-  const failureCount = status.tolerated_failure_count;
-  setText("redundancy", `${failureCount} more ${failureCount === 1 ? "failure" : "failures"}`);
-  getElement("redundancy").classList.toggle("failing", failureCount < 2);
+  drawRedundancy(status.tolerated_failure_count, !status.unknown_fields.includes("tolerated_failure_count"));
+  drawSpace(status, !status.unknown_fields.includes("free_bytes"));
   setText("summary", `${status.machine_count} machines, ${diskCount} disks, ${status.volume_count} volumes, ` +
       `leader ${status.leader}`);
-  setText("space", `${Math.round(100 * status.used_bytes / Math.max(1, status.capacity_bytes))}% used`);
-  setText("space-detail", `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)}`);
   getElement("problems").replaceChildren(...status.problems.map((problem) => createElement("li", "problem", problem)));
 }
 
@@ -187,12 +218,13 @@ async function refreshPage() {
       await Promise.all(["status", "repair", "disks", "gateways", "top-volumes"].map(fetchResource));
   // The window must not reach back across an outage.
   if (pollError || performance.now() - samples.at(-1)?.timeMs > MAX_DATA_AGE_MS) samples.length = 0;
-  samples.push({timeMs: performance.now(), health: status.health, disks, gateways});
+  const health = status.unknown_fields.includes("health") ? "unknown" : status.health;
+  samples.push({timeMs: performance.now(), health, disks, gateways});
   if (samples.length > WINDOW_SAMPLE_COUNT + 1) samples.shift();
   const [first, last] = [samples[0], samples.at(-1)];
   const seconds = Math.max(1, last.timeMs - first.timeMs) / 1000;
   drawStatus(status, disks.length);
-  drawClients(first, last, seconds);
+  drawClients(first, last, seconds, status.unreported_gateway_count);
   drawVolumes(topVolumes);
   drawRepair(repair);
   drawDisks(first, last, seconds);

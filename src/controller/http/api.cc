@@ -10,7 +10,9 @@
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/recovery_api.h"
+#include "controller/http/report_coverage.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/space_summary.h"
 #include "controller/http/volume_api.h"
 
 namespace strew::api {
@@ -20,17 +22,21 @@ Json describe_status(const ControlState& state) {
   const HealthReport report = assess_health(state);
   std::map<std::string, size_t> disk_counts = {
       {"up", 0}, {"suspect", 0}, {"failed", 0}, {"draining", 0}, {"drained", 0}};
-  uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;
   for (const auto& [id, disk] : state.disks.get_disks()) {
-    if (disk.is_removed) continue;
-    ++disk_counts[get_disk_state_name(state, disk)];
-    if (disk.state == wire::DISK_FAILED) continue;
-    capacity_bytes += disk.capacity_bytes;
-    used_bytes += disk.used_bytes - state.registry.get_disks().at(id).progress.control_log_bytes();
+    if (!disk.is_removed) ++disk_counts[get_disk_state_name(state, disk)];
   }
+  const SpaceSummary space = summarize_space(state);
+  const size_t unreported_gateway_count = list_unreported_gateways(state).size();
+  Json unknown_fields = Json::array();
+  if (!report.is_health_known) unknown_fields.push_back("health");
+  if (!report.is_tolerated_failure_count_known) unknown_fields.push_back("tolerated_failure_count");
+  const bool may_be_writable = report.health < Health::kReadOnly && unreported_gateway_count > 0;
+  if (!report.is_writable && (may_be_writable || !report.is_health_known)) unknown_fields.push_back("is_writable");
+  if (!space.free_bytes && !report.is_full) unknown_fields.push_back("free_bytes");
   return {{"health", format_as(report.health)},
           {"problems", report.problems},
+          {"unknown_fields", unknown_fields},
+          {"unreported_gateway_count", unreported_gateway_count},
           {"tolerated_failure_count", report.tolerated_failure_count},
           {"down_controller_count", state.control_plane.get_controllers().errors.size()},
           {"down_etcd_member_count", state.control_plane.get_store_members().errors.size()},
@@ -45,8 +51,9 @@ Json describe_status(const ControlState& state) {
                                                   [](const auto& entry) { return !entry.second.disks.empty(); })},
           {"disk_counts", disk_counts},
           {"volume_count", state.catalog.get_ids_by_name().size()},
-          {"capacity_bytes", capacity_bytes},
-          {"used_bytes", used_bytes}};
+          {"capacity_bytes", space.capacity_bytes},
+          {"used_bytes", space.used_bytes},
+          {"free_bytes", report.is_full ? 0 : space.free_bytes.value_or(0)}};
 }
 
 Json describe_gateways(const ControlState& state) {
@@ -56,11 +63,13 @@ Json describe_gateways(const ControlState& state) {
   }
   Json gateways = Json::array();
   for (const auto& [name, gateway] : state.journals.get_gateways()) {
+    const bool is_up = up_journals.contains(name);
     gateways.push_back({{"name", name},
                         {"nbd_address", gateway.nbd_address()},
                         {"address", gateway.address()},
-                        {"is_up", up_journals.contains(name)}});
-    if (!up_journals.contains(name)) continue;
+                        {"is_up", is_up},
+                        {"is_io_current", is_up && has_current_clients(state, *up_journals.at(name))}});
+    if (!is_up) continue;
     if (const auto& report = up_journals.at(name)->report)
       gateways.back().update(describe_gateway_io(*report, up_journals.at(name)->clients));
   }

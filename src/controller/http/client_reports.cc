@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "controller/http/report_coverage.h"
 #include "protocol/latency_buckets.h"
 
 namespace strew::api {
@@ -68,7 +69,8 @@ Json describe_totals(const wire::IoTotals& totals, const RateSum& rates) {
 
 }  // namespace
 
-ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume) {
+ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume)
+    : unreported_gateways_(strew::list_unreported_gateways(state)) {
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal)) continue;
     is_complete_ &= journal.clients.is_complete();
@@ -84,6 +86,14 @@ std::vector<std::string> ClientReports::list_gateways(VolumeId volume) const {
   if (!clients_.contains(volume)) return names;
   for (const auto& [name, clients] : clients_.at(volume)) {
     if (clients.connection_count() != 0) names.push_back(name);
+  }
+  return names;
+}
+
+std::set<std::string> ClientReports::list_unreported_gateways(const VolumeCatalog::Volume& volume) const {
+  std::set<std::string> names;
+  for (const stored::VolumeClient& client : volume.durable.clients()) {
+    if (unreported_gateways_.contains(client.gateway_name())) names.insert(client.gateway_name());
   }
   return names;
 }
@@ -135,7 +145,19 @@ Json ClientReports::describe_top_volumes(const VolumeCatalog& catalog) const {
   const auto get_slowness = [](const RateSum& sum) {
     return std::pair(sum.recent_failure_count > 0, std::max(sum.get_mean_latency_seconds(), sum.longest_wait_seconds));
   };
-  return {{"busiest", list_top(get_request_rate)}, {"slowest", list_top(get_slowness)}};
+  Json unreported = Json::array();
+  size_t unreported_count = 0;
+  for (const auto& [name, id] : catalog.get_ids_by_name()) {
+    if (unreported_gateways_.empty()) break;
+    const std::set<std::string> gateways = list_unreported_gateways(*catalog.find_volume(id));
+    if (gateways.empty() || ++unreported_count > kTopVolumeCount) continue;
+    unreported.push_back({{"name", name}, {"gateways", gateways}});
+  }
+  return {{"busiest", list_top(get_request_rate)},
+          {"slowest", list_top(get_slowness)},
+          {"is_partial", !unreported_gateways_.empty()},
+          {"unreported", unreported},
+          {"unreported_count", unreported_count}};
 }
 
 Task<std::optional<std::string>> find_unconfirmed_gateway(const ControlState& state, Duration start_time) {

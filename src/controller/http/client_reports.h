@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "controller/control_state.h"
 #include "controller/http/api_json.h"
@@ -17,15 +18,19 @@ class ClientReports {
   // False while a gateway that may be up has not reported in this term.
   bool is_complete() const { return is_complete_; }
   std::vector<std::string> list_gateways(VolumeId volume) const;
+  // The gateways without a current report on which the volume has a recorded client.
+  std::set<std::string> list_unreported_gateways(const VolumeCatalog::Volume& volume) const;
   // Returns the fields of a volume that describe its connections and their I/O.
   Json describe_clients(VolumeId volume) const;
   // Of reads and writes together.
   wire::IoRates sum_rates(VolumeId volume) const;
   // Returns the `busiest` volumes by requests and the `slowest` by latency. Failures rank above any latency.
+  // The `unreported` volumes cannot be ranked.
   Json describe_top_volumes(const VolumeCatalog& catalog) const;
 
  private:
   std::map<VolumeId, std::map<std::string, wire::VolumeClients>> clients_;  // By gateway name.
+  std::set<std::string> unreported_gateways_;
   bool is_complete_ = true;
 };
 

@@ -8,6 +8,7 @@
 
 #include "controller/http/client_reports.h"
 #include "controller/http/redundancy_bound.h"
+#include "controller/http/report_coverage.h"
 #include "controller/journals/recovery_remedy.h"
 #include "controller/repair/repair_assessment.h"
 #include "protocol/control_log.h"
@@ -56,6 +57,7 @@ class HealthAssessment {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }
 
+    mark_unconfirmed_outages();
     list_problems(std::move(causes_));
     list_problems(std::move(consequences_));
     report_.fault_count = report_.problems.size();
@@ -81,6 +83,22 @@ class HealthAssessment {
   template <typename... Arguments>
   void add_consequence(Health health, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     consequences_.push_back({health, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  // Silence shows an outage only if the leader would have heard the processes that run.
+  void mark_unconfirmed_outages() {
+    if (!summary_.has_map || (!state_.detector.may_be_cut_off() && !is_awaiting_machines_)) return;
+    for (Problem& problem : consequences_) {
+      if (problem.health < Health::kReadOnly) continue;
+      problem.text.insert(0, "in the worst case, ");
+      report_.is_health_known = false;
+    }
+    if (report_.is_health_known) return;
+    const std::string text = state_.detector.may_be_cut_off()
+                                 ? "most machines are silent: either they are down, or the leader is cut off from them "
+                                   "and clients are unaffected"
+                                 : "the leader is new, and has not heard every machine yet";
+    causes_.insert(causes_.begin(), {Health::kDegraded, "health is unknown, because " + text});
   }
 
   // Each group has its own limit, so that many causes do not hide their consequences.
@@ -110,6 +128,7 @@ class HealthAssessment {
     std::set<MachineId> machines_with_space;
     for (const auto& [id, disk] : state_.disks.get_disks()) {
       if (disk.state == wire::DISK_FAILED || disk.is_silent) continue;
+      if (disk.is_draining && !state_.is_disk_needed(id)) continue;
       reachable_machines.insert(disk.machine);
       const uint64_t required_bytes =
           get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) + kMaxFragmentBlocks * kBlockBytes;
@@ -339,6 +358,11 @@ class HealthAssessment {
           volume_count > 0 ? fmt::format(", and its clients of {} volumes have not reconnected", volume_count) : "");
     }
     if (up_names.empty() && has_any_volume() && !state_.journals.get_gateways().empty()) {
+      // The nodes report the lease renewals of a gateway that is cut off only from the controllers.
+      const auto is_serving = [&](const auto& entry) {
+        return entry.second.is_open() && state_.journals.reaches_write_quorum(entry.second);
+      };
+      if (std::ranges::any_of(state_.journals.get_journals(), is_serving)) return;
       add_consequence(Health::kUnavailable, "no gateway is up: start one");
     }
   }
@@ -392,11 +416,21 @@ class HealthAssessment {
 
   void check_tolerated_failures() {
     if (!summary_.has_map) return;
-    const size_t lost_count = count_max_lost_fragments(state_, summary_);
-    const size_t count = report_.tolerated_failure_count = kParityCount - std::min(lost_count, kParityCount);
-    if (lost_count == 0 || summary_.max_unavailable_count > kParityCount) return;
-    add_consequence(Health::kDegraded, "the worst stripe survives {} more {}{}", count,
-                    count == 1 ? "failure" : "failures", count < 2 ? ": stop no machine" : "");
+    const LostFragmentCounts lost = count_lost_fragments(state_, summary_);
+    const size_t count = report_.tolerated_failure_count = kParityCount - std::min(lost.max_count, kParityCount);
+    const bool is_known = report_.is_tolerated_failure_count_known =
+        lost.reported_count >= kParityCount - count && !is_awaiting_machines_ &&
+        (count == kParityCount || !state_.detector.may_be_cut_off());
+    if (lost.max_count == 0 || summary_.max_unavailable_count > kParityCount) return;
+    const std::string_view advice = count < 2 ? ": stop no machine" : "";
+    if (!is_known && count == 0) {
+      add_consequence(Health::kDegraded,
+                      "the failures that the worst stripe survives are unknown until reports and checks are complete{}",
+                      advice);
+      return;
+    }
+    add_consequence(Health::kDegraded, "the worst stripe survives {}{} more {}{}", is_known ? "" : "at least ", count,
+                    count == 1 ? "failure" : "failures", advice);
   }
 
   void check_gateways() {
@@ -433,6 +467,7 @@ class HealthAssessment {
 
   const ControlState& state_;
   const PlacementSummary summary_ = state_.placement.get_summary();
+  const bool is_awaiting_machines_ = is_awaiting_machines(state_);
   HealthReport report_;
   std::vector<Problem> causes_;
   std::vector<Problem> consequences_;

@@ -23,6 +23,9 @@ struct HealthReport {
   size_t tolerated_failure_count = 0;
   bool is_full = false;
   bool is_writable = false;  // Health allows writes, and a gateway reports that it can write.
+  // While one of these is false, the field that it names holds the worst case.
+  bool is_health_known = true;
+  bool is_tolerated_failure_count_known = false;
 };
 
 HealthReport assess_health(const ControlState& state);

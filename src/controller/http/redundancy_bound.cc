@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/http/report_coverage.h"
 #include "controller/repair/repair_assessment.h"
 
 namespace strew {
@@ -9,13 +10,6 @@ namespace {
 
 // A write can be acknowledged without this many fragments, and only its gateway knows whether it was.
 constexpr size_t kMaxUnwrittenCount = kFragmentCount - kWriteQuorum;
-
-// Returns null unless the report describes the journal's recent writes.
-const wire::GatewayHeartbeatRequest* find_current_report(const ControlState& state,
-                                                         const JournalTable::Journal& journal) {
-  const bool is_recent = state.detector.get_observed_time() - journal.heartbeat_at < kMaxReportAge;
-  return journal.is_open() && journal.report && is_recent ? &*journal.report : nullptr;
-}
 
 // Returns nothing unless the report lists the disk as needed.
 std::optional<uint64_t> find_reported_start_id(const JournalTable::Journal& journal, uint32_t disk) {
@@ -28,15 +22,15 @@ std::optional<uint64_t> find_reported_start_id(const JournalTable::Journal& jour
 
 // Without a current report, any lane may hold a needed batch, and only an older one can show that a disk has not
 // restarted.
-size_t count_lost_slices(const DiskTable& disks, const JournalTable::Journal& journal, const wire::Lane& lane,
-                         const wire::GatewayHeartbeatRequest* report) {
+LostFragmentCounts count_lost_slices(const DiskTable& disks, const JournalTable::Journal& journal,
+                                     const wire::Lane& lane, const wire::GatewayHeartbeatRequest* report) {
   size_t unreachable_count = 0;
   size_t unverified_count = 0;  // Reopened, rolled back, or on the machine of another member.
   std::vector<MachineId> machines;
   for (const wire::Lane::Member& member : lane.members()) {
     const DiskEntry& disk = *disks.find_disk(DiskId{member.disk()});
     const std::optional<uint64_t> start_id = find_reported_start_id(journal, member.disk());
-    if (report != nullptr && !start_id) return 0;
+    if (report != nullptr && !start_id) return {};
     const bool is_reopened = start_id != disk.start_id;
     if (!is_reachable(disk)) {
       ++unreachable_count;
@@ -47,18 +41,19 @@ size_t count_lost_slices(const DiskTable& disks, const JournalTable::Journal& jo
       machines.push_back(disk.machine);
     }
   }
-  if (report == nullptr) return unreachable_count + unverified_count + kMaxUnwrittenCount;
+  if (report == nullptr) return {.max_count = unreachable_count + unverified_count + kMaxUnwrittenCount};
   // The gateway's count includes the members that it knows to be unreachable.
-  return std::max<size_t>(unreachable_count, report->max_missing_slice_count()) + unverified_count;
+  const size_t missing_count = std::max<size_t>(unreachable_count, report->max_missing_slice_count());
+  return {missing_count, missing_count + unverified_count};
 }
 
 }  // namespace
 
-size_t count_max_lost_fragments(const ControlState& state, const PlacementSummary& summary) {
-  if (!state.losses.list_suspected_volumes().empty() || !state.losses.list_damaged_volumes().empty()) {
-    return kParityFragmentCount;
-  }
+LostFragmentCounts count_lost_fragments(const ControlState& state, const PlacementSummary& summary) {
+  if (!state.losses.list_damaged_volumes().empty()) return {kParityFragmentCount, kParityFragmentCount};
+  if (!state.losses.list_suspected_volumes().empty()) return {summary.reported_lost_count, kParityFragmentCount};
   bool has_unchecked_chunks = !state.catalog.get_unchecked_volumes().empty();
+  size_t reported_count = summary.reported_lost_count;
   size_t max_slice_count = 0;
   for (const auto& [id, journal] : state.journals.get_journals()) {
     // A decided journal without volumes exists only for the undecided blocks of adopted ones.
@@ -66,10 +61,13 @@ size_t count_max_lost_fragments(const ControlState& state, const PlacementSummar
     const wire::GatewayHeartbeatRequest* report = find_current_report(state, journal);
     has_unchecked_chunks |= report == nullptr || report->has_unchecked_chunks();
     for (const wire::Lane& lane : journal.record.lanes()) {
-      max_slice_count = std::max(max_slice_count, count_lost_slices(state.disks, journal, lane, report));
+      const LostFragmentCounts slices = count_lost_slices(state.disks, journal, lane, report);
+      reported_count = std::max(reported_count, slices.reported_count);
+      max_slice_count = std::max(max_slice_count, slices.max_count);
     }
   }
-  return std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0));
+  return {reported_count,
+          std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0))};
 }
 
 }  // namespace strew

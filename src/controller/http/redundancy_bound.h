@@ -5,10 +5,12 @@
 
 namespace strew {
 
-// A gateway's report, which comes every 250 ms, confirms redundancy for this long.
-inline constexpr Duration kMaxReportAge = 1s;
+// How many fewer machine failures the worst chunk or journal batch survives than with full redundancy.
+struct LostFragmentCounts {
+  size_t reported_count = 0;  // By the faults that have been reported or detected.
+  size_t max_count = 0;       // If all that is not reported or not checked yet is damaged too.
+};
 
-// Returns how many fewer machine failures the worst chunk or journal batch may survive than with full redundancy.
-size_t count_max_lost_fragments(const ControlState& state, const PlacementSummary& summary);
+LostFragmentCounts count_lost_fragments(const ControlState& state, const PlacementSummary& summary);
 
 }  // namespace strew

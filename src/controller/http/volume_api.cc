@@ -32,7 +32,8 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
                       {"gateway", get_gateway_name(state, volume)},
                       {"live_bytes", volume.durable.usage().live_bytes()},
                       {"stored_bytes", volume.durable.usage().stored_bytes()},
-                      {"is_usage_current", is_usage_current(state, volume)}};
+                      {"is_usage_current", is_usage_current(state, volume)},
+                      {"is_io_current", clients.list_unreported_gateways(volume).empty()}};
   description.update(describe_limits(record.limits()));
   description["clients"] = ClientCatalog::list_clients(volume);
   description.update(describe_lineage(state, volume));

@@ -153,11 +153,19 @@ bool FailureDetector::is_machine_silent(MachineId id) {
 void FailureDetector::update_mass_silence() {
   size_t machine_count = 0;
   size_t silent_count = 0;
+  size_t late_count = 0;  // The machines behind one partition do not become silent in the same tick.
   for (const auto& [id, machine] : registry_.get_machines()) {
     const auto is_failed = [&](DiskId disk) { return registry_.get_disks().at(disk).is_failed(); };
     if (std::ranges::all_of(machine.disks, is_failed)) continue;
     ++machine_count;
-    if (is_machine_silent(id)) ++silent_count;
+    if (is_machine_silent(id)) {
+      ++silent_count;
+    } else if (observed_time_ - machines_[id].answered_at.value_or(observed_time_) >= settings_.suspect_timeout / 2) {
+      ++late_count;
+    }
+  }
+  if (silent_count > 0 && silent_count + late_count >= std::max<size_t>(kDataFragmentCount, machine_count / 2 + 1)) {
+    majority_silence_at_ = observed_time_;
   }
   const bool is_mass_silence = silent_count > kMassSilenceMachineCount && silent_count * 10 > machine_count;
   if (is_mass_silence && !is_mass_silence_) {
@@ -166,6 +174,10 @@ void FailureDetector::update_mass_silence() {
   }
   is_mass_silence_ = is_mass_silence;
   if (is_mass_silence) mass_silence_at_ = observed_time_;
+}
+
+bool FailureDetector::may_be_cut_off() const {
+  return majority_silence_at_ && observed_time_ - *majority_silence_at_ <= kReconnectPeriod;
 }
 
 void FailureDetector::update_readiness() {

@@ -61,6 +61,9 @@ class FailureDetector {
   Duration get_remaining_grace(MachineId id) const;
   Duration get_remaining_grace(DiskId id) const;
   bool is_mass_silence() const { return is_mass_silence_; }
+  // Whether most machines, and enough to serve clients without the others, are silent or have just been so. This
+  // controller cannot tell that from being cut off.
+  bool may_be_cut_off() const;
   // The observed time since the last heartbeat of any node, or zero if none has ever registered.
   Duration get_isolation_duration() const {
     return machines_.empty() ? Duration::zero() : observed_time_ - last_heartbeat_at_;
@@ -108,6 +111,7 @@ class FailureDetector {
   Duration observed_time_{};
   Duration interrupted_at_{};
   Duration mass_silence_at_{};
+  std::optional<Duration> majority_silence_at_;
   Duration last_heartbeat_at_{};
   Duration last_registration_at_{};
   bool is_mass_silence_ = false;

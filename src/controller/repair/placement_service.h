@@ -20,6 +20,7 @@ struct PlacementSummary {
   // The most fragments that cannot be read in any range that may hold data. Above 4, that data is unavailable.
   uint32_t max_unavailable_count = 0;
   size_t max_lost_count = 0;        // An upper bound on the fragments that any chunk lacks, damaged ones included.
+  size_t reported_lost_count = 0;   // The same, without the assumptions about pending scans and checks.
   bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
   uint64_t degraded_range_count = 0;
   uint64_t over_rack_limit_range_count = 0;

@@ -231,12 +231,17 @@ void RepairCoordinator::update_progress() {
                         period_.is_active);
 }
 
-// While a pass is pending, any range may have a fragment on each machine that has an unreachable disk.
-size_t RepairCoordinator::count_max_lost_fragments() const {
+size_t RepairCoordinator::count_reported_lost_fragments() const {
   size_t max_count = scanner_.get_result().max_silent_count;
   for (size_t count = max_count; count <= kFragmentCount; ++count) {
     if (queue_.get_totals().by_max_lost_count[count] != 0) max_count = count;
   }
+  return max_count;
+}
+
+// While a pass is pending, any range may have a fragment on each machine that has an unreachable disk.
+size_t RepairCoordinator::count_max_lost_fragments() const {
+  const size_t max_count = count_reported_lost_fragments();
   if (scanner_.is_current()) return max_count;
   std::set<MachineId> machines;
   for (const auto& [id, disk] : context_.disk_table.get_disks()) {
@@ -258,6 +263,7 @@ PlacementSummary RepairCoordinator::get_summary() const {
                                 unchecked_machine_count == 0,
           .max_unavailable_count = static_cast<uint32_t>(max_unavailable_count),
           .max_lost_count = count_max_lost_fragments() + unchecked_machine_count,
+          .reported_lost_count = count_reported_lost_fragments(),
           .has_writable_range = scan.has_writable_range,
           .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
           .over_rack_limit_range_count = scanner_.count_ranges_over_rack_limit(),
@@ -282,6 +288,7 @@ nlohmann::json RepairCoordinator::describe_progress() {
   const bool has_work = totals.degraded_count != 0 || totals.remaining_bytes != 0 || progress_.has_work();
   return {{"state", period_.is_active ? "repairing" : (is_waiting ? "waiting" : "idle")},
           {"progress", has_work ? progress_.report_fraction() : 1.0},
+          {"is_partial", !scanner_.is_current()},
           {"written_bytes", period_.written_bytes},
           {"remaining_bytes", totals.remaining_bytes},
           {"bytes_per_second", rate},

@@ -42,6 +42,7 @@ class RepairCoordinator {
   Task<> run_task(RepairDispatch task);
   void update_repair_period();
   void update_progress();
+  size_t count_reported_lost_fragments() const;
   size_t count_max_lost_fragments() const;
 
   const PlacementContext& context_;

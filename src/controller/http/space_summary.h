@@ -1,0 +1,19 @@
+// The cluster's raw space, as status reports it.
+#pragma once
+
+#include <optional>
+
+#include "controller/control_state.h"
+
+namespace strew {
+
+struct SpaceSummary {
+  uint64_t capacity_bytes = 0;  // Of the disks that are neither failed nor draining.
+  uint64_t used_bytes = 0;      // On all disks that have not failed.
+  // What client writes can still fill. Empty while too few machines take writes, whatever space they have.
+  std::optional<uint64_t> free_bytes;
+};
+
+SpaceSummary summarize_space(const ControlState& state);
+
+}  // namespace strew
