@@ -1,6 +1,6 @@
 # A partitioned owner keeps an outdated volume record
 
-**Found by** an independent test of operator commands under partitions. It is open.
+**Found by** an independent test of operator commands under partitions.
 
 **Symptom.** The owner reached the nodes but no controller, and each command succeeded.
 
@@ -11,10 +11,6 @@
 **Cause.** `JournalOwner::follow_catalog` refreshes the name, size and limits only by direct calls to the leader, and the owner keeps its volumes meanwhile.
 Once no node reaches a leader either, `locate_without_controller` answers from that record.
 
-**Fix.** None was built. Three designs were considered:
+**Fix.** The commands [wait for the owner](design/confirmed-record-changes.md).
 
-- Refreshing the records through a node while heartbeats fail adds messages to every control outage.
-- A takeover, as for a fence, disconnects the clients of all volumes of the owner.
-- The command could send the change through a node, as a deletion sends its fence, and wait for the owner. This is the most promising one.
-
-**Test.** `test_partitioned_owner_keeps_an_outdated_record.py`, which is long and expected to fail.
+**Test.** `test_record_changes.py`.

@@ -6,4 +6,4 @@
 
 **Cause,** by the code. `credential_api.cc` counts the record of the former thread as a stopped gateway, which health ignores.
 
-**Open.** No fix was tried. `defects/test_revoke_fails_after_a_restart_with_fewer_threads.py` is an expected failure.
+**Fix.** The recoverer [confirms the new record](design/confirmed-record-changes.md) itself, so the command no longer waits for the adoption.

@@ -11,6 +11,7 @@ A gateway now checks its credentials through a node when no controller answers.
 
 **Limit.** A skipped gateway can serve a snapshot between regaining the nodes and its next check. Waiting for it would let one dead hypervisor fail every `revoke`.
 Two attempts did not reproduce this, with running and with stopped controllers. In the second, the journal of that gateway had been fenced, so it served no read.
+It was later [reproduced and fixed](design/confirmed-record-changes.md#revocations).
 
 **Tests.** `defects/test_revoked_credentials_work_on_a_cut_off_gateway.py`. Both cases failed before the fix.
 

@@ -90,14 +90,8 @@ Task<> Gateway::Components::own_journals() {
 Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWrapper& wrap_store)
     : components_(std::make_unique<Components>(runtime, std::move(settings), wrap_store)) {
   add_gateway_handlers(components_->server, components_->owner, components_->router);
-  components_->server.add_handler(kCheckCredentials, [this](Message<wire::CheckCredentialsRequest> request) {
-    const wire::VolumeRecord& record = request.body.volume();
-    const JournalOwner* owner = components_->owner.get();
-    if (const auto owned = owner == nullptr ? nullptr : owner->find_volume(VolumeId{record.id()})) {
-      owned->apply_revocations(record);
-    }
-    return components_->access.confirm_revocation(std::move(request));
-  });
+  components_->server.add_handler(kCheckCredentials,
+                                  std::bind_front(&VolumeAccess::confirm_revocation, &components_->access));
   components_->nbd.set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }
 
@@ -150,6 +144,8 @@ void Gateway::set_thread_lookup(VolumeLookup lookup) { components_->router.set_t
 
 SessionProvider& Gateway::get_session_provider() { return components_->router; }
 
+VolumeAccess& Gateway::get_access() { return components_->access; }
+
 nbd::RequestAdmission& Gateway::get_admission() { return components_->nbd.get_admission(); }
 
 Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name, bool may_call_controller) {
@@ -158,6 +154,8 @@ Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name,
     request.set_name(export_name);
     const auto location = co_await components_->router.locate_volume(request);
     if (location) co_return location->volume().size_bytes();
+    const VolumeLocation known = co_await components_->router.locate_without_controller(request);
+    co_return known ? std::optional(known->volume().size_bytes()) : std::nullopt;
   }
   const auto owned = components_->owner == nullptr ? nullptr : components_->owner->find_volume(export_name);
   co_return owned == nullptr ? std::nullopt : std::optional(owned->get_record().size_bytes());

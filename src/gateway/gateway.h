@@ -11,6 +11,7 @@
 namespace strew {
 
 class ChunkStore;
+class VolumeAccess;
 
 class Gateway {
  public:
@@ -32,12 +33,14 @@ class Gateway {
 
   // Sessions are destroyed before the gateway.
   SessionProvider& get_session_provider();
+  VolumeAccess& get_access();
   VolumeLocation locate_owned_volume(const wire::LocateVolumeRequest& request) const;
   // lookup asks the other threads of the process.
   void set_thread_lookup(VolumeLookup lookup);
   // The limits that all frontends share.
   nbd::RequestAdmission& get_admission();
-  // Returns the export's size from a controller if it may ask one, or else from this gateway if it owns the volume.
+  // With may_call_controller, returns the export's current size, from a controller or else from the volume's owner.
+  // Without it, returns the size that this gateway last knew, if it owns the volume.
   Task<std::optional<uint64_t>> find_volume_size(std::string export_name, bool may_call_controller);
 
  private:

@@ -28,7 +28,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::s
   uint64_t credential_id = 0;
   if (const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username_)) {
     credential_id = credential->id;
-    CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential));
+    CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential, !volume_name.contains(kExportSeparator)));
   }
   if (grant == nullptr || !has_name(grant->volume, volume_name)) {
     access_.runtime_.count_event("nbd.access_refused");
@@ -85,13 +85,13 @@ Task<Result<Message<wire::CheckCredentialsResponse>>> VolumeAccess::confirm_revo
   co_return Message<wire::CheckCredentialsResponse>{};
 }
 
-Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential credential) {
+Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential credential, bool needs_current_name) {
   const TimePoint deadline = runtime_.now() + kLookupTimeout;
   Result<wire::LocateVolumeResponse> location = co_await locate_volume(credential.volume);
   while (!location && location.error().code != ErrorCode::kNotFound) {
     VolumeLocation known;
     if (locate_locally_) known = co_await locate_locally_(make_locate_request(credential.volume));
-    if (const auto entry = grants_.find(credential); entry != grants_.end()) {
+    if (const auto entry = grants_.find(credential); entry != grants_.end() && (known || !needs_current_name)) {
       if (known && credential.is_revoked_by(known->volume(), entry->second.revocation_count)) {
         remove_grant(credential);
         co_return nullptr;

@@ -76,7 +76,7 @@ class VolumeAccess {
   template <typename Request, typename Response>
   Task<Result<Response>> query_leader(Method<Request, Response> method, Request request);
   // Returns null if the credential is not valid. The pointer is valid until the caller suspends.
-  Task<Result<Grant*>> find_grant(VolumeCredential credential);
+  Task<Result<Grant*>> find_grant(VolumeCredential credential, bool needs_current_name);
   Task<Result<wire::LocateVolumeResponse>> locate_volume(uint32_t volume);
   void remove_grant(VolumeCredential credential);
   Task<> follow_revocations();

@@ -23,7 +23,7 @@ constexpr Duration kProbeTimeout = 1s;
 
 struct Node::State {
   Task<Result<Message<wire::ProbeNodeResponse>>> probe_node(Message<wire::ProbeNodeRequest> request);
-  Task<Result<Message<wire::ForwardResponse>>> relay_fence(Message<wire::RelayFenceRequest> request);
+  Task<Result<Message<wire::ForwardResponse>>> relay_to_gateway(Message<wire::RelayToGatewayRequest> request);
 
   Runtime& runtime;
   NodeSettings settings;
@@ -60,8 +60,9 @@ Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<w
   co_return response;
 }
 
-Task<Result<Message<wire::ForwardResponse>>> Node::State::relay_fence(Message<wire::RelayFenceRequest> request) {
-  co_return co_await rpc.call(kForward, request.body.gateway_address(), request.body.fence(),
+Task<Result<Message<wire::ForwardResponse>>> Node::State::relay_to_gateway(
+    Message<wire::RelayToGatewayRequest> request) {
+  co_return co_await rpc.call(kForward, request.body.gateway_address(), request.body.request(),
                               {.timeout = kNodeRelayTimeout});
 }
 
@@ -87,7 +88,7 @@ Task<Result<>> Node::run() {
   state.server.add_handler(kLocateSnapshots, make_query_relay(state.controller, kLocateSnapshots));
   state.server.add_handler(kCheckCredentials, make_query_relay(state.controller, kCheckCredentials));
   state.server.add_handler(kReportClients, std::bind_front(&ClientReportRelay::enqueue_report, &state.client_reports));
-  state.server.add_handler(kRelayFence, std::bind_front(&State::relay_fence, &state));
+  state.server.add_handler(kRelayToGateway, std::bind_front(&State::relay_to_gateway, &state));
   state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));
   state.disks.start();

@@ -6,7 +6,7 @@
 
 namespace strew {
 
-inline constexpr Method<wire::RelayFenceRequest, wire::ForwardResponse> kRelayFence{360};
+inline constexpr Method<wire::RelayToGatewayRequest, wire::ForwardResponse> kRelayToGateway{360};
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};
 inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{301};
 inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};

@@ -37,12 +37,15 @@ class TakeoverTest : public SessionFixture {
   }
   // Crashes the owner after one attempt to send the write, so that it reaches no second lane.
   void crash_owner_during_write(uint64_t block, char value, size_t block_count = 1) {
+    crash_owner_during_write(open_session(get_gateway(0), 0).value(), block, value, block_count);
+  }
+  void crash_owner_during_write(std::unique_ptr<Session> session, uint64_t block, char value, size_t block_count = 1) {
     {
-      const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
       TaskScope write(get_gateway(0));
       write.spawn(session->write(block * kBlockBytes, make_block(value, block_count)));
       simulator.run_for(10ms);
     }
+    session = nullptr;
     crash_gateway(0);
   }
   wire::JournalRecord update_lanes(const wire::UpdateLanesRequest& request) {
@@ -348,8 +351,9 @@ class DiskRollbackTest : public TakeoverTest {
 
   // Cuts the power of all machines when only the first slice_count nodes have stored a write of 'b' to block 0.
   void cut_power_during_write(size_t slice_count) {
+    std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
     for (size_t index = slice_count; index < kFragmentCount; ++index) cluster.crash(cluster.get_node(index), true);
-    crash_owner_during_write(0, 'b');
+    crash_owner_during_write(std::move(session), 0, 'b');
     for (ClusterMember& member : cluster.get_members()) cluster.crash(member, true);
   }
   Result<> write_second_volume(size_t gateway_index) {

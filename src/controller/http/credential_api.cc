@@ -1,13 +1,13 @@
 #include "controller/http/credential_api.h"
 
+#include "controller/http/gateway_calls.h"
+#include "controller/http/record_confirmation.h"
 #include "controller/store/request_history.h"
 #include "protocol/volume_credential.h"
 #include "protocol/volume_methods.h"
 
 namespace strew::api {
 namespace {
-
-constexpr Duration kConfirmationTimeout = 1s;
 
 Result<> issue_credential(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
   ASSIGN_OR_RETURN(const std::optional<bool> only_if_none, get_boolean_field(command.get_body(), "only_if_none"));
@@ -48,58 +48,44 @@ Result<Json> change_credentials(ControlState& state, Command& command, decltype(
   return describe_credentials(volume->get_record());
 }
 
-Task<Result<>> confirm_at_gateway(ControlState& state, wire::JournalRecord journal,
-                                  wire::CheckCredentialsRequest request) {
+Task<Result<>> confirm_at_gateway(ControlState& state, wire::JournalRecord journal, VolumeId volume, bool is_owner) {
+  wire::CheckCredentialsRequest request;
+  request.add_credentials()->set_volume(std::to_underlying(volume));
   const auto reply =
-      co_await state.rpc.call(kCheckCredentials, journal.address(), request, {.timeout = kConfirmationTimeout});
+      co_await state.rpc.call(kCheckCredentials, journal.address(), request, {.timeout = kOwnerConfirmationTimeout});
   if (reply) co_return {};
   co_return make_error(
       ErrorCode::kBusy,
       "gateway {} may still accept revoked credentials: {} or restore its connection, and repeat the command: {}",
-      journal.gateway_name(),
-      journal.id() == request.volume().journal() ? "stop it and run another gateway," : "stop it",
-      reply.error().message);
+      journal.gateway_name(), is_owner ? "stop it and run another gateway," : "stop it", reply.error().message);
 }
 
-// The owner must confirm, since it can regain a lost lease until a takeover has adopted the volume. Any other gateway
-// that is silent and has lost its lease counts as stopped. If it still forwards, the owner refuses.
-Task<Result<>> confirm_revocation(ControlState& state, VolumeId volume) {
-  wire::CheckCredentialsRequest request;
-  request.add_credentials()->set_volume(std::to_underlying(volume));
-  if (const auto* found = state.catalog.find_volume(volume)) *request.mutable_volume() = found->get_record();
-  request.mutable_volume()->clear_root();
+// Has each running gateway with TLS close the connections of revoked credentials. A gateway that is silent and has lost
+// its lease may be stopped, or may regain that lease. The owner refuses what it forwards, but it reads snapshots itself
+// until its journal is fenced.
+Task<Result<>> close_revoked_connections(ControlState& state, VolumeId id) {
   CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
-  const uint64_t owner_journal = request.volume().journal();
-  const bool is_in_takeover = owner_journal != 0 && !state.journals.get_open_journal(owner_journal);
-  const auto former_journal = state.journals.get_journals().find(JournalId{owner_journal});
-  const bool is_owner_fenced = former_journal != state.journals.get_journals().end() &&
-                               former_journal->second.record.state() == wire::JOURNAL_DECIDED;
-  std::set<std::string> skipped_gateways;
-  for (const auto& [name, gateway] : state.journals.get_gateways()) {
-    if (gateway.nbd_address().starts_with(kTlsAddressPrefix)) skipped_gateways.insert(name);
-  }
+  CO_ASSIGN_OR_RETURN(const auto* volume, find_volume_by_id(state, id));
+  const JournalTable::Journal* owner = state.journals.find_serving_journal(JournalId{volume->get_record().journal()});
+  Result<> fenced;
   std::vector<Task<Result<>>> calls;
-  for (const auto& [id, journal] : state.journals.get_journals()) {
+  for (const auto& [journal_id, journal] : state.journals.get_journals()) {
     const auto gateway = state.journals.get_gateways().find(journal.record.gateway_name());
-    const bool is_owner = journal.record.id() == owner_journal;
-    if (!is_owner && gateway != state.journals.get_gateways().end() &&
-        !gateway->second.nbd_address().starts_with(kTlsAddressPrefix))
-      continue;
-    const bool is_stopped =
-        !is_owner && !state.journals.is_gateway_up(journal) && state.journals.has_lost_lease(journal);
-    if (!journal.is_open() || is_stopped) continue;
-    skipped_gateways.erase(journal.record.gateway_name());
-    calls.push_back(confirm_at_gateway(state, journal.record, request));
+    const bool may_have_tls =
+        gateway == state.journals.get_gateways().end() || gateway->second.nbd_address().starts_with(kTlsAddressPrefix);
+    if (!may_have_tls || journal.record.state() == wire::JOURNAL_DECIDED) continue;
+    if (journal.is_open() && (state.journals.is_gateway_up(journal) || !state.journals.has_lost_lease(journal))) {
+      calls.push_back(confirm_at_gateway(state, journal.record, id, &journal == owner));
+    } else if (volume->get_record().snapshot_revision() != 0) {
+      fenced = make_error(ErrorCode::kBusy,
+                          "gateway {} may still read snapshots of volume {} for revoked credentials: start it or "
+                          "another gateway, and repeat the command",
+                          journal.record.gateway_name(), volume->get_record().name());
+    }
   }
   const std::vector<Result<>> results = co_await await_all(std::move(calls));
   for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
-  // Until the adoption, the recoverer may load an older volume record and accept what a skipped gateway forwards.
-  if (is_in_takeover && (!is_owner_fenced || !skipped_gateways.empty())) {
-    co_return make_error(ErrorCode::kBusy,
-                         "volume {} is being taken over, so revoked credentials may still work: repeat the command",
-                         request.volume().name());
-  }
-  co_return {};
+  co_return fenced;
 }
 
 }  // namespace
@@ -117,7 +103,8 @@ Task<Result<Json>> handle_credential_revocation(ControlState& state, Command& co
   Result<Json> reply = change_credentials(state, command, revoke_credentials);
   // kNotFound is the reply to a command that is repeated after an unconfirmed revocation.
   if (reply || has_error(reply, ErrorCode::kNotFound)) {
-    CO_RETURN_IF_ERROR(co_await confirm_revocation(state, command.get_volume_id()));
+    CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id()));
+    CO_RETURN_IF_ERROR(co_await close_revoked_connections(state, command.get_volume_id()));
   }
   co_return reply;
 }

@@ -3,14 +3,12 @@
 #include <fmt/ranges.h>
 
 #include "controller/http/client_reports.h"
-#include "protocol/gateway_methods.h"
 
 namespace strew::api {
 namespace {
 
 using Volume = VolumeCatalog::Volume;
 
-constexpr Duration kFenceConfirmationTimeout = 1s;
 constexpr Duration kDisconnectTimeout = 1500ms;
 constexpr Duration kDisconnectPollInterval = 20ms;
 
@@ -23,22 +21,17 @@ wire::ForwardRequest make_fence_request(const wire::VolumeRecord& record) {
   return request;
 }
 
-Task<Result<>> send_fence(ControlState& state, std::string address, wire::ForwardRequest request) {
-  CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
-  CO_RETURN_IF_ERROR(co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
-  co_return {};
-}
-
 Task<Result<>> fence_or_take_over(ControlState& state, JournalId id, std::string address,
                                   wire::ForwardRequest request) {
-  const Result<> sent = co_await send_fence(state, std::move(address), std::move(request));
+  const auto sent = co_await call_gateway(state, std::move(address), std::move(request));
   // An owner that reaches the nodes but no controller keeps its lease, and would serve the fenced clients indefinitely.
   // One that cannot write would never decide their last writes.
   const auto journal = state.journals.get_open_journal(std::to_underlying(id));
   if (!sent && journal && (!state.journals.is_gateway_up(**journal) || state.owner_monitor.is_replaceable(id))) {
     CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
   }
-  co_return sent;
+  CO_RETURN_IF_ERROR(sent);
+  co_return {};
 }
 
 // Every later owner reads the fence from the record, so only the present one has to confirm it.
@@ -50,22 +43,6 @@ Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   co_return co_await fence_or_take_over(state, id, address, make_fence_request(volume.get_record()));
 }
 
-// It tries one random node.
-Task<Result<>> send_fence_through_node(ControlState& state, std::string gateway_address, wire::ForwardRequest fence) {
-  CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
-  std::vector<std::string> addresses;
-  for (const auto& [id, machine] : state.registry.get_machines()) {
-    if (state.detector.is_heartbeat_recent(id)) addresses.push_back(machine.record.address());
-  }
-  if (addresses.empty()) co_return make_error(ErrorCode::kUnavailable, "no node can relay the fence");
-  wire::RelayFenceRequest request;
-  request.set_gateway_address(std::move(gateway_address));
-  *request.mutable_fence() = std::move(fence);
-  const std::string& address = addresses[state.runtime.generate_random() % addresses.size()];
-  CO_RETURN_IF_ERROR(co_await state.rpc.call(kRelayFence, address, request, {.timeout = kOwnerCallTimeout}));
-  co_return {};
-}
-
 // A deleted volume gets no later owner, and a decided journal takes no write.
 Task<Result<>> fence_at_former_owner(ControlState& state, const wire::VolumeRecord& record) {
   const auto journal = state.journals.get_journals().find(JournalId{record.journal()});
@@ -75,23 +52,12 @@ Task<Result<>> fence_at_former_owner(ControlState& state, const wire::VolumeReco
   const JournalId id = journal->first;
   // A takeover of a gateway that is only cut off from the controllers would disconnect the clients of its other
   // volumes.
-  const auto send = state.journals.is_gateway_up(journal->second) ? send_fence : send_fence_through_node;
-  const Result<> sent = co_await send(state, journal->second.record.address(), make_fence_request(record));
+  const auto sent = co_await call_journal_gateway(state, journal->second, make_fence_request(record));
   if (sent || has_error(sent, ErrorCode::kNotOwner)) co_return {};
   if (state.journals.get_open_journal(record.journal()) && state.owner_monitor.is_replaceable(id)) {
     CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
   }
-  co_return sent;
-}
-
-// Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
-Task<> notify_forwarders(ControlState& state, const Volume& volume) {
-  std::vector<Task<Result<>>> calls;
-  for (const auto& [id, journal] : state.journals.get_journals()) {
-    if (!state.journals.is_gateway_up(journal) || !journal.clients.get_clients().contains(volume.get_id())) continue;
-    calls.push_back(send_fence(state, journal.record.address(), make_fence_request(volume.get_record())));
-  }
-  co_await await_all(std::move(calls));
+  co_return std::unexpected(sent.error());
 }
 
 }  // namespace
@@ -110,7 +76,7 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
     return {};
   };
   CO_RETURN_IF_ERROR(command.apply(record_fence, step));
-  const TimePoint deadline = state.runtime.now() + kFenceConfirmationTimeout;
+  const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;
   while (true) {
     const Result<> confirmed = co_await fence_at_owner(state, *volume);
     if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
@@ -121,13 +87,14 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
                            volume->get_record().name(), confirmed.error().message);
     }
   }
-  co_await notify_forwarders(state, *volume);
+  // Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
+  co_await notify_forwarders(state, make_fence_request(volume->get_record()));
   co_return {};
 }
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
   record.set_fence_count(record.fence_count() + 1);
-  for (const TimePoint deadline = state.runtime.now() + kFenceConfirmationTimeout;;
+  for (const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;;
        co_await sleep_for(kOwnerRetryDelay)) {
     const Result<> confirmed = co_await fence_at_former_owner(state, record);
     if (confirmed) break;
@@ -140,7 +107,7 @@ Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord reco
 }
 
 Task<> complete_deletions(ControlState& state) {
-  for (;; co_await sleep_for(kFenceConfirmationTimeout)) {
+  for (;; co_await sleep_for(kOwnerConfirmationTimeout)) {
     std::vector<Task<Result<>>> fences;
     for (wire::VolumeRecord& record : state.deletions.list_unconfirmed_volumes())
       fences.push_back(fence_deleted_volume(state, std::move(record)));

@@ -2,11 +2,9 @@
 #pragma once
 
 #include "controller/http/command.h"
+#include "controller/http/gateway_calls.h"
 
 namespace strew::api {
-
-inline constexpr Duration kOwnerRetryDelay = 50ms;
-inline constexpr Duration kOwnerCallTimeout = 500ms;
 
 // Requires an attached volume. Returns kBusy during a takeover.
 Result<std::string> find_owner_address(const ControlState& state, const VolumeCatalog::Volume& volume);

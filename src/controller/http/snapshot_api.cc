@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/record_confirmation.h"
 #include "controller/http/volume_api.h"
 #include "controller/store/request_history.h"
 #include "protocol/gateway_methods.h"
@@ -201,7 +202,7 @@ Task<Result<Json>> handle_clone_request(ControlState& state, Command& command) {
     state.losses.inherit_suspects(*clone, *volume);
     return {};
   };
-  CO_RETURN_IF_ERROR(command.apply(create_clone));
+  CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, name, create_clone));
   co_return describe_created_volume(state, command);
 }
 

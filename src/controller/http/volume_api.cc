@@ -6,6 +6,7 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/flatten_api.h"
 #include "controller/http/limits_api.h"
+#include "controller/http/record_confirmation.h"
 #include "controller/http/volume_query.h"
 
 namespace strew::api {
@@ -110,14 +111,18 @@ Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command)
     RETURN_IF_ERROR(state.catalog.create_volume(name, size_bytes, command.get_request().request_id()));
     return limits ? state.catalog.set_limits(name, *limits) : Result<>();
   };
-  CO_RETURN_IF_ERROR(command.apply(create_volume));
+  CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, name, create_volume));
   co_return describe_created_volume(state, command);
 }
 
 Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   CO_RETURN_IF_ERROR(command.apply([&] { return change_volume(state, command.get_body(), volume->get_record()); }));
-  co_return describe_volume(state, *volume);
+  Json description = describe_volume(state, *volume);
+  CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id()));
+  if (parse_limits(command.get_body(), {}).value_or(std::nullopt))
+    co_await announce_limits(state, command.get_volume_id());
+  co_return description;
 }
 
 Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
@@ -152,9 +157,15 @@ Task<Result<Json>> handle_fence_request(ControlState& state, Command& command) {
 
 Task<Result<Json>> handle_rename_request(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::string new_name, get_name_field(command.get_body()));
+  const auto rename_volume = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+    return state.catalog.rename_volume(*volume, new_name);
+  };
+  CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, new_name, rename_volume));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
-  CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.rename_volume(*volume, new_name); }));
-  co_return describe_volume(state, *volume);
+  Json description = describe_volume(state, *volume);
+  CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id()));
+  co_return description;
 }
 
 // It is idempotent and changes no content, so it needs the binding only for the volume's ID.

@@ -6,6 +6,7 @@
 
 #include "controller/store/request_history.h"
 #include "controller/volumes/undecided_roots.h"
+#include "protocol/control_epoch.h"
 #include "protocol/volume_fence.h"
 #include "protocol/volume_name.h"
 
@@ -34,7 +35,10 @@ Result<> validate_size(uint64_t size_bytes) {
 Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string, stored::Volume> records) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
   CO_ASSIGN_OR_RETURN(const auto retired_names, co_await store_.load<stored::RetiredName>(kRetiredNamePrefix));
-  for (const stored::RetiredName& retired : retired_names) retired_names_.insert(retired.name());
+  for (const stored::RetiredName& retired : retired_names) {
+    retired_names_.insert(retired.name());
+    if (retired.renamed_volume() != 0) unconfirmed_renames_[retired.name()] = retired;
+  }
   CO_ASSIGN_OR_RETURN(const auto counters, co_await store_.load<stored::VolumeCounter>(std::string(kVolumeCounterKey)));
   if (!counters.empty()) counter_ = counters.front();
   if (store_.get_position().term() == 0 && counter_.last_volume() != 0) {
@@ -60,6 +64,9 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
     }
     add_absent_volumes(previous_id, id - 1);
     previous_id = id;
+    // A forced recovery may have lost revisions that an owner has applied.
+    record.mutable_record()->set_settings_revision(
+        std::max(record.record().settings_revision(), get_control_epoch(store_.get_term()) * kControlEpochStride));
     Volume& volume = volumes_.emplace(VolumeId{id}, Volume{std::move(record)}).first->second;
     // Each client attaches the volume, which advances its epoch.
     volume.may_have_version_1_client = id <= counter_.last_version_1_volume() && volume.get_record().epoch() != 0 &&
@@ -174,15 +181,13 @@ Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes
     return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
                       found->get_record().size_bytes(), size_bytes);
   }
-  change_record(found->get_id(),
-                [&](stored::Volume& durable) { durable.mutable_record()->set_size_bytes(size_bytes); });
+  change_settings(found->get_id(), [&](wire::VolumeRecord& record) { record.set_size_bytes(size_bytes); });
   return {};
 }
 
 Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLimits& limits) {
   ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
-  change_record(found->get_id(),
-                [&](stored::Volume& durable) { *durable.mutable_record()->mutable_limits() = limits; });
+  change_settings(found->get_id(), [&](wire::VolumeRecord& record) { *record.mutable_limits() = limits; });
   return {};
 }
 
@@ -208,16 +213,38 @@ Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& n
     return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
   runtime_.get_logger().info("volume_renamed volume={} name={} previous_name={}", volume.get_id(), new_name,
                              volume.get_record().name());
-  // A gateway that reaches no controller still opens this volume by its previous name.
-  retire_name(volume.get_record().name());
+  const std::string previous_name = volume.get_record().name();
+  // A client that used the previous name must not reconnect to the next volume of that name.
+  retire_name(previous_name);
   remove_from_indexes(volume);
-  stored::Volume& durable = volumes_.at(volume.get_id()).durable;
-  durable.mutable_record()->set_name(new_name);
-  durable.mutable_record()->set_requires_export_name(retired_names_.contains(new_name));
+  change_settings(volume.get_id(), [&](wire::VolumeRecord& record) {
+    record.set_name(new_name);
+    record.set_requires_export_name(retired_names_.contains(new_name));
+  });
   add_to_indexes(volume);
-  record_change(volume.get_id());
-  store_.stage_put(make_numbered_key(kVolumeKeyPrefix, durable.record().id()), durable);
+  if (volume.get_record().journal() == 0) return {};
+  stored::RetiredName& retired = unconfirmed_renames_[previous_name];
+  retired.set_name(previous_name);
+  retired.set_renamed_volume(volume.get_record().id());
+  retired.set_settings_revision(volume.get_record().settings_revision());
+  store_.stage_put(kRetiredNamePrefix + previous_name, retired);
   return {};
+}
+
+VolumeId VolumeCatalog::find_unconfirmed_rename(const std::string& name) const {
+  const auto found = unconfirmed_renames_.find(name);
+  return found == unconfirmed_renames_.end() ? VolumeId{} : VolumeId{found->second.renamed_volume()};
+}
+
+void VolumeCatalog::confirm_renames(VolumeId id, uint64_t settings_revision) {
+  std::erase_if(unconfirmed_renames_, [&](const auto& entry) {
+    const auto& [name, rename] = entry;
+    if (VolumeId{rename.renamed_volume()} != id || rename.settings_revision() > settings_revision) return false;
+    stored::RetiredName retired;
+    retired.set_name(name);
+    store_.stage_put(kRetiredNamePrefix + name, retired);
+    return true;
+  });
 }
 
 void VolumeCatalog::remove_parent(const Volume& clone) {
@@ -297,6 +324,13 @@ void VolumeCatalog::change_clients(VolumeId id, absl::FunctionRef<void(stored::V
 void VolumeCatalog::change_record(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
   record_change(id);
   change_volume(id, change);
+}
+
+void VolumeCatalog::change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change) {
+  change_record(id, [&](stored::Volume& durable) {
+    change(*durable.mutable_record());
+    durable.mutable_record()->set_settings_revision(durable.record().settings_revision() + 1);
+  });
 }
 
 void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {

@@ -73,6 +73,10 @@ class VolumeCatalog {
   void fence_volume(const Volume& volume, uint64_t request_id);
   // The export name stays, so that clients can reconnect.
   Result<> rename_volume(const Volume& volume, const std::string& new_name);
+  // Returns the volume that an owner may still know by this previous name, or 0. The volume may be deleted.
+  VolumeId find_unconfirmed_rename(const std::string& name) const;
+  // Records that no gateway can answer from a record of the volume below settings_revision.
+  void confirm_renames(VolumeId id, uint64_t settings_revision);
   // Requires a clone that needs no chunk of another volume.
   void remove_parent(const Volume& clone);
   // Deletes its snapshots too.
@@ -116,6 +120,8 @@ class VolumeCatalog {
   stored::Volume* find_record(VolumeId id);
   void retire_name_if_in_use(const Volume& volume);
   void retire_name(const std::string& name);
+  // As change_record, for the fields that settings_revision covers.
+  void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void save_volume(const Volume& volume);
@@ -132,6 +138,7 @@ class VolumeCatalog {
   std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
   const std::set<std::string> no_clones_;
   std::set<std::string> retired_names_;
+  std::map<std::string, stored::RetiredName> unconfirmed_renames_;  // By the previous name.
   DetachedVolumeQueue detached_volumes_;
   std::set<VolumeId> unchecked_ids_;
   uint64_t cursor_ = 0;

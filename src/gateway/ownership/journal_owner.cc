@@ -46,7 +46,9 @@ std::shared_ptr<OwnedVolume> JournalOwner::find_volume(const std::string& name) 
 std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& record, uint32_t epoch) {
   const VolumeId id{record.id()};
   used_epochs_[id] = epoch;
-  const auto owned = volumes_[id] = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  const auto owned = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
+  // A takeover loads a volume again after each decision, from the record that it listed at its start.
+  if (const auto previous = std::exchange(volumes_[id], owned)) owned->apply_record(previous->get_record());
   owned->get_volume().apply_loss_record(record);
   if (record.snapshot_revision() != 0) {
     owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
@@ -267,12 +269,8 @@ Task<> JournalOwner::follow_catalog() {
       install_volume(record);  // Its attach may have had an unknown outcome.
       auto entry = unlisted.extract(VolumeId{record.id()});
       if (!entry) continue;
-      entry.mapped()->get_limiter().set_limits(record.limits(), services_.runtime.now());
-      entry.mapped()->get_record().set_size_bytes(record.size_bytes());
-      entry.mapped()->get_record().set_name(record.name());
-      entry.mapped()->get_record().set_requires_export_name(record.requires_export_name());
+      entry.mapped()->apply_record(record);
       entry.mapped()->apply_fence(record.fence_count());
-      entry.mapped()->apply_revocations(record);
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
       entry.mapped()->get_volume().apply_loss_record(record);
     }

@@ -181,6 +181,7 @@ Task<> JournalOwner::adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, 
       co_await adopt_volume(owned->get_volume(), record, has_records, adoption_scheduler_, move_batcher_);
   if (adopted) {
     owned->apply_fence(adopted->fence_count());  // It may have been fenced since it was listed.
+    owned->apply_record(*adopted);
     owned->get_volume().apply_loss_record(*adopted);
     start_serving(*owned);
     catalog_changed_.set();

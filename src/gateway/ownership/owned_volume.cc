@@ -2,6 +2,7 @@
 
 #include "base/deadline.h"
 #include "base/scope_exit.h"
+#include "protocol/volume_credential.h"
 #include "volume/volume_reader.h"
 
 namespace strew {
@@ -31,6 +32,13 @@ OwnedVolume::OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord reco
   limiter_.set_limits(record_.limits(), last_use_time_);
 }
 
+Task<Result<>> OwnedVolume::confirm_ownership(TimePoint deadline) {
+  // A release may have committed although its reply has not arrived.
+  if (is_closed() || volume_->get_phase() == Volume::Phase::kReleasing)
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is being released", record_.id());
+  co_return co_await volume_->get_context().journal.get_read_barrier().confirm_ownership(deadline);
+}
+
 Result<> OwnedVolume::check_session(uint32_t rollback_count, uint32_t fence_count) const {
   if (rollback_count >= record_.rollback_count() && fence_count >= record_.fence_count()) return {};
   return make_error(ErrorCode::kSessionEnded, "volume {} was {}", record_.name(),
@@ -53,7 +61,22 @@ bool OwnedVolume::has_fenced_write() const {
                           (!forwarded_writes_.empty() && forwarded_writes_.begin()->first < *fence_token_));
 }
 
-void OwnedVolume::apply_revocations(const wire::VolumeRecord& record) {
+Result<> OwnedVolume::check_credential(uint64_t credential_id, uint64_t revocation_count) const {
+  const VolumeCredential credential{record_.id(), credential_id};
+  if (!credential.is_revoked_by(record_, revocation_count)) return {};
+  return make_error(ErrorCode::kSessionEnded, "the credentials of {} have been revoked", credential.get_username());
+}
+
+void OwnedVolume::apply_record(const wire::VolumeRecord& record) {
+  STREW_CHECK(record.id() == record_.id());
+  if (record.settings_revision() > record_.settings_revision()) {
+    record_.set_settings_revision(record.settings_revision());
+    record_.set_name(record.name());
+    record_.set_requires_export_name(record.requires_export_name());
+    record_.set_size_bytes(record.size_bytes());
+    *record_.mutable_limits() = record.limits();
+    limiter_.set_limits(record.limits(), volume_->get_runtime().now());
+  }
   if (record.revocation_count() <= record_.revocation_count()) return;
   record_.set_revocation_count(record.revocation_count());
   *record_.mutable_credential_ids() = record.credential_ids();

@@ -27,16 +27,21 @@ class OwnedVolume {
 
   Volume& get_volume() const { return *volume_; }
   bool is_closed() const { return volume_->get_phase() == Volume::Phase::kClosed; }
-  // Only its names, size, fence count and revocations are kept current.
-  wire::VolumeRecord& get_record() { return record_; }
+  // Only its names, size, limits, fence count and revocations are kept current.
+  const wire::VolumeRecord& get_record() const { return record_; }
+  // Succeeds if this gateway still owned the volume at some time after the call. The record then has every change whose
+  // command had succeeded before the call.
+  Task<Result<>> confirm_ownership(TimePoint deadline);
   IoLimiter& get_limiter() { return limiter_; }
 
   // Returns kSessionEnded for a session that began before a rollback or a fence.
   Result<> check_session(uint32_t rollback_count, uint32_t fence_count) const;
   // Refuses the sessions below fence_count from now on, and cancels their forwarded writes.
   void apply_fence(uint32_t fence_count);
-  // Takes the credentials of the record if it has a later revocation.
-  void apply_revocations(const wire::VolumeRecord& record);
+  // Returns kSessionEnded if the credential, which was valid at revocation_count, has been revoked since.
+  Result<> check_credential(uint64_t credential_id, uint64_t revocation_count) const;
+  // Takes the name, size, limits and revocations of the record, unless it has later ones. Records arrive in any order.
+  void apply_record(const wire::VolumeRecord& record);
   // Waits until no write of a fenced session can still take effect.
   Task<Result<>> wait_for_fenced_writes(TimePoint deadline);
 

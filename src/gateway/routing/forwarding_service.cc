@@ -3,7 +3,6 @@
 #include "gateway/ownership/volume_moves.h"
 #include "protocol/conversions.h"
 #include "protocol/gateway_methods.h"
-#include "protocol/volume_credential.h"
 #include "protocol/volume_methods.h"
 #include "volume/index/index_scan.h"
 #include "volume/snapshot/snapshot_capture.h"
@@ -88,15 +87,27 @@ Task<Result<ForwardReply>> serve_fence(JournalOwner* owner, VolumeRouter& router
   co_return ForwardReply();
 }
 
+Task<Result<ForwardReply>> serve_record_update(JournalOwner* owner, VolumeRouter& router,
+                                               wire::ForwardRequest request) {
+  if (request.record().id() != request.volume()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the record for volume {} has the ID {}", request.volume(),
+                         request.record().id());
+  }
+  router.update_route_limits(request.record());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  owned->apply_record(request.record());
+  if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
+  }
+  co_return ForwardReply();
+}
+
 Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySettings& settings,
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
-  if (const VolumeCredential credential{body.volume(), body.credential_id()};
-      body.has_credential_id() && credential.is_revoked_by(owned->get_record(), body.revocation_count())) {
-    co_return make_error(ErrorCode::kSessionEnded, "the credentials of {} have been revoked",
-                         credential.get_username());
-  }
+  if (body.has_credential_id())
+    CO_RETURN_IF_ERROR(owned->check_credential(body.credential_id(), body.revocation_count()));
   Volume& volume = owned->get_volume();
   const TimePoint now = volume.get_runtime().now();
   ForwardReply reply;
@@ -240,6 +251,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
         if (request.body.operation() == wire::ForwardRequest::FENCE) {
           return serve_fence(owner.get(), router, std::move(request.body));
         }
+        if (request.body.operation() == wire::ForwardRequest::UPDATE_RECORD) {
+          return serve_record_update(owner.get(), router, std::move(request.body));
+        }
         if (would_start_handoff(owner.get(), request.body, router.get_services().runtime.now())) {
           return serve_after_controller_check(owner, router, std::move(request));
         }
@@ -249,7 +263,7 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
   server.add_handler(
       kLocateVolume,
       [&](Message<wire::LocateVolumeRequest> request) -> Task<Result<Message<wire::LocateVolumeResponse>>> {
-        if (const VolumeLocation location = router.locate_owned_volume(request.body))
+        if (const VolumeLocation location = co_await router.locate_confirmed_volume(request.body))
           co_return Message<wire::LocateVolumeResponse>{*location};
         co_return make_error(ErrorCode::kNotOwner, "the volume is not attached to this gateway");
       });

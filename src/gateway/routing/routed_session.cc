@@ -123,6 +123,11 @@ Task<Result<>> RoutedSession::probe_client(TimePoint deadline) {
   co_return make_error(ErrorCode::kTooFewHomes, "the write timed out behind earlier requests of its connection");
 }
 
+Result<> RoutedSession::check_local_access(const OwnedVolume& owned) const {
+  if (credential_id_) RETURN_IF_ERROR(owned.check_credential(*credential_id_, revocation_count_));
+  return owned.check_session(rollback_count_, end_.fence_count);
+}
+
 bool RoutedSession::has_ended(TimePoint now) {
   router_.check_for_pause(now);
   return end_.event.is_set();
@@ -148,9 +153,7 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
       CO_ASSIGN_OR_RETURN(destination, std::move(found));
       now = runtime_.now();
     }
-    if (destination.local != nullptr && !destination.local->check_session(rollback_count_, end_.fence_count)) {
-      end_.event.set();
-    }
+    if (destination.local != nullptr && !check_local_access(*destination.local)) end_.event.set();
     if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
     if (destination.local != nullptr) destination.local->defer_handoff(now);
     Result<T> result = co_await attempt(destination, deadline);

@@ -55,6 +55,8 @@ class RoutedSession final : public Session {
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
   Duration choose_timeout(Duration default_timeout);
+  // Returns kSessionEnded after a fence, a rollback, or the revocation of the session's credential.
+  Result<> check_local_access(const OwnedVolume& owned) const;
   bool has_ended(TimePoint now);
   // Orders all later writes to the volume after those that have been forwarded so far. Returns the foreign token.
   Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline);

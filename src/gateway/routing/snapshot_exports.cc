@@ -1,6 +1,7 @@
 #include "gateway/routing/snapshot_exports.h"
 
 #include "chunk/node_relay.h"
+#include "protocol/volume_credential.h"
 #include "protocol/volume_methods.h"
 #include "volume/index/volume_loader.h"
 #include "volume/loss/lost_records.h"
@@ -21,11 +22,12 @@ using Extents = std::vector<AllocationExtent>;
 
 class SnapshotExports::SnapshotSession final : public Session {
  public:
-  // The listing ends with the exported snapshot.
-  SnapshotSession(SnapshotExports& exports, wire::LocateSnapshotsResponse listing)
+  // The listing ends with the exported snapshot, and was requested while the gateway had that journal.
+  SnapshotSession(SnapshotExports& exports, wire::LocateSnapshotsResponse listing, JournalId journal)
       : exports_(exports),
         listing_(std::move(listing)),
         own_index_(listing_.snapshots_size() - 1),
+        authorized_journal_(journal),
         tasks_(exports.services_.runtime) {
     tasks_.spawn(follow_revision());
   }
@@ -33,6 +35,10 @@ class SnapshotExports::SnapshotSession final : public Session {
   uint64_t get_size_bytes() const override { return listing_.snapshots(own_index_).size_bytes(); }
   Event& get_end_event() override { return ended_; }
   bool is_read_only() const override { return true; }
+  void set_credential(uint64_t credential_id, uint64_t /*revocation_count*/) override {
+    credential_ = {listing_.volume().id(), credential_id};
+    if (!credential_->is_valid_for(listing_.volume())) ended_.set();
+  }
 
   Task<Result<>> write(uint64_t offset, Buffer data) override { return write_zeros(offset, data.size()); }
   Task<Result<>> write_zeros(uint64_t /*offset*/, uint64_t /*size_bytes*/) override {
@@ -59,9 +65,10 @@ class SnapshotExports::SnapshotSession final : public Session {
 
   Task<Result<Extents>> get_dirty_extents(std::string bitmap_name, uint64_t offset, uint64_t size_bytes,
                                           uint32_t max_extent_count) override {
-    const auto compare_volumes = [=](Volume& volume, Volume& older, TimePoint /*deadline*/) {
-      return compare_indexes(older.get_state().get_index(), volume.get_state().get_index(), offset, size_bytes,
-                             max_extent_count);
+    const auto compare_volumes = [=](Volume& volume, Volume& older, TimePoint deadline) -> Task<Result<Extents>> {
+      CO_RETURN_IF_ERROR(co_await volume.get_context().journal.get_read_barrier().confirm_ownership(deadline));
+      co_return co_await compare_indexes(older.get_state().get_index(), volume.get_state().get_index(), offset,
+                                         size_bytes, max_extent_count);
     };
     for (int index = 0; index < own_index_; ++index) {
       if (listing_.snapshots(index).name() == bitmap_name)
@@ -79,6 +86,7 @@ class SnapshotExports::SnapshotSession final : public Session {
     bool has_undecided_blocks = false;  // They read as lost until the owner has replaced the root.
     const auto run_attempt = [&]() -> Task<Result<T>> {
       CO_ASSIGN_OR_RETURN(const auto volume, co_await load_snapshot(own_index_));
+      CO_RETURN_IF_ERROR(co_await check_credential(volume->get_context().journal.get_id()));
       has_undecided_blocks = !volume->get_state().get_root().undecided().empty();
       CO_ASSIGN_OR_RETURN(const auto older, co_await load_snapshot(older_index));
       co_return co_await attempt(*volume, *older, runtime.now() + kAttemptTimeout);
@@ -86,12 +94,26 @@ class SnapshotExports::SnapshotSession final : public Session {
     while (true) {
       Result<T> result = co_await run_attempt();
       if (result || (result.error().code == ErrorCode::kDataLoss && !has_undecided_blocks)) co_return result;
+      if (ended_.is_set()) co_return make_error(ErrorCode::kSessionEnded, "{}", result.error().message);
       if (runtime.now() >= deadline || is_deleted(own_index_) || is_deleted(older_index)) {
         co_return make_error(ErrorCode::kIo, "{}", result.error().message);
       }
       co_await refresh_roots();
       co_await sleep_for(kRetryDelay);
     }
+  }
+
+  // Precedes each read under the journal's lease.
+  Task<Result<>> check_credential(JournalId journal) {
+    if (credential_ && journal != authorized_journal_ && !ended_.is_set()) {
+      wire::LocateVolumeRequest request;
+      request.set_volume(credential_->volume);
+      CO_ASSIGN_OR_RETURN(const auto location, co_await exports_.services_.controller.call(kLocateVolume, request));
+      if (!credential_->is_valid_for(location.volume())) ended_.set();
+      authorized_journal_ = journal;
+    }
+    if (!ended_.is_set()) co_return {};
+    co_return make_error(ErrorCode::kSessionEnded, "the credentials have been revoked");
   }
 
   // The root of an existing snapshot is never empty.
@@ -160,6 +182,8 @@ class SnapshotExports::SnapshotSession final : public Session {
   SnapshotExports& exports_;
   wire::LocateSnapshotsResponse listing_;
   int own_index_;
+  std::optional<VolumeCredential> credential_;
+  JournalId authorized_journal_;                // The leader has confirmed credential_ since it opened this journal.
   std::map<int, std::shared_ptr<View>> views_;  // By index in the listing.
   Semaphore refresh_lock_{1};
   uint64_t refresh_count_ = 0;
@@ -172,6 +196,7 @@ Task<Result<std::unique_ptr<Session>>> SnapshotExports::open_session(std::string
   request.set_name(strip_snapshot_name(export_name));
   CO_RETURN_IF_ERROR(validate_volume_reference(request.name()));
   const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
+  const JournalId journal = owner_ == nullptr ? JournalId{} : owner_->get_journal_id();
   auto listing = co_await services_.controller.call(kLocateSnapshots, request);
   while (has_error(listing, ErrorCode::kUnavailable) && services_.runtime.now() < deadline) {
     co_await sleep_for(kRetryDelay);
@@ -188,7 +213,7 @@ Task<Result<std::unique_ptr<Session>>> SnapshotExports::open_session(std::string
                          quote_name(name));
   }
   snapshots.erase(exported + 1, snapshots.end());
-  co_return std::make_unique<SnapshotSession>(*this, std::move(*listing));
+  co_return std::make_unique<SnapshotSession>(*this, std::move(*listing), journal);
 }
 
 std::shared_ptr<SnapshotExports::View> SnapshotExports::get_view(const std::string& root) {

@@ -3,6 +3,10 @@
 // The owner may compact or delete those chunks at any time. A chunk ID is never reused, so a read through an outdated
 // root is either right or fails. After a failure the session fetches the current root, from the owner if no
 // controller answers.
+//
+// Invariant: a session with a credential reads under a journal's lease only if the leader has confirmed that credential
+// since it opened the journal. So a revocation that cannot reach this gateway has to wait only for that journal's
+// fence.
 #pragma once
 
 #include <map>

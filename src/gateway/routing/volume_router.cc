@@ -64,6 +64,17 @@ void VolumeRouter::invalidate_idle_limits() {
   }
 }
 
+void VolumeRouter::update_route_limits(const wire::VolumeRecord& record) {
+  const auto entry = routes_.find(VolumeId{record.id()});
+  if (entry == routes_.end() || record.settings_revision() < entry->second->limits_revision) return;
+  Route& route = *entry->second;
+  route.limits_revision = record.settings_revision();
+  // The limits of a closed volume are outdated, and would override these.
+  if (route.local != nullptr && route.local->is_closed()) route.local = nullptr;
+  route.waits_without_limit = record.limits().waits_without_limit();
+  route.has_limits |= record.limits().requests_per_second() != 0 || record.limits().bytes_per_second() != 0;
+}
+
 // In an outage of the controllers, the next request of an idle session can go only to the last known owner.
 Task<> VolumeRouter::refresh_idle_routes() {
   while (true) {
@@ -76,11 +87,7 @@ Task<> VolumeRouter::refresh_idle_routes() {
       if (has_error(location, ErrorCode::kUnavailable)) break;
       const auto entry = routes_.find(id);
       if (location && entry != routes_.end()) {
-        // The limits of a closed volume are outdated, and would override these.
-        if (entry->second->local != nullptr && entry->second->local->is_closed()) entry->second->local = nullptr;
-        const wire::VolumeLimits& limits = location->volume().limits();
-        entry->second->waits_without_limit = limits.waits_without_limit();
-        entry->second->has_limits |= limits.requests_per_second() != 0 || limits.bytes_per_second() != 0;
+        update_route_limits(location->volume());
         const std::string& address = location->serving_address();
         if (!address.empty() && address != settings_.advertised_address) entry->second->remote_address = address;
         if (address == settings_.advertised_address) {
@@ -104,6 +111,15 @@ VolumeLocation VolumeRouter::locate_owned_volume(const wire::LocateVolumeRequest
   return location;
 }
 
+Task<VolumeLocation> VolumeRouter::locate_confirmed_volume(wire::LocateVolumeRequest request) {
+  const VolumeLocation location = locate_owned_volume(request);
+  if (!location) co_return std::nullopt;
+  const std::shared_ptr<OwnedVolume> owned = owner_->find_volume(VolumeId{location->volume().id()});
+  if (co_await owned->confirm_ownership(services_.runtime.now() + kLookupTimeout)) co_return location;
+  services_.runtime.count_event("gateway.unconfirmed_record_withheld");
+  co_return std::nullopt;
+}
+
 Task<Result<wire::LocateVolumeResponse>> VolumeRouter::locate_volume(wire::LocateVolumeRequest request) {
   auto location = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
   for (int count = 0; count < kRelayAttemptCount && has_error(location, ErrorCode::kUnavailable); ++count) {
@@ -114,7 +130,7 @@ Task<Result<wire::LocateVolumeResponse>> VolumeRouter::locate_volume(wire::Locat
   // The owner answers from its own record once no controller does.
   if (const auto owned =
           location && owner_ != nullptr ? owner_->find_volume(VolumeId{location->volume().id()}) : nullptr) {
-    owned->get_record().set_size_bytes(std::max(owned->get_record().size_bytes(), location->volume().size_bytes()));
+    owned->apply_record(location->volume());
   }
   co_return location;
 }
@@ -131,20 +147,24 @@ Result<> VolumeRouter::bind_name(const std::string& name, const ClientKey& clien
 }
 
 Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeRequest request) {
-  VolumeLocation location = locate_owned_volume(request);
-  if (!location && locate_in_threads_) location = co_await locate_in_threads_(request);
-  if (location) co_return location;
+  if (VolumeLocation location = co_await locate_confirmed_volume(request)) co_return location;
+  // The records of other threads and of routes may be outdated, so they only tell which gateway to ask.
+  std::vector<std::string> addresses;
+  if (locate_in_threads_) {
+    if (const VolumeLocation known = co_await locate_in_threads_(request))
+      addresses.push_back(known->serving_address());
+  }
   // The newest comes first, because a deleted volume of the same name may still have a route.
   for (const auto& [id, route] : std::views::reverse(routes_)) {
     if (id != VolumeId{request.volume()} && !has_name(route->record, request.name())) continue;
-    // The route's own record may predate a resize or a fence.
-    const std::string address = route->remote_address;
-    if (address.empty()) break;
-    const auto reply = co_await services_.rpc.call(kLocateVolume, address, request, {.timeout = kLookupTimeout});
-    if (reply) location = reply->body;
+    if (!route->remote_address.empty()) addresses.push_back(route->remote_address);
     break;
   }
-  co_return location;
+  for (const std::string& address : addresses) {
+    const auto reply = co_await services_.rpc.call(kLocateVolume, address, request, {.timeout = kLookupTimeout});
+    if (reply) co_return reply->body;
+  }
+  co_return std::nullopt;
 }
 
 void VolumeRouter::expire_routes(TimePoint now) {
@@ -214,7 +234,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
   if (route->sessions.empty()) route->needs_lookup = true;
   route->last_use_time = services_.runtime.now();
-  route->waits_without_limit = record.limits().waits_without_limit();
+  update_route_limits(record);
   record.clear_root();
   record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
   if (record.fence_count() >= route->record.fence_count()) route->record = record;

@@ -30,6 +30,7 @@ struct Route {
   Semaphore lookup_lock{1};
   bool has_limits = false;           // As last known. It is not used while local is set.
   bool waits_without_limit = false;  // As last known.
+  uint64_t limits_revision = 0;      // The latest settings_revision that update_route_limits has applied.
   uint32_t tag_generation = 0;       // As of the last reply of a remote owner.
   // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
   Semaphore reservation_slots{16};
@@ -56,12 +57,18 @@ class VolumeRouter final : public SessionProvider {
   // Returns kNotFound if the volume was deleted, and kUnavailable at the deadline.
   Task<Result<Destination>> find_destination(Route& route, TimePoint deadline);
 
+  // The record may be outdated, because the volume may have another owner by now.
   VolumeLocation locate_owned_volume(const wire::LocateVolumeRequest& request) const;
+  // As locate_owned_volume, but the record has every change whose command succeeded before the call.
+  Task<VolumeLocation> locate_confirmed_volume(wire::LocateVolumeRequest request);
   // Asks the leader, if necessary through a node.
   Task<Result<wire::LocateVolumeResponse>> locate_volume(wire::LocateVolumeRequest request);
-  // Also asks the other threads of the process, and the last known owner.
+  // As locate_confirmed_volume. Also asks the other threads of the process, and the last known owner.
   Task<VolumeLocation> locate_without_controller(wire::LocateVolumeRequest request);
   void set_thread_lookup(VolumeLookup lookup) { locate_in_threads_ = std::move(lookup); }
+
+  // Applies the limits to the volume's route, if it has one. Only a reply of the owner removes them.
+  void update_route_limits(const wire::VolumeRecord& record);
 
   // Called when the journal is fenced, before its owner is destroyed.
   void end_local_sessions();

@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "protocol/api_methods.h"
+#include "protocol/volume_credential.h"
 
 namespace strew {
 namespace {
@@ -242,8 +243,10 @@ Task<> SimulatedCluster::run_node(ClusterMember& member) {
 Task<> SimulatedCluster::run_gateway(ClusterMember& member) {
   GatewaySettings settings = complete_settings(settings_.gateway, member);
   settings.nbd_listen_address = get_nbd_listen_address(member);
-  settings.nbd_advertised_address = settings.name + ":10809";
+  settings.nbd_advertised_address =
+      fmt::format("{}{}:10809", settings_.has_tls_gateways ? kTlsAddressPrefix : "", settings.name);
   Gateway gateway(member.process, std::move(settings));
+  member.gateway = &gateway;
   TaskScope clients(member.process);
   for (const GatewayClient& client : clients_) clients.spawn(client(member.process, gateway.get_session_provider()));
   handle_exit(member, co_await gateway.run());

@@ -34,6 +34,7 @@ struct ClusterSettings {
   size_t controller_count = 3;
   size_t volume_count = 3;
   uint64_t volume_bytes = 4 * kMiB;
+  bool has_tls_gateways = false;  // They only advertise TLS, so that revocations wait for them.
   SimulatorSettings simulator{.max_clock_rate_error = 0.01};
   // The cluster sets the names, addresses and paths of these.
   NodeSettings node = make_small_node_settings();
@@ -51,6 +52,7 @@ struct ClusterMember {
   bool is_running = false;
   uint32_t rename_count = 0;   // A renamed node has the machine name "PROCESS_NAME.COUNT".
   const Node* node = nullptr;  // While a node runs.
+  Gateway* gateway = nullptr;  // While a gateway runs.
 };
 
 // Tests that drive sessions themselves listen on the advertised port.

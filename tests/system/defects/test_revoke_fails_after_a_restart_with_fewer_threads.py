@@ -4,16 +4,14 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import assert_content, make_data, read_with_retries, try_read, write_volume
-
-KNOWN_DEFECT = mark_known_defect("the record of a former thread counts as a stopped gateway")
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("thread_count", [
-    pytest.param(1, id="fewer", marks=KNOWN_DEFECT), pytest.param(2, id="control")])
+    pytest.param(1, id="fewer"), pytest.param(2, id="control")])
 def test_revoke_succeeds_while_all_gateways_are_up(start_cluster, thread_count):
     cluster, data = start_cluster(settings=("local.nbd_transport=tls", "gateway.threads=2")), make_data("secret")
     uri = cluster.create_volume("vm", 16 * MIB)

@@ -68,8 +68,8 @@ TEST_F(StandbyTest, OnlyTheOwnerOfAChangedVolumeListsItsVolumesAfterALeaderChang
   const auto change_unnoticed = [&](const std::string& method, const nlohmann::json& body) {
     owner.process->pause();
     const auto reply = call_api(method, "/v1/volumes/a", body);
-    // A deletion commits, and then waits for the owner.
-    ASSERT_TRUE(method == "DELETE" ? has_error(reply, ErrorCode::kBusy) : reply.has_value());
+    // The change commits, and then waits for the owner.
+    ASSERT_TRUE(has_error(reply, ErrorCode::kBusy));
     replace_leader();
     owner.process->resume();
     simulator.run_for(2s);

@@ -64,7 +64,9 @@ TEST_F(VolumeCatalogTest, VolumeOnlyGrowsAndItsOwnerIsTold) {
   const ScriptedGateway& other = start_gateway("g1");
   ASSERT_TRUE(move_volume(1, create_volume("a"), 0, 0, 1));
   EXPECT_THAT(call_api("PATCH", "/v1/volumes/a", {{"size_bytes", 512}}), has_error_code(ErrorCode::kInvalidArgument));
-  EXPECT_EQ(call_api("PATCH", "/v1/volumes/a", {{"size_bytes", 2 * kGiB}}).value().at("size_bytes"), 2 * kGiB);
+  // The scripted owner confirms nothing.
+  EXPECT_THAT(call_api("PATCH", "/v1/volumes/a", {{"size_bytes", 2 * kGiB}}), has_error_code(ErrorCode::kBusy));
+  EXPECT_EQ(call_api("GET", "/v1/volumes/a").value().at("size_bytes"), 2 * kGiB);
   simulator.run_for(1s);
   EXPECT_EQ(owner.catalog_change_count, 2);
   EXPECT_EQ(other.catalog_change_count, 1);
