@@ -19,7 +19,7 @@ SOURCE_COPY = ROOT / "build-planted"
 BINARY_DIRECTORY = SOURCE_COPY / "build/bin"
 UNCHANGED_BINARY_DIRECTORY = SOURCE_COPY / "unchanged"
 COPIED_PATHS = [path.name for path in ROOT.iterdir() if not path.name.startswith((".", "build"))]
-PROGRAMS = ("strew_simulate", "simulation_test", "linux_test", "node_test")
+PROGRAMS = ("strew_simulate", "simulation_test", "linux_test", "node_test", "repair_worker_test")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,8 +65,8 @@ BUGS = (
                     "can_meet_rack_limit(usable_disks)", "false"),
     make_status_bug("take-held-chunk-for-garbage", "src/controller/repair/repair_queue.cc",
                     "  if (response) {", "if (response && response->unreachable_disks().empty()) {"),
-    make_status_bug("forget-unverified-corruption", "src/node/repair/repair_task.cc",
-                    "rebuilt.unavailable | rebuilt.unverified;", "rebuilt.unavailable;"),
+    make_status_bug("forget-unverified-corruption", "src/node/repair/repair_chunk.cc",
+                    "DiskId{disk.id()}) result_.outcome.present.reset(index);", "DiskId{disk.id()}) (void)index;"),
     make_status_bug("ignore-machine-of-copy-source", "src/controller/repair/repair_queue.cc",
                     "assessment.colocated | assessment.colocated_sources;", "assessment.colocated;",
                     ("src/placement/repair_planner.cc", "avoids_sources = true;", "avoids_sources = false;")),
@@ -157,6 +157,14 @@ BUGS = (
         test_filter="ScrubDamageTest*"),
     Bug("skip-repair-fence", "src/node/repair/repair_inventory.cc",
         "request.set_disk(disk.id());", "request.set_disk(disk.id()); request.set_list_only(true);"),
+    Bug("count-repair-write-before-its-reply", "src/node/repair/repair_task.cc",
+        "co_await writes.join();\n  scope_->partial_bytes -= rebuilt.partial_bytes;\n"
+        "  ledger_.finish_chunk(chunk.id, outcome);",
+        "ledger_.finish_chunk(chunk.id, {.acknowledged = ~FragmentSet()}); co_await writes.join();",
+        test_filter="*RunningTaskReports*", test_program="repair_worker_test"),
+    Bug("count-failed-repair-write", "src/node/repair/repair_task.cc",
+        "outcome.acknowledged[index] = is_durable;", "(void)is_durable; outcome.acknowledged[index] = true;",
+        test_filter="*RunningTaskReports*", test_program="repair_worker_test"),
 )
 
 

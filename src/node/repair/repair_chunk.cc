@@ -45,6 +45,7 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
       extra_decode_bytes_(kDataFragmentCount * get_stored_fragment_bytes(chunk_) -
                           std::min(estimate_read_bytes(chunk_, get_targets()),
                                    kDataFragmentCount * get_stored_fragment_bytes(chunk_))) {
+  result_.outcome.present = ~find_missing_fragments(layout_, inventory);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Source& source = sources_[index];
     for (const auto& [disk, fragments] : inventory.holders) {
@@ -135,7 +136,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
     context_.record_unreachable_disk(disk);
     source.has_unreachable_copy = true;
     result_.unreachable_disks.insert(DiskId{disk.id()});
-    if (is_scrub_ && layout_[index] == DiskId{disk.id()}) result_.unverified.set(index);
+    if (is_scrub_ && layout_[index] == DiskId{disk.id()}) result_.outcome.present.reset(index);
     return;
   }
   if (code == ErrorCode::kCorrupt) {
@@ -147,6 +148,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
     source.has_corrupt_former_copy |= code == ErrorCode::kCorrupt && !disk.is_removed();
     return;
   }
+  result_.outcome.present.reset(index);
   if (writable_[index]) add_target(index);
   result_.corrupt[index] = code == ErrorCode::kCorrupt;
 }
@@ -166,8 +168,8 @@ void ChunkRebuilder::collect_fragments() {
     result_.fragments[index] = take_target(index);
     if (result_.fragments[index].empty()) {
       // A commit of the move would delete the valid blocks of a corrupt copy, which nothing can replace.
-      result_.unavailable[index] =
-          !result_.is_unrecoverable || sources_[index].has_unreachable_copy || sources_[index].has_corrupt_former_copy;
+      result_.outcome.unobtainable[index] =
+          result_.is_unrecoverable && !sources_[index].has_unreachable_copy && !sources_[index].has_corrupt_former_copy;
     } else {
       runtime.count_event(plan != nullptr && plan->targets[index] ? "repair.fragment_decoded"
                                                                   : "repair.fragment_copied");

@@ -5,6 +5,7 @@
 #include "chunk/read/reconstruction.h"
 #include "node/repair/helper_reads.h"
 #include "node/repair/repair_inventory.h"
+#include "node/repair/repair_ledger.h"
 
 namespace strew {
 
@@ -24,8 +25,7 @@ struct RepairScope {
 struct RebuiltChunk {
   StoredFragments fragments;  // Those to write to their layout members.
   FragmentSet corrupt;        // The layout member holds a copy that failed its checksum.
-  FragmentSet unavailable;    // Needed and not obtained now, although the sources may answer later.
-  FragmentSet unverified;     // A scrub could not read the layout member's copy.
+  ChunkOutcome outcome;       // Without the acknowledgements of those writes.
   bool is_unrecoverable = false;
   uint64_t partial_bytes = 0;  // Its part of RepairScope::partial_bytes.
   std::set<DiskId> unreachable_disks;

@@ -25,7 +25,7 @@ CallOptions RepairContext::make_options(wire::TrafficClass traffic_class, Buffer
 }
 
 void RepairContext::count_reads(uint32_t machine, uint32_t disk_id, int increment) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   reads_by_machine_[machine] += increment;
   reads_by_disk_[disk_id] += increment;
 }
@@ -42,7 +42,7 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
                                                                            make_options(request.traffic_class(), {})));
   unreported_received_bytes_ += get_total_size(reply.payload);
   runtime_.count_event("repair.read_bytes", get_total_size(reply.payload));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   hedge_budget_bytes_ = std::min(hedge_budget_bytes_ + get_total_size(reply.payload) / kReadBytesPerHedgedByte,
                                  settings_.max_hedge_budget_bytes);
   co_return flatten(reply.payload);
@@ -50,6 +50,7 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
 
 Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment(
     const wire::DiskInfo& disk, Message<wire::WriteFragmentRequest> request) {
+  assert_main_thread();
   if (local_disks_.has_disk(disk.id())) {
     co_return co_await await_with_deadline(local_disks_.write_fragment(std::move(request)),
                                            runtime_.now() + settings_.transfer_timeout);
@@ -59,12 +60,12 @@ Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment
 }
 
 size_t RepairContext::get_load(const wire::DiskInfo& disk) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return reads_by_machine_[disk.machine()] + reads_by_disk_[disk.id()];
 }
 
 void RepairContext::update_disk(const wire::DiskInfo& disk) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (disk.is_slow() || disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) {
     impaired_disks_.insert(disk.id());
   } else {
@@ -73,44 +74,54 @@ void RepairContext::update_disk(const wire::DiskInfo& disk) {
 }
 
 bool RepairContext::is_impaired(const wire::DiskInfo& disk) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return impaired_disks_.contains(disk.id());
 }
 
 void RepairContext::move_observations_to(wire::TransferReport& report) {
   report.set_repair_received_bytes(unreported_received_bytes_.exchange(0));
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const uint32_t disk : std::exchange(unreported_late_disks_, {})) report.add_late_disks(disk);
 }
 
 bool RepairContext::try_avoid_disk(const wire::DiskInfo& disk, size_t extra_bytes) {
   const auto is_in = [&](const absl::flat_hash_map<uint32_t, Avoidance>& disks) {
-    const std::scoped_lock lock(mutex_);
     const auto entry = disks.find(disk.id());
     return entry != disks.end() && entry->second.is_active(runtime_.now());
   };
-  return is_impaired(disk) || is_in(unreachable_disks_) || (is_in(late_disks_) && try_spend_hedge_budget(extra_bytes));
+  const MutexLock lock(mutex_);
+  return impaired_disks_.contains(disk.id()) || is_in(unreachable_disks_) ||
+         (is_in(late_disks_) && try_take_hedge_bytes(extra_bytes));
 }
 
-void RepairContext::record_unreachable_disk(const wire::DiskInfo& disk) { start_avoidance(unreachable_disks_, disk); }
+void RepairContext::record_unreachable_disk(const wire::DiskInfo& disk) {
+  const MutexLock lock(mutex_);
+  start_avoidance(unreachable_disks_, disk);
+}
 
-void RepairContext::record_late_disk(const wire::DiskInfo& disk) { start_avoidance(late_disks_, disk); }
+void RepairContext::record_late_disk(const wire::DiskInfo& disk) {
+  const MutexLock lock(mutex_);
+  start_avoidance(late_disks_, disk);
+}
 
 void RepairContext::start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk) {
-  const std::scoped_lock lock(mutex_);
   unreported_late_disks_.insert(disk.id());
   disks[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
 }
 
 bool RepairContext::try_spend_hedge_budget(size_t extra_bytes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
+  return try_take_hedge_bytes(extra_bytes);
+}
+
+bool RepairContext::try_take_hedge_bytes(size_t extra_bytes) {
   if (hedge_budget_bytes_ < extra_bytes) return false;
   hedge_budget_bytes_ -= extra_bytes;
   return true;
 }
 
 void RepairContext::clear_avoidance(const wire::DiskInfo& disk) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   unreachable_disks_.erase(disk.id());
   late_disks_.erase(disk.id());
 }

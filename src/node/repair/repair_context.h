@@ -4,8 +4,6 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
-
 #include "chunk/avoidance.h"
 #include "chunk/codec/fragment_format.h"
 #include "node/local_fragment_service.h"
@@ -14,16 +12,17 @@
 #include "protocol/membership_service.pb.h"
 #include "rpc/client.h"
 #include "runtime/thread.h"
+#include "runtime/thread_safety.h"
 
 namespace strew {
 
-// Thread-safe, except for write_fragment and the budget, which belong to the main thread.
 class RepairContext {
  public:
   RepairContext(Runtime& runtime, RpcClient& rpc, LocalFragmentService& local_disks, const RepairSettings& settings);
 
   // Returns blocks that are not verified yet.
   Task<Result<Buffer>> read_fragments(const wire::DiskInfo& disk, const wire::ReadFragmentRequest& request);
+  // Requires the main thread.
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(const wire::DiskInfo& disk,
                                                                     Message<wire::WriteFragmentRequest> request);
 
@@ -46,28 +45,33 @@ class RepairContext {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc() { return rpc_; }
   const RepairSettings& get_settings() const { return settings_; }
-  RepairBudget& get_budget() { return budget_; }
+  RepairBudget& get_budget() {
+    assert_main_thread();
+    return budget_;
+  }
 
  private:
   void count_reads(uint32_t machine, uint32_t disk_id, int increment);
-  void start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk);
+  void start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool try_take_hedge_bytes(size_t extra_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   CallOptions make_options(wire::TrafficClass traffic_class, BufferChain payload) const;
 
   Runtime& runtime_;
   RpcClient& rpc_;
-  LocalFragmentService& local_disks_;
-  RepairSettings settings_;
-  RepairBudget budget_{settings_.memory_bytes};
+  LocalFragmentService& local_disks_ ABSL_GUARDED_BY(kMainThread);
+  const RepairSettings settings_;
+  RepairBudget budget_ ABSL_GUARDED_BY(kMainThread){settings_.memory_bytes};
   std::atomic<TimePoint> idle_start_time_ = TimePoint::min();  // A later read is logged as the start of a repair.
   std::atomic<uint64_t> unreported_received_bytes_ = 0;
-  std::mutex mutex_;  // Guards the members below.
-  absl::flat_hash_map<uint32_t, size_t> reads_by_machine_;
-  absl::flat_hash_map<uint32_t, size_t> reads_by_disk_;
-  absl::flat_hash_map<uint32_t, Avoidance> unreachable_disks_;
-  absl::flat_hash_map<uint32_t, Avoidance> late_disks_;
-  size_t hedge_budget_bytes_ = settings_.max_hedge_budget_bytes;
-  absl::btree_set<uint32_t> impaired_disks_;
-  absl::btree_set<uint32_t> unreported_late_disks_;
+  Mutex mutex_;
+  absl::flat_hash_map<uint32_t, size_t> reads_by_machine_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint32_t, size_t> reads_by_disk_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint32_t, Avoidance> unreachable_disks_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint32_t, Avoidance> late_disks_ ABSL_GUARDED_BY(mutex_);
+  size_t hedge_budget_bytes_ ABSL_GUARDED_BY(mutex_) = settings_.max_hedge_budget_bytes;
+  absl::btree_set<uint32_t> impaired_disks_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_set<uint32_t> unreported_late_disks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace strew

@@ -1,6 +1,7 @@
 #include "node/repair/repair_task.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "chunk/fragment_requests.h"
 #include "node/scrub/range_scrub.h"
@@ -65,11 +66,11 @@ Task<Result<>> RepairTask::repair_range() {
   CO_ASSIGN_OR_RETURN(const bool has_finished, co_await repair_from_unimpaired_sources(inventory));
   if (!has_finished) {
     context_.get_runtime().count_event("repair.sources_impaired");
-    incomplete_.set();
+    ledger_.exclude_members(FragmentSet().set());
     unrecoverable_chunks_.clear();
     co_return {};
   }
-  if (is_scrub_ && writable_.any()) CO_RETURN_IF_ERROR(co_await repair_damaged_chunks(inventory));
+  if (is_scrub_ && !unwritable_.all()) CO_RETURN_IF_ERROR(co_await repair_damaged_chunks(inventory));
   if (unrecoverable_chunks_.empty()) co_return {};
 
   // A chunk that was being written or deleted during the listing looks unrecoverable.
@@ -120,7 +121,7 @@ Task<Result<bool>> RepairTask::repair_from_unimpaired_sources(const RangeInvento
 Task<Result<>> RepairTask::repair_damaged_chunks(const RangeInventory& inventory) {
   ScrubFindings findings = co_await scrub_range(context_, range_, scope_->disks, inventory);
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (findings.unreachable_disks.contains(range_.layout[index])) incomplete_.set(index);
+    if (findings.unreachable_disks.contains(range_.layout[index])) ledger_.exclude_members(FragmentSet().set(index));
   }
   unreachable_disks_.merge(findings.unreachable_disks);
   RangeInventory damaged{.fenced_disks = inventory.fenced_disks};
@@ -142,12 +143,15 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
   });
   if (!are_others_removed && !has_fence_quorum(range_, inventory.fenced_disks)) {
     context_.get_runtime().count_event("repair.too_few_fenced");
-    writable_.reset();
+    unwritable_.set();
+    ledger_.add_listing({}, {});
     co_return {};
   }
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (!inventory.fenced_disks.contains(range_.layout[index])) writable_.reset(index);
+    if (!inventory.fenced_disks.contains(range_.layout[index])) unwritable_.set(index);
   }
+  const auto ids = inventory.chunks | std::views::keys;
+  ledger_.add_listing(~unwritable_, {ids.begin(), ids.end()});
 
   TaskScope batches(context_.get_runtime());
   for (auto next = inventory.chunks.begin(); next != inventory.chunks.end() && !is_superseded_;) {
@@ -159,11 +163,12 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
     for (; next != inventory.chunks.end(); ++next) {
       const auto& [id, entry] = *next;
       const FragmentSet missing = find_missing_fragments(range_.layout, entry);
-      if ((missing & writable_).none() && !needs_scrub(id)) {
+      if ((missing & ~unwritable_).none() && !needs_scrub(id)) {
         if (find_stored_fragments(entry).count() < kDataFragmentCount) unrecoverable_chunks_.insert(id);
+        ledger_.finish_chunk(id, {.present = ~missing});
         continue;
       }
-      missing_ |= missing & writable_;
+      missing_ |= missing & ~unwritable_;
       const size_t cost_bytes =
           std::max(estimate_read_bytes(entry.chunk, needs_scrub(id) ? FragmentSet() : missing), kMinChunkCostBytes);
       if (!jobs.empty() && batch_bytes + cost_bytes > max_batch_bytes) break;
@@ -171,19 +176,19 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
       jobs.push_back({entry, needs_scrub(id)});
     }
     if (jobs.empty()) break;
-    unfinished_batches_.insert(jobs.front().inventory.chunk.id);
     batches.spawn(repair_batch(std::move(jobs), co_await context_.get_budget().reserve(account_, batch_bytes)));
   }
   co_await batches.join();
   if (is_superseded_) {
     co_return make_error(ErrorCode::kConflict, "a disk has seen a range version above {}", range_.version);
   }
+  STREW_CHECK(ledger_.is_finished());
   co_return {};
 }
 
 Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation /*reservation*/) {
   const auto rebuild_chunks = [&context = context_, scope = scope_, jobs,
-                               writable = writable_]() -> Task<std::vector<RebuiltChunk>> {
+                               writable = ~unwritable_]() -> Task<std::vector<RebuiltChunk>> {
     HelperReads reads(context, co_await get_executor());
     const auto rebuild_chunk = [&](const ChunkJob& job) -> Task<RebuiltChunk> {
       const FragmentSet missing = find_missing_fragments(scope->range.layout, job.inventory);
@@ -206,32 +211,41 @@ Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reserv
   std::vector<RebuiltChunk> results = co_await context_.get_runtime().choose_bulk_thread().run(rebuild_chunks);
 
   TaskScope writes(context_.get_runtime());
-  for (size_t rank = 0; rank < jobs.size(); ++rank) {
-    const Chunk& chunk = jobs[rank].inventory.chunk;
-    RebuiltChunk& rebuilt = results[rank];
-    incomplete_ |= rebuilt.unavailable | rebuilt.unverified;
-    if (!rebuilt.is_unrecoverable) corrupt_ |= rebuilt.corrupt;
-    has_corrupt_unrecoverable_chunk_ |= rebuilt.is_unrecoverable && rebuilt.corrupt.any();
-    unreachable_disks_.merge(rebuilt.unreachable_disks);
-    if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (rebuilt.fragments[index].empty() || !writable_[index]) continue;
-      writes.spawn(write_fragment(chunk, index, std::move(rebuilt.fragments[index]), rebuilt.corrupt[index]));
-    }
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    writes.spawn(store_chunk(jobs[index].inventory.chunk, std::move(results[index])));
   }
   co_await writes.join();
-  for (const RebuiltChunk& rebuilt : results) scope_->partial_bytes -= rebuilt.partial_bytes;
-  unfinished_batches_.erase(jobs.front().inventory.chunk.id);
 }
 
-// Batches start in ascending position, and the next one is in unfinished_batches_ while it waits for the budget.
+Task<> RepairTask::store_chunk(Chunk chunk, RebuiltChunk rebuilt) {
+  if (!rebuilt.is_unrecoverable) corrupt_ |= rebuilt.corrupt;
+  has_corrupt_unrecoverable_chunk_ |= rebuilt.is_unrecoverable && rebuilt.corrupt.any();
+  unreachable_disks_.merge(rebuilt.unreachable_disks);
+  if (rebuilt.is_unrecoverable) unrecoverable_chunks_.insert(chunk.id);
+  ChunkOutcome& outcome = rebuilt.outcome;
+  STREW_CHECK(outcome.acknowledged.none() && (rebuilt.is_unrecoverable || outcome.unobtainable.none()));
+  TaskScope writes(context_.get_runtime());
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (rebuilt.fragments[index].empty() || unwritable_[index]) continue;
+    writes.spawn([&, index]() -> Task<> {
+      const bool is_durable =
+          co_await write_fragment(chunk, index, std::move(rebuilt.fragments[index]), rebuilt.corrupt[index]);
+      outcome.acknowledged[index] = is_durable;
+    });
+  }
+  co_await writes.join();
+  scope_->partial_bytes -= rebuilt.partial_bytes;
+  ledger_.finish_chunk(chunk.id, outcome);
+}
+
 void RepairTask::describe_completed_part(wire::ReconcileResponse& response) const {
-  if (unfinished_batches_.empty() || !unrecoverable_chunks_.empty() || is_relisting_ || is_superseded_) return;
-  response.set_completed_end(unfinished_batches_.begin()->position);
-  response.set_complete_mask((writable_ & ~incomplete_).to_ulong());
+  const std::optional<RepairLedger::CompletedPart> part = ledger_.find_completed_part();
+  if (!part || !unrecoverable_chunks_.empty() || is_relisting_ || is_superseded_) return;
+  response.set_completed_end(part->end);
+  response.set_complete_mask(part->members.to_ulong());
 }
 
-Task<> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {
+Task<bool> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {
   const DiskId disk = range_.layout[index];
   // Only a repair class replaces a fragment that exists.
   const wire::TrafficClass traffic_class =
@@ -244,21 +258,28 @@ Task<> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bo
   Runtime& runtime = context_.get_runtime();
   if (reply && reply->body.has_newer_range()) {
     is_superseded_ = true;
-  } else if (reply) {
+    co_return false;
+  }
+  if (reply) {
     written_bytes_ += fragment.size();
     runtime.count_event("repair.written_bytes", fragment.size());
-  } else if (has_error(reply, ErrorCode::kConflict)) {
-    runtime.count_event("repair.chunk_deleted");
-  } else {
-    runtime.count_event("repair.write_failed");
-    writable_.reset(index);
-    (has_error(reply, ErrorCode::kNoSpace) ? full_disks_ : unreachable_disks_).insert(disk);
+    co_return true;
   }
+  if (has_error(reply, ErrorCode::kConflict)) {
+    runtime.count_event("repair.chunk_deleted");
+    co_return true;
+  }
+  runtime.count_event("repair.write_failed");
+  unwritable_.set(index);
+  (has_error(reply, ErrorCode::kNoSpace) ? full_disks_ : unreachable_disks_).insert(disk);
+  co_return false;
 }
 
 wire::ReconcileResponse RepairTask::make_response() const {
   wire::ReconcileResponse response;
-  response.set_complete_mask((writable_ & ~incomplete_).to_ulong());
+  const FragmentSet complete = ledger_.get_complete_members();
+  STREW_CHECK((complete & unwritable_).none());
+  response.set_complete_mask(complete.to_ulong());
   for (const DiskId disk : unreachable_disks_) response.add_unreachable_disks(std::to_underlying(disk));
   for (const DiskId disk : full_disks_) response.add_full_disks(std::to_underlying(disk));
   for (const ChunkId& id : unrecoverable_chunks_) {
@@ -272,7 +293,7 @@ wire::ReconcileResponse RepairTask::make_response() const {
   // The controller knows that the target of a move lacks fragments.
   FragmentSet missing = missing_;
   for (const FormerHome& home : range_.former_homes) missing.reset(home.fragment_index);
-  const FragmentSet unfinished = ~writable_ | incomplete_;
+  const FragmentSet unfinished = ~complete;
   response.set_damaged_mask(((missing | corrupt_) & unfinished).to_ulong());
   response.set_has_corrupt_fragment((corrupt_ & unfinished).any() || has_corrupt_unrecoverable_chunk_);
   response.set_written_bytes(written_bytes_);

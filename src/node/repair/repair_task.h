@@ -35,7 +35,9 @@ class RepairTask {
   Task<Result<bool>> repair_from_unimpaired_sources(const RangeInventory& inventory);
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
   Task<> repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation reservation);
-  Task<> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
+  Task<> store_chunk(Chunk chunk, RebuiltChunk rebuilt);
+  // Returns true if the member has the fragment durably, or no longer needs it.
+  Task<bool> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
   bool needs_scrub(const ChunkId& id) const { return scrub_chunks_.contains(id); }
   wire::ReconcileResponse make_response() const;
 
@@ -47,14 +49,13 @@ class RepairTask {
   std::set<ChunkId> scrub_chunks_;
   std::optional<ChunkId> list_unrecoverable_after_;
 
-  FragmentSet writable_ = FragmentSet().set();  // The layout member is fenced, and no write to it has failed.
-  FragmentSet incomplete_;                      // A fragment could not be obtained or verified.
-  FragmentSet missing_;                         // A fragment was found missing on the layout member.
+  RepairLedger ledger_;
+  FragmentSet unwritable_;  // The layout member is not fenced, or a write to it has failed.
+  FragmentSet missing_;     // A fragment was found missing on the layout member.
   FragmentSet corrupt_;
   bool has_corrupt_unrecoverable_chunk_ = false;
   bool is_superseded_ = false;
   bool is_relisting_ = false;
-  std::set<ChunkId> unfinished_batches_;  // The first chunk of each.
   std::set<DiskId> unreachable_disks_;
   std::set<DiskId> full_disks_;
   std::set<ChunkId> unrecoverable_chunks_;

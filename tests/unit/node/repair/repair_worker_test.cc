@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "chunk/codec/chunk_codec.h"
 #include "node/repair/repair_inventory.h"
 #include "protocol/conversions.h"
@@ -31,6 +33,8 @@ struct FakeDisk {
   Duration read_latency = 1ms;
   Duration collection_wait{};  // Delays a write of TRAFFIC_REPAIR_1_LOST.
   int read_count = 0;
+  std::map<ChunkId, Duration> write_latencies;
+  std::set<ChunkId> refused_writes;
 };
 
 // Disks 1 to 16. All but kLocalDisk are reached by RPC.
@@ -75,12 +79,13 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     if (disk.collection_wait > 0s && request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) {
       co_await sleep_for(disk.collection_wait);
     }
-    if (disk.is_full) co_return make_error(ErrorCode::kNoSpace, "full");
+    const ChunkId id = from_wire(request.body.chunk().id());
+    if (disk.write_latencies.contains(id)) co_await sleep_for(disk.write_latencies.at(id));
+    if (disk.is_full || disk.refused_writes.contains(id)) co_return make_error(ErrorCode::kNoSpace, "full");
     if (disk.fence_version > request.body.range_version()) {
       response.body.mutable_newer_range()->set_version(disk.fence_version);
       co_return response;
     }
-    const ChunkId id = from_wire(request.body.chunk().id());
     disk.fragments[id][request.body.fragment_index()] = flatten(request.payload);
     written_classes.push_back(request.body.traffic_class());
     co_return response;
@@ -478,6 +483,40 @@ TEST_F(RepairWorkerTest, FullTargetIsReportedAndIncomplete) {
   const wire::ReconcileResponse response = reconcile();
   EXPECT_EQ(response.complete_mask(), 0xffe);
   EXPECT_THAT(response.full_disks(), ElementsAre(14));
+}
+
+// The parameter is the seed of the write latencies. With an odd one, one write fails.
+class RepairCompletionTest : public RepairWorkerTest, public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepairCompletionTest, ::testing::Range(0, 8));
+
+TEST_P(RepairCompletionTest, RunningTaskReportsOnlyFragmentsWhoseWritesAreAcknowledged) {
+  std::minstd_rand random(GetParam() + 1);
+  const bool has_failure = GetParam() % 2 == 1;
+  for (RingPosition count = 0; count < 60; ++count) {
+    const ChunkId id = add_chunk(8, count / 2);
+    for (const uint32_t disk : {13, 14}) disks[disk].write_latencies[id] = 1ms * (random() % 1000);
+    if (has_failure && count == 30) disks[14].refused_writes.insert(id);
+  }
+  replace_failed_member(0, 13);
+  replace_failed_member(5, 14);
+  wire::ReconcileRequest request = make_request();
+  request.set_max_reply_delay_ns(Duration(10ms).count());
+  std::set<RingPosition> reported_ends;
+  for (bool is_running = true; is_running;) {
+    const wire::ReconcileResponse response = process.run(worker.reconcile({.body = request})).value().body;
+    is_running = response.is_running();
+    reported_ends.insert(response.completed_end());
+    const FragmentSet complete(response.complete_mask());
+    for (const auto& [id, entry] : chunks) {
+      if (is_running && id.position >= response.completed_end()) break;
+      for (size_t index = 0; index < kFragmentCount; ++index) {
+        ASSERT_TRUE(!complete[index] || get_member(index).fragments.contains(id)) << id.position << " " << index;
+      }
+    }
+    if (!is_running) EXPECT_EQ(complete, has_failure ? kAllComplete & ~(1U << 5) : kAllComplete);
+  }
+  EXPECT_GT(reported_ends.size(), 5);
 }
 
 TEST_F(RepairWorkerTest, NewerFenceBeforeOrDuringTheTaskGivesConflict) {
