@@ -23,9 +23,10 @@ struct ControllerSettings {
   Duration registration_quiet_period = 1s;
 
   // A silent machine's disks are suspect after suspect_timeout, and failed after machine_grace_period. A disk that is
-  // silent on a machine that answers is failed after disk_grace_period.
+  // silent on a machine that answers is failed after disk_grace_period, or twice that if its node has started without
+  // it.
   Duration suspect_timeout = 2s;
-  Duration disk_grace_period = 60s;
+  Duration disk_grace_period = 30s;
   Duration machine_grace_period = 300s;
   // How often the disks' generations and repair counters are recorded.
   Duration progress_interval = 3s;

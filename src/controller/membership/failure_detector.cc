@@ -137,7 +137,13 @@ Duration FailureDetector::get_remaining_grace(MachineId id) const {
 
 Duration FailureDetector::get_remaining_grace(DiskId id) const {
   const Duration progressed_at = disks_.contains(id) ? disks_.at(id).progressed_at : observed_time_;
-  return std::max(Duration::zero(), progressed_at + settings_.disk_grace_period - observed_time_);
+  return std::max(Duration::zero(), progressed_at + get_grace_period(registry_.get_disks().at(id)) - observed_time_);
+}
+
+// After a boot, a device may appear long after its node has started.
+Duration FailureDetector::get_grace_period(const DiskRegistry::Disk& disk) const {
+  const bool is_open = disk.record.start_id() == registry_.get_machines().at(disk.get_machine()).record.start_id();
+  return (is_open ? 1 : 2) * settings_.disk_grace_period;
 }
 
 bool FailureDetector::is_recent(std::optional<Duration> time) const {
@@ -222,9 +228,9 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
   if (is_machine_silent && get_remaining_grace(disk.get_machine()) == Duration::zero()) {
     registry_.fail_disk(disk.get_id(),
                         fmt::format("its machine was silent for {:.0f} s", to_seconds(settings_.machine_grace_period)));
-  } else if (suspicion != Suspicion::kNone && stall_duration > settings_.disk_grace_period) {
+  } else if (suspicion != Suspicion::kNone && stall_duration > get_grace_period(disk)) {
     registry_.fail_disk(disk.get_id(),
-                        fmt::format("it was silent for {:.0f} s", to_seconds(settings_.disk_grace_period)));
+                        fmt::format("it was silent for {:.0f} s", to_seconds(get_grace_period(disk))));
   }
 }
 

@@ -88,6 +88,7 @@ class FailureDetector {
   };
 
   void record_answer(MachineId id);
+  Duration get_grace_period(const DiskRegistry::Disk& disk) const;
   bool is_recent(std::optional<Duration> time) const;
   bool is_machine_silent(MachineId id);
   void update_mass_silence();

@@ -14,11 +14,22 @@ TEST_F(FailureDetectorTest, HungDiskIsSuspectAtOnceAndFailsAfterItsGracePeriod) 
   EXPECT_EQ(get_disk_state(id), "suspect");
   EXPECT_EQ(get_health(), "degraded");
   EXPECT_THAT(get_problems(), HasSubstr("(/d0 on n0) is slow"));
-  simulator.run_for(57s);
+  simulator.run_for(27s);
   EXPECT_EQ(get_disk_state(id), "suspect");
   simulator.run_for(4s);
   EXPECT_EQ(get_disk_state(id), "failed");
   EXPECT_EQ(count_events("disk_suspect"), 2) << "slow, then silent, and no other disk";
+}
+
+// The disk stays slow, and completes one write between its pauses. That write may precede a pause by 3 s.
+TEST_F(FailureDetectorTest, DiskThatFlapsWithPausesOf20SecondsNeverFails) {
+  start_cluster();
+  nodes[0].get_disk().set_is_slow(true);
+  for (int pause_count = 0; pause_count < 10; ++pause_count) {
+    simulator.run_for(23s);
+    nodes[0].get_disk().set_generation(nodes[0].get_disk().generation() + 1);
+  }
+  EXPECT_EQ(count_events("disk_failed"), 0);
 }
 
 TEST_F(FailureDetectorTest, ProbeBetweenLateHeartbeatsDoesNotEndTheSuspicionOfASlowDisk) {
