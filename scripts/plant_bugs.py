@@ -104,7 +104,7 @@ BUGS = (
         "current->is_incomplete = true;", "", test_filter="PowerLossTest*", test_program="node_test"),
     Bug("discard-allocatable-sectors", "src/node/catalog/space_discarder.cc",
         "co_await io_.discard({*extent});\n    allocator_.release({*extent});",
-        "allocator_.release({*extent}); co_await io_.discard({*extent});",
+        "co_await (allocator_.release({*extent}), io_.discard({*extent}));",
         test_filter="*DuringADiscard*", test_program="node_test"),
     Bug("skip-read-confirmation", "src/journal/read_barrier.h",
         "CO_RETURN_IF_ERROR(co_await wait_for_confirmation(round, deadline));", "(void)round;"),

@@ -80,7 +80,8 @@ class Device {
   virtual bool is_out_of_space() const { return false; }
   // Two hints for a sparse device. preallocate keeps the content of the interval, and discard may destroy it.
   virtual Task<> preallocate(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
-  virtual Task<> discard(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return; }
+  // Returns whether the storage has accepted it.
+  virtual Task<bool> discard(uint64_t /*offset*/, uint64_t /*size_bytes*/) { co_return false; }
   // Whether discarding free space is worth its cost while the storage is not full.
   virtual bool benefits_from_discard() const { return false; }
 };

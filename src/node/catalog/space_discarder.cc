@@ -48,9 +48,10 @@ Task<> SpaceDiscarder::discard_free_space(DiskExtent window) {
     const TimePoint start_time = runtime.now();
     allocator_.allocate_extent(*extent);
     withheld_sector_count_ = extent->sector_count;
-    co_await io_.discard({*extent});
+    const uint64_t discarded_count = co_await io_.discard({*extent});
     allocator_.release({*extent});
-    runtime.count_event("disk.discarded_bytes", std::exchange(withheld_sector_count_, 0) * kSectorBytes);
+    withheld_sector_count_ = 0;
+    runtime.count_event("disk.discarded_bytes", discarded_count * kSectorBytes);
     co_await sleep_for(std::min((runtime.now() - start_time) * kIdleToDiscardRatio, kMaxIdleTime));
   }
 }

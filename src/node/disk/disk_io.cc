@@ -159,11 +159,16 @@ Task<> DiskIo::preallocate(DiskExtent extent) {
   if (status_) co_await device_->preallocate(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes);
 }
 
-Task<> DiskIo::discard(DiskExtents extents) {
+Task<uint64_t> DiskIo::discard(DiskExtents extents) {
   const auto operation = track_operation();
+  uint64_t discarded_count = 0;
   for (const DiskExtent& extent : extents) {
-    if (status_) co_await device_->discard(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes);
+    if (!status_) break;
+    if (co_await device_->discard(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes)) {
+      discarded_count += extent.sector_count;
+    }
   }
+  co_return discarded_count;
 }
 
 Task<Result<>> DiskIo::check_presence() {

@@ -48,7 +48,8 @@ class DiskIo {
   // Repeats start_write, which returns Task<Result<>>, while it gives kNoSpace. Metadata writes cannot be refused.
   Task<Result<>> retry_while_out_of_space(std::function<Task<Result<>>()> start_write);
   Task<> preallocate(DiskExtent extent);
-  Task<> discard(DiskExtents extents);
+  // Returns the number of sectors whose discard the device has accepted.
+  Task<uint64_t> discard(DiskExtents extents);
   bool benefits_from_discard() const { return !has_failed_ && device_->benefits_from_discard(); }
   Task<Result<>> check_presence();
   // True from a write that gave kNoSpace until check_presence finds space under the device.

@@ -28,7 +28,7 @@ class EmulatedDevice final : public Device {
   Task<Result<>> check_presence() override { return inner_->check_presence(); }
   bool is_out_of_space() const override { return inner_->is_out_of_space(); }
   Task<> preallocate(uint64_t offset, uint64_t size_bytes) override { return inner_->preallocate(offset, size_bytes); }
-  Task<> discard(uint64_t offset, uint64_t size_bytes) override { return inner_->discard(offset, size_bytes); }
+  Task<bool> discard(uint64_t offset, uint64_t size_bytes) override { return inner_->discard(offset, size_bytes); }
   bool benefits_from_discard() const override { return inner_->benefits_from_discard(); }
 
  private:

@@ -187,24 +187,39 @@ class LinuxDevice final : public Device {
 
   bool is_out_of_space() const override { return is_out_of_space_; }
   Task<> preallocate(uint64_t offset, uint64_t size_bytes) override {
-    return change_allocation(FALLOC_FL_KEEP_SIZE, offset, size_bytes);
+    co_await change_allocation(FALLOC_FL_KEEP_SIZE, offset, size_bytes);
   }
-  Task<> discard(uint64_t offset, uint64_t size_bytes) override {
-    return change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes);
+  // On a block device, FALLOC_FL_PUNCH_HOLE sends write-zeroes instead of a discard.
+  Task<bool> discard(uint64_t offset, uint64_t size_bytes) override {
+    const int result = co_await (S_ISBLK(file_->identity.stx_mode)
+                                     ? discard_blocks(offset, size_bytes)
+                                     : change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes));
+    if (result == -EOPNOTSUPP) supports_discard_ = false;
+    co_return result == 0;
   }
   // On tmpfs a hole costs page faults when it is written again. A file that was allocated whole keeps its space.
   bool benefits_from_discard() const override {
-    return S_ISBLK(file_->identity.stx_mode) || (!file_->is_in_memory && is_sparse(file_->identity));
+    return supports_discard_ &&
+           (S_ISBLK(file_->identity.stx_mode) || (!file_->is_in_memory && is_sparse(file_->identity)));
   }
 
  private:
-  Task<> change_allocation(int mode, uint64_t offset, uint64_t size_bytes) {
+  // io_uring has no discard before Linux 6.12. The thread holds the device's lock, so no later open can write meanwhile.
+  Task<int> discard_blocks(uint64_t offset, uint64_t size_bytes) {
+    auto& runtime = static_cast<LinuxRuntime&>(co_await get_executor());
+    co_return co_await run_on_thread(runtime.get_mailbox(), [file = file_, interval = std::array{offset, size_bytes}] {
+      return ::ioctl(file->descriptor.get(), BLKDISCARD, interval.data()) == 0 ? 0 : -errno;
+    });
+  }
+
+  // Returns 0 or a negated errno, as does discard_blocks.
+  Task<int> change_allocation(int mode, uint64_t offset, uint64_t size_bytes) {
     FileUser& user = get_user(co_await get_executor());
     IoRing::Request request(*user.ring, file_);
     request->permit = co_await user.operation_slots.acquire();
     io_uring_prep_fallocate(request.allocate_entry(), file_->descriptor.get(), mode, static_cast<off_t>(offset),
                             static_cast<off_t>(size_bytes));
-    (void)co_await request;
+    co_return co_await request;
   }
 
   Task<Result<>> transfer(int opcode, uint64_t offset, BufferChain buffers, int flags = 0) {
@@ -275,6 +290,7 @@ class LinuxDevice final : public Device {
 
   std::shared_ptr<OpenFile> file_;
   bool is_out_of_space_ = false;
+  bool supports_discard_ = true;
 };
 
 }  // namespace

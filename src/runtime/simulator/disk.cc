@@ -51,10 +51,11 @@ class SimulatedDisk::OpenDevice : public Device {
       disk_.preallocated_blocks_.insert(block);
     }
   }
-  Task<> discard(uint64_t offset, uint64_t size_bytes) override {
+  Task<bool> discard(uint64_t offset, uint64_t size_bytes) override {
     co_await sleep_for(kDiscardLatency);
     Snapshot& blocks = disk_.blocks_;
     blocks.erase(blocks.lower_bound(offset / kBlockBytes), blocks.lower_bound((offset + size_bytes) / kBlockBytes));
+    co_return true;
   }
   bool benefits_from_discard() const override { return true; }
 

@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -99,7 +101,7 @@ TEST_P(DeviceTest, PreallocationKeepsTheContentAndDiscardReturnsTheSpace) {
   ASSERT_TRUE(run(device->write(0, {data})));
   run(device->preallocate(0, kMiB));
   EXPECT_GE(get_allocated_bytes(), kMiB);
-  run(device->discard(kBlockBytes, kMiB));
+  EXPECT_TRUE(run(device->discard(kBlockBytes, kMiB)));
   EXPECT_LT(get_allocated_bytes(), kMiB / 2);
   const Buffer destination = Buffer::allocate_aligned(kBlockBytes);
   ASSERT_TRUE(run(device->read(0, destination)));
@@ -111,6 +113,35 @@ TEST_P(DeviceTest, OnlyASparseFileOnADiskBenefitsFromDiscard) {
   run(device->preallocate(0, kDeviceBytes + 1));
   device.reset();
   EXPECT_FALSE(get_value(run(runtime->open_device(path)))->benefits_from_discard());
+}
+
+// A loop device on tmpfs supports discard, but not write-zeroes.
+TEST_F(DeviceOpenTest, BlockDeviceReceivesADiscard) {
+  const FileDescriptor control(::open("/dev/loop-control", O_RDWR | O_CLOEXEC));
+  if (!control.is_open()) GTEST_SKIP() << "loop devices require root";
+  const TemporaryDirectory image_directory("/dev/shm");
+  const FileDescriptor image(::open(image_directory.create_file("image", kDeviceBytes).c_str(), O_RDWR | O_CLOEXEC));
+  const loop_config config{.fd = static_cast<uint32_t>(image.get()), .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
+  std::string loop_path;
+  FileDescriptor loop;
+  int result = 0;
+  do {  // Another process may take the free device first.
+    loop_path = fmt::format("/dev/loop{}", ::ioctl(control.get(), LOOP_CTL_GET_FREE));
+    loop = FileDescriptor(::open(loop_path.c_str(), O_RDWR | O_CLOEXEC));
+    result = ::ioctl(loop.get(), LOOP_CONFIGURE, &config);
+  } while (result != 0 && errno == EBUSY);
+  ASSERT_EQ(result, 0) << loop_path;
+
+  const std::unique_ptr<Device> device = get_value(run(runtime->open_device(loop_path)));
+  const Buffer data = Buffer::allocate_aligned(2 * kMiB);
+  std::ranges::fill(data, 1);
+  ASSERT_TRUE(run(device->write(0, {data})));
+  EXPECT_TRUE(run(device->discard(0, kMiB)));
+  EXPECT_TRUE(device->benefits_from_discard());
+  struct stat status{};
+  ASSERT_EQ(::fstat(image.get(), &status), 0);
+  EXPECT_EQ(status.st_blocks * S_BLKSIZE, kMiB);
+  EXPECT_FALSE(run(device->discard(kDeviceBytes, kMiB)));
 }
 
 TEST_P(DeviceTest, SecondOpenIsRefused) { EXPECT_TRUE(has_error(run(runtime->open_device(path)), ErrorCode::kBusy)); }
