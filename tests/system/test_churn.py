@@ -13,7 +13,6 @@ from bench.process_metrics import read_event_counts
 from disk_catalog import list_fragments
 from inspection import find_log_events, get_repair_written_bytes, wait_for_disk_state, wait_for_problem
 from support import assert_fully_redundant, create_filled_load
-from tests.system.defects.known_defect import assert_promise, mark_known_defect
 
 pytestmark = pytest.mark.long
 
@@ -181,7 +180,6 @@ def test_lost_machine_is_rebuilt_once(start_cluster):
     filled.assert_rebuilt_once(count_held_bytes(filled.broken_disks))
 
 
-@mark_known_defect("chunks that lack 2 fragments can finish after those that lack 1", depends_on_timing=True)
 def test_stripes_that_lose_more_during_rebuild_are_repaired_first(start_cluster):
     filled = FilledCluster(start_cluster, machine_count=24, disks_per_machine=1, data_bytes=2 * GIB)
     filled.throttle_links()
@@ -214,4 +212,4 @@ def test_stripes_that_lose_more_during_rebuild_are_repaired_first(start_cluster)
         is_repaired_first[lost_count] = remaining_count >= initial_count / 2
     assert is_repaired_first[3]
     filled.assert_rebuilt_once(lost_bytes)
-    assert_promise(is_repaired_first[2], "most chunks that lacked 1 fragment finished before those that lacked 2")
+    assert is_repaired_first[2], "most chunks that lacked 1 fragment finished before those that lacked 2"

@@ -126,8 +126,7 @@ Task<> RepairCoordinator::run_task(RepairDispatch task) {
     }
     co_await sleep_until(next_poll_time);
   }
-  // The next task stops this one with its fence, except on an impaired disk, which it leaves out.
-  if (!is_impaired(context_.disks.get_disk(task.executor_disk))) co_return;
+  // The next task's fence refuses only the writes of this one, whose reads would still occupy the links.
   partial_bytes_ -= std::exchange(moved_bytes, 0);
   task.request.set_is_cancelled(true);
   (void)co_await context_.client.call(kReconcile, context_.get_address(task.executor_disk), task.request);

@@ -8,10 +8,6 @@
 namespace strew {
 namespace {
 
-// A range that has lost n fragments has priority kRebalancePriority + n.
-constexpr uint8_t kScrubPriority = 0;
-constexpr uint8_t kRebalancePriority = 1;
-constexpr uint32_t kMaxTargetFailureCount = 3;
 // After this many failed tasks, which take a minute or more, a slow disk that lacks fragments is replaced.
 constexpr uint32_t kMaxInPlaceFailureCount = 12;
 // Bounds the former homes of an index whose targets become impaired in turn.
@@ -23,22 +19,11 @@ wire::TrafficClass get_class_of_priority(uint8_t priority) {
   return kClasses[std::min<size_t>(priority, kClasses.size() - 1)];
 }
 
-FragmentSet get_planned_fragments(const Layout& targets) {
-  FragmentSet fragments;
-  for (size_t index = 0; index < kFragmentCount; ++index) fragments[index] = targets[index] != DiskId{};
-  return fragments;
-}
-
-// Returns the first member of a non-empty set at or after start, wrapping around.
-size_t find_fragment(FragmentSet fragments, size_t start) {
-  while (!fragments[start % kFragmentCount]) ++start;
-  return start % kFragmentCount;
-}
-
 // Its reply will be ignored. The node stops it when a newer version fences the range.
 void abandon_task(RepairItem& item) {
   item.task_id = 0;
   item.completed_part = {};
+  item.has_progress = false;
   item.damage.merge(std::exchange(item.active_damage, {}));
 }
 
@@ -140,6 +125,10 @@ void RepairQueue::index_item(const RepairItem& item, bool is_added) {
     window.task_count += increment;
     window.stored_bytes += increment * bytes;
   }
+  if ((item.phase == RepairPhase::kQueued || item.phase == RepairPhase::kRunning) &&
+      item.priority > kRebalancePriority + 1 && (item.to_move | item.incoming).count() > 1) {
+    set_membership(stealable_, first, is_added);
+  }
   count_item(item, increment);
 }
 
@@ -229,8 +218,7 @@ void RepairQueue::prune_targets(RepairItem& item) {
   for (bool has_pruned = item.targets != Layout{}; std::exchange(has_pruned, false);) {
     std::array<MachineId, kFragmentCount> machines{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      const DiskId target = item.targets[index];
-      machines[index] = context_.disks.get_disk(target == DiskId{} ? item.range.layout[index] : target).machine;
+      machines[index] = context_.disks.get_disk(item.get_future_disk(index)).machine;
     }
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (item.targets[index] == DiskId{}) continue;
@@ -267,44 +255,6 @@ void RepairQueue::derive_phase(RepairItem& item, const RangeAssessment& assessme
     item.phase = item.retry_time > context_.runtime.now() ? RepairPhase::kDelayed : RepairPhase::kQueued;
     choose_executor(item, assessment);
   }
-}
-
-// A node that receives a fragment runs the task: at first the least loaded one, and after a failure the next one.
-void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& assessment) const {
-  const FragmentSet planned = get_planned_fragments(item.targets);
-  const FragmentSet targets = planned | (assessment.moving & assessment.reachable);
-  const FragmentSet damaged = item.damage.fragments & assessment.reachable;
-  FragmentSet candidates = targets.any() ? targets : (damaged.any() ? damaged : assessment.reachable);
-  // The controller cannot see a partition between that node and the sources, so the other members run it in rotation.
-  if (item.failure_count >= kMaxTargetFailureCount) candidates |= assessment.reachable;
-  if (const FragmentSet fast = candidates & (planned | ~assessment.impaired); fast.any()) candidates = fast;
-  const auto get_disk = [&](size_t index) -> const DiskEntry& {
-    return context_.disks.get_disk(planned[index] ? item.targets[index] : item.range.layout[index]);
-  };
-  const auto get_backlog_bytes = [&](size_t index) {
-    return count_backlog_bytes(get_disk(index).machine, item.priority);
-  };
-  size_t chosen = find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
-  if (item.failure_count == 0 && targets.count() > 1) {
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      if (targets[index] && get_backlog_bytes(index) < get_backlog_bytes(chosen)) chosen = index;
-    }
-  }
-  item.executor_disk = get_disk(chosen).id;
-  item.executor = get_disk(chosen).machine;
-  // All less urgent tasks of the cluster would wait until this node has a slot.
-  if (get_disk(chosen).is_slow && item.lost.count() < kUrgentLostCount) {
-    item.priority = std::min<uint8_t>(item.priority, kRebalancePriority + 1);
-  }
-}
-
-int64_t RepairQueue::count_backlog_bytes(MachineId machine, uint8_t priority) const {
-  int64_t backlog_bytes = 0;
-  for (auto next = windows_.lower_bound({machine, priority}); next != windows_.end() && next->first.first == machine;
-       ++next) {
-    backlog_bytes += next->second.stored_bytes + next->second.queued_bytes;
-  }
-  return backlog_bytes;
 }
 
 void RepairQueue::reassess_range(const Range& range) {
@@ -449,7 +399,9 @@ void RepairQueue::reassess_targets(RingPosition first) {
 }
 
 void RepairQueue::record_progress(const RepairDispatch& task, const wire::ReconcileResponse& response) {
-  items_.at(task.first).completed_part = {response.completed_end(), response.complete_mask(), response.written_bytes()};
+  RepairItem& item = items_.at(task.first);
+  item.completed_part = {response.completed_end(), response.complete_mask(), response.written_bytes()};
+  item.has_progress |= response.written_bytes() + response.partial_bytes() != 0;
 }
 
 bool RepairQueue::has_task_slot(MachineId machine, uint8_t priority) const {
@@ -511,7 +463,8 @@ RepairDispatch RepairQueue::begin_task(RepairItem& item) {
     context_.runtime.count_event("repair.move_recorded");
   }
   // A former leader may have chosen another target as the executor. Only a new version stops that task's writes.
-  const bool may_have_other_executor = item.failure_count == 0 && item.incoming.count() > 1;
+  const bool is_stolen = std::exchange(item.stealing_machine, {}) != MachineId{};
+  const bool may_have_other_executor = is_stolen || (item.failure_count == 0 && item.incoming.count() > 1);
   if (planned.any() || may_have_other_executor) context_.placement.update_range(item.range);
   item.settled &= ~planned;
   item.full &= ~planned;
@@ -547,6 +500,8 @@ std::optional<wire::TrafficClass> RepairQueue::get_traffic_class(const RepairDis
 
 void RepairQueue::finish_task(const RepairDispatch& task, const Result<wire::ReconcileResponse>& response) {
   if (!get_traffic_class(task)) return;
+  const MachineId executor = items_.at(task.first).executor;
+  const uint8_t priority = items_.at(task.first).priority;
   bool has_needed_chunk = false;
   if (response) {
     // Only a volume's owner can tell whether such a chunk is garbage. Health is degraded until it has answered.
@@ -575,6 +530,18 @@ void RepairQueue::finish_task(const RepairDispatch& task, const Result<wire::Rec
     // Tasks that overloaded a node together would otherwise do so again at every retry.
     const Duration jitter(context_.runtime.generate_random() % (delay.count() / 2 + 1));
     item.retry_time = context_.runtime.now() + delay - jitter;
+  });
+  if (response && response->complete_mask() != 0) steal_urgent_task(executor, priority);
+}
+
+void RepairQueue::steal_urgent_task(MachineId machine, uint8_t finished_priority) {
+  if (finished_priority <= kRebalancePriority + 1 || count_backlog_bytes(machine, finished_priority) != 0) return;
+  const std::optional<RingPosition> first = find_stealable_item(machine);
+  if (!first) return;
+  context_.runtime.count_event("repair.task_stolen");
+  update_item(items_.at(*first).range, [&](RepairItem& item) {
+    abandon_task(item);
+    item.stealing_machine = machine;
   });
 }
 

@@ -26,6 +26,16 @@
 
 namespace strew {
 
+// A range that has lost n fragments has priority kRebalancePriority + n.
+inline constexpr uint8_t kScrubPriority = 0;
+inline constexpr uint8_t kRebalancePriority = 1;
+
+inline FragmentSet get_planned_fragments(const Layout& targets) {
+  FragmentSet fragments;
+  for (size_t index = 0; index < kFragmentCount; ++index) fragments[index] = targets[index] != DiskId{};
+  return fragments;
+}
+
 enum class RepairPhase : uint8_t {
   kBlocked,  // It waits for a disk to return, for a target, or for its grace period.
   kPlanning,
@@ -41,6 +51,8 @@ struct CompletedPart {
 };
 
 struct RepairItem {
+  DiskId get_future_disk(size_t index) const { return targets[index] == DiskId{} ? range.layout[index] : targets[index]; }
+
   Range range;
 
   RangeDamage damage;         // Not yet given to a task.
@@ -70,6 +82,8 @@ struct RepairItem {
 
   uint64_t task_id = 0;
   CompletedPart completed_part;  // Of the running task.
+  bool has_progress = false;  // The running task has reported a completed read.
+  MachineId stealing_machine{};  // It had no urgent work left, and runs the next task.
   uint32_t failure_count = 0;
   TimePoint retry_time;
 
@@ -181,6 +195,10 @@ class RepairQueue {
   void choose_executor(RepairItem& item, const RangeAssessment& assessment) const;
   // The bytes of the machine's queued and running tasks of at least this priority.
   int64_t count_backlog_bytes(MachineId machine, uint8_t priority) const;
+  // Returns the most urgent item that only waits behind others on its executor, and that idle_machine can run.
+  std::optional<RingPosition> find_stealable_item(MachineId idle_machine) const;
+  std::optional<size_t> find_unimpaired_member(const RepairItem& item, MachineId machine) const;
+  void steal_urgent_task(MachineId machine, uint8_t finished_priority);
 
   bool has_task_slot(MachineId machine, uint8_t priority) const;
   RepairDispatch begin_task(RepairItem& item);
@@ -195,6 +213,7 @@ class RepairQueue {
   absl::btree_set<std::pair<int, RingPosition>> unplanned_;  // By negated priority.
   absl::btree_set<std::pair<TimePoint, RingPosition>> delayed_;
   absl::btree_set<QueueKey> queued_;
+  absl::btree_set<RingPosition> stealable_;  // Queued or running, with several fragments to rebuild.
   std::map<std::pair<MachineId, uint8_t>, Window> windows_;
   SourceBalancer source_balancer_;  // Cleared whenever the queue is empty.
   RebuiltBytes rebuilt_bytes_{context_.runtime, context_.store};

@@ -32,6 +32,7 @@ struct RepairCluster::Node {
   struct Job {
     wire::ReconcileResponse response;
     Event finished;
+    bool is_cancelled = false;
   };
 
   Node(Runtime& process, uint32_t machine_id) : runtime(process), machine(machine_id), server(runtime, {}) {}
@@ -233,6 +234,8 @@ std::map<RingPosition, FragmentSet> RepairCluster::list_fragments(const Range& r
 Task<wire::ReconcileResponse> RepairCluster::poll_task(Node& node, wire::ReconcileRequest request) {
   const auto [entry, is_new] = node.jobs.try_emplace(request.task_id());
   Node::Job& job = entry->second;
+  job.is_cancelled |= request.is_cancelled();
+  if (job.is_cancelled) co_return wire::ReconcileResponse();
   if (is_new) {
     node.tasks.spawn([this, &node, &job, request]() -> Task<> {
       co_await reconcile(node, request, job.response);
@@ -260,6 +263,7 @@ Task<> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request, wire
       continue;
     }
     const Semaphore::Permit permit = co_await node.link.acquire();
+    if (node.jobs.at(request.task_id()).is_cancelled) co_return;
     const uint64_t previous_bytes = response.written_bytes();
     for (size_t index = 0; index < kFragmentCount; ++index) {
       ModelDisk& disk = disks_.at(range.layout[index]);
@@ -278,7 +282,7 @@ Task<> RepairCluster::reconcile(Node& node, wire::ReconcileRequest request, wire
     const FragmentSet sources = available & ~FragmentSet(request.avoided_source_mask());
     for (size_t index = 0; index < kFragmentCount; ++index)
       disks_.at(range.layout[index]).read_count += sources[index] ? 1 : 0;
-    co_await sleep_for(chunk_repair_time_);
+    co_await sleep_for(chunk_repair_time_ * (delayed_machines_.contains(node.machine) ? 3 : 1));
   }
   response.set_complete_mask(complete.to_ulong());
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "controller/repair/placement_service.h"
@@ -47,6 +48,8 @@ class RepairCluster {
   void fail_disk(uint32_t id);
   void set_machine_silent(uint32_t machine, bool is_silent);
   void set_chunk_repair_time(Duration time) { chunk_repair_time_ = time; }
+  // Triples the time for each chunk that the machine rebuilds, and does not mark it slow.
+  void delay_machine(uint32_t machine) { delayed_machines_.insert(machine); }
   // A measurement that arrives meanwhile is answered after its timeout.
   void set_measurement_stalled(bool is_stalled) { is_measurement_stalled_ = is_stalled; }
 
@@ -94,6 +97,7 @@ class RepairCluster {
   PlacementMap map_;
   bool is_silence_trusted_ = true;
   Duration chunk_repair_time_ = 33'587us;  // For a link of 125 MB/s to receive 8 fragments.
+  std::set<uint32_t> delayed_machines_;
   bool is_measurement_stalled_ = false;
   Leader* leader_ = nullptr;
   std::vector<std::unique_ptr<Node>> nodes_;

@@ -150,6 +150,24 @@ TEST(RepairTest, RangesThatLostSeveralFragmentsAreSharedEquallyByTheMachines) {
   for (const auto& [machine, count] : chunk_counts) EXPECT_LE(count, 1.2 * total_count / 21) << "machine=" << machine;
 }
 
+TEST(RepairTest, MachineWithoutUrgentWorkTakesOverTheWaitingTasksOfAnother) {
+  RepairCluster cluster(24, 1, kSmallMap);
+  cluster.write_chunks(500);
+  cluster.set_chunk_repair_time(1s);
+  for (const uint32_t machine : {5, 6}) cluster.delay_machine(machine);
+  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
+  const auto count_ranges = [&](const char* lost_count) {
+    return cluster.get_service().describe_repair().at("ranges_by_fragments_lost").value(lost_count, 0);
+  };
+  Simulator& simulator = cluster.get_simulator();
+  simulator.run_for(500ms);
+  const int initial_count = count_ranges("1");
+  ASSERT_GT(std::min(initial_count, count_ranges("2")), 20);
+  while (count_ranges("2") + count_ranges("3") > 0) simulator.run_for(100ms);
+  EXPECT_GE(count_ranges("1"), initial_count / 2);
+  expect_full_recovery(cluster);
+}
+
 TEST(RepairTest, NewLeaderThatChoosesAnotherExecutorFencesTheFormerOne) {
   RepairCluster cluster(24, 1, kSmallMap);
   cluster.write_chunks(3000);
