@@ -49,7 +49,7 @@ endif
 .PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
 .PHONY: test-faults test-soak test-reed-solomon test-vhost test-independent test-acceptance planted-bugs control-driver
-.PHONY: test-concurrently test-groups test-low-priority test-idle-priority test-real-time threads-build
+.PHONY: bench-repair-loop test-concurrently test-groups test-low-priority test-idle-priority test-real-time threads-build
 
 build: ## Build the optimized build/bin/strew
 	scripts/install_dependencies.sh build
@@ -201,6 +201,10 @@ control-driver: build
 bench-index: build ## Measure fragmented volumes of up to 16 TiB, without payloads
 	cmake --build build --parallel $(JOBS) --target strew_index_bench
 	$(PYTHON) -m bench.large_volume $(BENCH_OPTIONS)
+
+bench-repair-loop: build ## Measure the lower bound of a repair's processor cost
+	cmake --build build --parallel $(JOBS) --target strew_repair_loop
+	build/bin/strew_repair_loop $(BENCH_OPTIONS)
 
 CATALOG_DISKS ?= 12
 bench-catalog: build ## Measure a node with CATALOG_DISKS disks of 16 million fragments: memory, start, idle CPU, stalls

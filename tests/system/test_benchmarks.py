@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from bench.local_cluster import MIB, REPOSITORY_ROOT
+from bench.local_cluster import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT
 from support import run_tool
 
 SMALL_CLIENT_OPTIONS = "--disk-mib 256 --gateways 2 --seconds 1"
@@ -59,6 +59,13 @@ def test_single_node_repairs_in_both_directions_beside_its_clients(run_benchmark
     counters = results["final_counters"]
     assert counters["rpc.tls_started"] > 24
     assert counters["repair.read_bytes"] >= bytes_read_per_byte * counters["repair.written_bytes"] > 0
+
+
+def test_bare_repair_loop_decodes_what_it_receives(data_directory):
+    output = run_tool(BINARY_DIRECTORY / "strew_repair_loop", "--data-directory", data_directory, "--threads", 2,
+                      "--file-mib", 8, "--seconds", 1)
+    assert output.startswith("2 threads: ") and output.endswith(" CPU s/GB\n")
+    assert list(data_directory.iterdir()) == []
 
 
 def test_overwrites_of_a_nearly_full_cluster_succeed_with_bounded_amplification(run_benchmark):

@@ -1,0 +1,6 @@
+add_executable(strew_repair_loop main.cc repair_loop.cc)
+target_include_directories(strew_repair_loop PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(strew_repair_loop PRIVATE strew_chunk strew_tls)
+if(NOT STREW_SANITIZERS)
+  target_link_libraries(strew_repair_loop PRIVATE mimalloc)
+endif()
