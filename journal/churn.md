@@ -43,7 +43,7 @@ A choice by load is not repeatable, so a new leader can pick another node while 
 several incomplete moves therefore gets a new version when it is resumed, and the fence refuses the old task's writes.
 
 **It still fails now and then.** In a later run on a busy host, the chunks that lacked 3 finished first, but only 8 of 253 that lacked 1 still waited when the last one that lacked 2 was whole. The run before it passed.
-Two healthy machines were marked slow 35 s before the end, and a slow executor lowers the priority of a task with fewer than 3 lost fragments. That is the likely cause. It was not confirmed, and no fix was tried.
+Two healthy machines were marked slow 35 s before the end, and a slow executor lowers the priority of a task with fewer than 3 lost fragments. That seemed the likely cause, and [was not](bugs/urgent-ranges-finished-late.md).
 
 ## Why machines were falsely silent
 

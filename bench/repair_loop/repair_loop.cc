@@ -110,7 +110,8 @@ Result<> RepairLoop::rebuild_fragment(const Buffer& helper_blocks) {
     inputs[1 + index] = helper_blocks.slice(index * part_bytes, part_bytes);
   }
   ASSIGN_OR_RETURN(const StoredFragments outputs, get_codec(Code::kClay).decode_blocks(stream_.plan, inputs));
-  const size_t offset = round_up(source_bytes_, kBlockBytes) + rebuilt_count_++ % fragment_slot_count_ * kFragmentSlotBytes;
+  const size_t offset =
+      round_up(source_bytes_, kBlockBytes) + rebuilt_count_++ % fragment_slot_count_ * kFragmentSlotBytes;
   const ssize_t result = ::pwrite(file_.get(), outputs[0].data(), outputs[0].size(), static_cast<off_t>(offset));
   return check_transfer(result, outputs[0].size(), "write");
 }

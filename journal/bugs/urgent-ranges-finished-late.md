@@ -16,7 +16,7 @@ three failed disks, and two links that are slow only until the controller marks 
 | Share of the ranges with 1 lost fragment that remain when the last with 2 is whole; 12 seeds | Worst three | Median |
 |---|---|---|
 | Before | 12, 15, 24% | 55% |
-| Any member may be the executor if its backlog is smaller when the task is queued | 19, 39, 46% | 64% |
+| Any member may be the executor if its backlog is smaller when the task is queued | 18, 39, 46% | 64% |
 | That, and every superseded task is cancelled (11 seeds) | 12, 15, 39% | 52% |
 | **Cancellation, and a machine without urgent work takes over a waiting task** (11 seeds) | **48, 55, 60%** | **65%** |
 

@@ -30,7 +30,7 @@ class ABSL_SCOPED_LOCKABLE MutexLock {
 };
 
 // A member that is ABSL_GUARDED_BY(kMainThread) can be used only after assert_main_thread() in the same function.
-class ABSL_LOCKABLE ThreadRole {};
+class ABSL_LOCKABLE ThreadRole{};
 inline constexpr ThreadRole kMainThread;
 
 inline void assert_main_thread() ABSL_ASSERT_EXCLUSIVE_LOCK(kMainThread) {

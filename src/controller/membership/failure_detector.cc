@@ -229,8 +229,7 @@ void FailureDetector::evaluate_disk(const DiskRegistry::Disk& disk, bool is_mach
     registry_.fail_disk(disk.get_id(),
                         fmt::format("its machine was silent for {:.0f} s", to_seconds(settings_.machine_grace_period)));
   } else if (suspicion != Suspicion::kNone && stall_duration > get_grace_period(disk)) {
-    registry_.fail_disk(disk.get_id(),
-                        fmt::format("it was silent for {:.0f} s", to_seconds(get_grace_period(disk))));
+    registry_.fail_disk(disk.get_id(), fmt::format("it was silent for {:.0f} s", to_seconds(get_grace_period(disk))));
   }
 }
 

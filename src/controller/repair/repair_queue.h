@@ -51,7 +51,9 @@ struct CompletedPart {
 };
 
 struct RepairItem {
-  DiskId get_future_disk(size_t index) const { return targets[index] == DiskId{} ? range.layout[index] : targets[index]; }
+  DiskId get_future_disk(size_t index) const {
+    return targets[index] == DiskId{} ? range.layout[index] : targets[index];
+  }
 
   Range range;
 
@@ -82,7 +84,7 @@ struct RepairItem {
 
   uint64_t task_id = 0;
   CompletedPart completed_part;  // Of the running task.
-  bool has_progress = false;  // The running task has reported a completed read.
+  bool has_progress = false;     // The running task has reported a completed read.
   MachineId stealing_machine{};  // It had no urgent work left, and runs the next task.
   uint32_t failure_count = 0;
   TimePoint retry_time;

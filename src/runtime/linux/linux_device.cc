@@ -191,9 +191,10 @@ class LinuxDevice final : public Device {
   }
   // On a block device, FALLOC_FL_PUNCH_HOLE sends write-zeroes instead of a discard.
   Task<bool> discard(uint64_t offset, uint64_t size_bytes) override {
-    const int result = co_await (S_ISBLK(file_->identity.stx_mode)
-                                     ? discard_blocks(offset, size_bytes)
-                                     : change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes));
+    const int result =
+        co_await (S_ISBLK(file_->identity.stx_mode)
+                      ? discard_blocks(offset, size_bytes)
+                      : change_allocation(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offset, size_bytes));
     if (result == -EOPNOTSUPP) supports_discard_ = false;
     co_return result == 0;
   }
@@ -204,7 +205,8 @@ class LinuxDevice final : public Device {
   }
 
  private:
-  // io_uring has no discard before Linux 6.12. The thread holds the device's lock, so no later open can write meanwhile.
+  // io_uring has no discard before Linux 6.12. The thread holds the device's lock, so no later open can write
+  // meanwhile.
   Task<int> discard_blocks(uint64_t offset, uint64_t size_bytes) {
     auto& runtime = static_cast<LinuxRuntime&>(co_await get_executor());
     co_return co_await run_on_thread(runtime.get_mailbox(), [file = file_, interval = std::array{offset, size_bytes}] {
