@@ -151,20 +151,27 @@ TEST(RepairTest, RangesThatLostSeveralFragmentsAreSharedEquallyByTheMachines) {
 }
 
 TEST(RepairTest, MachineWithoutUrgentWorkTakesOverTheWaitingTasksOfAnother) {
-  RepairCluster cluster(24, 1, kSmallMap);
-  cluster.write_chunks(500);
+  RepairCluster cluster(16, 1);
+  int64_t urgent_count = 0;
+  for (uint64_t position = 0; position < kRingPositionCount;) {
+    const Range range = *cluster.fetch_map().find_range(position);
+    position = uint64_t{range.last} + 1;
+    if (std::ranges::count(range.layout, DiskId{1}) + std::ranges::count(range.layout, DiskId{2}) < 2) continue;
+    cluster.write_chunk(range.first);
+    ++urgent_count;
+  }
   cluster.set_chunk_repair_time(1s);
-  for (const uint32_t machine : {5, 6}) cluster.delay_machine(machine);
-  for (const uint32_t id : {1, 2, 3}) cluster.fail_disk(id);
-  const auto count_ranges = [&](const char* lost_count) {
-    return cluster.get_service().describe_repair().at("ranges_by_fragments_lost").value(lost_count, 0);
-  };
+  cluster.delay_machine(5);
+  for (const uint32_t id : {1, 2}) cluster.fail_disk(id);
   Simulator& simulator = cluster.get_simulator();
-  simulator.run_for(500ms);
-  const int initial_count = count_ranges("1");
-  ASSERT_GT(std::min(initial_count, count_ranges("2")), 20);
-  while (count_ranges("2") + count_ranges("3") > 0) simulator.run_for(100ms);
-  EXPECT_GE(count_ranges("1"), initial_count / 2);
+  simulator.run_for(1s);
+  const auto has_urgent_range = [&] {
+    return cluster.get_service().describe_repair().at("ranges_by_fragments_lost").contains("2");
+  };
+  ASSERT_TRUE(has_urgent_range());
+  // An equal share takes the delayed machine 3 times as long as the 13 others.
+  simulator.run_for(urgent_count * 1500ms / 14);
+  EXPECT_FALSE(has_urgent_range());
   expect_full_recovery(cluster);
 }
 
