@@ -31,7 +31,7 @@ class FlushSelection {
   FlushSelection(FlushSelection&&) = default;
   ~FlushSelection() {
     for (const FlushedBlock& block : blocks_) {
-      MemtableEntry* entry = find_unchanged_entry(volume_.get_state().get_memtable(), block);
+      MemtableEntry* entry = find_unchanged_entry(volume_.get_mutable_state().get_memtable(), block);
       if (entry != nullptr && !block.was_flushing) entry->is_flushing = false;
     }
   }
@@ -57,22 +57,53 @@ Task<Result<>> flush_chunk(Volume& volume, FlushSelection selection, std::option
   CO_ASSIGN_OR_RETURN(UncommittedChunk written, co_await volume.write_chunk(std::move(data), wire::TRAFFIC_FLUSH));
 
   co_await volume.wait_for_commit_step(blocks.size());
-  const BlockSet pending = volume.get_state().get_pending_memtable_changes();
-  std::vector<Extent> all;
-  std::vector<Extent> unchanged;
-  unchanged.reserve(blocks.size());
-  for (uint32_t offset = 0; offset < blocks.size(); ++offset) {
-    const FlushedBlock& block = blocks[offset];
-    const Extent extent{{block.address, block.address + 1}, Extent::Kind::kStored, written.chunk, offset};
-    if (on_written) append_extent(all, extent);
-    if (find_unchanged_entry(volume.get_state().get_memtable(), block) != nullptr && !pending.overlaps(extent.blocks)) {
-      append_extent(unchanged, extent);
+  const auto map_unchanged_blocks = [&](const BlockSet& pending) -> std::vector<Record> {
+    std::vector<Extent> all;
+    std::vector<Extent> unchanged;
+    unchanged.reserve(blocks.size());
+    Memtable& memtable = volume.get_mutable_state().get_memtable();
+    for (uint32_t offset = 0; offset < blocks.size(); ++offset) {
+      const FlushedBlock& block = blocks[offset];
+      const Extent extent{{block.address, block.address + 1}, Extent::Kind::kStored, written.chunk, offset};
+      if (on_written) append_extent(all, extent);
+      if (find_unchanged_entry(memtable, block) != nullptr && !pending.overlaps(extent.blocks)) {
+        append_extent(unchanged, extent);
+      }
     }
+    if (on_written) (*on_written)(all);
+    volume.get_runtime().count_event("flush.blocks_written", blocks.size());
+    blocks.clear();  // This record or a pending one replaces each marked entry.
+    if (unchanged.empty()) return {};
+    Record record = make_extent_record(RecordType::kMapping, unchanged);
+    record.is_rewrite = true;
+    return {std::move(record)};
+  };
+  CO_ASSIGN_OR_RETURN(
+      const bool is_referenced,
+      co_await volume.commit_rewrite(VolumeLayer::kMemtable, map_unchanged_blocks, std::move(written.pin)));
+  if (!is_referenced) volume.abandon_chunk(written.chunk);
+  co_return {};
+}
+
+// Returns the records that append the memtable's blocks from before target_sequence again.
+std::vector<Record> build_carried_records(const Volume& volume, uint64_t target_sequence, const BlockSet& pending) {
+  std::vector<std::pair<BlockRange, BufferChain>> runs;
+  for (const auto& [address, entry] : volume.get_state().get_memtable()) {
+    if (entry.sequence >= target_sequence || pending.overlaps({address, address + 1})) continue;
+    if (runs.empty() || runs.back().first.end != address || runs.back().first.get_count() == kMaxCarriedRecordBlocks) {
+      runs.emplace_back(BlockRange{address, address}, BufferChain());
+    }
+    ++runs.back().first.end;
+    runs.back().second.push_back(entry.data);
   }
-  if (on_written) (*on_written)(all);
-  volume.get_runtime().count_event("flush.blocks_written", blocks.size());
-  blocks.clear();  // This record or a pending one replaces each marked entry.
-  co_return co_await volume.commit_chunk(RecordType::kMapping, std::move(written), std::move(unchanged));
+  std::vector<Record> records;
+  for (const auto& [blocks, data] : runs) {
+    // The copy releases the buffer of the original write, which may be much larger.
+    const Buffer payload = data.size() == 1 ? Buffer::copy_from(data.front().span()) : flatten(data);
+    records.push_back({.blocks = blocks, .payload = payload, .is_rewrite = true});
+    volume.get_runtime().count_event("flush.blocks_carried", blocks.get_count());
+  }
+  return records;
 }
 
 Task<> store_first_error(Task<Result<>> flush, Semaphore::Permit /*flush_slot*/, Result<>& result) {
@@ -84,7 +115,7 @@ Task<> store_first_error(Task<Result<>> flush, Semaphore::Permit /*flush_slot*/,
 Task<Result<>> wait_for_submitted_records(Volume& volume) {
   Journal& journal = volume.get_context().journal;
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
-  volume.get_state().update_memtable_sequence();
+  volume.get_mutable_state().update_memtable_sequence();
   co_return {};
 }
 
@@ -92,7 +123,7 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
 
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
   VolumeContext& context = volume.get_context();
-  VolumeState& state = volume.get_state();
+  VolumeState& state = volume.get_mutable_state();
   const uint64_t end_position = state.get_next_write_position();
   uint64_t position = 0;
   const auto is_due = [&](Memtable::iterator entry) {
@@ -123,7 +154,7 @@ Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
 }
 
 Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
-  VolumeState& state = volume.get_state();
+  VolumeState& state = volume.get_mutable_state();
   const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
   std::deque<FlushSelection> selections;
   {
@@ -154,23 +185,9 @@ Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
 }
 
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) {
-  const BlockSet pending = volume.get_state().get_pending_memtable_changes();
-  std::vector<std::pair<BlockRange, BufferChain>> runs;
-  for (const auto& [address, entry] : volume.get_state().get_memtable()) {
-    if (entry.sequence >= target_sequence || pending.overlaps({address, address + 1})) continue;
-    if (runs.empty() || runs.back().first.end != address || runs.back().first.get_count() == kMaxCarriedRecordBlocks) {
-      runs.emplace_back(BlockRange{address, address}, BufferChain());
-    }
-    ++runs.back().first.end;
-    runs.back().second.push_back(entry.data);
-  }
-  for (const auto& [blocks, data] : runs) {
-    // The copy releases the buffer of the original write, which may be much larger.
-    const Buffer payload = data.size() == 1 ? Buffer::copy_from(data.front().span()) : flatten(data);
-    CO_RETURN_IF_ERROR(volume.submit({.blocks = blocks, .payload = payload, .is_rewrite = true}));
-    volume.get_runtime().count_event("flush.blocks_carried", blocks.get_count());
-  }
-  runs.clear();
+  CO_RETURN_IF_ERROR(volume.submit_rewrite(VolumeLayer::kMemtable, [&](const BlockSet& pending) {
+    return build_carried_records(volume, target_sequence, pending);
+  }));
   co_return co_await wait_for_submitted_records(volume);
 }
 

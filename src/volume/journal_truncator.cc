@@ -100,7 +100,7 @@ Semaphore::Awaiter JournalTruncator::reserve_carry_slots(uint64_t cost_bytes) {
 
 Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target target) {
   busy_volumes_.insert(volume->get_id());
-  VolumeState& state = volume->get_state();
+  VolumeState& state = volume->get_mutable_state();
   // A volume that is being adopted or handed off writes no chunks here.
   const auto can_write_chunks = [&] { return volume->get_phase() == Volume::Phase::kServing; };
   const bool is_idle = volume->is_write_idle(context_.services.runtime.now());

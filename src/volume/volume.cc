@@ -12,9 +12,29 @@ constexpr size_t kMinLargeRecordExtents = 256;
 // However slow the journal is, large records take 2 GB/s.
 constexpr Duration kMaxCommitDelayPerExtent = 2us;
 
+bool is_valid_transition(Volume::Phase from, Volume::Phase to) {
+  using enum Volume::Phase;
+  switch (to) {
+    case kLoading:
+      return false;
+    case kRecovered:
+      return from == kLoading;
+    case kServing:
+      return from == kLoading || from == kRecovered || from == kDraining;
+    case kDraining:
+      return from == kServing;
+    case kReleasing:
+      return from == kDraining;
+    case kClosed:
+      return true;
+  }
+  std::unreachable();
+}
+
 }  // namespace
 
 void Volume::set_phase(Phase phase) {
+  STREW_CHECK(phase_ == Phase::kClosed || is_valid_transition(phase_, phase));
   if (phase_ != Phase::kClosed) phase_ = phase;
   progress_.notify_all();
 }
@@ -61,13 +81,39 @@ Task<Result<>> Volume::wait_until_writable(TimePoint deadline) {
   co_return {};
 }
 
-Result<uint64_t> Volume::submit(Record record, std::shared_ptr<const void> pin) {
+Result<uint64_t> Volume::append_record(Record record, std::shared_ptr<const void> pin, const BlockSet* excluded) {
   if (phase_ == Phase::kClosed) return make_error(ErrorCode::kSessionEnded, "volume {} was closed", id_);
   has_submitted_ = true;
   record.volume = id_;
   record.epoch = epoch_;
-  state_.add_pending(record, std::move(pin));
+  state_.add_pending(record, std::move(pin), excluded);
   return context_->journal.append(std::move(record));
+}
+
+Result<uint64_t> Volume::submit(Record record, std::shared_ptr<const void> pin) {
+  STREW_CHECK(!record.is_rewrite && record.type != RecordType::kRelocation);
+  return append_record(std::move(record), std::move(pin), nullptr);
+}
+
+Result<std::optional<uint64_t>> Volume::submit_rewrite(VolumeLayer layer, RewriteBuilder build_records,
+                                                       const std::shared_ptr<const void>& pin) {
+  const BlockSet pending = state_.get_pending_changes(layer);
+  std::optional<uint64_t> sequence;
+  for (Record& record : build_records(pending)) {
+    // A relocation leaves the memtable unchanged, so only it may ignore pending writes.
+    STREW_CHECK((record.type == RecordType::kRelocation) == (layer == VolumeLayer::kIndex));
+    ASSIGN_OR_RETURN(sequence, append_record(std::move(record), pin, &pending));
+  }
+  return sequence;
+}
+
+Task<Result<bool>> Volume::commit_rewrite(VolumeLayer layer, RewriteBuilder build_records,
+                                          std::shared_ptr<const void> pin) {
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> sequence, submit_rewrite(layer, build_records, pin));
+  if (!sequence) co_return false;
+  pin = nullptr;  // The pending records keep it.
+  CO_RETURN_IF_ERROR(co_await context_->journal.wait_until_acknowledged(*sequence));
+  co_return true;
 }
 
 Task<Result<>> Volume::commit(Record record, std::shared_ptr<const void> pin, TimePoint deadline) {
@@ -83,16 +129,6 @@ Task<> Volume::wait_for_commit_step(size_t extent_count) const {
     (void)co_await context_->journal.wait_until_acknowledged(context_->journal.get_last_sequence(), deadline);
   }
   co_await wait_for_step(2 * extent_count);
-}
-
-Task<Result<>> Volume::commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents) {
-  if (extents.empty()) {
-    abandon_chunk(chunk.chunk);
-    co_return {};
-  }
-  Record record = make_extent_record(type, extents);
-  record.is_rewrite = true;
-  co_return co_await commit(std::move(record), std::move(chunk.pin));
 }
 
 void Volume::abandon_chunk(const Chunk& chunk) {

@@ -67,7 +67,9 @@ class Volume {
   uint32_t get_epoch() const { return epoch_; }
   VolumeContext& get_context() const { return *context_; }
   Runtime& get_runtime() const { return context_->services.runtime; }
-  VolumeState& get_state() { return state_; }
+  const VolumeState& get_state() const { return state_; }
+  // For loading and for the bookkeeping of flushes, checkpoints and GC. Content changes only through records.
+  VolumeState& get_mutable_state() { return state_; }
   ChunkWriteQueue& get_chunk_writes() { return chunk_writes_; }
   SharedChunks& get_shared_chunks() { return shared_chunks_; }
   LossState& get_loss() { return loss_; }
@@ -80,14 +82,18 @@ class Volume {
   SequentialStream& get_read_stream() { return read_stream_; }
   ClosedLoopDetector& get_closed_loop_detector() { return closed_loop_detector_; }
   // Held while the checkpoint is rewritten or carried forward.
-  Semaphore& get_checkpoint_lock() { return checkpoint_lock_; }
+  auto lock_checkpoint() { return checkpoint_lock_.acquire(); }
+  bool is_checkpoint_locked() const { return checkpoint_lock_.get_available() == 0; }
   // Held by a GC pass, and to replace the base of the index, which a pass relies on.
-  Semaphore& get_base_lock() { return base_lock_; }
+  auto lock_base() { return base_lock_.acquire(); }
+  bool is_base_locked() const { return base_lock_.get_available() == 0; }
+  bool has_base_lock_waiters() const { return base_lock_.has_waiters(); }
   // Notified when the phase or the undecided blocks change, and when a client write or a flush ends.
   Condition& get_progress() { return progress_; }
 
   Phase get_phase() const { return phase_; }
-  // A closed volume stays closed.
+  // A closed volume stays closed. Otherwise the phases advance in order, except that kRecovered is optional, any phase
+  // may close, and kDraining may return to kServing.
   void set_phase(Phase phase);
   // For a volume that has replayed records which another recoverer may discard. Until the adoption makes them final,
   // reads of the blocks that they change wait, and no sweep record is published.
@@ -115,10 +121,20 @@ class Volume {
   void set_last_write_time(TimePoint time) { last_write_time_ = time; }
   bool is_write_idle(TimePoint now) const { return now - last_write_time_ > context_->settings.idle_timeout; }
 
-  // Appends the record to the journal and returns its batch. Returns kSessionEnded if the volume is closed.
+  // Appends a record other than a rewrite to the journal, and returns its batch. Returns kSessionEnded if the volume is
+  // closed.
   Result<uint64_t> submit(Record record, std::shared_ptr<const void> pin = nullptr);
   // Submits the record before its first suspension, and waits until it is applied.
   Task<Result<>> commit(Record record, std::shared_ptr<const void> pin = nullptr, TimePoint deadline = kNoDeadline);
+  // The one way to store existing content again: by a flush, a carry-forward, GC, or the decision of a former journal.
+  // A rewrite that covered a newer write would restore old data. So build_records compares its sources with the state,
+  // and leaves out the pending blocks, which unacknowledged records change in that layer. It cannot suspend, and its
+  // records are checked and submitted at once. Returns the last one's batch, or nullopt if there was none.
+  using RewriteBuilder = absl::FunctionRef<std::vector<Record>(const BlockSet& pending)>;
+  Result<std::optional<uint64_t>> submit_rewrite(VolumeLayer layer, RewriteBuilder build_records,
+                                                 const std::shared_ptr<const void>& pin = nullptr);
+  // As submit_rewrite, and waits until the records are applied. Returns whether there were any.
+  Task<Result<bool>> commit_rewrite(VolumeLayer layer, RewriteBuilder build_records, std::shared_ptr<const void> pin);
   // Called before a step of background work that takes about as long as lookup_count lookups.
   Task<> wait_for_step(size_t lookup_count) const {
     return context_->index_cache.get_steps().wait_for_turn(lookup_count * kLookupTime);
@@ -126,8 +142,6 @@ class Volume {
   // As wait_for_step, before the extents of a record are chosen. It also keeps large records in separate batches,
   // because all records of a batch are applied in one iteration.
   Task<> wait_for_commit_step(size_t extent_count) const;
-  // Commits a rewrite of the extents, all of which are in the chunk. With no extents, deletes the chunk instead.
-  Task<Result<>> commit_chunk(RecordType type, UncommittedChunk chunk, std::vector<Extent> extents);
   // Deletes a chunk that no record refers to.
   void abandon_chunk(const Chunk& chunk);
   // Called for each of the volume's records, in order, when it is acknowledged.
@@ -157,6 +171,8 @@ class Volume {
   bool has_uncommitted_chunks() { return static_cast<uint32_t>(get_sweep_watermark()) != next_chunk_sequence_; }
 
  private:
+  // Returns the record's batch. It must not change a block in excluded.
+  Result<uint64_t> append_record(Record record, std::shared_ptr<const void> pin, const BlockSet* excluded);
   void drop_expired_pins();
 
   std::shared_ptr<VolumeContext> context_;

@@ -18,9 +18,12 @@ BlockSet VolumeState::IndexChanges::merge_ranges() const {
   return blocks;
 }
 
-void VolumeState::add_pending(const Record& record, std::shared_ptr<const void> pin) {
+void VolumeState::add_pending(const Record& record, std::shared_ptr<const void> pin, const BlockSet* excluded) {
   pending_.push_back({.record = record, .pin = std::move(pin)});
   if (has_extents(record.type)) pending_.back().extents = decode_extents(record.payload.span()).value();
+  if (excluded == nullptr) return;
+  STREW_CHECK(has_extents(record.type) || !excluded->overlaps(record.blocks));
+  for (const Extent& extent : pending_.back().extents) STREW_CHECK(!excluded->overlaps(extent.blocks));
 }
 
 std::vector<ChunkId> VolumeState::apply_pending(uint64_t sequence) {
@@ -171,11 +174,9 @@ BlockSource VolumeState::find_latest(uint64_t block) const {
   return result;
 }
 
-BlockSet VolumeState::get_pending_memtable_changes() const { return get_pending_changes(RecordType::kData); }
-BlockSet VolumeState::get_pending_index_changes() const { return get_pending_changes(RecordType::kRelocation); }
-
 // A mapping changes both the memtable and the index.
-BlockSet VolumeState::get_pending_changes(RecordType other_type) const {
+BlockSet VolumeState::get_pending_changes(VolumeLayer layer) const {
+  const RecordType other_type = layer == VolumeLayer::kMemtable ? RecordType::kData : RecordType::kRelocation;
   BlockSet blocks;
   for (const PendingRecord& pending : pending_) {
     if (pending.record.type != RecordType::kMapping && pending.record.type != other_type) continue;

@@ -4,7 +4,7 @@
 // - Readers see acknowledged records only. The memtable takes precedence over the index.
 // - Recovery keeps a prefix of the journal. So a new record may rely on every record submitted before it.
 // - An internal rewrite (flush, carry-forward, GC) covers only blocks that no pending record changes. That keeps it
-//   from restoring old data.
+//   from restoring old data. Volume::submit_rewrite applies this rule, and add_pending asserts it.
 #pragma once
 
 #include <deque>
@@ -36,10 +36,12 @@ using Memtable = absl::btree_map<uint64_t, MemtableEntry>;
 // The content of some blocks: in memory, or described by an extent.
 using BlockSource = std::variant<Buffer, Extent>;
 
+enum class VolumeLayer : uint8_t { kMemtable, kIndex };
+
 class VolumeState {
  public:
-  // The pin is kept until the record is applied.
-  void add_pending(const Record& record, std::shared_ptr<const void> pin);
+  // The pin is kept until the record is applied. The record must not change a block in excluded.
+  void add_pending(const Record& record, std::shared_ptr<const void> pin, const BlockSet* excluded = nullptr);
   // Applies the oldest pending record. Returns the chunks that are no longer referenced.
   std::vector<ChunkId> apply_pending(uint64_t sequence);
   // Sets the checkpoint of a volume that is being loaded. Its content is added through get_index().
@@ -58,10 +60,10 @@ class VolumeState {
   // Whether an applied or pending record has a tag with this ID, in the bits of mask.
   bool has_submitted_write(uint64_t id, uint64_t mask = UINT64_MAX) const;
   AppliedWrites& get_applied_writes() { return applied_writes_; }
+  const AppliedWrites& get_applied_writes() const { return applied_writes_; }
 
-  // The blocks that pending records change in the memtable, or in the index.
-  BlockSet get_pending_memtable_changes() const;
-  BlockSet get_pending_index_changes() const;
+  // The blocks that pending records change in the layer.
+  BlockSet get_pending_changes(VolumeLayer layer) const;
 
   Memtable& get_memtable() { return memtable_; }
   const Memtable& get_memtable() const { return memtable_; }
@@ -89,6 +91,7 @@ class VolumeState {
     uint64_t extent_count = 0;
   };
   IndexChanges& get_index_changes() { return index_changes_; }
+  const IndexChanges& get_index_changes() const { return index_changes_; }
 
   // Lower bounds on the batches that the memtable and the index need.
   uint64_t get_memtable_sequence() const { return memtable_sequence_; }
@@ -113,7 +116,6 @@ class VolumeState {
   std::vector<ChunkId> apply_extents(RecordType type, std::span<const Extent> extents, uint64_t sequence);
   std::vector<ChunkId> apply_root(wire::VolumeRoot root, uint64_t sequence);
   void erase_from_memtable(std::span<const Extent> extents);
-  BlockSet get_pending_changes(RecordType other_type) const;
 
   Memtable memtable_;
   std::deque<BlockWrite> writes_;  // In journal order: those of all memtable entries, and some that were replaced.

@@ -223,7 +223,7 @@ bool may_repeat_undo_a_write(const VolumeState& state, const WriteRequest& reque
 }
 
 // True if an earlier attempt may have been applied although no tag has the ID of this one.
-bool is_earlier_attempt_unknown(VolumeState& state, const WriteRequest& request) {
+bool is_earlier_attempt_unknown(const VolumeState& state, const WriteRequest& request) {
   if (state.get_applied_writes().has_dropped_tag_since(request.attempt->tag_generation)) return true;
   const WriteTag tag = make_tags(request).front();
   return request.attempt->is_renumbered && (state.has_submitted_write(tag.id, WriteTag::kStableIdMask) ||

@@ -43,7 +43,7 @@ Task<Result<wire::VolumeRecord>> complete_move(VolumeContext& context,
 }
 
 Task<Result<>> store_in_chunks(Volume& volume) {
-  VolumeState& state = volume.get_state();
+  const VolumeState& state = volume.get_state();
   Journal& journal = volume.get_context().journal;
   const TimePoint deadline = volume.get_runtime().now() + kDrainTimeout;
   while (volume.get_write_count() > 0) {
@@ -60,7 +60,7 @@ Task<Result<>> store_in_chunks(Volume& volume) {
   }
   // A checkpoint that is in progress has taken the changes, but has not committed them.
   // A merge does not commit once the volume is draining.
-  (void)co_await volume.get_checkpoint_lock().acquire();
+  (void)co_await volume.lock_checkpoint();
   if (!state.get_index_changes().ranges.empty()) CO_RETURN_IF_ERROR(co_await write_checkpoint(volume));
   co_return {};
 }
@@ -87,7 +87,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes) {
   size_t run_bytes = 0;
   for (const wire::VolumeRoot::Run& run : volume.get_state().get_root().runs()) run_bytes += run.ByteSizeLong();
   if (root_bytes <= max_bytes + run_bytes) {
-    VolumeIndex& index = volume.get_state().get_index();
+    VolumeIndex& index = volume.get_mutable_state().get_index();
     if (!index.is_merging()) index.request_merge();
     return make_error(ErrorCode::kBusy, "its index root has {} bytes, and is being merged to fit the limit of {}",
                       root_bytes, max_bytes);

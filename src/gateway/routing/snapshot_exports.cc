@@ -237,12 +237,12 @@ Task<Result<std::shared_ptr<Volume>>> SnapshotExports::load_view(std::shared_ptr
   volume->apply_loss_record(record);
   CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, decode_root(to_bytes(root_bytes)));
   CO_RETURN_IF_ERROR(
-      co_await load_index(*volume, root, volume->get_state().get_index(), make_read_error_handler(*volume)));
+      co_await load_index(*volume, root, volume->get_mutable_state().get_index(), make_read_error_handler(*volume)));
   // Older releases stored snapshots with undecided blocks. The index has only the earlier content of those.
-  volume->get_state().set_root(root);
-  const UndecidedBlocks undecided = std::exchange(volume->get_state().get_undecided(), {});
+  volume->get_mutable_state().set_root(root);
+  const UndecidedBlocks undecided = std::exchange(volume->get_mutable_state().get_undecided(), {});
   for (const UndecidedBlocks::Entry& entry : undecided.get_entries()) {
-    volume->get_state().get_index().assign(make_lost_extents(entry.blocks));
+    volume->get_mutable_state().get_index().assign(make_lost_extents(entry.blocks));
   }
   volume->set_phase(Volume::Phase::kRecovered);
   view->volume = volume;

@@ -89,7 +89,7 @@ Task<Result<CollectionPass>> CollectionPass::start(std::shared_ptr<LockedVolume>
 bool CollectionPass::is_finished() const {
   Volume& volume = *locked_->volume;
   return victims_.empty() || has_remainder_only_ || volume.get_phase() != Volume::Phase::kServing ||
-         (has_stepped_ && volume.get_base_lock().has_waiters());
+         (has_stepped_ && volume.has_base_lock_waiters());
 }
 
 // A merge of a large index ends more often than a scan, so a pass that started again each time would move nothing.
@@ -109,7 +109,7 @@ Task<std::shared_ptr<LockedVolume>> CollectionPass::resume_after_merge() {
     for (const Extent& extent : extents) victim.add_reference(extent, 0);
   }
   locked_ = nullptr;
-  locked_ = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+  locked_ = std::make_shared<LockedVolume>(volume, co_await volume->lock_base());
   if (index.get_base_merge_count() > merge_count) co_return nullptr;
   volume->get_runtime().count_event("gc.pass_resumed");
   co_return locked_;

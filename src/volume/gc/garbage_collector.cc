@@ -41,17 +41,16 @@ double get_idle_factor(double reclaim_ratio) {
 bool GarbageCollector::can_collect(Volume& volume) const {
   const auto history = histories_.find(volume.get_id());
   const bool is_lock_held = history != histories_.end() && !history->second.lock.expired();
-  const Semaphore& lock = volume.get_base_lock();
   return volume.get_phase() == Volume::Phase::kServing &&
-         (is_lock_held ? !lock.has_waiters() : lock.get_available() > 0) && !context_.journal.is_stalled() &&
-         context_.services.chunks.check_writable(wire::TRAFFIC_GC);
+         (is_lock_held ? !volume.has_base_lock_waiters() : !volume.is_base_locked()) &&
+         !context_.journal.is_stalled() && context_.services.chunks.check_writable(wire::TRAFFIC_GC);
 }
 
 bool GarbageCollector::needs_examination(Volume& volume, double min_score) {
   History& history = histories_[volume.get_id()];
   if (history.epoch != volume.get_epoch()) history = {.epoch = volume.get_epoch()};
   history.timeline.add_sample(volume.get_next_serial(), clock_blocks_);
-  VolumeIndex& index = volume.get_state().get_index();
+  VolumeIndex& index = volume.get_mutable_state().get_index();
   const std::optional<Examination>& last = history.examination;
   const bool is_unchanged = last && last->chunk_change_count == volume.get_chunk_change_count() &&
                             last->live_blocks == index.get_live_blocks() &&
@@ -61,7 +60,7 @@ bool GarbageCollector::needs_examination(Volume& volume, double min_score) {
 
 Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score) {
   History& history = histories_[volume.get_id()];
-  VolumeIndex& index = volume.get_state().get_index();
+  VolumeIndex& index = volume.get_mutable_state().get_index();
   const Examination examination{volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
   if (!index.has_chunk_table()) index.request_resolution();
   const TimePoint now = context_.services.runtime.now();
@@ -181,7 +180,7 @@ Task<Result<CollectionPass>> GarbageCollector::start_pass(std::shared_ptr<Volume
                                                           std::vector<ChunkUsage> victims, bool can_leave_remainder) {
   std::shared_ptr<LockedVolume> locked = histories_[volume->get_id()].lock.lock();
   if (locked == nullptr || locked->volume != volume) {
-    locked = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+    locked = std::make_shared<LockedVolume>(volume, co_await volume->lock_base());
     histories_[volume->get_id()].lock = locked;
   }
   co_return co_await CollectionPass::start(std::move(locked), std::move(victims), can_leave_remainder);
@@ -208,7 +207,7 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
                         1);
     steps.spawn(run_step(co_await pass->take_step()));
   }
-  volume->get_state().get_index().request_prompt_resolution();
+  volume->get_mutable_state().get_index().request_prompt_resolution();
 }
 
 Task<> GarbageCollector::merge_short_chunks() {

@@ -85,17 +85,19 @@ Task<Result<bool>> commit_relocations(Volume& volume, std::span<const Relocation
   co_await volume.wait_for_commit_step(relocations.size());
   // A handoff needs an index that no longer changes.
   if (volume.get_phase() != Volume::Phase::kServing) co_return false;
-  const BlockSet pending = volume.get_state().get_pending_index_changes();
-  std::vector<Extent> extents;
-  extents.reserve(relocations.size());
-  for (const auto& [source, target] : relocations) {
-    if (append_unchanged_parts(volume, source, target, pending, extents)) {
-      volume.get_runtime().count_event("gc.overwritten_extent_skipped");
+  STREW_CHECK(volume.is_base_locked());
+  const auto relocate_unchanged_blocks = [&](const BlockSet& pending) -> std::vector<Record> {
+    std::vector<Extent> extents;
+    extents.reserve(relocations.size());
+    for (const auto& [source, target] : relocations) {
+      if (append_unchanged_parts(volume, source, target, pending, extents)) {
+        volume.get_runtime().count_event("gc.overwritten_extent_skipped");
+      }
     }
-  }
-  if (extents.empty()) co_return false;
-  CO_RETURN_IF_ERROR(co_await volume.commit(make_extent_record(RecordType::kRelocation, extents), std::move(pin)));
-  co_return true;
+    if (extents.empty()) return {};
+    return {make_extent_record(RecordType::kRelocation, extents)};
+  };
+  co_return co_await volume.commit_rewrite(VolumeLayer::kIndex, relocate_unchanged_blocks, std::move(pin));
 }
 
 Task<Result<>> copy_to_own_chunk(Volume& volume, std::vector<LiveExtent> group) {

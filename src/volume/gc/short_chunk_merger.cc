@@ -88,7 +88,7 @@ Task<std::vector<ChunkUsage>> ShortChunkMerger::find_victims(Volume& volume) {
   const TimePoint now = context_.services.runtime.now();
   if (now < next_pass_time_) co_return {};
   Round& round = rounds_[volume.get_id()];
-  VolumeIndex& index = volume.get_state().get_index();
+  VolumeIndex& index = volume.get_mutable_state().get_index();
   const uint64_t pass_blocks = get_pass_blocks(kMinChunksPerMerge, settings.chunk_blocks, index.get_extent_count());
   std::vector<ChunkUsage> victims;
   uint64_t outdated_blocks = 0;

@@ -42,7 +42,7 @@ Task<Result<>> commit_root(Volume& volume, wire::VolumeRoot root, ChunkPins pins
 }
 
 bool should_rewrite_runs(Volume& volume) {
-  VolumeState& state = volume.get_state();
+  const VolumeState& state = volume.get_state();
   uint64_t stored_count = state.get_index_changes().extent_count;
   for (const wire::VolumeRoot::Run& run : state.get_root().runs()) stored_count += run.extent_count();
   const uint64_t live_count = state.get_index().get_overlay().get_extent_count();
@@ -53,9 +53,10 @@ bool should_rewrite_runs(Volume& volume) {
               kMaxShortRunCount + 2 * live_count / get_extents_per_run(volume.get_context().settings.chunk_blocks));
 }
 
-// Requires the checkpoint lock. Takes the changes before its first suspension.
+// Takes the changes before its first suspension.
 Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
-  VolumeState& state = volume.get_state();
+  STREW_CHECK(volume.is_checkpoint_locked());
+  VolumeState& state = volume.get_mutable_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
   VolumeState::IndexChanges changes = std::exchange(state.get_index_changes(), {});
@@ -80,6 +81,26 @@ Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
   co_return {};
 }
 
+// Returns the records that append the changes since the checkpoint again.
+std::vector<Record> build_carried_relocations(Volume& volume, const BlockSet& pending) {
+  VolumeState& state = volume.get_mutable_state();
+  BlockSet carried;
+  // Applying the records counts the extents again.
+  const BlockSet changed_blocks = std::exchange(state.get_index_changes(), {}).merge_ranges();
+  for (const auto& [first, end] : changed_blocks.get_intervals()) {
+    state.get_index_changes().ranges.push_back({first, end});
+    pending.visit_gaps({first, end}, [&](BlockRange gap) { carried.add(gap); });
+  }
+  const std::vector<Extent> extents = state.get_index().get_overlay().list_extents(carried);
+  std::vector<Record> records;
+  for (std::span<const Extent> remaining = extents; !remaining.empty();) {
+    Record record = make_extent_record(RecordType::kRelocation, take_front(remaining, kExtentsPerRecord));
+    volume.get_runtime().count_event("checkpoint.bytes_carried", record.payload.size());
+    records.push_back(std::move(record));
+  }
+  return records;
+}
+
 Task<> delete_gradually(Volume& volume, std::span<const ChunkId> ids) {
   for (; ids.size() > kDeletesPerStep; ids = ids.subspan(kDeletesPerStep)) {
     volume.delete_chunks(ids.first(kDeletesPerStep));
@@ -95,7 +116,7 @@ Result<> check_serving(const Volume& volume) {
 
 // After a failure it deletes what it has written, because each attempt may write as much as the whole index.
 Task<Result<MergedBase>> write_base(Volume& volume, ChunkPins& pins) {
-  VolumeIndex& index = volume.get_state().get_index();
+  VolumeIndex& index = volume.get_mutable_state().get_index();
   std::vector<ChunkId> written_ids;
   const auto write_chunk = [&](BufferChain data) -> Task<Result<Chunk>> {
     CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, std::move(data), pins));
@@ -122,7 +143,7 @@ Task<Result<>> append_runs(Volume& volume, const ExtentMap& map, const BlockSet*
 }
 
 Task<> prepare_capture(Volume& volume) {
-  VolumeState& state = volume.get_state();
+  const VolumeState& state = volume.get_state();
   const uint64_t max_rewritten_count =
       kMaxCaptureRewriteRuns * get_extents_per_run(volume.get_context().settings.chunk_blocks);
   // Without this, each generation of clones would add to the runs.
@@ -135,12 +156,12 @@ Task<> prepare_capture(Volume& volume) {
 }
 
 Task<Result<>> write_checkpoint(Volume& volume) {
-  const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  const Semaphore::Permit lock = co_await volume.lock_checkpoint();
   co_return co_await commit_runs(volume, should_rewrite_runs(volume));
 }
 
 Task<Result<>> rewrite_checkpoint(Volume& volume) {
-  const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  const Semaphore::Permit lock = co_await volume.lock_checkpoint();
   if (volume.get_state().get_index().is_merging() || volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kBusy, "volume {} is being merged or handed off", volume.get_id());
   }
@@ -148,24 +169,12 @@ Task<Result<>> rewrite_checkpoint(Volume& volume) {
 }
 
 Task<Result<>> carry_index_forward(Volume& volume) {
-  const Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
-  VolumeState& state = volume.get_state();
+  const Semaphore::Permit lock = co_await volume.lock_checkpoint();
+  VolumeState& state = volume.get_mutable_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
-  const BlockSet pending = state.get_pending_index_changes();
-  BlockSet carried;
-  // Applying the records counts the extents again.
-  const BlockSet changed_blocks = std::exchange(state.get_index_changes(), {}).merge_ranges();
-  for (const auto& [first, end] : changed_blocks.get_intervals()) {
-    state.get_index_changes().ranges.push_back({first, end});
-    pending.visit_gaps({first, end}, [&](BlockRange gap) { carried.add(gap); });
-  }
-  const std::vector<Extent> extents = state.get_index().get_overlay().list_extents(carried);
-  for (std::span<const Extent> remaining = extents; !remaining.empty();) {
-    Record record = make_extent_record(RecordType::kRelocation, take_front(remaining, kExtentsPerRecord));
-    volume.get_runtime().count_event("checkpoint.bytes_carried", record.payload.size());
-    CO_RETURN_IF_ERROR(volume.submit(std::move(record)));
-  }
+  CO_RETURN_IF_ERROR(volume.submit_rewrite(
+      VolumeLayer::kIndex, [&](const BlockSet& pending) { return build_carried_relocations(volume, pending); }));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, {}));
   state.set_index_sequence(root.first_sequence());
   volume.get_runtime().count_event("checkpoint.carried");
@@ -174,8 +183,8 @@ Task<Result<>> carry_index_forward(Volume& volume) {
 }
 
 Task<Result<>> merge_overlay(Volume& volume) {
-  VolumeState& state = volume.get_state();
-  Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  VolumeState& state = volume.get_mutable_state();
+  Semaphore::Permit lock = co_await volume.lock_checkpoint();
   CO_RETURN_IF_ERROR(check_serving(volume));
   state.get_index().begin_merge();
   const ScopeExit end_merge([&] { state.get_index().cancel_merge(); });
@@ -187,8 +196,8 @@ Task<Result<>> merge_overlay(Volume& volume) {
   ChunkPins pins;
   CO_ASSIGN_OR_RETURN(const MergedBase merged, co_await write_base(volume, pins));
 
-  Semaphore::Permit base_lock = co_await volume.get_base_lock().acquire();
-  lock = co_await volume.get_checkpoint_lock().acquire();
+  Semaphore::Permit base_lock = co_await volume.lock_base();
+  lock = co_await volume.lock_checkpoint();
   CO_RETURN_IF_ERROR(check_serving(volume));
   wire::VolumeRoot root = state.get_root();
   const bool is_migration = !root.base().chunks().empty() && !root.base().is_segmented();

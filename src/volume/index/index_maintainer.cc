@@ -17,7 +17,7 @@ constexpr Duration kFailureDelay = 1s;
 constexpr size_t kFreedBlocksPerStep = 1024;
 
 Task<> free_volume(std::shared_ptr<Volume> volume) {
-  VolumeState state = std::exchange(volume->get_state(), {});
+  VolumeState state = std::exchange(volume->get_mutable_state(), {});
   co_await clear_gradually(state.get_memtable(), kFreedBlocksPerStep);
   co_await state.get_index().replace_base(nullptr).free_memory();
   co_await volume->get_shared_chunks().free_memory();
@@ -51,7 +51,7 @@ Task<> IndexMaintainer::run_job(std::shared_ptr<Volume> volume, Job job) {
   Activity& activity = activities_[volume->get_id()];
   activity.is_busy = true;
   activity.is_unloaded = job == Job::kUnload;
-  VolumeIndex& index = volume->get_state().get_index();
+  VolumeIndex& index = volume->get_mutable_state().get_index();
   const auto delete_chunk = [&](const ChunkId& id) { volume->delete_chunks({&id, 1}); };
   Result<> result;
   switch (job) {
@@ -99,7 +99,7 @@ Task<> IndexMaintainer::run() {
     context_.index_cache.evict_excess(IndexAccess::kClient);
     const TimePoint now = context_.services.runtime.now();
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
-      VolumeIndex& index = volume->get_state().get_index();
+      VolumeIndex& index = volume->get_mutable_state().get_index();
       Activity& activity = activities_[volume->get_id()];
       if (index.take_use_flag()) {
         activity.last_use_time = now;

@@ -73,7 +73,7 @@ class LossAudit {
   }
 
   Task<Result<>> examine_volume() {
-    VolumeState& state = volume_.get_state();
+    const VolumeState& state = volume_.get_state();
     const wire::VolumeRoot root = state.get_root();
     VolumeIndex index;
     index.replace_base(open_base(volume_, root.base(), make_error_handler()));

@@ -80,7 +80,7 @@ Task<Result<>> mark_unreadable_blocks(Volume& volume, const LossFindings& findin
 }
 
 Task<Result<>> replace_data_chunks(std::shared_ptr<Volume> volume, const LossFindings& findings) {
-  const auto locked = std::make_shared<LockedVolume>(volume, co_await volume->get_base_lock().acquire());
+  const auto locked = std::make_shared<LockedVolume>(volume, co_await volume->lock_base());
   std::map<uint64_t, std::vector<Extent>> extents_by_serial;
   CO_RETURN_IF_ERROR(co_await scan_index(*volume, [&](const Extent& extent) {
     if (is_replaceable(findings, extent.chunk)) extents_by_serial[extent.chunk.id.get_serial()].push_back(extent);
@@ -113,7 +113,7 @@ bool needs_rewrite(const LossFindings& findings) {
 Task<Result<>> rewrite_lost_chunks(std::shared_ptr<Volume> volume, SnapshotMaintainer& snapshots,
                                    const LossFindings& findings) {
   if (has_replaceable_base(findings)) {
-    volume->get_state().get_index().request_merge();
+    volume->get_mutable_state().get_index().request_merge();
     volume->get_runtime().count_event("loss.merge_requested");
   }
   if (!findings.run_chunks.empty()) {

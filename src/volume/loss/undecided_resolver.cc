@@ -32,7 +32,7 @@ Task<Result<>> wait_for_pending_overwrites(Volume& volume) {
   Journal& journal = volume.get_context().journal;
   while (true) {
     CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(kNoDeadline));
-    const BlockSet pending = volume.get_state().get_pending_memtable_changes();
+    const BlockSet pending = volume.get_state().get_pending_changes(VolumeLayer::kMemtable);
     const auto is_undecided = [&](const auto& interval) {
       return volume.get_state().get_undecided().overlaps({interval.first, interval.second});
     };
@@ -58,7 +58,7 @@ bool may_be_inherited(const RecoveredJournal& decided, VolumeId volume, const Un
 }
 
 void resolve_tentative_tags(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
-  AppliedWrites& applied = volume.get_state().get_applied_writes();
+  AppliedWrites& applied = volume.get_mutable_state().get_applied_writes();
   const UndecidedBlocks::Entry* entry = volume.get_state().get_undecided().find_entry(former_journal);
   if (entry == nullptr) return;
   if (const auto recovered = decided.volumes.find(volume.get_id()); recovered != decided.volumes.end()) {
@@ -75,7 +75,7 @@ void resolve_tentative_tags(Volume& volume, JournalId former_journal, const Reco
 
 // Appends the kept writes to the volume's own journal. The other blocks of the entry keep their earlier content.
 Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
-  VolumeState& state = volume.get_state();
+  VolumeState& state = volume.get_mutable_state();
   const auto list_writes = [&]() -> Result<std::vector<Record>> {
     const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(former_journal);
     if (entry == nullptr) return {};
@@ -87,7 +87,9 @@ Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const Re
   CO_ASSIGN_OR_RETURN(writes, list_writes());
   resolve_tentative_tags(volume, former_journal, decided);
   const auto tracker = volume.track_write();
-  for (Record& write : writes) CO_RETURN_IF_ERROR(volume.submit(std::move(write)));
+  // No pending record changes an undecided block, so no write is left out.
+  CO_RETURN_IF_ERROR(
+      volume.submit_rewrite(VolumeLayer::kMemtable, [&](const BlockSet& /*pending*/) { return std::move(writes); }));
   Journal& journal = volume.get_context().journal;
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
   state.get_undecided().remove_entry(former_journal);

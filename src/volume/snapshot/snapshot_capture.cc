@@ -13,7 +13,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
     co_return make_error(ErrorCode::kBusy, "volume {} has undecided blocks: see `strew status`", volume.get_id());
   }
   // Without a checkpoint in progress, the index is exactly the root plus the index changes.
-  Semaphore::Permit lock = co_await volume.get_checkpoint_lock().acquire();
+  Semaphore::Permit lock = co_await volume.lock_checkpoint();
   co_await prepare_capture(volume);
   if (volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", volume.get_id());
@@ -23,7 +23,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "an earlier capture has not ended");
   shared.begin_capture();
   const ScopeExit end_capture([&] { shared.end_capture(volume.get_next_serial()); });
-  VolumeState& state = volume.get_state();
+  const VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   ExtentMap changes;
   const auto add_changes = [&](std::span<const Extent> extents) { changes.assign(extents); };

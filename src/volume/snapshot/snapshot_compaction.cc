@@ -348,7 +348,7 @@ class Compaction {
 
   // If this does not happen, the volume keeps the old chunks, which then hold a second copy of some blocks.
   Task<Result<>> relocate_volume_extents() {
-    const Semaphore::Permit lock = co_await volume_.get_base_lock().acquire();
+    const Semaphore::Permit lock = co_await volume_.lock_base();
     std::vector<std::deque<Relocation>> moves_by_target(targets_.size());
     CO_RETURN_IF_ERROR(co_await scan_index(volume_, [&](const Extent& extent) {
       visit_moves(extent, [&](const Relocation& move, size_t index) { moves_by_target[index].push_back(move); });

@@ -58,7 +58,7 @@ Task<Result<std::vector<LiveExtent>>> find_inherited_extents(Volume& volume, uin
 Task<Result<>> copy_inherited_blocks(Volume& volume, Progress& progress) {
   for (uint64_t cursor = 0; cursor < kBlockAddressLimit;) {
     co_await yield_to_io();
-    const Semaphore::Permit lock = co_await volume.get_base_lock().acquire();
+    const Semaphore::Permit lock = co_await volume.lock_base();
     CO_ASSIGN_OR_RETURN(std::vector<LiveExtent> inherited, co_await find_inherited_extents(volume, cursor));
     for (const auto& group : split_into_groups(std::move(inherited), volume.get_context().settings.chunk_blocks)) {
       CO_RETURN_IF_ERROR(check_attached(volume));
@@ -83,7 +83,7 @@ Task<Result<>> replace_inherited_blocks(Volume& volume, Progress& progress) {
 
 // A merge that is already running may keep parts of the inherited base, so the request follows its end.
 Task<Result<>> replace_inherited_index(Volume& volume) {
-  VolumeIndex& index = volume.get_state().get_index();
+  VolumeIndex& index = volume.get_mutable_state().get_index();
   for (bool is_requested = false; !is_requested || index.is_merge_requested();) {
     CO_RETURN_IF_ERROR(check_attached(volume));
     if (!index.is_merging() && !std::exchange(is_requested, true)) index.request_merge();

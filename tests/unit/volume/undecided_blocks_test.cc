@@ -161,7 +161,7 @@ class RandomHistory {
   }
 
   void rewrite_memtable(const std::function<Record(uint64_t block, uint8_t value)>& make_record) {
-    const BlockSet pending = state_.get_pending_memtable_changes();
+    const BlockSet pending = state_.get_pending_changes(VolumeLayer::kMemtable);
     for (const auto& [block, entry] : state_.get_memtable()) {
       if (pending.overlaps({block, block + 1})) continue;
       Record record = make_record(block, entry.data.data()[0]);
@@ -182,7 +182,7 @@ class RandomHistory {
 
   void carry_index() {
     if (std::exchange(has_pending_root_, true)) return;
-    const std::vector<Extent> extents = list_index(state_, state_.get_pending_index_changes());
+    const std::vector<Extent> extents = list_index(state_, state_.get_pending_changes(VolumeLayer::kIndex));
     if (!extents.empty()) submit_record(make_extent_record(RecordType::kRelocation, extents));
     wire::VolumeRoot root;
     root.set_first_sequence(first_unacknowledged_);
@@ -206,7 +206,7 @@ class RandomHistory {
 
   void resolve_newest_entry() {
     if (resolution_ || state_.get_undecided().get_entries().empty()) return;
-    const BlockSet pending = state_.get_pending_memtable_changes();
+    const BlockSet pending = state_.get_pending_changes(VolumeLayer::kMemtable);
     for (const auto& [first, end] : pending.get_intervals()) {
       if (state_.get_undecided().overlaps({first, end})) return;
     }

@@ -31,6 +31,19 @@ BlockSource find_applied(const VolumeState& state, uint64_t block) {
   return result;
 }
 
+TEST(VolumeStateDeathTest, RewriteOfABlockThatAPendingWriteChangesAborts) {
+  VolumeState state;
+  state.add_pending(make_data_record(5, 1), nullptr);
+  const BlockSet pending = state.get_pending_changes(VolumeLayer::kMemtable);
+  const auto make_mapping = [](BlockRange blocks) {
+    return make_record(RecordType::kMapping, {blocks, Extent::Kind::kStored, make_state_chunk(1)});
+  };
+  state.add_pending(make_data_record(4, 0), nullptr, &pending);
+  state.add_pending(make_mapping({6, 8}), nullptr, &pending);
+  EXPECT_DEATH(state.add_pending(make_data_record(5, 0), nullptr, &pending), "excluded");
+  EXPECT_DEATH(state.add_pending(make_mapping({4, 7}), nullptr, &pending), "excluded");
+}
+
 TEST(AppliedWritesTest, TagStaysUntilItsSlotIsReusedOrReleasedOrItIsTheOldest) {
   AppliedWrites writes;
   for (uint64_t index = 0; index <= AppliedWrites::kMaxRootTagCount + 2; ++index) {
