@@ -1,5 +1,7 @@
 # A rollback or deletion ran while a client's record was lost or queued
 
+The [client flag](design/client-flag.md) has since replaced this mechanism and its tests.
+
 **Found by** a review of [the relay of client records](unrecorded-clients.md). Both cases were then reproduced with a client that connected in a control outage, and whose gateway stayed down.
 
 **Symptom.** After all nodes had restarted, a rollback replaced the client's data. After 2,000 clients with distinct addresses, a deletion overtook its record.

@@ -1,5 +1,7 @@
 # A client reconnected to the successor of its deleted volume
 
+The [client flag](design/client-flag.md) has since replaced this mechanism and its tests.
+
 **Found by** a review of the fix for an independent test's find.
 
 **Symptom.** A client opened a volume by its plain name while its gateway reached no controller. The volume was deleted and created again. After a restart of the gateway, the client's reconnect opened the new volume.

@@ -1,5 +1,7 @@
 # A renamed gateway allowed a deletion under its client
 
+The [client flag](design/client-flag.md) has since replaced this mechanism and its tests.
+
 **Found by** a review of [the marks of gateways](lost-or-queued-client-records.md).
 
 **Symptom.** 801 clients connected in a control outage, and their gateway and all nodes were killed. When the gateway started under another name, a pending `volume delete` without `--force` deleted the volume of one of them.

@@ -1,5 +1,7 @@
 # A rollback ran under a client that nothing had recorded
 
+The [client flag](design/client-flag.md) has since replaced this mechanism and its tests.
+
 **Found by** a review of fencing, and reproduced by an independent test of the control plane.
 
 **Symptom.** A client connected in a control outage, and its gateway crashed. A rollback without `--force` succeeded, and the

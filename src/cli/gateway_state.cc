@@ -3,14 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include <random>
-#include <thread>
-
-#include "runtime/linux/process_setup.h"
 
 namespace strew {
 namespace {
-
-constexpr Duration kStoreRetryDelay = 1s;
 
 // Creates the ID at the first start.
 Result<uint64_t> load_gateway_id(const Path& path) {
@@ -24,15 +19,21 @@ Result<uint64_t> load_gateway_id(const Path& path) {
   return make_error(ErrorCode::kInvalidArgument, "{} has no hexadecimal ID: delete it to get a new one", path.string());
 }
 
-[[noreturn]] void store_changes(UnreportedClients& clients, const Path& path) {
-  const auto store_text = [&](const std::string& text) {
-    const Result<> written = write_text_file(path, text);
-    if (written) return true;
-    fmt::print(stderr, "unreported_clients_not_stored cause={:?}\n", written.error().message);
-    std::this_thread::sleep_for(kStoreRetryDelay);
-    return false;
+// The file gets another name once its clients are reported. A second report would list those that have since closed.
+Result<StoredClients> load_stored_clients(const Path& directory) {
+  const Path unreported_path = directory / "unreported-clients";
+  const Path reported_path = directory / "reported-clients";
+  const bool needs_report = is_present(unreported_path);
+  if (!needs_report && !is_present(reported_path)) return StoredClients();
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(needs_report ? unreported_path : reported_path));
+  StoredClients stored{.clients = StoredClients::parse_clients(text)};
+  if (!needs_report) return stored;
+  stored.record_delivery = [=] {
+    std::error_code error;
+    std::filesystem::rename(unreported_path, reported_path, error);
+    if (error) fmt::print(stderr, "stored_clients_not_renamed cause={:?}\n", error.message());
   };
-  while (true) clients.store_next_change(store_text);
+  return stored;
 }
 
 }  // namespace
@@ -40,10 +41,7 @@ Result<uint64_t> load_gateway_id(const Path& path) {
 Result<> open_gateway_state(const Path& state_directory, GatewaySettings& settings) {
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(state_directory));
   ASSIGN_OR_RETURN(settings.id, load_gateway_id(directory / "gateway-id"));
-  const Path path = directory / "unreported-clients";
-  ASSIGN_OR_RETURN(const std::string text, is_present(path) ? read_text_file(path) : std::string());
-  settings.unreported_clients = std::make_shared<UnreportedClients>(text);
-  start_background_thread([clients = settings.unreported_clients, path] { store_changes(*clients, path); });
+  ASSIGN_OR_RETURN(settings.stored_clients, load_stored_clients(directory));
   return {};
 }
 

@@ -498,9 +498,7 @@ class CommandLine {
         ->excludes("--nbd-tls");
     gateway.add_option("--vhost-directory", role_.vhost_directory, "Also serve vhost-user-blk, on sockets there")
         ->type_name("DIR");
-    gateway
-        .add_option("--state-directory", role_.state_directory,
-                    "For its ID, and the clients that no controller knows of")
+    gateway.add_option("--state-directory", role_.state_directory, "For its ID, which outlives its name and address")
         ->type_name("DIR");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
     gateway

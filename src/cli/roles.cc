@@ -305,7 +305,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
   ASSIGN_OR_RETURN(settings.nbd.admission.memory_bytes, compute_request_memory(config));
   settings.nbd.admission.release_free_pages = release_free_pages;
-  settings.unreported_clients = std::make_shared<UnreportedClients>();
+  settings.has_client_processes = true;
   if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   if (!options.vhost_directory.empty()) {

@@ -15,8 +15,8 @@
 #include "controller/volumes/deletion_table.h"
 #include "controller/volumes/loss_catalog.h"
 #include "controller/volumes/owner_monitor.h"
-#include "controller/volumes/relay_monitor.h"
 #include "controller/volumes/snapshot_catalog.h"
+#include "controller/volumes/unreported_gateways.h"
 
 namespace strew {
 
@@ -66,7 +66,7 @@ struct ControlState {
   ClientCatalog clients{catalog};
   JournalTable journals;
   OwnerMonitor owner_monitor{runtime, journals, catalog};
-  RelayMonitor relay_monitor{runtime, store, registry, detector, journals, catalog};
+  UnreportedGateways unreported_gateways{store, journals, catalog};
   LossCatalog losses;
   PlacementService placement;
   ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement.ranges_per_page};

@@ -123,7 +123,6 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();
-    state_.relay_monitor.tick();
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
     recorded_at = runtime_.now();
@@ -207,7 +206,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
   CO_RETURN_IF_ERROR(co_await state_.deletions.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
-  CO_RETURN_IF_ERROR(co_await state_.relay_monitor.load());
+  CO_RETURN_IF_ERROR(co_await state_.unreported_gateways.load());
   co_return co_await state_.placement.load(std::move(decoded.map));
 }
 
@@ -250,7 +249,6 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   if (has_map()) state_.slowness.assign_peers(MachineId{response.machine()}, response);
   state_.verifier.add_checked_machine(MachineId{response.machine()});
   state_.journals.apply_node_heartbeat(request, response);
-  state_.relay_monitor.apply_node_heartbeat(MachineId{response.machine()}, request);
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
   if (has_map() || state_.disks.get_machines().size() >= kFragmentCount) has_enough_machines_.set();
   if (!co_await has_enough_machines_.wait(runtime_.now() + kAdmissionTimeout)) {
@@ -387,6 +385,7 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequ
     co_return make_error(ErrorCode::kTooFewHomes, "the cluster is waiting for {} machines to register; {} have",
                          state_.settings.initial_machine_count, state_.disks.get_machines().size());
   }
+  state_.unreported_gateways.apply_journal_request(request);
   co_return co_await confirm_response(state_.journals.open_journal(request));
 }
 

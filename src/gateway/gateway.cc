@@ -75,6 +75,8 @@ Task<wire::JournalRecord> Gateway::Components::open_journal() {
 
 Task<> Gateway::Components::own_journals() {
   co_await view.wait_until_loaded();
+  // The controller takes the request for a journal as proof that it has these clients.
+  co_await router.get_clients().report_stored_clients();
   while (true) {
     const wire::JournalRecord record = co_await open_journal();
     runtime.get_logger().info("journal_opened journal={}", record.id());

@@ -6,7 +6,7 @@
 
 #include "chunk/chunk_client_settings.h"
 #include "gateway/nbd/nbd_server.h"
-#include "gateway/routing/unreported_clients.h"
+#include "gateway/routing/stored_clients.h"
 #include "rpc/message.h"
 #include "volume/settings.h"
 
@@ -15,7 +15,8 @@ namespace strew {
 struct GatewaySettings {
   std::string name;
   uint64_t id = 0;  // Outlives restarts and names, and is shared by the threads. With 0, the name identifies it.
-  std::shared_ptr<UnreportedClients> unreported_clients;  // Null only in the simulator, which has no files.
+  StoredClients stored_clients;
+  bool has_client_processes = false;  // False in the simulator, whose process IDs are not the kernel's.
   std::string listen_address;
   std::string advertised_address;
   std::string nbd_listen_address;  // Empty for no NBD listener.

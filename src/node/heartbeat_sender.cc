@@ -111,7 +111,6 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
     }
   }
   for (const JournalId journal : renewed_journals) request.add_renewed_journals(std::to_underlying(journal));
-  request.set_has_queued_client_reports(client_reports_.has_queued_reports());
   return request;
 }
 

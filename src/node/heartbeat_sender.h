@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "node/client_report_relay.h"
 #include "node/disk_set.h"
 #include "node/peer_monitor.h"
 #include "protocol/controller_client.h"
@@ -13,13 +12,12 @@ namespace strew {
 class HeartbeatSender {
  public:
   HeartbeatSender(Runtime& runtime, const NodeSettings& settings, DiskSet& disks, ControllerClient& controller,
-                  PeerMonitor& peers, const ClientReportRelay& client_reports)
+                  PeerMonitor& peers)
       : runtime_(runtime),
         settings_(settings),
         disks_(disks),
         controller_(controller),
         peers_(peers),
-        client_reports_(client_reports),
         start_id_(runtime.generate_random()) {}
 
   Task<> run();
@@ -37,7 +35,6 @@ class HeartbeatSender {
   DiskSet& disks_;
   ControllerClient& controller_;
   PeerMonitor& peers_;
-  const ClientReportRelay& client_reports_;
   uint64_t start_id_;
   std::string cluster_id_;  // From the first reply.
   size_t refusal_count_ = 0;

@@ -2,7 +2,6 @@
 
 #include "chunk/map_relay.h"
 #include "chunk/node_relay.h"
-#include "node/client_report_relay.h"
 #include "node/control_log/control_log_service.h"
 #include "node/disk_service.h"
 #include "node/disk_set.h"
@@ -35,8 +34,7 @@ struct Node::State {
   DiskService disk_service{runtime, disks, damage_reporter};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
   PeerMonitor peer_monitor{runtime, settings, rpc, repair_worker};
-  ClientReportRelay client_reports{controller};
-  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor, client_reports};
+  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor};
   Sweeper sweeper{runtime, settings, disks, controller};
   MapRelay map_relay{runtime, rpc, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
@@ -87,14 +85,12 @@ Task<Result<>> Node::run() {
   state.server.add_handler(kLocateVolume, make_query_relay(state.controller, kLocateVolume));
   state.server.add_handler(kLocateSnapshots, make_query_relay(state.controller, kLocateSnapshots));
   state.server.add_handler(kCheckCredentials, make_query_relay(state.controller, kCheckCredentials));
-  state.server.add_handler(kReportClients, std::bind_front(&ClientReportRelay::enqueue_report, &state.client_reports));
   state.server.add_handler(kRelayToGateway, std::bind_front(&State::relay_to_gateway, &state));
   state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));
   state.disks.start();
   state.scope.spawn(state.heartbeat_sender.run());
   state.scope.spawn(state.sweeper.run());
-  state.scope.spawn(state.client_reports.deliver_reports());
   co_await state.scope.join();
   co_return {};
 }

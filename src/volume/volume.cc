@@ -199,11 +199,20 @@ uint64_t Volume::get_settled_serial() {
   return std::max(state_.get_root().settled_serial(), unsettled_serial);
 }
 
-Buffer Volume::encode_current_root(wire::VolumeRoot root, bool is_snapshot) {
+void Volume::raise_client_flag(uint32_t fence_count) {
+  // A release may already have encoded its root, and a recoverer may have answered a deletion's query.
+  STREW_CHECK(phase_ == Phase::kServing && get_client_flag() < fence_count);
+  raised_client_flag_ = fence_count;
+}
+
+Buffer Volume::encode_current_root(wire::VolumeRoot root, RootUse use) {
+  root.clear_client_flag();
+  if (const std::optional<uint32_t> flag = get_client_flag(); flag && use == RootUse::kJournal)
+    root.set_client_flag(*flag);
   root.set_settled_serial(get_settled_serial());
   state_.get_undecided().store_in_root(root);
   const AppliedWrites no_writes;
-  (is_snapshot ? no_writes : state_.get_applied_writes()).store_in_root(root);
+  (use == RootUse::kSnapshot ? no_writes : state_.get_applied_writes()).store_in_root(root);
   return encode_root(std::move(root));
 }
 

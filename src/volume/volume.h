@@ -160,8 +160,15 @@ class Volume {
   // A former owner may have died before it reported that a chunk lacks fragments. So the chunks from the root's settled
   // serial on are checked after an attach, and the serial advances only after that.
   uint64_t get_settled_serial();
-  // Adds the settled serial, the undecided blocks and, except for a snapshot, the write tags to the root.
-  Buffer encode_current_root(wire::VolumeRoot root, bool is_snapshot = false);
+  // The client_flag that each later root gets. It is durable only once get_state().get_root() has it.
+  std::optional<uint32_t> get_client_flag() const {
+    return std::max(raised_client_flag_, strew::get_client_flag(state_.get_root()));
+  }
+  void raise_client_flag(uint32_t fence_count);
+  enum class RootUse : uint8_t { kJournal, kRelease, kSnapshot };
+  // Adds the settled serial, the undecided blocks and, except for a snapshot, the write tags to the root. Only a root
+  // in the journal gets the client flag: snapshots and clones copy those of the catalog.
+  Buffer encode_current_root(wire::VolumeRoot root, RootUse use);
   void check_inherited_chunks(std::span<const Chunk> chunks);
   void set_inherited_chunks_checked() { has_unchecked_chunks_ = false; }
   bool has_unchecked_chunks() const { return has_unchecked_chunks_; }
@@ -187,6 +194,7 @@ class Volume {
   SequentialStream read_stream_;
   ClosedLoopDetector closed_loop_detector_;
   std::optional<BlockSet> tentative_blocks_;
+  std::optional<uint32_t> raised_client_flag_;
   Semaphore checkpoint_lock_{1};
   Semaphore base_lock_{1};
   size_t write_count_ = 0;

@@ -11,7 +11,6 @@ import pytest
 
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
-from inspection import get_event_count
 from support import assert_refused, connect_nbd, run_in_background
 
 ROLLBACK = ("snapshot", "rollback", "volume", "empty")
@@ -80,8 +79,7 @@ def test_qemu_cannot_reconnect_after_a_forced_rollback(cluster):
     assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
 
 
-@pytest.mark.parametrize("is_rolled_back_first", [False, True])
-def test_qemu_that_no_controller_knew_is_remembered_across_a_restart_of_its_gateway(cluster, is_rolled_back_first):
+def test_qemu_that_no_controller_knew_is_remembered_across_a_restart_of_its_gateway(cluster):
     handle = connect_nbd(cluster.get_uri("volume", "gateway0"))
     handle.pwrite(b"a" * BLOCK_BYTES, 0)
     handle.shutdown()
@@ -89,48 +87,22 @@ def test_qemu_that_no_controller_knew_is_remembered_across_a_restart_of_its_gate
     with contextlib.ExitStack() as stack:
         nodes = list(cluster.get_pids("node"))
         with partition_network(cluster, ["gateway0", *nodes], list(cluster.get_pids("controller"))):
-            run_qemu_command = stack.enter_context(attach_qemu(cluster, "gateway0", 4 if is_rolled_back_first else 120))
+            run_qemu_command = stack.enter_context(attach_qemu(cluster, "gateway0", 120))
             assert "wrote 4096/4096" in run_qemu_command("write -P 1 0 4k")
-            wait_until((cluster.directory / "gateway0" / "unreported-clients").exists, "the client is stored")
-            cluster.kill_processes(["gateway0", *nodes])  # The nodes would deliver their copies of the record.
+            cluster.kill_processes(["gateway0", *nodes])
         cluster.start_processes(nodes)
-        if is_rolled_back_first:
-            wait_until(lambda: cluster.try_command("gateway", "remove", "gateway0").returncode == 0,
-                       "gateway0 is removed, and no longer blocks a rollback")
-            wait_until(lambda: cluster.try_command(*ROLLBACK).returncode == 0, "the rollback succeeds")
-            cluster.start_processes(["gateway0"])
-            assert "write failed" in run_qemu_command("write -P 2 0 4k")
-            assert get_event_count(cluster, "gateway0", "gateway.reconnect_refused") > 0
-        else:
-            cluster.start_processes(["gateway0"])
-            wait_until(lambda: cluster.query_object("volume", "show", "volume")["clients"], "the client is recorded")
-            assert_refused(cluster, "may reconnect", *ROLLBACK)
-            assert "wrote 4096/4096" in run_qemu_command("write -P 2 0 4k")
-    # A refused client has closed no connection, so it stays listed.
-    assert (cluster.try_command(*ROLLBACK).returncode != 0) == is_rolled_back_first
+        wait_until(lambda: cluster.try_command("gateway", "remove", "gateway0").returncode == 0, "gateway0 is removed")
+        assert_refused(cluster, "may reconnect", *ROLLBACK)
+        cluster.start_processes(["gateway0"])
+        output = run_qemu_command("read -P 1 0 4k")
+        assert "read 4096/4096" in output and "failed" not in output
+        assert "wrote 4096/4096" in run_qemu_command("write -P 2 0 4k")
+    cluster.run_command(*ROLLBACK, "--force")
 
 
 def test_gateway_refuses_a_name_that_would_be_taken_for_a_thread(cluster):
     assert_refused(cluster, "reserved for the gateway's threads", "gateway", "--name", "rack/host",
                    "--listen", "127.0.0.1:1", "--nbd-listen", "127.0.0.1:1")
-
-
-def test_client_in_a_control_outage_is_admitted_only_when_its_record_is_stored(cluster):
-    uri = cluster.get_uri("volume", "gateway0")
-    handle = connect_nbd(uri)
-    handle.pwrite(b"a" * BLOCK_BYTES, 0)
-    handle.shutdown()
-    wait_until(lambda: cluster.query_object("volume", "show", "volume")["clients"] == [], "the close is recorded")
-    record_path = cluster.directory / "gateway0" / "unreported-clients"
-    record_path.unlink(missing_ok=True)
-    record_path.mkdir()  # The gateway cannot replace a directory.
-    with partition_network(cluster, ["gateway0"], list(cluster.get_pids("controller"))):
-        with pytest.raises(nbd.Error):
-            connect_nbd(uri)
-        record_path.rmdir()
-        handle = connect_nbd(uri)
-        assert record_path.read_text() != ""
-        handle.shutdown()
 
 
 @pytest.mark.parametrize("has_disconnect_request", [False, True])

@@ -1,16 +1,9 @@
 #include "controller/http/fence_api.h"
 
-#include <fmt/ranges.h>
-
-#include "controller/http/client_reports.h"
-
 namespace strew::api {
 namespace {
 
 using Volume = VolumeCatalog::Volume;
-
-constexpr Duration kDisconnectTimeout = 1500ms;
-constexpr Duration kDisconnectPollInterval = 20ms;
 
 wire::ForwardRequest make_fence_request(const wire::VolumeRecord& record) {
   wire::ForwardRequest request;
@@ -112,35 +105,6 @@ Task<> complete_deletions(ControlState& state) {
     for (wire::VolumeRecord& record : state.deletions.list_unconfirmed_volumes())
       fences.push_back(fence_deleted_volume(state, std::move(record)));
     co_await await_all(std::move(fences));
-  }
-}
-
-Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored) {
-  const TimePoint deadline = state.runtime.now() + kDisconnectTimeout;
-  const Duration start_time = state.detector.get_observed_time();
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
-    const ClientReports reports(state, id);
-    const std::vector<std::string> gateways = ignored.fenced ? std::vector<std::string>() : reports.list_gateways(id);
-    const std::vector<std::string> clients = ClientCatalog::list_clients(*volume, ignored.unreachable);
-    const bool has_timed_out = state.runtime.now() >= deadline;
-    if (gateways.empty() && clients.empty() && (reports.is_complete() || has_timed_out)) {
-      if (ignored.fenced) co_return {};
-      const Result<> reported = state.relay_monitor.check_clients_reported(*volume, start_time);
-      if (reported || has_timed_out) co_return reported;
-    }
-    if (has_timed_out && !gateways.empty()) {
-      co_return make_error(ErrorCode::kConflict,
-                           "volume {} has client connections on gateway {}: close them, or use --force",
-                           volume->get_record().name(), fmt::join(gateways, ", "));
-    }
-    if (has_timed_out) {
-      co_return make_error(ErrorCode::kConflict,
-                           "volume {} has clients that have not closed their connections and may reconnect ({}): "
-                           "use --force or `strew volume fence` to exclude them",
-                           volume->get_record().name(), fmt::join(clients, ", "));
-    }
-    co_await sleep_for(kDisconnectPollInterval);
   }
 }
 

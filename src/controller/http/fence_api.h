@@ -1,4 +1,4 @@
-// Fencing a volume, and the check that no client uses it.
+// Fencing a volume.
 #pragma once
 
 #include "controller/http/command.h"
@@ -17,15 +17,5 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record);
 // Fences the deleted volumes whose requests may have ended, also those of earlier terms. It never returns.
 Task<> complete_deletions(ControlState& state);
-
-struct IgnoredClients {
-  bool fenced = false;  // Connections from before a fence.
-  // Clients that TCP has timed out. A deletion ignores them, because they cannot reconnect after it.
-  bool unreachable = false;
-};
-
-// Returns kConflict if a client is connected to the volume, or has lost its connection and may reconnect. It first
-// waits for reports that are on their way.
-Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored = {});
 
 }  // namespace strew::api

@@ -400,7 +400,8 @@ Task<Result<Json>> handle_rebalance_request(ControlState& state, Command& comman
 }
 
 Task<Result<Json>> handle_gateway_removal(ControlState& state, Command& command) {
-  CO_RETURN_IF_ERROR(command.apply([&] { return state.journals.remove_gateway(command.get_parameters().name); }));
+  CO_RETURN_IF_ERROR(
+      command.apply([&] { return state.unreported_gateways.remove_gateway(command.get_parameters().name); }));
   co_return Json::object();
 }
 

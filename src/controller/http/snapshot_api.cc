@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/scope_exit.h"
+#include "controller/http/client_check.h"
 #include "controller/http/fence_api.h"
 #include "controller/http/record_confirmation.h"
 #include "controller/http/volume_api.h"
@@ -18,8 +19,6 @@ using Volume = VolumeCatalog::Volume;
 // A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
 constexpr Duration kCaptureTimeout = 10s;
-// A node delivers a relayed client report to a new leader within this time, also if the other controllers hang.
-constexpr Duration kRelayedReportTimeout = 5s;
 
 Json describe_snapshot(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
   const std::set<std::string>& clones = state.catalog.get_clones(volume.get_id(), snapshot.name());
@@ -85,16 +84,6 @@ Json describe_with_clones(const ControlState& state, const Volume& volume, const
   return description;
 }
 
-// A gateway that this term has not heard from may have admitted a client while no controller answered.
-Result<> check_relayed_reports_arrived(const ControlState& state) {
-  const auto has_reported = [](const auto& entry) { return entry.second.report.has_value(); };
-  if (state.detector.get_observed_time() >= kRelayedReportTimeout ||
-      std::ranges::all_of(state.journals.get_journals(), has_reported)) {
-    return {};
-  }
-  return make_error(ErrorCode::kBusy, "the new leader waits for the client reports of a silent gateway");
-}
-
 // This request's caller cannot have meant to discard, or to capture, the content since the other rollback.
 Result<> check_no_other_rollback(const Command& command) {
   ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
@@ -153,7 +142,8 @@ Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& comman
   }
 }
 
-// Only a detached volume is rolled back, so that no gateway holds the content that is replaced.
+// Only a detached volume is rolled back, so that no gateway holds the content that is replaced, and the catalog has the
+// flag of its unrecorded clients.
 Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command) {
   const uint64_t request_id = command.get_request().request_id();
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
@@ -174,7 +164,6 @@ Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command
     CO_RETURN_IF_ERROR(check_no_other_rollback(command));
     CO_RETURN_IF_ERROR(unused);
     if (volume->get_record().journal() == 0) {
-      if (force != true) CO_RETURN_IF_ERROR(check_relayed_reports_arrived(state));
       const auto roll_back = [&]() -> Result<> {
         state.snapshots.roll_back_volume(*volume, *snapshot, request_id);
         return {};

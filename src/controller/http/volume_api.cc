@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "controller/http/client_check.h"
 #include "controller/http/client_reports.h"
 #include "controller/http/fence_api.h"
 #include "controller/http/flatten_api.h"
@@ -134,8 +135,7 @@ Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command)
     CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, deletion->record()));
     co_return description;
   }
-  if (force != true)
-    CO_RETURN_IF_ERROR(co_await check_no_clients(state, command.get_volume_id(), {.unreachable = true}));
+  CO_RETURN_IF_ERROR(co_await prepare_deletion(state, command, force == true));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   const wire::VolumeRecord record = volume->get_record();
   Json description = describe_volume(state, *volume);

@@ -275,6 +275,9 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   }
   journal->clients.apply_heartbeat(request);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
+  for (const auto& flag : request.client_flags())
+    catalog_.apply_client_flag(VolumeId{flag.volume()}, flag.fence_count());
+  request.clear_client_flags();
   request.clear_usages();
   request.clear_clients();
   request.clear_traffic();
@@ -335,6 +338,8 @@ Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::Locat
   if (volume == nullptr) return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", request.volume());
   wire::LocateVolumeResponse response;
   *response.mutable_volume() = volume->get_record();
+  response.set_term(store_.get_term());
+  response.set_is_deletion_pending(volume->pending_deletion_count > 0);
   if (const Journal* serving = find_serving_journal(JournalId{volume->get_record().journal()})) {
     response.set_serving_address(serving->record.address());
   }
@@ -392,13 +397,16 @@ Result<> JournalTable::remove_gateway(const std::string& name) {
   return {};
 }
 
-void JournalTable::set_unreported_clients(const std::string& name,
-                                          const std::optional<stored::Gateway::UnreportedClients>& mark) {
+void JournalTable::migrate_gateway(const std::string& name) {
   stored::Gateway& gateway = gateways_.at(name);
-  const std::string previous_value = gateway.SerializeAsString();
-  gateway.clear_unreported_clients();
-  if (mark) *gateway.mutable_unreported_clients() = *mark;
-  if (gateway.SerializeAsString() != previous_value) store_.stage_put(kGatewayPrefix + name, gateway);
+  if (gateway.address().empty()) {
+    store_.stage_erase(kGatewayPrefix + name);
+    gateways_.erase(name);
+    return;
+  }
+  gateway.DiscardUnknownFields();
+  gateway.set_is_migrated(true);
+  store_.stage_put(kGatewayPrefix + name, gateway);
 }
 
 const JournalTable::Journal* JournalTable::find_serving_journal(JournalId id) const {
@@ -568,16 +576,7 @@ void JournalTable::save_gateway(const std::string& name, uint64_t id, const std:
   if (gateway.name() == name && gateway.id() == id && gateway.address() == address &&
       gateway.nbd_address() == nbd_address)
     return;
-  if (gateway.id() != 0 && gateway.id() != id && !name.contains('/')) {
-    // The former state directory may have the only record of a client. The RelayMonitor marks or removes this copy,
-    // which it recognizes by the empty address.
-    stored::Gateway replaced = gateway;
-    replaced.set_name(fmt::format("{}@{:016x}", name, gateway.id()));
-    replaced.clear_address();
-    names_by_gateway_id_[replaced.id()].insert(replaced.name());
-    store_.stage_put(kGatewayPrefix + replaced.name(), replaced);
-    gateways_[replaced.name()] = replaced;
-  }
+  gateway.set_is_migrated(true);
   gateway.set_name(name);
   gateway.set_id(id);
   if (id != 0) names_by_gateway_id_[id].insert(name);

@@ -58,8 +58,8 @@ class JournalTable {
   void add_dependent_volume(JournalId journal, VolumeId volume) { dependent_volumes_[journal].insert(volume); }
   // Forgets a gateway that is not up, and its further threads. It registers again at its next heartbeat or start.
   Result<> remove_gateway(const std::string& name);
-  // Sets or clears the mark of an existing gateway.
-  void set_unreported_clients(const std::string& name, const std::optional<stored::Gateway::UnreportedClients>& mark);
+  // Stores an existing record of an earlier release as migrated. One without an address is erased instead.
+  void migrate_gateway(const std::string& name);
 
   const std::map<JournalId, Journal>& get_journals() const { return journals_; }
   const std::map<std::string, stored::Gateway>& get_gateways() const { return gateways_; }

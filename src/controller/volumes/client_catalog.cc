@@ -16,8 +16,7 @@ constexpr size_t kMaxNameBytes = 64;
 void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
   ReportPosition& last_report = last_reports_[request.gateway_name()];
   if (last_report.start_id == request.start_id() && last_report.sequence >= request.sequence()) return;
-  // A relayed report has one client, and may overtake an earlier report of others.
-  if (!request.is_relayed()) last_report = {request.start_id(), request.sequence()};
+  last_report = {request.start_id(), request.sequence()};
 
   stored::VolumeClient client;
   // After a restart, another thread of the gateway may serve the client.
@@ -31,12 +30,12 @@ void ClientCatalog::apply_report(const wire::ReportClientsRequest& request) {
     if (volume == nullptr || volume->get_record().fence_count() != entry.fence_count()) continue;
     client.set_identity(truncate_text(entry.identity(), kMaxNameBytes));
     client.set_uses_volume_name(entry.uses_volume_name());
-    update_client(*volume, client, entry, request.is_relayed());
+    update_client(*volume, client, entry);
   }
 }
 
 void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::VolumeClient client,
-                                  const wire::ReportClientsRequest::Client& report, bool is_relayed) {
+                                  const wire::ReportClientsRequest::Client& report) {
   const auto& clients = volume.durable.clients();
   const auto found = std::ranges::find_if(clients, [&](const stored::VolumeClient& other) {
     const bool is_same_gateway = other.gateway_id() == client.gateway_id() &&
@@ -45,8 +44,6 @@ void ClientCatalog::update_client(const VolumeCatalog::Volume& volume, stored::V
            (report.is_single_process() ? is_same_gateway : other.start_id() == client.start_id());
   });
   const bool is_same_start = found != clients.end() && found->start_id() == client.start_id();
-  // Starts have no order, so a relayed report of another start may be older than the record.
-  if (is_relayed && found != clients.end() && !is_same_start) return;
   if (is_same_start ? found->sequence() >= client.sequence() : report.has_disconnected()) return;
   const bool has_exited = report.has_disconnected() && report.is_unreachable();
   client.set_was_interrupted(found != clients.end() && (!is_same_start || found->was_interrupted()));
@@ -71,7 +68,8 @@ std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume
     if (std::ranges::count(descriptions, description) == 0) descriptions.push_back(std::move(description));
   }
   if (volume.durable.has_unlisted_clients()) {
-    descriptions.push_back(fmt::format("clients beyond the {} that are recorded", kMaxClientCount));
+    descriptions.push_back(fmt::format(
+        "clients that connected while no controller answered, or beyond the {} that are recorded", kMaxClientCount));
   }
   if (volume.may_have_version_1_client) descriptions.emplace_back("any client from before the upgrade from 0.1.0");
   return descriptions;

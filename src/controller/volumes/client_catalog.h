@@ -23,7 +23,7 @@ class ClientCatalog {
   };
 
   void update_client(const VolumeCatalog::Volume& volume, stored::VolumeClient client,
-                     const wire::ReportClientsRequest::Client& report, bool is_relayed);
+                     const wire::ReportClientsRequest::Client& report);
 
   VolumeCatalog& catalog_;
   std::map<std::string, ReportPosition> last_reports_;  // By gateway name, in this term.

@@ -278,9 +278,7 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
     return make_error(ErrorCode::kNotFound, "this request has already deleted its volume");
   }
   ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
-  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
-    RETURN_IF_ERROR(check_no_clones(*volume, snapshot.name()));
-  }
+  RETURN_IF_ERROR(check_no_clones(*volume));
   retire_name_if_in_use(*volume);
   const VolumeId parent{volume->durable.parent_volume()};
   if (get_clones(parent, volume->durable.parent_snapshot()).size() == 1)
@@ -307,6 +305,22 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
   }
   store_.stage(std::move(group));
   return {};
+}
+
+void VolumeCatalog::end_pending_deletion(VolumeId id) {
+  if (const auto found = volumes_.find(id); found != volumes_.end()) --found->second.pending_deletion_count;
+}
+
+void VolumeCatalog::apply_client_flag(VolumeId id, uint32_t fence_count) {
+  const Volume* volume = find_volume(id);
+  if (volume == nullptr) return;
+  if (fence_count < volume->get_record().fence_count()) {
+    // A fence has excluded the client, perhaps before the flag was known.
+    retire_name(volume->get_record().name());
+  } else if (!volume->durable.has_unlisted_clients()) {
+    runtime_.count_event("client_flag.recorded");
+    change_clients(id, [](stored::Volume& durable) { durable.set_has_unlisted_clients(true); });
+  }
 }
 
 void VolumeCatalog::change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
@@ -356,12 +370,20 @@ Result<> VolumeCatalog::check_no_clones(const Volume& volume, const std::string&
                     clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
 }
 
+Result<> VolumeCatalog::check_no_clones(const Volume& volume) const {
+  for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
+    RETURN_IF_ERROR(check_no_clones(volume, snapshot.name()));
+  }
+  return {};
+}
+
 void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   const auto found = volumes_.find(VolumeId{move.volume()});
   if (found == volumes_.end()) return;
   Volume& volume = found->second;
   wire::VolumeRecord& record = *volume.durable.mutable_record();
   if (record.journal() != move.from_journal() || record.epoch() != move.from_epoch()) return;
+  if (move.has_client_flag()) apply_client_flag(volume.get_id(), move.client_flag());
   remove_from_indexes(volume);
   record.set_journal(move.to_journal());
   record.set_epoch(move.from_epoch() + 1);

@@ -37,6 +37,7 @@ class VolumeCatalog {
     wire::VolumeTraffic traffic;     // Since the start of this term.
     // Format version 1 recorded no clients, and the volume has not been fenced since.
     bool may_have_version_1_client = false;
+    uint32_t pending_deletion_count = 0;  // The requests that may yet delete it on an answer from its owner.
 
     VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }
@@ -82,6 +83,12 @@ class VolumeCatalog {
   // Deletes its snapshots too.
   // Returns kNotFound for a repetition, also if another volume has the name by then.
   Result<> delete_volume(const std::string& name, uint64_t request_id);
+  void begin_pending_deletion(VolumeId id) { ++volumes_.at(id).pending_deletion_count; }
+  void end_pending_deletion(VolumeId id);
+  // Takes the flag of a root: the volume has had a client of fence_count whose record no controller took.
+  void apply_client_flag(VolumeId id, uint32_t fence_count);
+  // Later volumes of this name open only by their export name.
+  void retire_name(const std::string& name);
   // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
   void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // As change_volume, for a change to its clients alone.
@@ -93,6 +100,7 @@ class VolumeCatalog {
   // Returns the names of the snapshot's clones.
   const std::set<std::string>& get_clones(VolumeId parent, const std::string& snapshot_name) const;
   Result<> check_no_clones(const Volume& volume, const std::string& snapshot_name) const;
+  Result<> check_no_clones(const Volume& volume) const;
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
@@ -119,7 +127,6 @@ class VolumeCatalog {
   void record_change(VolumeId id);
   stored::Volume* find_record(VolumeId id);
   void retire_name_if_in_use(const Volume& volume);
-  void retire_name(const std::string& name);
   // As change_record, for the fields that settings_revision covers.
   void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   void add_to_indexes(const Volume& volume);

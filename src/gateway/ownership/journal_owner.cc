@@ -67,7 +67,7 @@ void JournalOwner::remove_volume(const OwnedVolume& owned) {
   const VolumeId id = owned.get_volume().get_id();
   engine_.remove_volume(owned.get_volume());
   if (find_volume(id).get() != &owned) return;
-  reported_usages_.erase(id);
+  volume_reports_.erase(id);
   volumes_.erase(id);
 }
 
@@ -212,9 +212,15 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     last_usage_volume_ = id;
     if (volume->get_phase() != Volume::Phase::kServing) continue;
     const std::optional<VolumeUsage> usage = find_usage(*volume);
+    const std::optional<uint32_t> client_flag = volume->get_client_flag();
+    const VolumeReport report(usage, client_flag);
+    if (std::exchange(volume_reports_[id], report) == report) continue;
+    if (client_flag) {
+      wire::GatewayHeartbeatRequest::ClientFlag& flag = *request.add_client_flags();
+      flag.set_volume(std::to_underlying(id));
+      flag.set_fence_count(*client_flag);
+    }
     if (!usage) continue;
-    const auto [reported, is_new] = reported_usages_.try_emplace(id, *usage);
-    if (std::exchange(reported->second, *usage) == *usage && !is_new) continue;
     wire::GatewayHeartbeatRequest::VolumeUsage& entry = *request.add_usages();
     entry.set_volume(std::to_underlying(id));
     entry.set_live_bytes(usage->live_bytes);
@@ -227,7 +233,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
 void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& response) {
   last_heartbeat_time_ = services_.runtime.now();
   if (std::exchange(term_, response.term()) != response.term()) {
-    reported_usages_.clear();
+    volume_reports_.clear();
     engine_.get_sweep_publisher().republish_all();
   }
   catalog_cursor_ = response.catalog_cursor();
@@ -250,7 +256,7 @@ Task<> JournalOwner::send_heartbeats() {
       const Result<wire::GatewayHeartbeatResponse> response =
           co_await services_.controller.call(kGatewayHeartbeat, make_heartbeat(), kHeartbeatTimeout);
       if (response) apply_heartbeat(*response);
-      if (!response) reported_usages_.clear();
+      if (!response) volume_reports_.clear();
       if (has_error(response, ErrorCode::kFenced)) lanes.fence();
     }
     const TimePoint next_time = services_.runtime.now() + services_.controller.get_poll_interval();

@@ -31,6 +31,8 @@ class JournalOwner {
   JournalId get_journal_id() { return engine_.get_journal().get_id(); }
   bool is_writable();
   bool has_recent_heartbeat() const;
+  // When a leader last answered a heartbeat, or opened the journal.
+  TimePoint get_last_contact_time() const { return std::max(open_time_, last_heartbeat_time_); }
   // Returns null unless the volume is served here.
   std::shared_ptr<OwnedVolume> find_volume(VolumeId id) const;
   std::shared_ptr<OwnedVolume> find_volume(const std::string& name) const;
@@ -105,8 +107,10 @@ class JournalOwner {
 
   uint64_t term_ = 0;
   uint64_t catalog_cursor_ = 0;
+  TimePoint open_time_ = services_.runtime.now();
   TimePoint last_heartbeat_time_;
-  std::map<VolumeId, VolumeUsage> reported_usages_;
+  using VolumeReport = std::pair<std::optional<VolumeUsage>, std::optional<uint32_t>>;  // With the client flag.
+  std::map<VolumeId, VolumeReport> volume_reports_;
   VolumeId last_usage_volume_{};
   Event catalog_changed_;
   TaskScope tasks_;

@@ -33,6 +33,8 @@ class OwnedVolume {
   // command had succeeded before the call.
   Task<Result<>> confirm_ownership(TimePoint deadline);
   IoLimiter& get_limiter() { return limiter_; }
+  // The deletions that have read the client flag, and are not known to have been abandoned.
+  size_t& get_pending_deletion_count() { return pending_deletion_count_; }
 
   // Returns kSessionEnded for a session that began before a rollback or a fence.
   Result<> check_session(uint32_t rollback_count, uint32_t fence_count) const;
@@ -98,6 +100,7 @@ class OwnedVolume {
   std::shared_ptr<Volume> volume_;
   wire::VolumeRecord record_;
   IoLimiter limiter_;
+  size_t pending_deletion_count_ = 0;
   uint64_t next_token_;  // Starts at random, so that a token of an earlier attachment is unknown.
   std::map<uint64_t, ForwardedWrite> forwarded_writes_;  // By token.
   IntrusiveList<LocalWrite> local_writes_;               // In token order.

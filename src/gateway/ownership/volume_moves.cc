@@ -68,7 +68,7 @@ Task<Result<>> store_in_chunks(Volume& volume) {
 // The size is checked here, because a release cannot be abandoned once it has been requested.
 Task<Result<Buffer>> prepare_released_root(Volume& volume) {
   CO_RETURN_IF_ERROR(co_await store_in_chunks(volume));
-  Buffer encoded = volume.encode_current_root(volume.get_state().get_root());
+  Buffer encoded = volume.encode_current_root(volume.get_state().get_root(), Volume::RootUse::kRelease);
   CO_RETURN_IF_ERROR(check_released_root_size(volume, encoded.size()));
   co_return encoded;
 }
@@ -114,6 +114,7 @@ Task<Result<>> release_volume(Volume& volume) {
   Move move = make_move(std::to_underlying(volume.get_id()), std::to_underlying(context.journal.get_id()),
                         volume.get_epoch(), JournalId{});
   move.set_root(std::string(to_string_view(root->span())));
+  if (const std::optional<uint32_t> flag = volume.get_client_flag()) move.set_client_flag(*flag);
   move.set_has_unchecked_chunks(volume.has_unchecked_chunks() ||
                                 context.services.chunks.get_first_unchecked_serial(volume.get_id()) != UINT64_MAX);
   (void)co_await complete_move(

@@ -14,6 +14,7 @@ namespace {
 constexpr int kChunksPerPage = 262144;
 constexpr Duration kCaptureStartTimeout = 1s;
 constexpr Duration kFenceTimeout = 400ms;
+constexpr Duration kForwardedFlagTimeout = 400ms;  // Below the forwarder's timeout.
 constexpr Duration kControllerCheckTimeout = 250ms;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
@@ -102,7 +103,17 @@ Task<Result<ForwardReply>> serve_record_update(JournalOwner* owner, VolumeRouter
   co_return ForwardReply();
 }
 
-Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySettings& settings,
+Task<Result<ForwardReply>> serve_client_flag_read(JournalOwner* owner, ClientFlags& flags,
+                                                  wire::ForwardRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> flag,
+                      flags.read_flag_for_deletion(owned, request.epoch(), request.term()));
+  ForwardReply reply;
+  if (flag) reply.body.set_client_flag(*flag);
+  co_return reply;
+}
+
+Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& router,
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
@@ -131,6 +142,11 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
     co_return reply;
   }
   CO_RETURN_IF_ERROR(owned->check_session(body.rollback_count(), body.fence_count()));
+  if (body.operation() == wire::ForwardRequest::SET_CLIENT_FLAG) {
+    CO_RETURN_IF_ERROR(
+        co_await router.get_client_flags().set_flag(owned, body.fence_count(), now + kForwardedFlagTimeout));
+    co_return reply;
+  }
   CO_RETURN_IF_ERROR(validate_request(request));
   if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
     // The write would need another token from the next owner. Each may cost a probe, of which a connection has few.
@@ -145,7 +161,8 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, const GatewaySet
   volume.get_runtime().count_event("forward.request_served");
   if (!body.declines_handoff() && owned->is_handoff_within_limits(now)) owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
-  const TimePoint deadline = now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : settings.read_timeout);
+  const TimePoint deadline =
+      now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : router.get_settings().read_timeout);
   if (body.operation() == wire::ForwardRequest::READ) {
     CO_ASSIGN_OR_RETURN(reply.payload, co_await read_volume(volume, body.offset(), body.size_bytes(), deadline));
     co_return reply;
@@ -166,7 +183,7 @@ Task<Result<ForwardReply>> serve_after_controller_check(const std::unique_ptr<Jo
   const auto location = co_await await_with_deadline(services.controller.call(kLocateVolume, lookup),
                                                      services.runtime.now() + kControllerCheckTimeout);
   request.body.set_declines_handoff(!location);
-  co_return co_await serve_forwarded(owner.get(), router.get_settings(), std::move(request));
+  co_return co_await serve_forwarded(owner.get(), router, std::move(request));
 }
 
 bool would_start_handoff(const JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
@@ -254,10 +271,13 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
         if (request.body.operation() == wire::ForwardRequest::UPDATE_RECORD) {
           return serve_record_update(owner.get(), router, std::move(request.body));
         }
+        if (request.body.operation() == wire::ForwardRequest::READ_CLIENT_FLAG) {
+          return serve_client_flag_read(owner.get(), router.get_client_flags(), std::move(request.body));
+        }
         if (would_start_handoff(owner.get(), request.body, router.get_services().runtime.now())) {
           return serve_after_controller_check(owner, router, std::move(request));
         }
-        return serve_forwarded(owner.get(), router.get_settings(), std::move(request));
+        return serve_forwarded(owner.get(), router, std::move(request));
       },
       get_forward_demand);
   server.add_handler(

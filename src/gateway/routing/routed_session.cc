@@ -13,6 +13,9 @@ constexpr Duration kFencedOwnerRetryDelay = 10ms;
 constexpr Duration kRouteCheckInterval = 1s;
 // Giving up on a write ends the session, so the previous owner has this long to refuse it after a handoff.
 constexpr Duration kFormerOwnerWriteTimeout = 10s;
+constexpr Duration kClientFlagTimeout = 5s;
+constexpr Duration kClientFlagAttemptTimeout = 1s;
+constexpr Duration kClientFlagRetryDelay = 100ms;
 constexpr Duration kReservationTimeout = 1s;
 // A session counts as throttled for this long after a delayed request.
 constexpr Duration kThrottledPeriod = 1s;
@@ -40,12 +43,8 @@ RoutedSession::~RoutedSession() {
   ClientRegistry& clients = router_.get_clients();
   if (has_disconnect_request_ || client_->get_peer_state() == PeerState::kClosed) {
     clients.remove_closed_connection(client_key_);
-    if (client_key_.uses_volume_name && !clients.has_client(client_key_))
-      router_.release_name(volume_name_, client_key_);
   } else {
-    clients.remove_interrupted_connection(client_key_,
-                                          has_served_request_ ? std::optional(rollback_count_) : std::nullopt,
-                                          client_->get_peer_state() == PeerState::kUnreachable);
+    clients.remove_interrupted_connection(client_key_, client_->get_peer_state() == PeerState::kUnreachable);
   }
 }
 
@@ -58,15 +57,14 @@ Task<Result<>> RoutedSession::open_at_owner(TimePoint deadline) {
 
 Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
   client_key_.identity = socket.get_peer_identity();
-  if (client_key_.uses_volume_name) CO_RETURN_IF_ERROR(router_.bind_name(volume_name_, client_key_));
-  CO_RETURN_IF_ERROR(router_.get_clients().add_connection(client_key_, rollback_count_));
+  CO_RETURN_IF_ERROR(router_.get_settings().stored_clients.check_reconnect(client_key_, rollback_count_, volume_name_));
+  router_.get_clients().add_connection(client_key_);
   client_ = &socket;
   // A client can send writes and close before its handshake is answered.
   if (socket.get_peer_state() != PeerState::kConnected) checked_foreign_token_.reset();
-  const Result<> reported =
-      co_await router_.get_clients().wait_until_reported(client_key_, rollback_count_, volume_name_);
-  has_disconnect_request_ |= !reported;  // A refused client has not used the volume.
-  co_return reported;
+  const Result<> recorded = co_await record_client();
+  has_disconnect_request_ |= !recorded;  // A refused client has not used the volume.
+  co_return recorded;
 }
 
 Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline) {
@@ -157,7 +155,6 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
     if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
     if (destination.local != nullptr) destination.local->defer_handoff(now);
     Result<T> result = co_await attempt(destination, deadline);
-    has_served_request_ |= result.has_value();
     if (has_error(result, ErrorCode::kSessionEnded)) end_.event.set();
     if (!has_error(result, ErrorCode::kNotOwner)) co_return result;
     route_->needs_lookup = true;
@@ -165,6 +162,38 @@ Task<Result<T>> RoutedSession::route_request(Duration timeout, Attempt attempt) 
     co_await yield_to_io();
     now = runtime_.now();
   }
+}
+
+Task<Result<>> RoutedSession::record_client() {
+  const auto wait_until_reported = [this] {
+    return router_.get_clients().wait_until_reported(client_key_, router_.get_last_contact_time());
+  };
+  if (co_await wait_until_reported()) co_return {};
+  for (const TimePoint deadline = runtime_.now() + kClientFlagTimeout;;) {
+    const Result<> flagged =
+        co_await route_request<void>(kClientFlagAttemptTimeout, std::bind_front(&RoutedSession::set_client_flag, this));
+    if (flagged || has_error(flagged, ErrorCode::kSessionEnded)) co_return flagged;
+    co_await sleep_for(kClientFlagRetryDelay);
+    if (co_await wait_until_reported()) co_return {};
+    if (runtime_.now() < deadline) continue;
+    runtime_.count_event("gateway.unrecorded_client_refused");
+    // Most NBD clients do not show the text of the error.
+    runtime_.get_logger().warn("unrecorded_client_refused volume={} client=\"{}\" cause=\"{}\"", volume_name_,
+                               client_key_.identity, flagged.error().message);
+    co_return make_error(ErrorCode::kUnavailable, "{} cannot be recorded: no controller answers, and {}",
+                         client_key_.identity, flagged.error().message);
+  }
+}
+
+Task<Result<>> RoutedSession::set_client_flag(Destination destination, TimePoint deadline) {
+  if (destination.local != nullptr) {
+    co_return co_await router_.get_client_flags().set_flag(destination.local, end_.fence_count, deadline);
+  }
+  runtime_.count_event("client_flag.forwarded");
+  CO_RETURN_IF_ERROR(co_await forward_query(destination.remote_address,
+                                            make_request(wire::ForwardRequest::SET_CLIENT_FLAG, 0, 0),
+                                            runtime_.now() + kClientFlagAttemptTimeout));
+  co_return {};
 }
 
 Task<Result<BufferChain>> RoutedSession::read(uint64_t offset, uint64_t size_bytes) {

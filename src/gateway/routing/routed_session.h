@@ -54,6 +54,9 @@ class RoutedSession final : public Session {
   // Runs attempt(destination, deadline) until it returns anything but kNotOwner.
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
+  // Succeeds when a controller has the client's record, or the volume's owner has made the client flag durable.
+  Task<Result<>> record_client();
+  Task<Result<>> set_client_flag(Destination destination, TimePoint deadline);
   Duration choose_timeout(Duration default_timeout);
   // Returns kSessionEnded after a fence, a rollback, or the revocation of the session's credential.
   Result<> check_local_access(const OwnedVolume& owned) const;
@@ -99,7 +102,6 @@ class RoutedSession final : public Session {
   std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
   bool has_disconnect_request_ = false;
   bool has_write_timeout_ = true;
-  bool has_served_request_ = false;
   TimePoint last_write_time_;  // Of a success. Waiting behind such writes extends a deadline.
   TimePoint throttled_until_;
   SessionEnd end_;

@@ -29,7 +29,7 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
       settings_(settings),
       owner_(owner),
       meter_(meter),
-      clients_(services.runtime, services.rpc, services.controller, services.view, settings),
+      clients_(services.runtime, services.controller, settings),
       last_running_time_(services.runtime.now()),
       tasks_(services.runtime) {
   tasks_.spawn([this]() -> Task<> {
@@ -133,17 +133,6 @@ Task<Result<wire::LocateVolumeResponse>> VolumeRouter::locate_volume(wire::Locat
     owned->apply_record(location->volume());
   }
   co_return location;
-}
-
-Result<> VolumeRouter::bind_name(const std::string& name, const ClientKey& client) {
-  // The stored clients are also those of other threads and of earlier starts.
-  if ((settings_.unreported_clients != nullptr && settings_.unreported_clients->has_used_other_volume(client, name)) ||
-      name_bindings_.try_emplace({name, client.identity}, client.volume).first->second != client.volume) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} has used an earlier volume named {}: use the export from `strew volume uri {}`",
-                      client.identity, name, name);
-  }
-  return {};
 }
 
 Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeRequest request) {

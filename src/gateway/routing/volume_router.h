@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "gateway/ownership/client_flags.h"
 #include "gateway/ownership/journal_owner.h"
 #include "gateway/routing/client_registry.h"
 #include "gateway/routing/snapshot_exports.h"
@@ -77,15 +78,15 @@ class VolumeRouter final : public SessionProvider {
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
 
-  // A controller retires the name of a deleted volume only for the clients that it knows of. So a client that has
-  // opened a volume by its plain name, and may reconnect, is kept from the next volume of that name here too.
-  Result<> bind_name(const std::string& name, const ClientKey& client);
-  void release_name(const std::string& name, const ClientKey& client) { name_bindings_.erase({name, client.identity}); }
-
   bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable() && owner_->has_recent_heartbeat(); }
+  // When a leader was last known to answer. Between two journals, that is not tracked.
+  TimePoint get_last_contact_time() const {
+    return owner_ != nullptr ? owner_->get_last_contact_time() : services_.runtime.now();
+  }
   // Set when the gateway stops. The requests in progress then no longer wait for their I/O limits.
   Event& get_stop_event() { return is_stopping_; }
   ClientRegistry& get_clients() { return clients_; }
+  ClientFlags& get_client_flags() { return client_flags_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }
 
@@ -105,9 +106,9 @@ class VolumeRouter final : public SessionProvider {
   const std::unique_ptr<JournalOwner>& owner_;
   IoMeter& meter_;
   ClientRegistry clients_;
+  ClientFlags client_flags_{services_.runtime, std::bind_front(&VolumeRouter::locate_volume, this)};
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
-  std::map<std::pair<std::string, std::string>, uint32_t> name_bindings_;  // Volume IDs by name and identity.
   VolumeLookup locate_in_threads_;
   TimePoint last_running_time_;
   Event is_stopping_;

@@ -36,9 +36,10 @@ Task<Result<Chunk>> write_index_chunk(Volume& volume, BufferChain data, ChunkPin
 }
 
 Task<Result<>> commit_root(Volume& volume, wire::VolumeRoot root, ChunkPins pins) {
-  return volume.commit(
-      {.type = RecordType::kRoot, .blocks = kAllBlocks, .payload = volume.encode_current_root(std::move(root))},
-      std::make_shared<ChunkPins>(std::move(pins)));
+  return volume.commit({.type = RecordType::kRoot,
+                        .blocks = kAllBlocks,
+                        .payload = volume.encode_current_root(std::move(root), Volume::RootUse::kJournal)},
+                       std::make_shared<ChunkPins>(std::move(pins)));
 }
 
 bool should_rewrite_runs(Volume& volume) {

@@ -7,7 +7,8 @@
 namespace strew {
 namespace {
 
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kUnflaggedFormatVersion = 3;
 
 bool has_valid_ranges(const wire::VolumeRoot::UndecidedBlocks& undecided) {
   uint64_t end = 0;
@@ -25,7 +26,8 @@ Buffer encode_root(wire::VolumeRoot root) {
   // An empty root is the same in every version.
   const bool is_empty =
       root.runs().empty() && root.base().chunks().empty() && root.undecided().empty() && root.write_tags().empty();
-  root.set_format_version(is_empty ? 1 : kFormatVersion);
+  root.set_format_version(is_empty ? 1 : kUnflaggedFormatVersion);
+  if (root.has_client_flag()) root.set_format_version(kFormatVersion);
   return serialize_message(root);
 }
 
@@ -63,6 +65,10 @@ Result<wire::VolumeRoot> decode_root(Bytes bytes) {
     return make_error(ErrorCode::kCorrupt, "the offsets of an index base exceed its {} bytes", capacity_bytes);
   }
   return root;
+}
+
+std::optional<uint32_t> get_client_flag(const wire::VolumeRoot& root) {
+  return root.has_client_flag() ? std::optional(root.client_flag()) : std::nullopt;
 }
 
 BlockRange get_run_blocks(const wire::VolumeRoot::Run& run) {

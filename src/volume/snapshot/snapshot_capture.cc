@@ -39,7 +39,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   }
   CO_RETURN_IF_ERROR(appended);
   volume.get_runtime().count_event("snapshot.captured");
-  co_return volume.encode_current_root(std::move(root), /*is_snapshot=*/true);
+  co_return volume.encode_current_root(std::move(root), Volume::RootUse::kSnapshot);
 }
 
 }  // namespace strew

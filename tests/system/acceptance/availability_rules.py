@@ -70,15 +70,23 @@ def check_errors(record, report):
 
 
 def check_client_records(record, report):
-    """A client stays listed after its last connection only if it was disconnected, or its close was not reported."""
+    """A client stays listed after its last connection only if it was disconnected, or its close was not reported.
+
+    One that connected in a control outage leaves the volume's flag, and no record of its own.
+    """
     for stale in record.events["stale_clients"]:
         histories = {name for name, history in record.histories.items() if history.volume == stale.volume}
         requests = [request for request in record.requests if request.history in histories and request.end < stale.end]
         first_start = min((request.start for request in requests), default=stale.start)
         was_disconnected = any(request.result in ("closed", "timeout")
                                or request.command == "connect" and request.result != "ok" for request in requests)
-        if (was_disconnected or record.find_faults(first_start - TAKEOVER_SECONDS, stale.end, "gateway")
-                or record.find_faults(stale.start - DETECTION_SECONDS, stale.end, "controller", "etcd")):
+        has_connected_in_outage = any(request.command == "connect"
+                                      and record.find_faults(request.start, request.end, "controller", "etcd")
+                                      for request in requests)
+        if has_connected_in_outage and all("while no controller answered" in client for client in stale.clients):
+            report.figures["allowed: a client of a control outage leaves a flag"] += 1
+        elif (was_disconnected or record.find_faults(first_start - TAKEOVER_SECONDS, stale.end, "gateway")
+              or record.find_faults(stale.start - DETECTION_SECONDS, stale.end, "controller", "etcd")):
             report.figures["allowed: a disconnected client stays listed"] += 1
         else:
             report.add_violation("a client that closed its connections stays listed", stale)

@@ -56,6 +56,18 @@ def test_client_record_needs_a_disconnect(expected, result, faults):
     assert_violation(expected, find_violations(availability_rules.check_client_records, events, faults))
 
 
+@pytest.mark.parametrize("expected, connect_start, client", [
+    ("", 5, "clients that connected while no controller answered"),
+    ("stays listed", 5, "host 127.0.0.1 on gateway g"),
+    ("stays listed", 50, "clients that connected while no controller answered"),
+])
+def test_client_flag_needs_a_connection_in_a_control_outage(expected, connect_start, client):
+    events = [make_request("connect", connect_start, connect_start + 1),
+              ("stale_clients", dict(volume="v", clients=[client], start=100, end=103))]
+    faults = [Fault("kill", "controller", "c", 0, 10)]
+    assert_violation(expected, find_violations(availability_rules.check_client_records, events, faults))
+
+
 def test_damaged_and_misplaced_units_decode_as_corrupt():
     first, second = content.encode_unit(7, 0, 4096), content.encode_unit(8, 0, 4096)
     assert content.decode_units(first + bytes(4096) + first, 0, 4096) == [[7, 1], [0, 1], [content.CORRUPT, 1]]

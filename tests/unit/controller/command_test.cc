@@ -279,28 +279,6 @@ TEST_F(CommandTest, OnlyARollbackOrItsOwnNameStopsASlowSnapshot) {
   EXPECT_THAT(call(kApi, second), has_error_code(ErrorCode::kConflict));
 }
 
-TEST_F(CommandTest, RelayedReportDoesNotListAClientAgainAfterItsDisconnect) {
-  wire::ReportClientsRequest relayed;
-  relayed.set_sequence(2);
-  relayed.add_clients()->set_volume(1);
-  wire::ReportClientsRequest direct = relayed;
-  relayed.set_is_relayed(true);
-  ASSERT_TRUE(call(kReportClients, relayed));
-  EXPECT_EQ(get_json("/v1/volumes/db").at("clients").size(), 1);
-  direct.set_sequence(3);
-  direct.mutable_clients(0)->set_has_disconnected(true);
-  ASSERT_TRUE(call(kReportClients, direct));
-  ASSERT_TRUE(call(kReportClients, relayed));
-  EXPECT_EQ(get_json("/v1/volumes/db").at("clients").size(), 0);
-}
-
-TEST_F(CommandTest, NewLeaderDelaysARollbackForTheRelayedClientsOfASilentGateway) {
-  start_gateway("g0").process->crash();
-  restart_controllers();
-  EXPECT_THAT(call_api("POST", "/v1/snapshots/db/nightly/rollback"), has_error_code(ErrorCode::kBusy));
-  EXPECT_TRUE(run_command("POST", "/v1/snapshots/db/nightly/rollback"));
-}
-
 TEST_F(CommandTest, VolumeListIsJoinedFromPages) {
   constexpr size_t kVolumeCount = 5100;
   for (size_t index = 1; index < kVolumeCount; ++index) create_volume(fmt::format("volume{:04}", index));

@@ -149,9 +149,11 @@ Task<> ControllerTest::run_gateway(ScriptedGateway& gateway) {
   RpcClient rpc(*gateway.process, {});
   ControllerClient client(rpc, controller_settings.controller_addresses);
   RpcServer server(*gateway.process, {});
-  server.add_handler(kForward, [](Message<wire::ForwardRequest>) -> Task<Result<Message<wire::ForwardResponse>>> {
-    co_return make_error(ErrorCode::kNotOwner, "a scripted gateway serves no volume");
-  });
+  server.add_handler(kForward,
+                     [](Message<wire::ForwardRequest> request) -> Task<Result<Message<wire::ForwardResponse>>> {
+                       if (request.body.operation() == wire::ForwardRequest::READ_CLIENT_FLAG) co_return {};
+                       co_return make_error(ErrorCode::kNotOwner, "a scripted gateway serves no volume");
+                     });
   (void)server.listen(gateway.journal.address());  // An earlier start of the gateway may still listen.
   for (;; co_await sleep_for(250ms)) {
     gateway.reply = co_await client.call(kGatewayHeartbeat, gateway.heartbeat);

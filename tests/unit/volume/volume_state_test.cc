@@ -117,8 +117,8 @@ TEST(VolumeRootTest, EmptyRootOfTheControllerIsValid) { EXPECT_EQ(to_string_view
 
 TEST(VolumeRootTest, NewerFormatVersionIsNamed) {
   wire::VolumeRoot root;
-  root.set_format_version(4);
-  EXPECT_THAT(decode_root(to_bytes(root.SerializeAsString())).error().message, testing::HasSubstr("format version 4"));
+  root.set_format_version(5);
+  EXPECT_THAT(decode_root(to_bytes(root.SerializeAsString())).error().message, testing::HasSubstr("format version 5"));
 }
 
 TEST(BlockSetTest, GapsAreTheComplementOfMergedIntervals) {
