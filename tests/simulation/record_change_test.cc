@@ -142,6 +142,18 @@ TEST_F(RecordChangeTest, OwnerThatHasMissedTheReplyToItsReleaseDoesNotResolveThe
   EXPECT_FALSE(open_export(0, get_volume().name));
 }
 
+TEST_F(RecordChangeTest, RecovererWithoutAWriteQuorumDoesNotResolveTheNameOfADeletedVolume) {
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  crash_nodes({0, 1, 2});
+  crash_gateway(0);
+  const auto session = get_gateway(1).run(providers.at(get_gateway(1).name)->open_session(get_volume().name)).value();
+  ASSERT_TRUE(run_probe(1, session->read(0, kBlockBytes)));
+  ASSERT_TRUE(run_command("DELETE", "/v1/volumes/" + get_volume().export_name, {{"force", true}}));
+  crash_controllers();
+  EXPECT_FALSE(run_probe(1, session->read(0, kBlockBytes)));
+  EXPECT_FALSE(open_export(1, get_volume().name));
+}
+
 TEST_F(RecordChangeTest, RecovererConfirmsChangesWithoutAWriteQuorum) {
   write_and_create_snapshot();
   crash_nodes({0, 1, 2});

@@ -155,3 +155,20 @@ def test_volume_follows_its_client_from_a_gateway_that_cannot_write(cluster):
         handle = connect_nbd(uri)
         handle.pwrite(b"n" * BLOCK_BYTES, 0)
         assert handle.pread(2 * BLOCK_BYTES, 0) == b"n" * BLOCK_BYTES + b"a" * BLOCK_BYTES
+
+
+def test_volume_that_is_deleted_during_a_read_only_takeover_is_no_longer_served(start_cluster):
+    cluster = start_cluster(gateway_count=2)
+    handle = connect_nbd(cluster.create_volume("volume", MIB, "gateway0"))
+    handle.pwrite(b"a" * BLOCK_BYTES, 0)
+    uri = cluster.get_uri("volume", "gateway1")
+    cluster.kill_processes(["node0", "node1", "node2", "gateway0"])
+    handle = connect_nbd(uri)
+    assert handle.pread(BLOCK_BYTES, 0) == b"a" * BLOCK_BYTES
+
+    cluster.run_command("volume", "delete", "volume", "--force")
+    with pytest.raises(nbd.Error):
+        handle.pread(BLOCK_BYTES, 0)
+    cluster.kill_processes(list(cluster.get_pids("controller")))
+    with pytest.raises(nbd.Error, match="no export named"):
+        connect_nbd(uri.rpartition("/")[0] + "/volume")

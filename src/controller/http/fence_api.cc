@@ -36,18 +36,18 @@ Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   co_return co_await fence_or_take_over(state, id, address, make_fence_request(volume.get_record()));
 }
 
-// A deleted volume gets no later owner, and a decided journal takes no write.
-Task<Result<>> fence_at_former_owner(ControlState& state, const wire::VolumeRecord& record) {
-  const auto journal = state.journals.get_journals().find(JournalId{record.journal()});
+// A deleted volume gets no later owner, and a decided journal takes no write and confirms no read. A recoverer has the
+// volume at the next epoch, so it applies the fence and returns kNotOwner without waiting for a write quorum.
+Task<Result<>> fence_at_former_owner(ControlState& state, JournalId id, const wire::VolumeRecord& record) {
+  const auto journal = state.journals.get_journals().find(id);
   if (journal == state.journals.get_journals().end() || journal->second.record.state() == wire::JOURNAL_DECIDED)
     co_return {};
   if (!journal->second.is_open()) co_return make_error(ErrorCode::kBusy, "it is being taken over");
-  const JournalId id = journal->first;
   // A takeover of a gateway that is only cut off from the controllers would disconnect the clients of its other
   // volumes.
   const auto sent = co_await call_journal_gateway(state, journal->second, make_fence_request(record));
   if (sent || has_error(sent, ErrorCode::kNotOwner)) co_return {};
-  if (state.journals.get_open_journal(record.journal()) && state.owner_monitor.is_replaceable(id)) {
+  if (state.journals.get_open_journal(std::to_underlying(id)) && state.owner_monitor.is_replaceable(id)) {
     CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
   }
   co_return std::unexpected(sent.error());
@@ -87,9 +87,12 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
   record.set_fence_count(record.fence_count() + 1);
+  const auto deletion = state.deletions.find_deletion(VolumeId{record.id()});
+  const JournalId recoverer{deletion ? deletion->recoverer() : 0};
   for (const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;;
        co_await sleep_for(kOwnerRetryDelay)) {
-    const Result<> confirmed = co_await fence_at_former_owner(state, record);
+    Result<> confirmed = co_await fence_at_former_owner(state, JournalId{record.journal()}, record);
+    if (confirmed) confirmed = co_await fence_at_former_owner(state, recoverer, record);
     if (confirmed) break;
     if (state.runtime.now() < deadline) continue;
     co_return make_error(ErrorCode::kBusy, "volume {} is deleted, but its gateway may still acknowledge writes: {}",

@@ -141,7 +141,11 @@ Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command)
   Json description = describe_volume(state, *volume);
   const auto delete_volume = [&]() -> Result<> {
     RETURN_IF_ERROR(state.catalog.delete_volume(record.name(), request_id));
-    if (record.journal() != 0) state.deletions.add_deletion(request_id, record, serialize(description));
+    if (record.journal() == 0) return {};
+    const auto& journals = state.journals.get_journals();
+    const auto journal = journals.find(JournalId{record.journal()});
+    const JournalId recoverer{journal != journals.end() ? journal->second.record.recoverer() : 0};
+    state.deletions.add_deletion(request_id, record, recoverer, serialize(description));
     return {};
   };
   CO_RETURN_IF_ERROR(command.apply(delete_volume));

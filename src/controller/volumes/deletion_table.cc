@@ -15,12 +15,14 @@ Task<Result<>> DeletionTable::load() {
   co_return {};
 }
 
-void DeletionTable::add_deletion(uint64_t request_id, wire::VolumeRecord record, std::string reply_json) {
+void DeletionTable::add_deletion(uint64_t request_id, wire::VolumeRecord record, JournalId recoverer,
+                                 std::string reply_json) {
   stored::UnconfirmedDeletion& deletion = entries_[VolumeId{record.id()}].durable;
   record.clear_root();
   record.clear_loss();
   *deletion.mutable_record() = std::move(record);
   deletion.set_request_id(request_id);
+  deletion.set_recoverer(std::to_underlying(recoverer));
   deletion.set_reply_json(std::move(reply_json));
   store_.stage_put(make_numbered_key(kKeyPrefix, deletion.record().id()), deletion);
 }

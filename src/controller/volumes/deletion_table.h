@@ -15,7 +15,7 @@ class DeletionTable {
   DeletionTable(Runtime& runtime, LeaderStore& store) : runtime_(runtime), store_(store) {}
 
   Task<Result<>> load();
-  void add_deletion(uint64_t request_id, wire::VolumeRecord record, std::string reply_json);
+  void add_deletion(uint64_t request_id, wire::VolumeRecord record, JournalId recoverer, std::string reply_json);
   // Also finds one that this term has recently confirmed, for a repetition of its request.
   std::optional<stored::UnconfirmedDeletion> find_deletion(VolumeId id) const;
   void confirm_deletion(VolumeId id);

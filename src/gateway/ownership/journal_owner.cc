@@ -49,6 +49,7 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
   const auto owned = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
   // A takeover loads a volume again after each decision, from the record that it listed at its start.
   if (const auto previous = std::exchange(volumes_[id], owned)) owned->apply_record(previous->get_record());
+  if (const auto fence = fence_counts_.find(id); fence != fence_counts_.end()) owned->apply_fence(fence->second);
   owned->get_volume().apply_loss_record(record);
   if (record.snapshot_revision() != 0) {
     owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
@@ -56,6 +57,11 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
     watch_snapshots(*owned, record.snapshot_revision());
   }
   return owned;
+}
+
+void JournalOwner::apply_fence(VolumeId id, uint32_t fence_count) {
+  fence_counts_[id] = std::max(fence_counts_[id], fence_count);
+  if (const std::shared_ptr<OwnedVolume> owned = find_volume(id)) owned->apply_fence(fence_count);
 }
 
 void JournalOwner::watch_snapshots(const OwnedVolume& owned, uint64_t revision) {

@@ -79,8 +79,8 @@ Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::Forward
 
 Task<Result<ForwardReply>> serve_fence(JournalOwner* owner, VolumeRouter& router, wire::ForwardRequest request) {
   router.end_fenced_sessions(VolumeId{request.volume()}, request.fence_count());
+  if (owner != nullptr) owner->apply_fence(VolumeId{request.volume()}, request.fence_count());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
-  owned->apply_fence(request.fence_count());
   if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
   }
