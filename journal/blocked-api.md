@@ -11,4 +11,4 @@ lists are limited to 16.
 
 **Cost.** Starting a thread for each request.
 
-**Tests.** `defects/test_pending_fences_block_the_api_of_all_controllers.py`, `defects/test_api_polling_blocks_recover.py`.
+**Tests.** `clients/test_pending_fences_block_the_api_of_all_controllers.py`, `control/test_api_polling_blocks_recover.py`.

@@ -14,4 +14,4 @@ One counter commits atomically, which a flag in each of a million records would 
 **Rejected.** A timeout: QEMU reconnects only at its next request. The first fix cleared the mark when any client opened the volume. But NBD does not tell a reconnect from a first connection,
 and 0.1.0 stored no identity, so one `nbdinfo` allowed the deletion again.
 
-**Test.** `defects/test_upgrade_allows_deletion_under_a_reconnecting_client.py`.
+**Test.** `releases/test_upgrade_allows_deletion_under_a_reconnecting_client.py`.

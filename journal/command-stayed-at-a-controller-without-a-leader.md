@@ -11,4 +11,4 @@ because a second request would otherwise act twice.
 
 **Cost.** Without any leader, a command fails up to 4 s later.
 
-**Test.** `defects/test_command_fails_at_a_controller_without_a_leader.py`.
+**Test.** `control/test_command_fails_at_a_controller_without_a_leader.py`.

@@ -17,4 +17,4 @@ from the majority makes health `degraded`, and `recover` refuses to refill etcd.
 The first version compared only the leader key. An independent test showed that this key becomes equal again on diverged members.
 `recover` misses a member that does not answer yet; status reports it later.
 
-**Tests.** `defects/test_recovery_with_one_surviving_etcd_member_leaves_members_diverged.py`.
+**Tests.** `control/test_recovery_with_one_surviving_etcd_member_leaves_members_diverged.py`.

@@ -15,4 +15,4 @@ stopped in 6 of 8 runs, and in 0 of 8 with one thread.
 
 **Wrong guess.** Recent changes of the vhost-user holder.
 
-**Test.** `defects/test_emulated_guest_locks_up_in_patched_code.py` (`long`) failed 2 of 2 runs before the fix and passed 2 of 2 with it.
+**Test.** `vhost/test_emulated_guest_locks_up_in_patched_code.py` (`long`) failed 2 of 2 runs before the fix and passed 2 of 2 with it.

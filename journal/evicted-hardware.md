@@ -14,12 +14,12 @@ device that is an older copy of a disk, unless that disk has failed (`AddedCopyD
 
 **Cost.** None.
 
-**Tests.** `defects/test_new_machine_with_moved_disk_evicts_the_old_machine.py`,
-`defects/test_refused_disk_add_later_evicts_the_working_disk.py`.
+**Tests.** `membership/test_new_machine_with_moved_disk_evicts_the_old_machine.py`,
+`membership/test_refused_disk_add_later_evicts_the_working_disk.py`.
 
 ## A machine's only `--disk`
 
 An independent test of the fix moved that disk to a new machine, which started first. It got the old machine's record, so the old machine was never told to open its added device.
 At that moment the move cannot be told from a rename, because a node learns of its added devices only from the reply. So the record keeps its former name and address. When a new
 machine registers with both, it gets the added devices that have not been opened since. The name alone is not enough, since a node formats an empty added device.
-Test: `defects/test_moved_disk_takes_the_old_machines_identity.py`.
+Test: `membership/test_moved_disk_takes_the_old_machines_identity.py`.

@@ -17,9 +17,9 @@ which does not help when they fail together with the leader.
 
 **Limit.** Smaller clusters keep the bound of 4, like a stripe.
 
-**Tests.** `defects/test_five_holders_down_stop_the_next_leader.py`, `LargeControlRecoveryTest`.
+**Tests.** `control/test_five_holders_down_stop_the_next_leader.py`, `LargeControlRecoveryTest`.
 
 ## A drain below 15 machines never ended
 
 An independent test of that fix drained 3 of 17 machines. A draining disk stayed the 15th holder, so its drain did not end. The number of holders is now limited to the
-candidate machines that do not drain, with a minimum of 12 (`defects/test_drain_below_15_machines_never_ends.py`).
+candidate machines that do not drain, with a minimum of 12 (`membership/test_drain_below_15_machines_never_ends.py`).

@@ -13,4 +13,4 @@ at that point, so nothing is formatted on its word.
 
 **Cost.** None. An empty etcd knows no paths, so for `recover` after a restart they must be among the nodes' arguments, as the manual advises.
 
-**Test.** `defects/test_holders_on_added_disks_deadlock_a_restart.py`.
+**Test.** `control/test_holders_on_added_disks_deadlock_a_restart.py`.

@@ -13,5 +13,5 @@ null bytes, forms, an invalid `Content-Length` and a GET with a body are refused
 
 **Cost.** None.
 
-**Tests.** `CommandTest.EveryChangingRouteRefusesAnInvalidBody`, `defects/test_api_ignores_invalid_bodies_of_delete_requests.py`,
-`defects/test_disk_id_with_leading_zero_selects_another_disk.py`.
+**Tests.** `CommandTest.EveryChangingRouteRefusesAnInvalidBody`, `control/test_api_ignores_invalid_bodies_of_delete_requests.py`,
+`control/test_disk_id_with_leading_zero_selects_another_disk.py`.

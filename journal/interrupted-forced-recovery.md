@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `defects/test_interrupted_forced_recovery_destroys_the_only_current_state.py`,
+**Tests.** `control/test_interrupted_forced_recovery_destroys_the_only_current_state.py`,
 `ForcedRecoveryOfAStateThatOnlyEtcdHasIsRepeatedAfterACrash`, `RecoveryIsRepeatedAfterACrashAtEachTransaction`.

@@ -13,5 +13,5 @@ volumes at a time.
 
 **Rejected and remaining.** It was not run with 1,000,000 volumes. The test with 200,000 passes, in 495 s on a busy machine.
 
-**Tests.** `defects/test_volume_list_fails_below_volume_limit.py` (long), `CommandTest.VolumeListIsJoinedFromPages`,
+**Tests.** `control/test_volume_list_fails_below_volume_limit.py` (long), `CommandTest.VolumeListIsJoinedFromPages`,
 `VolumeMetricsTest`.

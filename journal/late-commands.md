@@ -22,15 +22,15 @@ clients that have only finished sending. A client or proxy that gives up without
 its rollback is refused if another one came first. `POST /v1/recovery` checks its client but cannot be bound.
 An independent test of the first version showed that neither a refused request nor a new NBD client made a binding stale. Both now do.
 
-**Tests.** `defects/test_paused_controller_applies_timed_out_rollback.py`,
-`defects/test_paused_leader_applies_failed_rollback_command.py`, and `CommandTest`, which has a seeded operator whose commands
+**Tests.** `control/test_paused_controller_applies_timed_out_rollback.py`,
+`control/test_paused_leader_applies_failed_rollback_command.py`, and `CommandTest`, which has a seeded operator whose commands
 time out and race with renames.
 It also showed that frequent requests starve a slow one, which repeats its slow step after each renewal. Each machine and each
-volume's limits now have their own order (`defects/test_later_requests_starve_machine_maintain.py`).
+volume's limits now have their own order (`membership/test_later_requests_starve_machine_maintain.py`).
 Other requests on the volume still starved a slow snapshot. A new snapshot undoes none of them, so now only a request for its own name makes it stale, and a
 rollback refuses it (`OnlyARollbackOrItsOwnNameStopsASlowSnapshot`). Queueing the requests instead would make a fence wait for a capture.
 
 ## A snapshot had a later size than content
 
 An independent test wrote to a volume and then resized it during a slow capture. The snapshot had the new size without the write, since a resize no longer made its binding stale.
-The capture is now repeated if the size has changed. So a resize during every attempt makes the snapshot time out (`defects/test_snapshot_has_later_size_than_content.py`).
+The capture is now repeated if the size has changed. So a resize during every attempt makes the snapshot time out (`space/test_snapshot_has_later_size_than_content.py`).

@@ -17,7 +17,7 @@ A key from a backup fits only until the volume's journal is taken over without i
 So the key must be put back before `recover --force`, as status says, and nothing changes until the operator has chosen
 (`test_volume_key_that_was_lost_before_the_upgrade_deletes_nothing`).
 
-**Tests.** `defects/test_lost_key_of_release_0_1_0_deletes_a_volume.py`. It first failed with the fix, at 84 of 89 fragments,
+**Tests.** `releases/test_lost_key_of_release_0_1_0_deletes_a_volume.py`. It first failed with the fix, at 84 of 89 fragments,
 because it counted 5 second copies.
 
 **Regression.** An independent test of the operator's tools showed that single fragments of such a volume held the ranges of every later rebuild, so that `disk remove` was refused.

@@ -13,8 +13,8 @@ A gateway now checks its credentials through a node when no controller answers.
 Two attempts did not reproduce this, with running and with stopped controllers. In the second, the journal of that gateway had been fenced, so it served no read.
 It was later [reproduced and fixed](design/confirmed-record-changes.md#revocations).
 
-**Tests.** `defects/test_revoked_credentials_work_on_a_cut_off_gateway.py`. Both cases failed before the fix.
+**Tests.** `security/test_revoked_credentials_work_on_a_cut_off_gateway.py`. Both cases failed before the fix.
 
 **Regression.** An independent test of the fix found that `revoke` failed with 3 of 12 nodes down although the owner had restarted, because the adoption needs a write quorum.
 It now succeeds during a takeover if the former journal is decided and every gateway with TLS has confirmed. If one was skipped, it still waits: the recoverer may load an older volume record.
-Test: `defects/test_revoke_fails_during_a_read_only_takeover.py`.
+Test: `security/test_revoke_fails_during_a_read_only_takeover.py`.

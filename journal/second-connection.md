@@ -15,4 +15,4 @@ client costs one more report.
 
 **Rejected and remaining.** Counting connections cannot tell a reconnect from a further connection.
 
-**Tests.** `defects/test_second_connection_unlists_a_client_that_will_reconnect.py`.
+**Tests.** `clients/test_second_connection_unlists_a_client_that_will_reconnect.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** If the leader is lost during a snapshot, the error can come 0.5 s later per silent controller.
 
-**Test.** `tests/system/defects/test_snapshot_timeout_is_reported_as_a_missing_leader.py`.
+**Test.** `tests/system/control/test_snapshot_timeout_is_reported_as_a_missing_leader.py`.

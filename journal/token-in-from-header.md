@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `defects/test_token_in_from_header_is_logged.py`.
+**Tests.** `security/test_token_in_from_header_is_logged.py`.

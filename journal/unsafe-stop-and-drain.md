@@ -16,5 +16,5 @@ A machine's space counts only up to a twelfth of the data.
 **Rejected and remaining.** The first version counted unhealthy members, a mark that expires after 1 s, and failed the test with a
 partition. The drain's check ignores rack limits.
 
-**Tests.** `defects/test_check_stop_ignores_unreachable_machines.py`,
-`defects/test_drain_without_space_is_accepted_and_never_ends.py`.
+**Tests.** `status/test_check_stop_ignores_unreachable_machines.py`,
+`membership/test_drain_without_space_is_accepted_and_never_ends.py`.

@@ -12,8 +12,8 @@ still work on a formed cluster, because they show what the leader waits for.
 
 **Cost.** A request to a new leader waits for the holders' answers.
 
-**Tests.** `defects/test_api_says_volumes_do_not_exist_after_etcd_loss.py`,
-`defects/test_unverified_leader_shows_uncommitted_changes.py`.
+**Tests.** `control/test_api_says_volumes_do_not_exist_after_etcd_loss.py`,
+`control/test_unverified_leader_shows_uncommitted_changes.py`.
 
 The first version made `/metrics` fail on an erased etcd, as an independent test showed. It now reports the status alone
-(`defects/test_metrics_fail_after_etcd_loss.py`).
+(`control/test_metrics_fail_after_etcd_loss.py`).

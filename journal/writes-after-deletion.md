@@ -13,11 +13,11 @@ report gets the fence through a node.
 **Cost.** If the owner is down and no other gateway runs, the command fails after 24 s and says that the volume is deleted.
 
 **Regression.** At first such an owner was taken over. An independent test of the fix showed that this disconnected the clients of all its other volumes
-(`defects/test_forced_deletion_stops_other_volumes.py`). An owner that no node reaches loses its lease, and is taken over anyway.
+(`clients/test_forced_deletion_stops_other_volumes.py`). An owner that no node reaches loses its lease, and is taken over anyway.
 
 **Rejected and remaining.** Fencing before the deletion would change the export name by which scripts repeat it. The first version
 waited only with `--force`, which left the second symptom.
 It also kept the wait in memory, and an independent test of the fix showed that a change of leader ended it. It is now stored, and
 every leader completes it (`NextLeaderCompletesADeletionThatItsGatewayHasNotConfirmed`).
 
-**Tests.** `defects/test_writes_are_acknowledged_after_forced_deletion.py`, `defects/test_plain_name_opens_deleted_volume.py`.
+**Tests.** `clients/test_writes_are_acknowledged_after_forced_deletion.py`, `clients/test_plain_name_opens_deleted_volume.py`.

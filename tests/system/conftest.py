@@ -15,6 +15,19 @@ from tests.system.vhost_bridge import apply_test_frontend
 pytest.register_assert_rewrite("support")
 
 LOG_DIRECTORY = BINARY_DIRECTORY.parent / "test-logs"
+SUBJECT_DIRECTORIES = {path for path in Path(__file__).parent.iterdir()
+                       if path.name not in ("acceptance", "independent")}
+
+
+def is_fault_scenario(test_item):
+    """The tests in the directories of the subjects take long, and most of them leave their cluster with a fault."""
+    return test_item.path.parent in SUBJECT_DIRECTORIES
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in filter(is_fault_scenario, items):
+        item.add_marker(pytest.mark.slow)
 
 
 @pytest.fixture(scope="session")
@@ -48,7 +61,10 @@ def start_cluster(request, strew_binary, data_directory):
             stack.callback(shutil.rmtree, directory)
             stack.callback(save_logs, directory, LOG_DIRECTORY / request.node.name)
             cluster = stack.enter_context(run_local_cluster(strew_binary, directory / "cluster", ClusterShape(**shape)))
-            return stack.enter_context(apply_test_frontend(cluster))
+            cluster = stack.enter_context(apply_test_frontend(cluster))
+            if is_fault_scenario(request.node):  # A graceful shutdown without a write quorum waits for its timeouts.
+                stack.callback(lambda: cluster.kill_processes(cluster.get_pids()))
+            return cluster
 
         yield start
 
