@@ -7,6 +7,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <ranges>
 
@@ -181,6 +182,9 @@ ClaySchedule::ClaySchedule(FragmentSet readable, FragmentSet targets, LayerSet t
     }
   }
   builder.assign_slots();
+  if (targets.count() == 1 && (readable | targets).all() && target_layers.all()) {
+    single_pass_target_ = std::countr_zero(targets.to_ulong());
+  }
 }
 
 const ClaySchedule& ClaySchedule::get_encoder() {
@@ -189,6 +193,49 @@ const ClaySchedule& ClaySchedule::get_encoder() {
 }
 
 void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const {
+  const std::vector<VectorExtension>& extensions = list_vector_extensions();
+  if (!single_pass_target_ || extensions.empty() || symbol_bytes < kMinClayRepairSymbolBytes) {
+    return run_steps(symbols, symbol_bytes);
+  }
+  run_single_pass(extensions.front(), symbols, symbol_bytes);
+}
+
+// In each layer whose pivot is the target, the two other groups decode the uncoupled symbols of its group. The target's
+// is its stored symbol, and each of the 3 others gives the partner of a sibling.
+void ClaySchedule::run_single_pass(VectorExtension extension, const SymbolPointers& symbols, size_t symbol_bytes) const {
+  static_assert(kCouplingFactor == 2 && kClayGroupSize == kParityFragmentCount);
+  STREW_CHECK(single_pass_target_.has_value());
+  const size_t target = single_pass_target_.value_or(0);
+  const FragmentSet others = ~get_clay_group(target);
+  const auto get_member = [&](size_t output) { return target ^ output; };
+  const auto get_source = [&](size_t index) { return index < target - target % kClayGroupSize ? index : index + kClayGroupSize; };
+  ClayRepairFactors factors{.sibling_factor = get_coupling_coefficients().extract_partner[0]};
+  for (size_t index = 0; index < kDataFragmentCount; ++index) {
+    for (size_t output = 0; output < kClayGroupSize; ++output) {
+      factors.source_factors[index][output] = gf_mul(get_decode_factor(others, get_source(index), get_member(output)),
+                                                     output == 0 ? 1 : factors.sibling_factor);
+    }
+  }
+  const auto get_pointer = [&](Symbol symbol) { return symbols[symbol.fragment][symbol.layer]; };
+  std::array<ClayRepairLayer, kClayLayerCount / kClayGroupSize> layers{};
+  for (size_t layer = 0, layer_count = 0; layer < kClayLayerCount; ++layer) {
+    if (!Symbol{target, layer}.is_pivot()) continue;
+    ClayRepairLayer& operands = layers[layer_count++];
+    for (size_t index = 0; index < kDataFragmentCount; ++index) {
+      const Symbol symbol{get_source(index), layer};
+      operands.sources[index] = get_pointer(symbol);
+      operands.partners[index] = symbol.is_pivot() ? nullptr : get_pointer(symbol.get_partner());
+    }
+    for (size_t output = 0; output < kClayGroupSize; ++output) {
+      const Symbol symbol{get_member(output), layer};
+      operands.outputs[output] = get_pointer(symbol.get_partner());
+      if (output > 0) operands.siblings[output - 1] = get_pointer(symbol);
+    }
+  }
+  repair_clay_layers(extension, factors, layers, symbol_bytes);
+}
+
+void ClaySchedule::run_steps(const SymbolPointers& symbols, size_t symbol_bytes) const {
   std::array<uint8_t*, kValueCount> values{};
   std::ranges::copy(symbols | std::views::join, values.begin());
   const Buffer slots = Buffer::allocate_aligned(slot_count_ * symbol_bytes);

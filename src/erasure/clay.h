@@ -10,9 +10,10 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
-#include "erasure/geometry.h"
+#include "erasure/clay_repair_kernel.h"
 
 namespace strew {
 
@@ -39,6 +40,9 @@ class ClaySchedule {
 
   // Requires pointers to symbol_bytes bytes for the source layers and the target layers.
   void run(const SymbolPointers& symbols, size_t symbol_bytes) const;
+  // The two ways in which run works. The second requires that all layers of one target are computed from 11 fragments.
+  void run_steps(const SymbolPointers& symbols, size_t symbol_bytes) const;
+  void run_single_pass(VectorExtension extension, const SymbolPointers& symbols, size_t symbol_bytes) const;
 
  private:
   class Builder;
@@ -63,6 +67,7 @@ class ClaySchedule {
   std::vector<Step> steps_;
   std::vector<TemporaryValue> temporaries_;
   size_t slot_count_ = 0;
+  std::optional<size_t> single_pass_target_;
 };
 
 }  // namespace strew

@@ -7,10 +7,7 @@
 #include <array>
 
 #include "erasure/geometry.h"
-
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
+#include "erasure/gfni.h"
 
 namespace strew {
 namespace {
@@ -20,32 +17,16 @@ constexpr size_t kTableBytesPerCoefficient = 32;
 #ifdef __x86_64__
 
 constexpr size_t kVectorBytes = 64;
-constexpr unsigned kFieldPolynomial = 0x11d;
-
-// The multiplication by each coefficient as a matrix of 8 x 8 bits, in which byte 7 - i computes bit i of the product.
-constexpr std::array<uint64_t, 256> kBitMatrices = [] {
-  std::array<uint64_t, 256> matrices{};
-  for (unsigned coefficient = 0; coefficient < matrices.size(); ++coefficient) {
-    unsigned product = coefficient;
-    for (unsigned input_bit = 0; input_bit < 8; ++input_bit) {
-      for (unsigned output_bit = 0; output_bit < 8; ++output_bit) {
-        matrices[coefficient] |= uint64_t{product >> output_bit & 1} << (8 * (7 - output_bit) + input_bit);
-      }
-      product = product << 1 ^ (product >> 7) * kFieldPolynomial;
-    }
-  }
-  return matrices;
-}();
 
 template <size_t kOutputCount>
 [[gnu::target("gfni,avx512f,avx512bw")]] void multiply_with_gfni(const uint8_t* coefficients,
                                                                  std::span<uint8_t*> inputs,
                                                                  std::span<uint8_t*> outputs, size_t size_bytes) {
-  std::array<std::array<int64_t, kOutputCount>, kDataFragmentCount> matrices{};
+  std::array<std::array<uint64_t, kOutputCount>, kDataFragmentCount> matrices{};
   for (size_t input = 0; input < inputs.size(); ++input) {
     for (size_t output = 0; output < kOutputCount; ++output) {
       const uint8_t coefficient = coefficients[output * inputs.size() + input];
-      matrices[input][output] = static_cast<int64_t>(kBitMatrices[coefficient]);
+      matrices[input][output] = kBitMatrices[coefficient];
     }
   }
   for (size_t offset = 0; offset < size_bytes; offset += kVectorBytes) {
@@ -56,10 +37,7 @@ template <size_t kOutputCount>
       const __m512i bytes = _mm512_maskz_loadu_epi8(mask, inputs[input] + offset);
 #pragma unroll
       for (size_t output = 0; output < kOutputCount; ++output) {
-        __m512i matrix = _mm512_set1_epi64(matrices[input][output]);
-        // Keeps the matrix in a register. clang 19 encodes a wrong displacement for a broadcast memory operand.
-        asm("" : "+v"(matrix));
-        sums[output] ^= _mm512_gf2p8affine_epi64_epi8(bytes, matrix, 0);
+        sums[output] ^= multiply_by_bit_matrix(bytes, matrices[input][output]);
       }
     }
 #pragma unroll
@@ -76,7 +54,7 @@ template <size_t kOutputCount>
 void multiply_matrix(const uint8_t* coefficients, std::span<uint8_t*> inputs, std::span<uint8_t*> outputs,
                      size_t size_bytes) {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw")) {
+  if (has_gfni()) {
     constexpr std::array kKernels{multiply_with_gfni<1>, multiply_with_gfni<2>, multiply_with_gfni<3>,
                                   multiply_with_gfni<4>};
     return kKernels[outputs.size() - 1](coefficients, inputs, outputs, size_bytes);

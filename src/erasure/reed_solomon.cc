@@ -77,6 +77,11 @@ const Solution& get_solution(FragmentSet sources) {
 
 }  // namespace
 
+uint8_t get_decode_factor(FragmentSet sources, size_t source, size_t target) {
+  STREW_CHECK(sources.count() == kDataFragmentCount && sources[source] && !sources[target]);
+  return get_solution(sources)[(~sources << (kFragmentCount - target)).count()][(sources << (kFragmentCount - source)).count()];
+}
+
 void encode_reed_solomon(const StripePointers& stripe, size_t size_bytes) {
   decode_reed_solomon(stripe, size_bytes, kDataFragments, ~kDataFragments);
 }

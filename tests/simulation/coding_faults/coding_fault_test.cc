@@ -1,6 +1,7 @@
 // A cluster whose coding kernel computes wrong results. Clients may get errors, but never wrong data.
 #include <random>
 
+#include "erasure/clay_repair_kernel.h"
 #include "erasure/self_test.h"
 #include "tests/simulation/session_fixture.h"
 
@@ -23,6 +24,18 @@ void call_faulty_kernel(const uint8_t* coefficients, Operands inputs, Operands o
   if (kernel_fault == KernelFault::kFlippedInput) inputs.back()[size_bytes / 2] ^= 1;
   call_real_kernel(matrix.data(), inputs, outputs, size_bytes);
   if (kernel_fault == KernelFault::kFlippedOutput) outputs.front()[size_bytes / 2] ^= 1;
+}
+
+using Layers = std::span<const ClayRepairLayer>;
+void call_real_repair(VectorExtension, const ClayRepairFactors&, Layers, size_t) asm("__real_" REPAIR_SYMBOL);
+void call_faulty_repair(VectorExtension, const ClayRepairFactors&, Layers, size_t) asm("__wrap_" REPAIR_SYMBOL);
+
+void call_faulty_repair(VectorExtension extension, const ClayRepairFactors& factors, Layers layers, size_t size_bytes) {
+  ClayRepairFactors used_factors = factors;
+  if (kernel_fault == KernelFault::kWrongCoefficient) used_factors.source_factors.back().back() ^= 4;
+  if (kernel_fault == KernelFault::kFlippedInput) layers.back().sources.back()[size_bytes / 2] ^= 1;
+  call_real_repair(extension, used_factors, layers, size_bytes);
+  if (kernel_fault == KernelFault::kFlippedOutput) layers.front().outputs.front()[size_bytes / 2] ^= 1;
 }
 
 namespace {

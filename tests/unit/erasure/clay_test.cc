@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 
 namespace strew {
 namespace {
@@ -79,6 +80,34 @@ TEST_F(ClayCode, RepairsEachFragmentFromAQuarterOfTheOthers) {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     const FragmentSet lost = FragmentSet().set(index);
     EXPECT_EQ(expect_decode(lost, lost, LayerSet().set()), 11 * kClayLayerCount / 4);
+  }
+}
+
+// The symbols are random and so no codeword, which also compares the terms that a codeword would cancel. They are
+// unaligned, and one unused byte follows each.
+TEST(ClaySinglePass, EqualsTheStepsWithEachExtensionAndWritesOnlyTheTarget) {
+  if (list_vector_extensions().empty()) GTEST_SKIP() << "the processor has neither GFNI nor AVX2";
+  for (const size_t symbol_bytes : {64, 65, 95, 127, 1025, 4100}) {
+    std::vector<uint8_t> initial(kFragmentCount * kClayLayerCount * (symbol_bytes + 1));
+    std::ranges::generate(initial, std::mt19937(symbol_bytes));
+    const auto make_pointers = [&](std::vector<uint8_t>& bytes) {
+      SymbolPointers pointers{};
+      for (size_t index = 0; index < kFragmentCount * kClayLayerCount; ++index) {
+        pointers[index / kClayLayerCount][index % kClayLayerCount] = &bytes[index * (symbol_bytes + 1)];
+      }
+      return pointers;
+    };
+    for (size_t target = 0; target < kFragmentCount; ++target) {
+      const ClaySchedule schedule(~FragmentSet().set(target), FragmentSet().set(target), LayerSet().set());
+      std::vector<uint8_t> expected = initial;
+      schedule.run_steps(make_pointers(expected), symbol_bytes);
+      ASSERT_NE(expected, initial);
+      for (const VectorExtension extension : list_vector_extensions()) {
+        std::vector<uint8_t> actual = initial;
+        schedule.run_single_pass(extension, make_pointers(actual), symbol_bytes);
+        ASSERT_TRUE(actual == expected) << symbol_bytes << " " << target << " " << int{std::to_underlying(extension)};
+      }
+    }
   }
 }
 
