@@ -1,4 +1,4 @@
-// The verified blocks that have been read from one fragment. A decode that is planned again, because a source failed or
+// The blocks that have been read from one fragment. A decode that is planned again, because a source failed or
 // is slow, may need other blocks of the remaining sources, and reads only those that it lacks.
 #pragma once
 

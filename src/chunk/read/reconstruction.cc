@@ -27,9 +27,15 @@ void Reconstruction::set_state(size_t index, State state) {
   changed_.notify_all();
 }
 
-void Reconstruction::finish_fetch(size_t index, BlockRuns runs, Buffer verified_blocks) {
-  sources_[index].blocks.add(std::move(runs), std::move(verified_blocks));
+void Reconstruction::finish_fetch(size_t index, BlockRuns runs, Buffer blocks) {
+  sources_[index].blocks.add(std::move(runs), std::move(blocks));
   set_state(index, State::kDone);
+}
+
+void Reconstruction::discard_blocks(size_t index) {
+  STREW_CHECK(get_state(index) == State::kDone);
+  sources_[index].blocks = {};
+  set_state(index, State::kIdle);
 }
 
 void Reconstruction::add_target(size_t index) {
@@ -110,6 +116,7 @@ bool Reconstruction::decode_targets() {
       decode_->is_done = true;
       return true;
     }
+    if (verify_deferred_sources()) return false;
     check_failure_ = outputs.error().message;
     runtime_.count_event("chunk.decode_check_failed");
     runtime_.get_logger().error("decode_check_failed volume={} serial={} sources={:#05x} error={:?}", chunk_.id.volume,

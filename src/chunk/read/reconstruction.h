@@ -6,7 +6,8 @@
 //
 // Invariants:
 // - Unhealthy and late sources are used last, so a wrong estimate delays the result but never prevents it.
-// - Only verified blocks are returned or decoded, and no decoded block is returned unchecked.
+// - Only verified blocks are returned, and no decoded block is returned unchecked. A subclass may leave the sources of a
+//   decode unverified until that check fails.
 #pragma once
 
 #include "chunk/codec/chunk_codec.h"
@@ -38,8 +39,12 @@ class Reconstruction {
   // mark_late_fetches is called at this time, unless a read ends earlier.
   virtual TimePoint get_next_late_time() = 0;
   virtual void mark_late_fetches() = 0;
+  // Called after a failed check. Returns true if a source was corrupt, and has been passed to discard_blocks.
+  virtual bool verify_deferred_sources() { return false; }
 
-  void finish_fetch(size_t index, BlockRuns runs, Buffer verified_blocks);
+  void finish_fetch(size_t index, BlockRuns runs, Buffer blocks);
+  // Requires that no read of the source is in progress.
+  void discard_blocks(size_t index);
   void fail_source(size_t index) { set_state(index, State::kFailed); }
   void mark_late(size_t index) { set_state(index, State::kLate); }
   void add_target(size_t index);

@@ -31,7 +31,6 @@ Task<Result<Buffer>> HelperReads::read_fragment(const wire::DiskInfo& disk, Chun
   } else if (chunk_count > 1 && (has_error(stored, ErrorCode::kNotFound) || has_error(stored, ErrorCode::kCorrupt))) {
     stored = co_await context_.read_fragments(disk, make_request());  // The error may concern another chunk.
   }
-  if (stored) CO_RETURN_IF_ERROR(verify_stored_blocks(chunk, fragment_index, runs, stored->span()));
   co_return stored;
 }
 

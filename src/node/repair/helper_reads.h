@@ -13,7 +13,7 @@ class HelperReads {
  public:
   HelperReads(RepairContext& context, Executor& executor) : context_(context), scope_(executor) {}
 
-  // Returns verified blocks, or kCorrupt. disk outlives this object.
+  // Returns blocks that are not verified yet. disk outlives this object.
   Task<Result<Buffer>> read_fragment(const wire::DiskInfo& disk, Chunk chunk, size_t fragment_index, BlockRuns runs,
                                      wire::TrafficClass traffic_class);
 

@@ -71,6 +71,7 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
 Task<RebuiltChunk> ChunkRebuilder::run(bool is_scrub, std::function<void(size_t size_bytes)> on_read) {
   on_read_ = std::move(on_read);
   is_scrub_ = is_scrub;
+  defers_verification_ = !is_scrub && chunk_.format != ChunkFormat::kVersion1;
   if (is_scrub) require_reads(FragmentSet().set());
   co_await obtain_targets();
   collect_fragments();
@@ -110,21 +111,54 @@ void ChunkRebuilder::mark_late_fetches() {
     context_.get_runtime().count_event("repair.read_hedged");
     mark_late(index);
   }
-  if (has_hedged) hedge_time_ = kNoDeadline;
+  if (!has_hedged) return;
+  hedge_time_ = kNoDeadline;
+  verify_deferred_sources();
 }
 
 Task<> ChunkRebuilder::fetch_fragment(size_t index, BlockRuns runs) {
   Source& source = sources_[index];
   while (!source.copies.empty()) {
     Result<Buffer> data = co_await reads_.read_fragment(*source.copies.front(), chunk_, index, runs, traffic_class_);
-    if (data) {
+    const Result<> result = data ? verify_or_defer(index, runs, *data) : std::unexpected(data.error());
+    if (result) {
       on_read_(data->size());
       if (!source.is_avoided && !source.was_late) context_.clear_avoidance(*source.copies.front());
       co_return finish_fetch(index, std::move(runs), std::move(*data));
     }
-    record_read_failure(index, data.error().code);
+    record_read_failure(index, result.error().code);
+    verify_deferred_sources();
   }
   fail_source(index);
+}
+
+// The decode copies the parity digests from the first blocks of its sources, and no check of its result covers them.
+Result<> ChunkRebuilder::verify_or_defer(size_t index, const BlockRuns& runs, const Buffer& blocks) {
+  const size_t stride = get_stored_block_bytes(chunk_);
+  if (!defers_verification_ || get_targets()[index] || blocks.size() != count_blocks(runs) * stride) {
+    return verify_stored_blocks(chunk_, index, runs, blocks.span());
+  }
+  const BlockRun first_block{runs.front().first_block, 1};
+  RETURN_IF_ERROR(verify_stored_blocks(chunk_, index, {&first_block, 1}, blocks.span().first(stride)));
+  STREW_CHECK(sources_[index].deferred_blocks.empty());
+  sources_[index].deferred_runs = runs;
+  sources_[index].deferred_blocks = blocks;
+  return {};
+}
+
+bool ChunkRebuilder::verify_deferred_sources() {
+  defers_verification_ = false;
+  bool has_corrupt_source = false;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    Source& source = sources_[index];
+    const Buffer blocks = std::exchange(source.deferred_blocks, {});
+    if (blocks.empty() || verify_stored_blocks(chunk_, index, source.deferred_runs, blocks.span())) continue;
+    has_corrupt_source = true;
+    discard_blocks(index);
+    record_read_failure(index, ErrorCode::kCorrupt);
+    if (source.copies.empty()) fail_source(index);
+  }
+  return has_corrupt_source;
 }
 
 void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
@@ -165,6 +199,7 @@ void ChunkRebuilder::collect_fragments() {
   result_.is_unrecoverable = std::cmp_less(surviving_count, kDataFragmentCount);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (!get_targets()[index]) continue;
+    STREW_CHECK(sources_[index].deferred_blocks.empty());
     result_.fragments[index] = take_target(index);
     if (result_.fragments[index].empty()) {
       // A commit of the move would delete the valid blocks of a corrupt copy, which nothing can replace.

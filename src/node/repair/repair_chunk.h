@@ -1,5 +1,8 @@
 // Obtains the missing fragments of one chunk: the Reconstruction whose sources are the copies that a task has listed.
 // A fragment that a former home holds is copied, and the others are decoded.
+//
+// Invariant: the sources of a decode stay unverified only while its first plan holds. The decoded blocks must match
+// their writer's checksums, which a corrupt source prevents. A failed or late read or a failed check verifies them all.
 #pragma once
 
 #include "chunk/read/reconstruction.h"
@@ -48,6 +51,8 @@ class ChunkRebuilder final : private Reconstruction {
     bool is_avoided = false;
     bool was_late = false;
     uint64_t load = 0;
+    BlockRuns deferred_runs;
+    Buffer deferred_blocks;  // Read from the first copy. Empty once verified.
   };
 
   Task<> fetch_fragment(size_t index, BlockRuns runs) override;
@@ -55,7 +60,9 @@ class ChunkRebuilder final : private Reconstruction {
   uint64_t get_cost(size_t index) override { return get_targets()[index] ? 0 : sources_[index].load; }
   TimePoint get_next_late_time() override;
   void mark_late_fetches() override;
+  bool verify_deferred_sources() override;
 
+  Result<> verify_or_defer(size_t index, const BlockRuns& runs, const Buffer& blocks);
   void record_read_failure(size_t index, ErrorCode code);
   void collect_fragments();
 
@@ -67,6 +74,7 @@ class ChunkRebuilder final : private Reconstruction {
   const Chunk& chunk_;
   FragmentSet writable_;
   bool is_scrub_ = false;
+  bool defers_verification_ = false;
   std::array<Source, kFragmentCount> sources_;
   TimePoint start_time_;
   size_t extra_decode_bytes_;  // What decoding from 8 whole fragments would read beyond the current plan.

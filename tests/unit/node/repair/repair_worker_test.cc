@@ -149,10 +149,10 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     move_member(index, target);
   }
 
-  void corrupt_fragment(const ChunkId& id, size_t index) {
+  void corrupt_fragment(const ChunkId& id, size_t index, size_t offset = 7) {
     Buffer& stored = get_member(index).fragments[id][index];
     stored = Buffer::copy_from(stored.span());
-    stored.data()[7] ^= 1;
+    stored.data()[offset] ^= 1;
   }
 
   wire::ReconcileRequest make_request(wire::TrafficClass traffic_class = wire::TRAFFIC_REPAIR_1_LOST) {
@@ -345,6 +345,60 @@ TEST_F(RepairWorkerTest, BusySurvivorIsReadAroundOnlyWithinTheHedgeBudget) {
 TEST_F(RepairWorkerTest, ClayRepairReplacesACorruptSurvivorToo) {
   corrupt_fragment(add_clay_chunk(), 5);
   replace_failed_member(0, 13);
+  EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
+  EXPECT_TRUE(is_fully_stored());
+}
+
+// The parameters are the code and the lost fragment. The repair of either reads blocks 0 and 1 of each source.
+class DeferredVerificationTest : public RepairWorkerTest,
+                                 public ::testing::WithParamInterface<std::tuple<Code, uint8_t>> {
+ protected:
+  // Leaves exactly the sources that the repair reads.
+  ChunkId add_chunk_and_fail_member() {
+    const auto [code, lost_index] = GetParam();
+    const ChunkId id = add_chunk(kMaxChunkBlocks, 1, code);
+    for (size_t index = 9; code == Code::kReedSolomon && index < kFragmentCount; ++index) request_mask |= 1U << index;
+    replace_failed_member(lost_index, kLocalDisk);
+    return id;
+  }
+
+  void expect_exact_repair(uint64_t corrupt_count) {
+    wire::ReconcileRequest request = make_request();
+    request.set_avoided_source_mask(request_mask);
+    EXPECT_EQ(reconcile(request).complete_mask(), kAllComplete);
+    EXPECT_TRUE(is_fully_stored());
+    EXPECT_EQ(simulator.get_event_count("repair.corrupt_fragment"), corrupt_count);
+    EXPECT_EQ(simulator.get_event_count("chunk.decode_check_failed"), 0);
+  }
+
+  uint32_t request_mask = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Targets, DeferredVerificationTest,
+                         ::testing::Combine(::testing::Values(Code::kClay, Code::kReedSolomon), ::testing::Values(0, 8)));
+
+TEST_P(DeferredVerificationTest, SourcesWithCorruptDataOrContentChecksumAreNamedAndReplaced) {
+  const ChunkId id = add_chunk_and_fail_member();
+  corrupt_fragment(id, 2, kStoredBlockBytes + 100);
+  corrupt_fragment(id, 5, kStoredBlockBytes + kBlockBytes + 1);
+  expect_exact_repair(2);
+}
+
+TEST_P(DeferredVerificationTest, DigestsThatAreCorruptInAMajorityOfTheSourcesAreNotStored) {
+  const ChunkId id = add_chunk_and_fail_member();
+  for (const size_t index : {1, 2}) corrupt_fragment(id, index, kBlockBytes + 3 * kChecksumBytes);
+  expect_exact_repair(2);
+}
+
+TEST_P(DeferredVerificationTest, CorruptSourceIsFoundWhenALaterReadFailsOrIsLate) {
+  corrupt_fragment(add_chunk_and_fail_member(), 2, kStoredBlockBytes + 100);
+  get_member(6).read_latency = 1h;
+  expect_exact_repair(1);
+}
+
+TEST_F(RepairWorkerTest, CopyThatIsCorruptAfterItsFirstBlockIsNotStored) {
+  corrupt_fragment(add_chunk(), 5, kStoredBlockBytes + 100);
+  move_member(5, 14);
   EXPECT_EQ(reconcile().complete_mask(), kAllComplete);
   EXPECT_TRUE(is_fully_stored());
 }
