@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 namespace strew {
@@ -32,6 +33,24 @@ void expand_label(const Secret& secret, std::string_view label, MutableBytes des
   Secret block = derive_secret(secret, input);
   std::copy_n(block.begin(), destination.size(), destination.begin());
   OPENSSL_cleanse(block.data(), block.size());
+}
+
+// The payload of a large transfer has waited in a queue, so it is in no cache, and the cipher would stall at each page.
+// A prefetch beyond a buffer cannot fault, and usually reaches the next record.
+void apply_with_prefetch(Bytes input, uint8_t* output, auto apply_cipher) {
+  constexpr size_t kStepBytes = 1536;  // Two iterations of the widest kernel.
+  constexpr size_t kDistanceBytes = 2 * kStepBytes;
+  constexpr size_t kMinPrefetchedBytes = 4 * kStepBytes;
+  constexpr size_t kLineBytes = 64;
+  if (input.size() < kMinPrefetchedBytes) return apply_cipher(input, output);
+  for (size_t offset = 0; offset < input.size(); offset += kStepBytes) {
+    const Bytes step = input.subspan(offset, std::min(kStepBytes, input.size() - offset));
+    for (size_t line = offset; line < offset + step.size(); line += kLineBytes) {
+      __builtin_prefetch(input.data() + line + kDistanceBytes, 0, 2);
+      __builtin_prefetch(output + line + kDistanceBytes, 0, 2);
+    }
+    apply_cipher(step, output + offset);
+  }
 }
 
 }  // namespace
@@ -77,13 +96,15 @@ void TrafficKey::start_record(Bytes header) {
 }
 
 void TrafficKey::encrypt(Bytes plaintext, uint8_t* destination) {
-  IMB_AES128_GCM_ENC_UPDATE(get_manager(), &state_->key, &state_->record, destination, plaintext.data(),
-                            plaintext.size());
+  apply_with_prefetch(plaintext, destination, [this](Bytes input, uint8_t* output) {
+    IMB_AES128_GCM_ENC_UPDATE(get_manager(), &state_->key, &state_->record, output, input.data(), input.size());
+  });
 }
 
 void TrafficKey::decrypt(Bytes ciphertext, uint8_t* destination) {
-  IMB_AES128_GCM_DEC_UPDATE(get_manager(), &state_->key, &state_->record, destination, ciphertext.data(),
-                            ciphertext.size());
+  apply_with_prefetch(ciphertext, destination, [this](Bytes input, uint8_t* output) {
+    IMB_AES128_GCM_DEC_UPDATE(get_manager(), &state_->key, &state_->record, output, input.data(), input.size());
+  });
 }
 
 void TrafficKey::finish_encryption(uint8_t* tag_destination) {
