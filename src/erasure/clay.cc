@@ -202,13 +202,16 @@ void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const
 
 // In each layer whose pivot is the target, the two other groups decode the uncoupled symbols of its group. The target's
 // is its stored symbol, and each of the 3 others gives the partner of a sibling.
-void ClaySchedule::run_single_pass(VectorExtension extension, const SymbolPointers& symbols, size_t symbol_bytes) const {
+void ClaySchedule::run_single_pass(VectorExtension extension, const SymbolPointers& symbols,
+                                   size_t symbol_bytes) const {
   static_assert(kCouplingFactor == 2 && kClayGroupSize == kParityFragmentCount);
   STREW_CHECK(single_pass_target_.has_value());
   const size_t target = single_pass_target_.value_or(0);
   const FragmentSet others = ~get_clay_group(target);
   const auto get_member = [&](size_t output) { return target ^ output; };
-  const auto get_source = [&](size_t index) { return index < target - target % kClayGroupSize ? index : index + kClayGroupSize; };
+  const auto get_source = [&](size_t index) {
+    return index < target - target % kClayGroupSize ? index : index + kClayGroupSize;
+  };
   ClayRepairFactors factors{.sibling_factor = get_coupling_coefficients().extract_partner[0]};
   for (size_t index = 0; index < kDataFragmentCount; ++index) {
     for (size_t output = 0; output < kClayGroupSize; ++output) {

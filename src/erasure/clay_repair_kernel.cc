@@ -85,7 +85,8 @@ template <typename Operations>
     for (size_t start = 0; start < symbol_bytes; start += sizeof(Vector)) {
       const size_t offset = std::min(start, symbol_bytes - sizeof(Vector));  // The last two vectors may overlap.
       if (start % kPrefetchedLineBytes == 0) prefetch_layer(next_layer, start);
-      Vector sums[kParityFragmentCount]{};  // NOLINT(modernize-avoid-c-arrays): std::array drops the vector's alignment.
+      Vector
+          sums[kParityFragmentCount]{};  // NOLINT(modernize-avoid-c-arrays): std::array drops the vector's alignment.
       Vector bytes;
 #pragma unroll
       for (size_t source = 0; source < kDataFragmentCount; ++source) {

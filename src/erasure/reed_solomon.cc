@@ -79,7 +79,8 @@ const Solution& get_solution(FragmentSet sources) {
 
 uint8_t get_decode_factor(FragmentSet sources, size_t source, size_t target) {
   STREW_CHECK(sources.count() == kDataFragmentCount && sources[source] && !sources[target]);
-  return get_solution(sources)[(~sources << (kFragmentCount - target)).count()][(sources << (kFragmentCount - source)).count()];
+  return get_solution(
+      sources)[(~sources << (kFragmentCount - target)).count()][(sources << (kFragmentCount - source)).count()];
 }
 
 void encode_reed_solomon(const StripePointers& stripe, size_t size_bytes) {

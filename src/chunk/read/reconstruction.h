@@ -6,7 +6,8 @@
 //
 // Invariants:
 // - Unhealthy and late sources are used last, so a wrong estimate delays the result but never prevents it.
-// - Only verified blocks are returned, and no decoded block is returned unchecked. A subclass may leave the sources of a
+// - Only verified blocks are returned, and no decoded block is returned unchecked. A subclass may leave the sources of
+// a
 //   decode unverified until that check fails.
 #pragma once
 

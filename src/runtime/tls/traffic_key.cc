@@ -4,7 +4,6 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 namespace strew {

@@ -375,7 +375,8 @@ class DeferredVerificationTest : public RepairWorkerTest,
 };
 
 INSTANTIATE_TEST_SUITE_P(Targets, DeferredVerificationTest,
-                         ::testing::Combine(::testing::Values(Code::kClay, Code::kReedSolomon), ::testing::Values(0, 8)));
+                         ::testing::Combine(::testing::Values(Code::kClay, Code::kReedSolomon),
+                                            ::testing::Values(0, 8)));
 
 TEST_P(DeferredVerificationTest, SourcesWithCorruptDataOrContentChecksumAreNamedAndReplaced) {
   const ChunkId id = add_chunk_and_fail_member();
