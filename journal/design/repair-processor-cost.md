@@ -1,0 +1,70 @@
+# The processor cost of a rebuild
+
+## Problem
+
+`full-rate` projects to 391 s because its 14 machines share one processor. The bare loop (`make bench-repair-loop`) makes only the passes over the bytes. Its prototype took
+1.54 CPU s/GB with 8 threads of a Zen 3 VM and 2.82 with 32, where the nodes' bulk threads took 3.99. All costs here are CPU seconds per GB read from helpers.
+
+The figures below are from a 32-vCPU Emerald Rapids Xeon with a load average of 70 to 130. There the bare loop takes 1.3 s/GB with 3 threads.
+
+## Method
+
+Totals could not separate the changes: `bench.single_node --unthrottled` on 2 cores gave 1.79 to 2.44 s/GB in no relation to the switches, and the bare loop varied by 15% between repeats.
+So each change is judged by the perf samples of its own part, in `full-rate` with 1.5 GiB lost, in one cluster and with switches that changed between failures.
+The parts that no change touches are the control.
+
+| Bulk threads, s/GB | Before, two runs | After, two runs | Changed by |
+|---|---|---|---|
+| Decode | 0.27, 0.27 | 0.18, 0.17 | The single pass |
+| Checksums, with those of flushes | 0.23, 0.24 | 0.14, 0.16 | Deferred verification |
+| Encrypt | 0.23, 0.26 | 0.18, 0.18 | Prefetching |
+| Decrypt | 0.23, 0.27 | 0.13, 0.13 | Prefetching |
+| Read from tmpfs; write to it | 0.41, 0.44; 0.14, 0.16 | 0.45, 0.41; 0.16, 0.19 | Nothing |
+| Send; receive | 0.33, 0.36; 0.27, 0.29 | 0.40, 0.48; 0.34, 0.35 | Nothing |
+| General code, with no symbol above 0.03 | 0.55, 0.63 | 0.72, 1.14 | Nothing; the second run also had batches of 4 chunks |
+
+The host became busier with each run, and the last two rows show its effect. When a node gets less processor time its rate falls, the link's pieces shrink with the rate, and each byte costs
+more messages. With all 14 nodes on 3 cores, the passes over bytes were only a third of the time. So a profile on fewer cores than the benchmark has is misleading.
+
+## A single pass for the Clay repair
+
+The general schedule repairs a codeword with about 160 kernel calls, through temporaries. With one lost fragment and 11 helpers, each of 16 layers is one linear map from 17 symbols to 4.
+`repair_clay_layers` computes it in registers, and prefetches the next layer. The loop is one template, with GFNI and AVX2 as its two sets of operations. Other losses, and other processors, keep the schedule.
+
+| One thread, three runs, s/GB | One chunk again and again | 1 GiB of chunks |
+|---|---|---|
+| The schedule, with the GFNI kernel | 0.09 to 0.13 | 0.17 to 0.21 |
+| **Single pass, GFNI** | 0.05 to 0.06 | 0.11 to 0.12 |
+| **Single pass, AVX2** | 0.12 to 0.14 | 0.14 to 0.18 |
+
+With cold chunks GFNI moves 1.36 bytes per byte at 12 GB/s, so memory is its limit. The AVX2 loop has not run on a processor without GFNI, where the schedule calls ISA-L and builds its tables for every call.
+Both loops are compared with the schedule for all 12 targets. The self-test at each start and the tests of faulty kernels go through the new one.
+
+## Verifying the sources only after a failed check
+
+A decoded fragment must match its writer's checksums, so verifying 2.75 times as many source bytes serves only to name a corrupt source. The blocks are still in memory then, so nothing is read again,
+unlike in the prototype, which gained 0.18 s/GB on another Xeon.
+
+- **The prototype could store wrong bytes.** The 16 bytes of parity digests in each block are not coded. The decode takes their majority from the first blocks of three sources, and no check of a data
+  fragment covers them. So the first block of each source is always verified, which is 3% of the bytes.
+- The first failed or late read also verifies all sources, because a new plan mixes their blocks, and because the task must know whether the chunk still has 8 intact fragments.
+- Copies, scrubs and format 1 always verify.
+- A parity fragment rests on its 32-bit digest. A corrupt source passes that with the same probability with which a corrupt block passes its CRC.
+- Damage in bytes that the result does not depend on is left to scrub, like damage in the three quarters that a repair does not read.
+
+The check before the write stays. It costs about 0.05 s/GB, and also covers the time in which the fragment waits in memory.
+
+## Prefetching for the cipher
+
+A helper's blocks wait for their grant, and a target's buffer was last used a whole budget earlier, so both are in no cache. The cipher now runs in steps, and prefetches both operands ahead of each.
+
+| AES-GCM with one cold operand, s/GB | Encrypt | Decrypt |
+|---|---|---|
+| No prefetch | 0.126 | 0.140 |
+| Steps of 768 bytes, 1,536 ahead | 0.110 | 0.104 |
+| **Steps of 1,536 bytes, 3,072 ahead, into level 2** | 0.094 | 0.096 |
+| The same into level 1; for writing | 0.102; 0.108 | 0.105; 0.114 |
+| Steps of 4,096 bytes, 4,096 ahead | 0.104 | 0.107 |
+| Both operands in the cache, no prefetch | 0.066 | 0.065 |
+
+The bare loop, whose buffers are warm, gains nothing from it. The prototype gained 0.13 s/GB on a Xeon and nothing on Zen 3. Parts of a record under 6 KiB are not prefetched, so small requests pay nothing.
