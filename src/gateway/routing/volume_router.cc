@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "chunk/node_relay.h"
 #include "gateway/ownership/volume_moves.h"
 #include "gateway/routing/limited_session.h"
 #include "protocol/volume_methods.h"
@@ -10,12 +9,8 @@
 namespace strew {
 namespace {
 
-constexpr Duration kRouteOpenTimeout = 45s;
-constexpr Duration kLookupTimeout = 1s;
-constexpr Duration kLookupInterval = 50ms;
 constexpr Duration kRouteRetention = 10min;
 constexpr int kRouteRefreshesPerPoll = 4;
-constexpr int kRelayAttemptCount = 3;
 constexpr Duration kMaxPause = 4s;
 constexpr Duration kPauseCheckInterval = 500ms;
 constexpr Duration kRouteRefreshInterval = 1s;
@@ -115,24 +110,22 @@ Task<VolumeLocation> VolumeRouter::locate_confirmed_volume(wire::LocateVolumeReq
   const VolumeLocation location = locate_owned_volume(request);
   if (!location) co_return std::nullopt;
   const std::shared_ptr<OwnedVolume> owned = owner_->find_volume(VolumeId{location->volume().id()});
-  if (co_await owned->confirm_ownership(services_.runtime.now() + kLookupTimeout)) co_return location;
+  if (co_await owned->confirm_ownership(services_.runtime.now() + kVolumeLookupTimeout)) co_return location;
   services_.runtime.count_event("gateway.unconfirmed_record_withheld");
   co_return std::nullopt;
 }
 
 Task<Result<wire::LocateVolumeResponse>> VolumeRouter::locate_volume(wire::LocateVolumeRequest request) {
-  auto location = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
-  for (int count = 0; count < kRelayAttemptCount && has_error(location, ErrorCode::kUnavailable); ++count) {
-    auto relayed =
-        co_await query_through_node(services_.runtime, services_.rpc, services_.view, kLocateVolume, request);
-    if (!has_error(relayed, ErrorCode::kUnavailable)) location = std::move(relayed);
-  }
-  // The owner answers from its own record once no controller does.
-  if (const auto owned =
-          location && owner_ != nullptr ? owner_->find_volume(VolumeId{location->volume().id()}) : nullptr) {
-    owned->apply_record(location->volume());
-  }
+  auto location = co_await locator_.locate_volume(std::move(request));
+  if (location) update_owned_record(location->volume());
   co_return location;
+}
+
+// The owner answers from its own record once no controller does.
+void VolumeRouter::update_owned_record(const wire::VolumeRecord& record) {
+  if (const auto owned = owner_ != nullptr ? owner_->find_volume(VolumeId{record.id()}) : nullptr) {
+    owned->apply_record(record);
+  }
 }
 
 Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeRequest request) {
@@ -150,7 +143,7 @@ Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeR
     break;
   }
   for (const std::string& address : addresses) {
-    const auto reply = co_await services_.rpc.call(kLocateVolume, address, request, {.timeout = kLookupTimeout});
+    const auto reply = co_await services_.rpc.call(kLocateVolume, address, request, {.timeout = kVolumeLookupTimeout});
     if (reply) co_return reply->body;
   }
   co_return std::nullopt;
@@ -196,28 +189,16 @@ void VolumeRouter::end_sessions(bool (*should_end)(const OwnedVolume* owned)) {
   }
 }
 
-Task<Result<wire::VolumeRecord>> VolumeRouter::find_record(const std::string& name, TimePoint deadline) {
-  wire::LocateVolumeRequest request;
-  request.set_name(name);
-  while (true) {
-    const Result<wire::LocateVolumeResponse> location = co_await locate_volume(request);
-    if (location) co_return location->volume();
-    if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
-    // An attached volume accepts connections while no controller answers.
-    if (const VolumeLocation known = co_await locate_without_controller(request)) co_return known->volume();
-    if (services_.runtime.now() >= deadline) co_return std::unexpected(location.error());
-    co_await sleep_for(4 * kLookupInterval);
-  }
-}
-
 Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string export_name) {
   if (export_name.contains(kSnapshotSeparator)) co_return co_await snapshots_.open_session(export_name);
   // A controller closes the connection over a name that is not UTF-8.
   if (const Result<> valid = validate_volume_reference(export_name); !valid) {
     co_return make_error(ErrorCode::kNotFound, "{}", valid.error().message);
   }
-  const TimePoint deadline = services_.runtime.now() + kRouteOpenTimeout;
-  CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await find_record(export_name, deadline));
+  const TimePoint deadline = services_.runtime.now() + kOpenSessionTimeout;
+  const VolumeLookup locate_locally = std::bind_front(&VolumeRouter::locate_without_controller, this);
+  CO_ASSIGN_OR_RETURN(wire::VolumeRecord record, co_await locator_.find_record(export_name, deadline, locate_locally));
+  update_owned_record(record);
   CO_RETURN_IF_ERROR(check_export_name(record, export_name));
   std::shared_ptr<Route> route = routes_[VolumeId{record.id()}];
   if (route == nullptr) routes_[VolumeId{record.id()}] = route = std::make_shared<Route>();
@@ -238,7 +219,7 @@ Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
   wire::LocateVolumeRequest request;
   request.set_volume(route.record.id());
   if (can_own_volumes()) request.set_unreachable_address(std::exchange(route.unreachable_address, {}));
-  Result<wire::LocateVolumeResponse> reply = co_await services_.controller.call(kLocateVolume, request, kLookupTimeout);
+  Result<wire::LocateVolumeResponse> reply = co_await locator_.query_leader(request);
   if (has_error(reply, ErrorCode::kUnavailable) && locate_in_threads_) {
     if (const VolumeLocation known = co_await locate_in_threads_(request))
       route.remote_address = known->serving_address();
@@ -246,8 +227,7 @@ Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
   if (has_error(reply, ErrorCode::kUnavailable) && (route.has_owner_failed || route.remote_address.empty())) {
     // Only this gateway may be cut off from the controllers. Another one must then attach a detached volume.
     request.set_should_attach(true);
-    const auto relayed =
-        co_await query_through_node(services_.runtime, services_.rpc, services_.view, kLocateVolume, request);
+    const auto relayed = co_await locator_.query_through_node(request);
     if (has_error(relayed, ErrorCode::kNotFound) || (relayed && relayed->volume().journal() != 0)) reply = relayed;
   }
   CO_ASSIGN_OR_RETURN(wire::LocateVolumeResponse location, std::move(reply));
@@ -288,7 +268,7 @@ Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint
     const TimePoint previous_lookup_time = route.locate_time;
     const Semaphore::Permit lock = co_await route.lookup_lock.acquire();
     if (route.locate_time != previous_lookup_time) continue;
-    co_await sleep_until(route.locate_time + kLookupInterval);
+    co_await locator_.wait_for_next_lookup(route.locate_time);
     lookup = co_await look_up_owner(route);
     route.locate_time = services_.runtime.now();
     if (has_error(lookup, ErrorCode::kNotFound)) co_return std::unexpected(lookup.error());

@@ -8,7 +8,7 @@
 #include "gateway/ownership/journal_owner.h"
 #include "gateway/routing/client_registry.h"
 #include "gateway/routing/snapshot_exports.h"
-#include "gateway/routing/volume_location.h"
+#include "gateway/routing/volume_locator.h"
 #include "gateway/session.h"
 
 namespace strew {
@@ -91,7 +91,7 @@ class VolumeRouter final : public SessionProvider {
   const GatewaySettings& get_settings() const { return settings_; }
 
  private:
-  Task<Result<wire::VolumeRecord>> find_record(const std::string& name, TimePoint deadline);
+  void update_owned_record(const wire::VolumeRecord& record);
   Task<Result<>> look_up_owner(Route& route);
   // The volumes that have a session here, no local owner, and no recent request.
   std::vector<VolumeId> list_idle_routes() const;
@@ -107,6 +107,7 @@ class VolumeRouter final : public SessionProvider {
   IoMeter& meter_;
   ClientRegistry clients_;
   ClientFlags client_flags_{services_.runtime, std::bind_front(&VolumeRouter::locate_volume, this)};
+  VolumeLocator locator_{services_.runtime, services_.rpc, services_.controller, services_.view};
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
   VolumeLookup locate_in_threads_;
