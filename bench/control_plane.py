@@ -1,26 +1,27 @@
 """Measures the leader with the full-size placement map and catalog: in the steady state, through a disk failure and a
-change of leader, and after a power loss of everything. Stand-ins play the nodes and gateways, each over TLS."""
+change of leader, and after a power loss of everything. Stand-ins play the nodes and gateways, each over TLS.
+After the power loss all guests reconnect at once. --output gets the worst repeat of each main figure."""
 
 import argparse
 import contextlib
 import signal
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from bench.benchmark_cluster import create_parser
+from bench.benchmark_cluster import create_parser, save_results
 from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, wait_until
-from bench.process_metrics import read_peak_memory_bytes, sum_cpu_seconds
+from bench.process_metrics import read_peak_memory_bytes, read_thread_cpu_seconds, sum_cpu_seconds
 from bench.stand_in_cluster import StandInCluster, create_stand_in_cluster
 
 STAND_IN_EVENTS = ("view.received_bytes", "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
-                   "gateway.foreign_takeover", "gateway.fenced")
+                   "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "node.lookup_relayed")
 CONTROLLER_EVENTS = ("term_started", "disk_suspicion_changed")
 
 
 def parse_options() -> argparse.Namespace:
-    parser = create_parser(__doc__, has_output=False)
+    parser = create_parser(__doc__)
     parser.add_argument("--driver", type=Path, default=BINARY_DIRECTORY / "strew_control_driver")
     parser.add_argument("--machines", type=int, default=200, help="each has 12 disks, 8 gateways and 200 volumes")
     parser.add_argument("--volumes", type=int, help="instead of 200 per machine")
@@ -30,6 +31,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=20, help="of each steady state")
     parser.add_argument("--timeout", type=float, default=300, help="the seconds that each phase may take")
     parser.add_argument("--repeats", type=int, default=3, help="of all phases")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES), help="of each repeat")
+    parser.add_argument("--controller-cpus", metavar="LIST", help="pins the controllers, as taskset --cpu-list does")
+    parser.add_argument("--other-cpus", metavar="LIST", help="pins etcd and the stand-ins")
     options = parser.parse_args()
     options.gateways = 8 * options.machines
     options.volumes = options.volumes or 200 * options.machines
@@ -91,12 +95,18 @@ def start_cluster(cluster: StandInCluster) -> None:
     wait_until_healthy(cluster)
 
 
-def measure_steady_state(cluster: StandInCluster) -> None:
-    with report_phase(cluster, "steady_state"):
+def measure_steady_state(cluster: StandInCluster) -> dict[str, float]:
+    with report_phase(cluster, "steady_state") as figures:
+        pid = cluster.processes[get_leader(cluster)].pid
+        start_time, start_seconds = time.monotonic(), read_thread_cpu_seconds(pid)
         time.sleep(cluster.options.seconds)
+        max_seconds = max(seconds - start_seconds.get(thread, 0)
+                          for thread, seconds in read_thread_cpu_seconds(pid).items())
+        figures["leader_thread_cores"] = max_seconds / (time.monotonic() - start_time)
+    return {"leader_thread_cores": figures["leader_thread_cores"]}
 
 
-def measure_disk_failure(cluster: StandInCluster) -> None:
+def measure_disk_failure(cluster: StandInCluster) -> dict[str, float]:
     repaired_count = cluster.read_event_counts()["node.range_repaired"]
     with report_phase(cluster, "disk_failure") as figures:
         start_time = time.monotonic()
@@ -106,9 +116,10 @@ def measure_disk_failure(cluster: StandInCluster) -> None:
                    cluster.options.timeout)
         figures["seconds_to_last_commit"] = time.monotonic() - start_time
         time.sleep(cluster.options.seconds / 2)
+    return {"disk_failure_seconds": figures["seconds_to_last_commit"]}
 
 
-def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals) -> None:
+def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals) -> dict[str, float]:
     """SIGSTOP leaves the connections open and silent, as the power loss of a machine does."""
     old_leader = get_leader(cluster)
     wait_until(lambda: all(map(cluster.is_standby_ready, set(cluster.list_processes("controller")) - {old_leader})),
@@ -126,9 +137,10 @@ def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals
         cluster.kill_processes(old_leader)
         cluster.start_controllers()
         time.sleep(cluster.options.seconds)
+    return {"leader_change_seconds": figures["seconds_from_kill_to_last_gateway"]}
 
 
-def measure_power_loss(cluster: StandInCluster) -> None:
+def measure_power_loss(cluster: StandInCluster) -> dict[str, float]:
     cluster.send_signal("nodes", signal.SIGUSR2)
     for role in ("controller", "gateways", "etcd"):
         cluster.kill_processes(role)
@@ -140,25 +152,37 @@ def measure_power_loss(cluster: StandInCluster) -> None:
         cluster.start_stand_ins("gateways", cluster.options.gateways)
         for name, event, count in (("first_journal", "gateway.journal_opened", 1),
                                    ("last_journal", "gateway.journal_opened", cluster.options.gateways),
-                                   ("last_guest", "gateway.serving", cluster.options.gateways)):
+                                   ("last_adoption", "gateway.volume_adopted", cluster.options.volumes),
+                                   ("last_guest", "gateway.guest_served", cluster.options.volumes),
+                                   ("last_snapshot_listing", "gateway.snapshots_listed", cluster.options.volumes)):
             wait_for_count(cluster, event, count)
             figures[f"seconds_to_{name}"] = time.monotonic() - start_time
         if (adopted_count := cluster.read_event_counts()["gateway.volume_adopted"]) != cluster.options.volumes:
             raise CommandError(f"{adopted_count} volumes were adopted; expected {cluster.options.volumes}")
         wait_until_healthy(cluster)
+    return {"power_loss_seconds": figures["seconds_to_last_guest"]}
+
+
+PHASES: dict[str, Callable[[StandInCluster], dict[str, float]]] = {
+    "steady-state": measure_steady_state,
+    "disk-failure": measure_disk_failure,
+    "killed-leader": lambda cluster: measure_leader_change(cluster, signal.SIGKILL),
+    "stopped-leader": lambda cluster: measure_leader_change(cluster, signal.SIGSTOP),
+    "power-loss": measure_power_loss,
+}
 
 
 def main() -> None:
     options = parse_options()
+    worst_figures: dict[str, float] = {}
     with create_stand_in_cluster(options) as cluster:
         with report_phase(cluster, "first_start"):
             start_cluster(cluster)
-        for _ in range(options.repeats):
-            measure_steady_state(cluster)
-            measure_disk_failure(cluster)
-            measure_leader_change(cluster, signal.SIGKILL)
-            measure_leader_change(cluster, signal.SIGSTOP)
-            measure_power_loss(cluster)
+        for phase in options.phases * options.repeats:
+            for name, value in PHASES[phase](cluster).items():
+                worst_figures[name] = max(value, worst_figures.get(name, value))
+    print("worst", *(f"{name}={value:.2f}" for name, value in worst_figures.items()))
+    save_results(options, worst_figures)
 
 
 if __name__ == "__main__":

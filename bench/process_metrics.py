@@ -12,13 +12,20 @@ from pathlib import Path
 from bench.local_cluster import KIB, LocalCluster, open_processes, wait_until
 
 
+def read_cpu_seconds(stat_path: Path) -> float:
+    """Returns user and system time. A process or thread that has exited counts as 0."""
+    if not stat_path.exists():
+        return 0
+    return sum(map(int, stat_path.read_text().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
 def sum_cpu_seconds(pids: Iterable[int]) -> float:
-    """Sums user and system time. A process that has exited counts as 0."""
-    tick_count = 0
-    for path in (Path(f"/proc/{pid}/stat") for pid in pids):
-        if path.exists():
-            tick_count += sum(map(int, path.read_text().rpartition(")")[2].split()[11:13]))
-    return tick_count / os.sysconf("SC_CLK_TCK")
+    return sum(read_cpu_seconds(Path(f"/proc/{pid}/stat")) for pid in pids)
+
+
+def read_thread_cpu_seconds(pid: int) -> dict[int, float]:
+    """Returns the CPU time of each thread, by thread ID."""
+    return {int(path.parent.name): read_cpu_seconds(path) for path in Path(f"/proc/{pid}/task").glob("*/stat")}
 
 
 @dataclass(frozen=True)

@@ -39,13 +39,16 @@ class StandInCluster:
             "[cluster]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             + f"[controller]\ninitial_machine_count = {options.machines}\n")
         self._strew_command = [options.strew, "--config", directory / "strew.toml"]
-        self._driver_options = settings | {"first_node_port": base_port + CONTROL_PORT_COUNT} | {
+        self._driver_options = settings | {
+            "first_node_port": base_port + CONTROL_PORT_COUNT, "state_directory": str(directory)} | {
             name: getattr(options, name) for name in ("machines", "gateways", "volumes", "snapshots", "root_bytes")}
         token, certificate = (subprocess.check_output([*self._strew_command, command], text=True)
                               for command in ("api-token", "ca-certificate"))
         self.api = ApiClient(self._api_addresses, token.strip(), certificate)
 
     def _start_process(self, name: str, *command: object) -> None:
+        if cpus := self.options.controller_cpus if name.startswith("controller") else self.options.other_cpus:
+            command = ("taskset", "--cpu-list", cpus, *command)
         with (self.directory / f"{name}.out").open("wb") as output, (self.directory / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=output, stderr=log)
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/node/driver_context.h"
+#include "chunk/cluster_view.h"
 
 namespace strew::control_bench {
 
@@ -13,7 +14,13 @@ struct Fleet {
   ClusterKey key;
   std::vector<std::string> controller_addresses;
   uint32_t machine_count;
-  Event& map_loaded;  // By the one gateway of this process that keeps a view.
+  std::string state_directory;
+};
+
+// What the gateways of one process share, since a map and connections to all nodes for each would not fit on a host.
+struct SharedGatewayState {
+  RpcClient node_rpc;
+  std::optional<ClusterView> view;  // The first gateway keeps it current.
 };
 
 }  // namespace strew::control_bench

@@ -1,7 +1,9 @@
 #include "bench/control/gateway_stand_in.h"
 
+#include <fstream>
+#include <iterator>
+
 #include "base/version.h"
-#include "chunk/cluster_view.h"
 #include "journal/lane_set.h"
 #include "protocol/journal_methods.h"
 #include "protocol/latency_buckets.h"
@@ -11,16 +13,37 @@ namespace strew::control_bench {
 namespace {
 
 // These are a real gateway's.
-constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kCatalogInterval = 500ms;
 constexpr Duration kLaneRefreshInterval = 20s;
+constexpr Duration kSnapshotRetryDelay = 500ms;
+// As in a run of real gateways under the cloud load (journal/control-plane-scale.md).
+constexpr uint32_t kUncheckedChunksPerVolume = 4;
+constexpr Duration kGuestReconnectDelay = 1s;
+
+Task<VolumeLocation> locate_no_volume(wire::LocateVolumeRequest /*request*/) { co_return std::nullopt; }
+
+GatewaySettings make_gateway_settings(uint32_t index) {
+  GatewaySettings settings;
+  settings.name = fmt::format("gateway{}", index);
+  settings.id = index + 1;
+  settings.advertised_address = "unix:/nonexistent/" + settings.name;
+  return settings;
+}
 
 }  // namespace
 
+GatewayStandIn::GatewayStandIn(const Fleet& fleet, SharedGatewayState& shared, uint32_t index)
+    : fleet_(fleet),
+      shared_(shared),
+      settings_(make_gateway_settings(index)),
+      has_view_(!shared.view),
+      view_(has_view_ ? shared.view.emplace(runtime_, rpc_, controller_) : *shared.view) {}
+
 template <typename Request, typename Response>
-Task<Response> GatewayStandIn::call_until_answered(Method<Request, Response> method, Request request) {
-  for (;; co_await sleep_for(kRetryDelay)) {
+Task<Response> GatewayStandIn::call_until_answered(Method<Request, Response> method, Request request,
+                                                   Duration retry_delay) {
+  for (;; co_await sleep_for(retry_delay)) {
     Result<Response> response = co_await controller_.call(method, request);
     if (response) co_return std::move(*response);
     runtime_.count_event("gateway.call_failed");
@@ -29,13 +52,19 @@ Task<Response> GatewayStandIn::call_until_answered(Method<Request, Response> met
 
 Task<> GatewayStandIn::run() {
   TaskScope tasks(runtime_);
+  TaskScope guests(runtime_);
   co_await sleep_for(runtime_.generate_random() % 1000 * 1ms);
+  const std::string guest_list_path = fmt::format("{}/{}.guests", fleet_.state_directory, settings_.name);
+  std::ifstream guest_list(guest_list_path);
+  const bool is_first_start = !guest_list.is_open();
+  for (uint32_t volume = 0; guest_list >> volume;) guests.spawn(connect_guest(volume));
+  guest_list.close();
   tasks.spawn(has_view_ ? follow_view() : discard_view_changes());
   co_await view_loaded_.wait();
   wire::OpenJournalRequest request;
-  request.set_gateway_name(fmt::format("gateway{}", index_));
-  request.set_address(fmt::format("unix:/nonexistent/gateway{}", index_));
-  request.set_gateway_id(index_ + 1);
+  request.set_gateway_name(settings_.name);
+  request.set_address(settings_.advertised_address);
+  request.set_gateway_id(settings_.id);
   request.set_request_id(runtime_.generate_random());
   journal_ = co_await call_until_answered(kOpenJournal, request);
   move_batcher_.emplace(runtime_, controller_, JournalId{journal_.id()});
@@ -44,17 +73,60 @@ Task<> GatewayStandIn::run() {
   tasks.spawn(follow_catalog());
   co_await heartbeat_answered_.wait();
   co_await takeovers_.join();
-  co_await open_volumes();
+  if (is_first_start) {
+    std::string lines;
+    for (const wire::VolumeRecord& record : co_await list_volumes(journal_.id())) {
+      lines += fmt::format("{}\n", record.id());
+      volumes_.insert(record.id());
+      co_await connect_guest(record.id());
+    }
+    std::ofstream(guest_list_path) << lines;
+  }
+  co_await guests.join();
   runtime_.count_event("gateway.serving");
   co_await refresh_lanes();
 }
 
+// A guest whose handshake has timed out connects again, as QEMU does.
+Task<> GatewayStandIn::connect_guest(uint32_t volume) {
+  Result<bool> is_forwarded;
+  while (!(is_forwarded = co_await open_session(volume))) {
+    runtime_.count_event("gateway.guest_refused");
+    co_await sleep_for(kGuestReconnectDelay);
+  }
+  while (!*is_forwarded && !volumes_.contains(volume)) co_await volume_state_changed_.wait();
+  runtime_.count_event("gateway.guest_served");
+}
+
+// The steps of VolumeRouter::open_session(), and of RoutedSession::attach_client(). Returns whether another gateway
+// has taken the volume over.
+Task<Result<bool>> GatewayStandIn::open_session(uint32_t volume) {
+  const TimePoint deadline = runtime_.now() + kOpenSessionTimeout;
+  CO_ASSIGN_OR_RETURN(const wire::VolumeRecord record,
+                      co_await locator_.find_record(fmt::format("volume{}", volume), deadline, locate_no_volume));
+  wire::LocateVolumeRequest request;
+  request.set_volume(volume);
+  bool is_forwarded = false;
+  const auto is_loaded = [&] { return recovered_volumes_.contains(volume) || volumes_.contains(volume); };
+  for (TimePoint lookup_time; !is_forwarded && !is_loaded(); lookup_time = runtime_.now()) {
+    if (runtime_.now() >= deadline) co_return make_error(ErrorCode::kUnavailable, "volume {} is not loaded", volume);
+    co_await locator_.wait_for_next_lookup(lookup_time);
+    const auto location = co_await locator_.query_leader(request);
+    is_forwarded = location && location->serving_address() != settings_.advertised_address;
+    if (has_error(location, ErrorCode::kUnavailable)) (void)co_await locator_.query_through_node(request);
+  }
+  const ClientKey key{.volume = volume, .identity = fmt::format("process {}", start_id_ % 100'000 + volume)};
+  CO_RETURN_IF_ERROR(clients_.add_connection(key, record.rollback_count()));
+  // The node stand-ins record no clients, so a guest waits until the leader has.
+  while (!co_await clients_.wait_until_reported(key, record.rollback_count(), record.name())) {
+  }
+  co_return is_forwarded;
+}
+
 Task<> GatewayStandIn::follow_view() {
-  ClusterView view(runtime_, rpc_, controller_);
   TaskScope polls(runtime_);
-  polls.spawn(view.run());
-  co_await view.wait_until_loaded();
-  fleet_.map_loaded.set();
+  polls.spawn(view_.run());
+  co_await view_.wait_until_loaded();
   view_loaded_.set();
   co_await polls.join();
 }
@@ -64,7 +136,7 @@ Task<> GatewayStandIn::discard_view_changes() {
     if (const auto reply = co_await feed.fetch_next_reply()) {
       runtime_.count_event("view.received_bytes", reply->changes().size());
       feed.advance_past(*reply);
-      if (!reply->relay_routes().empty()) co_await fleet_.map_loaded.wait();
+      if (!reply->relay_routes().empty()) co_await view_.wait_until_loaded();
       feed.skip_ranges(reply->relayed_version());
       if (reply->has_more()) continue;
       if (!reply->is_deferred()) view_loaded_.set();
@@ -79,11 +151,17 @@ wire::GatewayHeartbeatRequest GatewayStandIn::make_heartbeat(const wire::Gateway
   request.set_nbd_address("unix:/run/strew/nbd.sock");
   request.set_version(get_version());
   request.set_is_writable(true);
+  request.set_has_unchecked_chunks(damage_reporter_.has_overdue_damage());
+  request.set_is_degraded(damage_reporter_.has_unreported_damage());
   request.set_term(previous_reply.term());
   request.set_catalog_cursor(previous_reply.catalog_cursor());
   request.set_client_report_number(++report_number_);
   request.set_has_all_clients(previous_reply.needs_all_clients());
-  for (const wire::Lane::Member& member : journal_.lanes(0).members()) request.add_journal_disks(member.disk());
+  for (const wire::Lane::Member& member : journal_.lanes(0).members()) {
+    const wire::DiskInfo* disk = view_.find_disk(DiskId{member.disk()});
+    request.add_journal_disks(member.disk());
+    request.add_journal_disk_start_ids(disk != nullptr ? disk->start_id() : 0);
+  }
   wire::GatewayIoTotals& totals = *request.mutable_io_totals();
   totals.mutable_reads()->mutable_bucket_counts()->Resize(kLatencyBucketBounds.size() + 1, 1000 * report_number_);
   *totals.mutable_writes() = totals.reads();
@@ -170,6 +248,7 @@ Task<> GatewayStandIn::take_over_journal(wire::JournalRecord record) {
 
 Task<> GatewayStandIn::adopt_volume(wire::VolumeRecord record) {
   catalog_changed_.set();
+  recovered_volumes_.insert(record.id());
   wire::MoveVolumesRequest::Move move;
   move.set_volume(record.id());
   move.set_from_journal(record.journal());
@@ -177,34 +256,24 @@ Task<> GatewayStandIn::adopt_volume(wire::VolumeRecord record) {
   move.set_to_journal(journal_.id());
   while (!co_await move_batcher_->request_move(move)) co_await sleep_for(kRetryDelay);
   catalog_changed_.set();
-  // The leader answers this only if the move has been applied.
-  wire::SyncSnapshotsRequest listing;
-  listing.set_volume(record.id());
-  listing.set_journal(journal_.id());
-  listing.set_epoch(record.epoch() + 1);
-  (void)co_await call_until_answered(kSyncSnapshots, listing);
   volumes_.insert(record.id());
+  volume_state_changed_.notify_all();
   runtime_.count_event("gateway.volume_adopted");
+  for (uint32_t sequence = 0; sequence < kUncheckedChunksPerVolume; ++sequence) {
+    const auto position = static_cast<RingPosition>(runtime_.generate_random());
+    damage_reporter_.request_check({.position = position, .volume = VolumeId{record.id()}, .sequence = sequence});
+  }
+  snapshot_listings_.spawn(list_snapshots(record));
 }
 
-// All guests connect once the volumes are adopted.
-Task<> GatewayStandIn::open_volumes() {
-  wire::ReportClientsRequest report;
-  report.set_gateway_name(journal_.gateway_name());
-  report.set_gateway_id(index_ + 1);
-  report.set_start_id(runtime_.generate_random());
-  report.set_sequence(1);
-  std::vector<Task<wire::LocateVolumeResponse>> lookups;
-  for (const uint32_t volume : volumes_) {
-    wire::LocateVolumeRequest lookup;
-    lookup.set_name(fmt::format("volume{}", volume));
-    lookups.push_back(call_until_answered(kLocateVolume, lookup));
-    wire::ReportClientsRequest::Client& client = *report.add_clients();
-    client.set_volume(volume);
-    client.set_identity(fmt::format("process {}", runtime_.generate_random() % 100'000));
-  }
-  (void)co_await await_all(std::move(lookups));
-  (void)co_await call_until_answered(kReportClients, report);
+// The leader answers only if the adoption has been applied.
+Task<> GatewayStandIn::list_snapshots(wire::VolumeRecord former_record) {
+  wire::SyncSnapshotsRequest request;
+  request.set_volume(former_record.id());
+  request.set_journal(journal_.id());
+  request.set_epoch(former_record.epoch() + 1);
+  (void)co_await call_until_answered(kSyncSnapshots, request, kSnapshotRetryDelay);
+  runtime_.count_event("gateway.snapshots_listed");
 }
 
 }  // namespace strew::control_bench

@@ -81,22 +81,21 @@ Task<> play_nodes(LinuxRuntime& runtime, const Fleet& fleet, const json& options
 }
 
 Task<> play_gateways(const Fleet& fleet, const json& options) {
+  SharedGatewayState shared{.node_rpc = {fleet.runtime, fleet.key}};
   std::deque<GatewayStandIn> gateways;
   TaskScope starts(fleet.runtime);
   const BulkThreads handshake_threads(fleet.runtime, 2);
-  for (const uint32_t index : options.at("indexes"))
-    starts.spawn(gateways.emplace_back(fleet, index, /*has_view=*/gateways.empty()).run());
+  for (const uint32_t index : options.at("indexes")) starts.spawn(gateways.emplace_back(fleet, shared, index).run());
   co_await starts.join();
 }
 
 Task<> run_role(LinuxRuntime& runtime, const json& options) {
   if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, options));
-  Event map_loaded;
   const Fleet fleet{runtime,
                     {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())), Encryption::kAlways},
                     options.at("controller_addresses"),
                     options.at("machines"),
-                    map_loaded};
+                    options.at("state_directory")};
   TaskScope printer(runtime);
   printer.spawn(print_event_counts(runtime));
   Task<> play = options.at("role") == "nodes" ? play_nodes(runtime, fleet, options) : play_gateways(fleet, options);

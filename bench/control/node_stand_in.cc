@@ -2,15 +2,19 @@
 
 #include "base/version.h"
 #include "chunk/map_relay.h"
+#include "chunk/node_relay.h"
 #include "node/node_settings.h"
 #include "protocol/control_log_methods.h"
 #include "protocol/controller_client.h"
 #include "protocol/membership_methods.h"
 #include "protocol/node_methods.h"
 #include "protocol/view_methods.h"
+#include "protocol/volume_methods.h"
 
 namespace strew::control_bench {
 namespace {
+
+using LocationTask = Task<Result<Message<wire::LocateVolumeResponse>>>;
 
 constexpr uint64_t kCapacityBytes = 8'000'000'000'000;
 constexpr uint64_t kUsedBytes = kCapacityBytes / 10 * 9;
@@ -73,6 +77,11 @@ Task<> NodeStandIn::run() {
   MapRelay relay(runtime, rpc, controller);
   RpcServer server(runtime, fleet_.key);
   server.add_handler(kGetMapPage, std::bind_front(&MapRelay::get_page, &relay));
+  server.add_handler(kGetClusterView, make_query_relay(controller, kGetClusterView));
+  server.add_handler(kLocateVolume, [&](Message<wire::LocateVolumeRequest> request) -> LocationTask {
+    runtime.count_event("node.lookup_relayed");
+    co_return co_await make_query_relay(controller, kLocateVolume)(std::move(request));
+  });
   add_handlers(server);
   get_value_or_abort(server.listen(heartbeat_.address()));
   heartbeat_.set_start_id(runtime.generate_random());

@@ -98,9 +98,15 @@ def test_client_benchmark_reports_row(run_benchmark, name, options, expected_row
 @pytest.mark.long
 @pytest.mark.parametrize("name, options, expected_text", [
     ("busy_neighbor", "--disk-mib 256 --seconds 1", "Neighbors: p99"),
-    ("control_plane", "--machines 14 --repeats 1 --seconds 1", "seconds_from_kill_to_answer"),
     ("many_volumes", f"{SMALL_CLIENT_OPTIONS} --volumes 0 --catalog-volumes 100", "With 100 volumes"),
     ("overload", "--gateways 2 --depths 1 8 --seconds 1", "Small writes: p99"),
-], ids=["busy_neighbor", "control_plane", "many_volumes", "overload"])
+], ids=["busy_neighbor", "many_volumes", "overload"])
 def test_benchmark_prints_figures(run_benchmark, name, options, expected_text):
     assert expected_text in run_benchmark(name, options, has_results=False)[0]
+
+
+@pytest.mark.long
+def test_control_plane_benchmark_reports_worst_figures(run_benchmark):
+    output, results = run_benchmark("control_plane", "--machines 14 --repeats 1 --seconds 1")
+    assert "seconds_from_kill_to_answer" in output
+    assert all(results[name] > 0 for name in ("power_loss_seconds", "leader_change_seconds", "leader_thread_cores"))
