@@ -67,20 +67,20 @@ class Controller::State {
 
   template <typename Request, typename Response>
   void add_handler(Method<Request, Response> method) {
-    server_.add_handler(method, [this](Message<Request> request) -> Task<Result<Message<Response>>> {
+    server_.add_handler(method, [this, method](Message<Request> request) -> Task<Result<Message<Response>>> {
       if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) {
         may_resign_ = true;
         if (validate_heartbeat(request.body)) nodes_.record_heartbeat(request.body);
       } else if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
         if (api::is_recovery_request(request.body)) return handle_recovery_request(std::move(request.body));
       }
-      return serve_request<Response>(std::move(request.body));
+      return serve_request(method, std::move(request.body));
     });
   }
 
-  template <typename Response, typename Request>
-  Task<Result<Message<Response>>> serve_request(Request request) {
-    if (is_leader()) co_return co_await term_->serve<Response>(std::move(request));
+  template <typename Request, typename Response>
+  Task<Result<Message<Response>>> serve_request(Method<Request, Response> method, Request request) {
+    if (is_leader()) co_return co_await term_->serve_request(method, std::move(request));
     const std::string failure = election_.get_recent_failure();
     co_return make_error(ErrorCode::kNotLeader, "controller {} is not the leader{}{}", settings_.name,
                          failure.empty() ? "" : ": ", failure);
@@ -95,7 +95,7 @@ class Controller::State {
     if (!pending_recovery_ && options.should_reload && is_leader()) {
       term_->end({ErrorCode::kUnavailable, "the operator has asked for etcd to be read again"});
     } else if (!pending_recovery_ && (!term_ || !term_->is_loading())) {
-      auto reply = co_await serve_request<wire::ApiResponse>(std::move(request));
+      auto reply = co_await serve_request(kApi, std::move(request));
       if (!has_error(reply, ErrorCode::kUnavailable) || !term_) co_return reply;
       pending_recovery_ = options;
       term_->end({ErrorCode::kUnavailable, "the operator has started a recovery"});

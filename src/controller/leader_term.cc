@@ -187,12 +187,15 @@ Task<Result<>> LeaderTerm::wait_for_verified_state(const wire::ApiRequest& reque
   co_return make_error(ErrorCode::kUnavailable, "etcd holds no cluster that the nodes have joined: see `strew status`");
 }
 
-Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind) {
+// A reply of kUnavailable says nothing about the state.
+Task<Result<>> LeaderTerm::wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable) {
   if (kind == RequestKind::kStatus || kind == RequestKind::kQuery) {
-    if (co_await state_.store.confirm_leadership(kQueryQuorumTimeout)) co_return {};
+    if (is_unavailable || co_await state_.store.confirm_leadership(kQueryQuorumTimeout)) co_return {};
     CO_RETURN_IF_ERROR(co_await state_.store.confirm_election());
-    co_return co_await admit_request(kind);
+    co_return kind == RequestKind::kStatus ? Result<>() : state_.store.check_current();
   }
+  if (needs_confirmation) co_return co_await state_.store.confirm_leadership(kHolderQuorumTimeout);
+  if (is_unavailable) co_return {};
   co_return co_await state_.store.sync(kHolderQuorumTimeout);
 }
 
@@ -369,14 +372,7 @@ Task<Result<wire::GetMapPageResponse>> LeaderTerm::handle(const wire::GetMapPage
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportDamageRequest& request) {
   state_.placement.report_damage(request.reports());
-  co_return co_await confirm_response<wire::Empty>({});
-}
-
-// A deposed leader must not answer that a change was refused or needless: its state may be outdated.
-template <typename Response>
-Task<Result<Response>> LeaderTerm::confirm_response(Result<Response> response) {
-  CO_RETURN_IF_ERROR(co_await state_.store.confirm_leadership(kHolderQuorumTimeout));
-  co_return response;
+  co_return wire::Empty();
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequest& request) {
@@ -386,23 +382,20 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequ
                          state_.settings.initial_machine_count, state_.disks.get_machines().size());
   }
   state_.unreported_gateways.apply_journal_request(request);
-  co_return co_await confirm_response(state_.journals.open_journal(request));
+  co_return state_.journals.open_journal(request);
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequest& request) {
-  return confirm_response(state_.journals.update_lanes(request));
+  co_return state_.journals.update_lanes(request);
 }
 
 Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(wire::GatewayHeartbeatRequest& request) {
-  auto response = state_.journals.apply_gateway_heartbeat(std::move(request));
-  if (response) co_return response;
-  co_return co_await confirm_response(std::move(response));
+  co_return state_.journals.apply_gateway_heartbeat(std::move(request));
 }
 
 // A recoverer takes this list as complete.
 Task<Result<wire::ListJournalVolumesResponse>> LeaderTerm::handle(const wire::ListJournalVolumesRequest& request) {
-  return confirm_response<wire::ListJournalVolumesResponse>(
-      state_.catalog.list_volumes(JournalId{request.journal()}, VolumeId{request.after_volume()}));
+  co_return state_.catalog.list_volumes(JournalId{request.journal()}, VolumeId{request.after_volume()});
 }
 
 Task<Result<wire::LocateVolumeResponse>> LeaderTerm::handle(const wire::LocateVolumeRequest& request) {
@@ -416,7 +409,7 @@ Task<Result<wire::LocateVolumeResponse>> LeaderTerm::handle(const wire::LocateVo
       if (const auto* volume = state_.catalog.find_volume(id)) (void)co_await api::request_handoff(state_, *volume);
     });
   }
-  return confirm_response(std::move(location));
+  co_return location;
 }
 
 Task<Result<wire::LocateSnapshotsResponse>> LeaderTerm::handle(const wire::LocateSnapshotsRequest& request) {
@@ -425,19 +418,19 @@ Task<Result<wire::LocateSnapshotsResponse>> LeaderTerm::handle(const wire::Locat
           listing ? state_.journals.find_serving_journal(JournalId{listing->volume().journal()}) : nullptr) {
     listing->set_serving_address(owner->record.address());
   }
-  return confirm_response(std::move(listing));
+  co_return listing;
 }
 
 Task<Result<wire::MoveVolumesResponse>> LeaderTerm::handle(const wire::MoveVolumesRequest& request) {
-  return confirm_response(state_.journals.move_volumes(request));
+  co_return state_.journals.move_volumes(request);
 }
 
 Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::DecideJournalRequest& request) {
-  return confirm_response(state_.journals.decide_journal(request));
+  co_return state_.journals.decide_journal(request);
 }
 
 Task<Result<wire::VolumeRecord>> LeaderTerm::handle(const wire::ReportLossRequest& request) {
-  return confirm_response(state_.losses.apply_report(request));
+  co_return state_.losses.apply_report(request);
 }
 
 Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSnapshotsRequest& request) {
@@ -447,15 +440,13 @@ Task<Result<wire::SyncSnapshotsResponse>> LeaderTerm::handle(const wire::SyncSna
   if (journal && volume != nullptr && request.replacements().empty() &&
       volume->get_record().journal() != request.journal() && volume->get_record().epoch() + 1 == request.epoch() &&
       state_.journals.find_serving_journal(JournalId{volume->get_record().journal()}) == *journal) {
-    return confirm_response<wire::SyncSnapshotsResponse>(state_.snapshots.list_snapshot_roots(*volume));
+    co_return state_.snapshots.list_snapshot_roots(*volume);
   }
-  return confirm_response(journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error()));
+  co_return journal ? state_.snapshots.sync_snapshots(request) : std::unexpected(journal.error());
 }
 
 Task<Result<wire::CheckCredentialsResponse>> LeaderTerm::handle(const wire::CheckCredentialsRequest& request) {
-  wire::CheckCredentialsResponse response = state_.credentials.check_credentials(request);
-  if (response.revoked().empty()) co_return response;
-  co_return co_await confirm_response<wire::CheckCredentialsResponse>(std::move(response));
+  co_return state_.credentials.check_credentials(request);
 }
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& request) {
@@ -463,12 +454,11 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& r
   for (const wire::ReportClientsRequest::Client& client : request.clients()) {
     if (!client.has_disconnected()) api::invalidate_rollback_bindings(state_, VolumeId{client.volume()});
   }
-  return confirm_response<wire::Empty>({});
+  co_return wire::Empty();
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
   Result<wire::ApiResponse> response = co_await api::handle_request(state_, request);
-  if (request.method() == "GET") co_return response;
   if (request.method() == "DELETE" && request.binding_timeout_ms() == 0) {
     if (const wire::ApiResponse* first_reply = deletion_replies_.find_reply(request.request_id())) {
       if (!response || request.path().starts_with("/v1/losses")) response = *first_reply;
@@ -476,7 +466,7 @@ Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& reque
       deletion_replies_.add_reply(request.request_id(), *response);
     }
   }
-  co_return co_await confirm_response(std::move(response));
+  co_return response;
 }
 
 LeaderTerm::RequestKind LeaderTerm::classify_request(const wire::ApiRequest& request) {

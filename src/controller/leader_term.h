@@ -2,8 +2,9 @@
 // term and every request in flight.
 //
 // Invariants:
-// - A reply, an error too, is sent only after everything that was staged before it is committed and copied. The API's
-//   GET requests wait only briefly for that, so that the operator can see why it does not happen.
+// - A reply, an error too, is sent only after everything that was staged before it is committed and copied, and with
+//   its method's Consistency. The API's GET requests wait only briefly for the holders, so that the operator can see
+//   why they do not answer.
 // - Until the state is proved current, the API changes nothing and answers only diagnostic queries and recovery.
 // - A state without a placement map may be an erased etcd. It tells gateways nothing, and gives its cluster ID to no
 //   disk before 12 machines have registered.
@@ -15,6 +16,7 @@
 #include "controller/control_state.h"
 #include "controller/http/deletion_reply_cache.h"
 #include "controller/standby.h"
+#include "protocol/request_policy.h"
 
 namespace strew {
 
@@ -36,25 +38,13 @@ class LeaderTerm {
   void end(Error cause);
 
   // The term may be destroyed while this is suspended, but the caller's task may not be destroyed before the term.
-  template <typename Response, typename Request>
-  Task<Result<Message<Response>>> serve(Request request) {
+  template <typename Request, typename Response>
+  Task<Result<Message<Response>>> serve_request(Method<Request, Response> method, Request request) {
     Result<Response> response = make_error(ErrorCode::kNotLeader, "term {} has ended", state_.store.get_term());
     Event finished;
     tasks_.spawn([&]() -> Task<> {
       const ScopeExit notify([&] { finished.set(); });
-      Result<> permission = co_await admit_request(classify_request(request));
-      if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
-        if (permission) permission = co_await wait_for_verified_state(request);
-      }
-      if (permission) {
-        Result<Response> uncommitted = co_await handle(request);
-        // kUnavailable says nothing about the state.
-        if (!has_error(uncommitted, ErrorCode::kUnavailable)) {
-          permission = co_await wait_until_reply_is_safe(classify_request(request));
-        }
-        if (permission) response = std::move(uncommitted);
-      }
-      if (!permission) response = std::unexpected(permission.error());
+      response = co_await compute_safe_reply<Response>(get_request_policy(method.number), request);
     });
     co_await finished.wait();
     if (!response) co_return std::unexpected(std::move(response.error()));
@@ -63,6 +53,29 @@ class LeaderTerm {
 
  private:
   enum class RequestKind : uint8_t { kStatus, kQuery, kAllowedWithoutMap, kNeedsMap };
+
+  template <typename Response, typename Request>
+  Task<Result<Response>> compute_safe_reply(RequestPolicy policy, Request& request) {
+    const RequestKind kind = classify_request(request);
+    CO_RETURN_IF_ERROR(co_await admit_request(kind));
+    if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
+      CO_RETURN_IF_ERROR(co_await wait_for_verified_state(request));
+    }
+    Result<Response> response = co_await handle(request);
+    const bool needs_confirmation = policy.consistency == Consistency::kConfirmed ||
+                                    (policy.consistency == Consistency::kConfirmedIfRefused && is_refusal(response));
+    CO_RETURN_IF_ERROR(
+        co_await wait_until_reply_is_safe(kind, needs_confirmation, has_error(response, ErrorCode::kUnavailable)));
+    co_return response;
+  }
+
+  template <typename Response>
+  static bool is_refusal(const Result<Response>& response) {
+    return !response;
+  }
+  static bool is_refusal(const Result<wire::CheckCredentialsResponse>& response) {
+    return !response || !response->revoked().empty();
+  }
 
   static RequestKind classify_request(const wire::ApiRequest& request);
   static RequestKind classify_request(const wire::NodeHeartbeatRequest& /*request*/) {
@@ -80,7 +93,7 @@ class LeaderTerm {
   Task<Result<>> admit_request(RequestKind kind);
   Task<Result<>> wait_for_verified_state(const wire::ApiRequest& request);
   bool is_new_cluster() const;
-  Task<Result<>> wait_until_reply_is_safe(RequestKind kind);
+  Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
   Task<> verify_and_lead();
   Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
@@ -90,8 +103,6 @@ class LeaderTerm {
   Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
-  template <typename Response>
-  Task<Result<Response>> confirm_response(Result<Response> response);
 
   Task<Result<wire::NodeHeartbeatResponse>> handle(wire::NodeHeartbeatRequest& request);
   Task<Result<wire::GetSweepRecordsResponse>> handle(const wire::GetSweepRecordsRequest& request);
