@@ -256,9 +256,7 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
                                                              : "controller.journal_partly_decided");
   runtime_.get_logger().info("journal_decided journal={} end_sequence={} undecided_count={}", id,
                              journal.record.end_sequence(), journal.record.undecided_count());
-  for (const JournalId closed : closed_journals_) {
-    if (journals_.at(closed).record.recoverer() == request.journal()) assign_recoverer(journals_.at(closed), *caller);
-  }
+  for (const JournalId closed : list_recovered_journals(id)) assign_recoverer(journals_.at(closed), *caller);
   wire::JournalRecord record = journal.record;
   delete_if_finished(id);
   return record;
@@ -292,8 +290,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   response.set_catalog_cursor(catalog_.get_cursor());
   bool has_changes = request.term() == 0 || get_control_epoch(request.term()) != get_control_epoch(store_.get_term()) ||
                      catalog_.has_changes(journal->get_id(), request.catalog_cursor());
-  for (const JournalId id : closed_journals_) {
-    if (journals_.at(id).record.recoverer() != request.journal()) continue;
+  for (const JournalId id : list_recovered_journals(journal->get_id())) {
     *response.add_journals_to_recover() = journals_.at(id).record;
     has_changes |= catalog_.has_changes(id, request.catalog_cursor());
   }
@@ -491,6 +488,7 @@ void JournalTable::assign_recoverer(Journal& journal, const Journal& recoverer, 
                              journal.get_id(), journal.record.gateway_name(), recoverer.get_id(),
                              recoverer.record.gateway_name());
   if (journal.is_open()) journal.record.set_state(wire::JOURNAL_RECOVERING);
+  journals_by_recoverer_.erase({JournalId{journal.record.recoverer()}, journal.get_id()});
   journal.record.set_recoverer(recoverer.record.id());
   index_closed_journal(journal);
   save_journal(journal, std::move(group));
@@ -498,7 +496,17 @@ void JournalTable::assign_recoverer(Journal& journal, const Journal& recoverer, 
 
 void JournalTable::index_closed_journal(const Journal& journal) {
   closed_journals_.insert(journal.get_id());
+  journals_by_recoverer_.emplace(JournalId{journal.record.recoverer()}, journal.get_id());
   for (const wire::Lane& lane : journal.record.lanes()) closed_lanes_.insert(lane.id());
+}
+
+std::vector<JournalId> JournalTable::list_recovered_journals(JournalId recoverer) const {
+  std::vector<JournalId> ids;
+  for (auto entry = journals_by_recoverer_.lower_bound({recoverer, JournalId{}});
+       entry != journals_by_recoverer_.end() && entry->first == recoverer; ++entry) {
+    ids.push_back(entry->second);
+  }
+  return ids;
 }
 
 bool JournalTable::has_dependent_volume(JournalId id) const {
@@ -533,6 +541,7 @@ void JournalTable::delete_if_finished(JournalId id) {
   store_.stage_erase(make_numbered_key(kJournalPrefix, record.id()));
   catalog_.transfer_changes(id, JournalId{record.recoverer()});
   closed_journals_.erase(id);
+  journals_by_recoverer_.erase({JournalId{record.recoverer()}, id});
   journals_by_gateway_.erase({record.gateway_name(), id});
   dependent_volumes_.erase(id);
   journals_.erase(id);

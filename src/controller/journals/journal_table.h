@@ -86,6 +86,7 @@ class JournalTable {
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
   void index_closed_journal(const Journal& journal);
+  std::vector<JournalId> list_recovered_journals(JournalId recoverer) const;
   bool has_dependent_volume(JournalId id) const;
   void delete_if_finished(JournalId id);
   void save_journal(Journal& journal, ChangeGroup group);
@@ -107,6 +108,7 @@ class JournalTable {
   std::set<JournalId> closed_journals_;                        // Those that are not open.
   std::set<uint64_t> closed_lanes_;                            // Their lanes.
   std::map<JournalId, std::set<VolumeId>> dependent_volumes_;  // Some may have ceased to be.
+  std::set<std::pair<JournalId, JournalId>> journals_by_recoverer_;
   std::map<std::string, stored::Gateway> gateways_;
   std::set<std::pair<std::string, JournalId>> journals_by_gateway_;
   std::map<uint64_t, std::set<std::string>> names_by_gateway_id_;  // Some may have been removed or given another ID.
