@@ -11,7 +11,6 @@
 #include "controller/text.h"
 #include "protocol/control_log.h"
 #include "protocol/node_methods.h"
-#include "runtime/loop_delay.h"
 
 namespace strew {
 namespace {
@@ -24,8 +23,6 @@ constexpr Duration kRegistrationProbeTimeout = 1s;
 // Both are below the callers' timeouts, so that waiting requests do not accumulate.
 constexpr Duration kAdmissionTimeout = 750ms;
 constexpr Duration kQueryQuorumTimeout = 250ms;
-// Requests start for this long in each iteration of the event loop, so that a burst cannot delay the lease's renewal.
-constexpr Duration kRequestSlice = 50ms;
 constexpr Duration kMapPollInterval = 20ms;
 // An outdated state is read again after this time, in case the operator has repaired etcd.
 constexpr Duration kOutdatedReloadInterval = 10s;
@@ -142,22 +139,7 @@ Task<> LeaderTerm::verify_and_lead() {
   (void)co_await state_.holders.run();
 }
 
-// The slice begins with the iteration's first request, so that background work before it cannot starve requests.
-bool LeaderTerm::is_request_slice_used() {
-  const TimePoint now = runtime_.now();
-  if (slice_start_time_ < now - get_loop_delay(now)) slice_start_time_ = now;
-  return now - slice_start_time_ > kRequestSlice;
-}
-
-Task<Result<>> LeaderTerm::admit_request(RequestKind kind) {
-  if (kind == RequestKind::kStatus) co_return {};
-  for (const TimePoint deadline = runtime_.now() + kAdmissionTimeout; is_request_slice_used();) {
-    if (runtime_.now() > deadline) {
-      runtime_.count_event("controller.request_shed");
-      co_return make_error(ErrorCode::kUnavailable, "the leader is overloaded");
-    }
-    co_await yield_to_io();
-  }
+Task<Result<>> LeaderTerm::wait_for_usable_state(RequestKind kind) {
   CO_RETURN_IF_ERROR(state_.store.check_current());
   if (kind != RequestKind::kNeedsMap || has_map()) co_return {};
   if (co_await map_created_.wait(runtime_.now() + kAdmissionTimeout)) co_return {};

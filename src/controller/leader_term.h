@@ -15,6 +15,7 @@
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
 #include "controller/http/deletion_reply_cache.h"
+#include "controller/request_admission.h"
 #include "controller/standby.h"
 #include "protocol/request_policy.h"
 
@@ -57,7 +58,11 @@ class LeaderTerm {
   template <typename Response, typename Request>
   Task<Result<Response>> compute_safe_reply(RequestPolicy policy, Request& request) {
     const RequestKind kind = classify_request(request);
-    CO_RETURN_IF_ERROR(co_await admit_request(kind));
+    Semaphore::Permit slot;
+    if (kind != RequestKind::kStatus) {
+      CO_ASSIGN_OR_RETURN(slot, co_await admission_.admit_request(policy.request_class));
+      CO_RETURN_IF_ERROR(co_await wait_for_usable_state(kind));
+    }
     if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
       CO_RETURN_IF_ERROR(co_await wait_for_verified_state(request));
     }
@@ -89,8 +94,7 @@ class LeaderTerm {
   }
 
   bool has_map() const { return state_.placement.has_map(); }
-  bool is_request_slice_used();
-  Task<Result<>> admit_request(RequestKind kind);
+  Task<Result<>> wait_for_usable_state(RequestKind kind);
   Task<Result<>> wait_for_verified_state(const wire::ApiRequest& request);
   bool is_new_cluster() const;
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
@@ -130,7 +134,7 @@ class LeaderTerm {
   ControlState state_;
   api::DeletionReplyCache deletion_replies_;
   Duration duration_without_holders_{};
-  TimePoint slice_start_time_;
+  RequestAdmission admission_{runtime_};
   Event has_enough_machines_;
   Event map_created_;
   bool is_loaded_ = false;

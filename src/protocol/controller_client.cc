@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "protocol/view_methods.h"
-#include "protocol/volume_methods.h"
 
 namespace strew {
 namespace {
 
-// Of all gateways together. The leader answers this many well within their timeout.
+// Of all gateways together, in each RequestClass.
 constexpr uint64_t kMaxVolumeCallCount = 8192;
 // Assumed until the first view. After a power loss no gateway has one, and all of their guests wait.
 constexpr uint32_t kAssumedJournalCount = 2048;
@@ -19,20 +18,22 @@ constexpr Duration kMaxPollInterval = 1s;
 constexpr Duration kProbeInterval = 20s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeRetryDelay = 100ms;
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 2s;
 
-bool is_called_per_volume(uint16_t method_number) {
-  return method_number == kLocateVolume.number || method_number == kMoveVolumes.number ||
-         method_number == kSyncSnapshots.number;
-}
-
-Task<Result<Semaphore::Permit>> acquire_shares(Semaphore& shares, uint64_t count) {
-  co_return co_await shares.acquire(count);
+// The other classes are periodic, or have handlers that return kBusy for reasons other than load.
+bool has_backoff(RequestClass request_class) {
+  using enum RequestClass;
+  return request_class != kNodeLiveness && request_class != kGatewayLiveness && request_class != kPoll &&
+         request_class != kOperator;
 }
 
 }  // namespace
 
+ControllerClient::ClassState::ClassState() : volume_call_shares(kMaxVolumeCallCount) {}
+
 ControllerClient::ControllerClient(RpcClient& rpc, const std::vector<std::string>& addresses)
-    : rpc_(rpc), peers_(addresses.size()), volume_call_shares_(kMaxVolumeCallCount) {
+    : rpc_(rpc), peers_(addresses.size()) {
   for (size_t index = 0; index < addresses.size(); ++index) peers_[index].address = addresses[index];
 }
 
@@ -40,19 +41,36 @@ Duration ControllerClient::get_poll_interval() const {
   return std::clamp(journal_count_ * kPollIntervalPerJournal, kMinPollInterval, kMaxPollInterval);
 }
 
-Task<Result<Semaphore::Permit>> ControllerClient::admit_call(uint16_t method_number, Duration timeout) {
+Task<Result<Semaphore::Permit>> ControllerClient::admit_call(RequestPolicy policy, Duration timeout) {
   Executor& executor = co_await get_executor();
   if (!probes_ && peers_.size() > 1) {
     probes_.emplace(executor);
     for (Peer& peer : peers_) probes_->spawn(probe_peer(peer));
   }
-  if (!is_called_per_volume(method_number)) co_return Semaphore::Permit();
-  const uint32_t share_count = journal_count_ == 0 ? kAssumedJournalCount : journal_count_;
-  Result<Semaphore::Permit> shares =
-      co_await await_with_deadline(acquire_shares(volume_call_shares_, share_count), executor.now() + timeout);
+  Result<Semaphore::Permit> shares = co_await await_with_deadline(wait_for_capacity(policy), executor.now() + timeout);
   if (shares) co_return std::move(*shares);
-  co_return make_error(ErrorCode::kUnavailable, "the leader has not answered earlier calls within {} s",
-                       to_seconds(timeout));
+  co_return make_error(ErrorCode::kBusy, "the leader has not answered earlier calls within {} s", to_seconds(timeout));
+}
+
+Task<Result<Semaphore::Permit>> ControllerClient::wait_for_capacity(RequestPolicy policy) {
+  ClassState& state = classes_[std::to_underlying(policy.request_class)];
+  Semaphore::Permit shares;
+  if (policy.is_called_per_volume) {
+    shares = co_await state.volume_call_shares.acquire(journal_count_ == 0 ? kAssumedJournalCount : journal_count_);
+  }
+  while (rpc_.get_runtime().now() < state.backoff_end_time) co_await sleep_until(state.backoff_end_time);
+  co_return shares;
+}
+
+// The backoff doubles with each refusal after its end. Its random half keeps the gateways from retrying together.
+void ControllerClient::update_backoff(RequestClass request_class, bool is_refused) {
+  ClassState& state = classes_[std::to_underlying(request_class)];
+  Runtime& runtime = rpc_.get_runtime();
+  if (!is_refused) state.backoff = {};
+  if (!is_refused || !has_backoff(request_class) || runtime.now() < state.backoff_end_time) return;
+  state.backoff = std::clamp(2 * state.backoff, kMinBackoff, kMaxBackoff);
+  const Duration jitter(runtime.generate_random() % (state.backoff / 2).count());
+  state.backoff_end_time = runtime.now() + state.backoff - jitter;
 }
 
 Task<> ControllerClient::probe_peer(Peer& peer) {

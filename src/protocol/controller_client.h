@@ -2,28 +2,39 @@
 // Replies show committed state only. Every request may be repeated after an unknown outcome, and may arrive late.
 //
 // The load on the leader does not grow with the number of gateways: the more journals the cluster view reports, the
-// less often each gateway polls, and the fewer calls about single volumes it has in flight.
+// less often each gateway polls, and the fewer calls about single volumes it has in flight. An overloaded leader
+// refuses a call with kBusy. The further calls of that RequestClass then back off here, so a caller may retry at once.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/control_epoch.h"
+#include "protocol/request_policy.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
+
+// Whether a call to the leader has failed without an answer to its request.
+template <typename Response>
+bool is_unanswered(const Result<Response>& reply) {
+  return has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kBusy);
+}
 
 class ControllerClient {
  public:
   ControllerClient(RpcClient& rpc, const std::vector<std::string>& addresses);
 
   // Tries each controller at most once, the last known leader first, with the timeout for each. If none answers as the
-  // leader it returns kUnavailable, and the request may have taken effect.
+  // leader it returns kUnavailable, and the request may have taken effect. It returns kBusy if the leader or this
+  // client had no capacity for the request within the timeout. Another route to the leader would then not help.
   template <typename Request, typename Response>
   Task<Result<Response>> call(Method<Request, Response> method, Request request, Duration timeout = 2s) {
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit shares, co_await admit_call(method.number, timeout));
+    const RequestPolicy policy = get_request_policy(method.number);
+    CO_ASSIGN_OR_RETURN(const Semaphore::Permit shares, co_await admit_call(policy, timeout));
     std::string causes;
     const size_t first_index = leader_index_;
     for (size_t attempt = 0; attempt < peers_.size(); ++attempt) {
@@ -39,6 +50,7 @@ class ControllerClient {
       }
       if (reply || !is_routing_error(reply.error().code)) {
         leader_index_ = index;
+        update_backoff(policy.request_class, has_error(reply, ErrorCode::kBusy));
         if (!reply) co_return std::unexpected(std::move(reply.error()));
         co_return std::move(reply->body);
       }
@@ -59,7 +71,17 @@ class ControllerClient {
     Event timed_out;  // Stays set until it answers a probe.
   };
 
-  Task<Result<Semaphore::Permit>> admit_call(uint16_t method_number, Duration timeout);
+  struct ClassState {
+    ClassState();
+
+    Semaphore volume_call_shares;
+    Duration backoff{};
+    TimePoint backoff_end_time = TimePoint::min();
+  };
+
+  Task<Result<Semaphore::Permit>> admit_call(RequestPolicy policy, Duration timeout);
+  Task<Result<Semaphore::Permit>> wait_for_capacity(RequestPolicy policy);
+  void update_backoff(RequestClass request_class, bool is_refused);
   Task<> probe_peer(Peer& peer);
   bool should_skip(const Peer& peer) const;
 
@@ -81,7 +103,7 @@ class ControllerClient {
   size_t leader_index_ = 0;
   uint64_t epoch_ = 0;
   uint32_t journal_count_ = 0;
-  Semaphore volume_call_shares_;
+  std::array<ClassState, kRequestClassCount> classes_;
   std::optional<TaskScope> probes_;  // From the first call on.
 };
 

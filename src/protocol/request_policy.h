@@ -1,7 +1,9 @@
 // How the leader treats each of its methods.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <utility>
 
 namespace strew {
 
@@ -15,8 +17,24 @@ enum class Consistency : uint8_t {
   kConfirmedIfRefused,
 };
 
+// Each class has its own queue in the caller and in the leader, so that a flood in one does not block the others.
+enum class RequestClass : uint8_t {
+  kNodeLiveness,
+  kGatewayLiveness,
+  kOwnership,  // Journals, lanes and the moves of volumes.
+  kClientRecord,
+  kPoll,
+  kOperator,
+  kLookup,
+  kDamageReport,
+  kMaintenance,  // No client request waits for it.
+};
+inline constexpr size_t kRequestClassCount = std::to_underlying(RequestClass::kMaintenance) + 1;
+
 struct RequestPolicy {
+  RequestClass request_class = RequestClass::kLookup;
   Consistency consistency = Consistency::kConfirmed;
+  bool is_called_per_volume = false;  // A caller then limits its concurrent calls.
 };
 
 // A method that the table in request_policy.cc omits gets the defaults.

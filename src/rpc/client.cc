@@ -279,6 +279,8 @@ Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number,
 
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }
 
+Runtime& RpcClient::get_runtime() const { return state_->runtime; }
+
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,
                                                   const google::protobuf::MessageLite& request,
                                                   google::protobuf::MessageLite& response, CallOptions options) {

@@ -49,6 +49,7 @@ class RpcClient {
   }
 
   const LinkScheduler& get_link() const;
+  Runtime& get_runtime() const;
 
  private:
   struct State;

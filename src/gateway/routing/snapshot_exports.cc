@@ -146,13 +146,14 @@ class SnapshotExports::SnapshotSession final : public Session {
     wire::LocateSnapshotsRequest request;
     request.set_volume(listing_.volume().id());
     auto current = co_await services.controller.call(kLocateSnapshots, request);
-    if (!has_error(current, ErrorCode::kUnavailable)) co_return current;
+    if (!is_unanswered(current)) co_return current;
     if (const std::string address = listing_.serving_address(); !address.empty()) {
       auto reply = co_await services.rpc.call(kLocateSnapshots, address, request, {.timeout = kNodeRelayTimeout});
       if (reply && reply->body.volume().snapshot_revision() > listing_.volume().snapshot_revision()) {
         co_return std::move(reply->body);
       }
     }
+    if (has_error(current, ErrorCode::kBusy)) co_return current;
     co_return co_await query_through_node(services.runtime, services.rpc, services.view, kLocateSnapshots, request);
   }
 
@@ -198,7 +199,7 @@ Task<Result<std::unique_ptr<Session>>> SnapshotExports::open_session(std::string
   const TimePoint deadline = services_.runtime.now() + kOpenTimeout;
   const JournalId journal = owner_ == nullptr ? JournalId{} : owner_->get_journal_id();
   auto listing = co_await services_.controller.call(kLocateSnapshots, request);
-  while (has_error(listing, ErrorCode::kUnavailable) && services_.runtime.now() < deadline) {
+  while (is_unanswered(listing) && services_.runtime.now() < deadline) {
     co_await sleep_for(kRetryDelay);
     listing = co_await services_.controller.call(kLocateSnapshots, request);
   }

@@ -36,7 +36,7 @@ Task<Result<wire::VolumeRecord>> VolumeLocator::find_record(std::string name, Ti
   while (true) {
     const Result<wire::LocateVolumeResponse> location = co_await locate_volume(request);
     if (location) co_return location->volume();
-    if (location.error().code != ErrorCode::kUnavailable) co_return std::unexpected(location.error());
+    if (!is_unanswered(location)) co_return std::unexpected(location.error());
     // An attached volume accepts connections while no controller answers.
     if (const VolumeLocation known = co_await locate_without_controller(request)) co_return known->volume();
     if (runtime_.now() >= deadline) co_return std::unexpected(location.error());

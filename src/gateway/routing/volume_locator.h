@@ -16,7 +16,7 @@ class VolumeLocator {
 
   Task<Result<wire::LocateVolumeResponse>> query_leader(wire::LocateVolumeRequest request);
   Task<Result<wire::LocateVolumeResponse>> query_through_node(wire::LocateVolumeRequest request);
-  // Queries the leader, if necessary through a node.
+  // Queries the leader, and does so through nodes if it is unreachable, but not if it is only busy.
   Task<Result<wire::LocateVolumeResponse>> locate_volume(wire::LocateVolumeRequest request);
   // Resolves a volume name or an export name. Retries until deadline while neither the leader nor
   // locate_without_controller has an answer.

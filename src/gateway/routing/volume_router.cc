@@ -79,7 +79,7 @@ Task<> VolumeRouter::refresh_idle_routes() {
       wire::LocateVolumeRequest request;
       request.set_volume(std::to_underlying(id));
       const auto location = co_await locate_volume(request);
-      if (has_error(location, ErrorCode::kUnavailable)) break;
+      if (is_unanswered(location)) break;
       const auto entry = routes_.find(id);
       if (location && entry != routes_.end()) {
         update_route_limits(location->volume());
@@ -220,7 +220,7 @@ Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
   request.set_volume(route.record.id());
   if (can_own_volumes()) request.set_unreachable_address(std::exchange(route.unreachable_address, {}));
   Result<wire::LocateVolumeResponse> reply = co_await locator_.query_leader(request);
-  if (has_error(reply, ErrorCode::kUnavailable) && locate_in_threads_) {
+  if (is_unanswered(reply) && locate_in_threads_) {
     if (const VolumeLocation known = co_await locate_in_threads_(request))
       route.remote_address = known->serving_address();
   }

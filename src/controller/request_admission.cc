@@ -1,0 +1,126 @@
+#include "controller/request_admission.h"
+
+#include "runtime/loop_delay.h"
+
+namespace strew {
+namespace {
+
+constexpr Duration kRequestSlice = 20ms;
+// Half of the callers' shortest timeout. The other half is for the commit.
+constexpr Duration kQueueTimeout = 500ms;
+constexpr Duration kOverloadDelay = 250ms;
+
+struct ClassLimits {
+  uint32_t weight = 0;
+  // 0 for a class that stages next to nothing, or whose requests wait for gateways and are bounded by the HTTP server.
+  uint32_t slot_count = 0;
+};
+
+// A class completes at most slot_count requests per commit (journal/design/leader-admission.md).
+constexpr ClassLimits get_limits(RequestClass request_class) {
+  switch (request_class) {
+    case RequestClass::kNodeLiveness:
+      return {};
+    case RequestClass::kGatewayLiveness:
+      return {.weight = 16};
+    case RequestClass::kOwnership:
+      return {.weight = 8, .slot_count = 256};
+    case RequestClass::kClientRecord:
+      return {.weight = 4, .slot_count = 256};
+    case RequestClass::kPoll:
+    case RequestClass::kOperator:
+      return {.weight = 4};
+    case RequestClass::kLookup:
+      return {.weight = 4, .slot_count = 1024};
+    case RequestClass::kDamageReport:
+      return {.weight = 1, .slot_count = 32};
+    case RequestClass::kMaintenance:
+      return {.weight = 1, .slot_count = 128};
+  }
+  std::unreachable();
+}
+
+Task<Result<Semaphore::Permit>> acquire_slot(Semaphore& slots) { co_return co_await slots.acquire(); }
+
+}  // namespace
+
+RequestAdmission::RequestAdmission(Runtime& runtime) : runtime_(runtime), tasks_(runtime) {
+  for (size_t index = 0; index < kRequestClassCount; ++index) {
+    const uint32_t slot_count = get_limits(static_cast<RequestClass>(index)).slot_count;
+    if (slot_count != 0) classes_[index].slots.emplace(slot_count);
+  }
+  tasks_.spawn(dispatch_requests());
+}
+
+Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass request_class) {
+  ClassState& state = classes_[std::to_underlying(request_class)];
+  const TimePoint deadline = runtime_.now() + kQueueTimeout;
+  Result<Semaphore::Permit> slot;
+  if (state.slots) slot = co_await await_with_deadline(acquire_slot(*state.slots), deadline);
+  bool may_start = slot.has_value();
+  if (may_start && request_class != RequestClass::kNodeLiveness) may_start = co_await wait_for_thread(state, deadline);
+  if (!may_start) {
+    runtime_.count_event("controller.request_shed");
+    co_return make_error(ErrorCode::kBusy, "the leader is overloaded");
+  }
+  runtime_.count_event("controller.request_started");
+  co_return std::move(slot);
+}
+
+bool RequestAdmission::is_overloaded() const {
+  return backlog_start_time_ && runtime_.now() - *backlog_start_time_ >= kOverloadDelay;
+}
+
+bool RequestAdmission::has_queued_requests() const {
+  return std::ranges::any_of(classes_, [](const ClassState& state) { return !state.queue.empty(); });
+}
+
+// The slice begins with the iteration's first call, so that background work before it cannot starve requests.
+bool RequestAdmission::is_slice_used() {
+  const TimePoint now = runtime_.now();
+  if (slice_start_time_ < now - get_loop_delay(now)) slice_start_time_ = now;
+  return now - slice_start_time_ > kRequestSlice;
+}
+
+// Returns false at the deadline.
+Task<bool> RequestAdmission::wait_for_thread(ClassState& state, TimePoint deadline) {
+  if (!backlog_start_time_ && !is_slice_used()) co_return true;
+  QueuedRequest request;
+  state.queue.push_back(request);
+  if (!backlog_start_time_) backlog_start_time_ = runtime_.now();
+  request_queued_.notify_all();
+  co_return co_await request.may_start.wait(deadline);
+}
+
+void RequestAdmission::start_next_request() {
+  const auto may_start = [](const ClassState& state) {
+    return !state.queue.empty() && state.remaining_start_count > 0;
+  };
+  if (std::ranges::none_of(classes_, may_start)) {
+    for (size_t index = 0; index < kRequestClassCount; ++index) {
+      classes_[index].remaining_start_count = get_limits(static_cast<RequestClass>(index)).weight;
+    }
+  }
+  const auto state = std::ranges::find_if(classes_, may_start);
+  STREW_CHECK(state != classes_.end());
+  --state->remaining_start_count;
+  state->queue.front().may_start.set();
+  state->queue.pop_front();
+}
+
+// Each defer_until_idle() lets the runnable coroutines go first: the iteration's new requests join their queues, and a
+// started one runs up to its commit, which the slice thus includes.
+Task<> RequestAdmission::dispatch_requests() {
+  while (true) {
+    while (!backlog_start_time_) co_await request_queued_.wait();
+    co_await yield_to_io();
+    co_await defer_until_idle();
+    while (has_queued_requests() && !is_slice_used()) {
+      start_next_request();
+      co_await defer_until_idle();
+    }
+    if (!has_queued_requests()) backlog_start_time_.reset();
+  }
+}
+
+}  // namespace strew

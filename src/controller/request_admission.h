@@ -1,0 +1,54 @@
+// Bounds the work that the leader has started, and shares its thread between the classes of requests.
+//
+// Invariants:
+// - A request keeps its slot until its reply is committed, also if its caller has timed out. So the retries of a slow
+//   leader wait before they stage anything, and the backlog of commits, which every reply waits for, is bounded.
+// - Requests start for at most kRequestSlice in each iteration of the event loop, so that a burst delays neither the
+//   renewal of the lease nor the nodes' heartbeats, which never wait here.
+// - While requests wait for the thread, each class gets a share by its weight. So no class starves.
+// - A request that is refused has not started.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/request_policy.h"
+#include "runtime/runtime.h"
+#include "runtime/task_scope.h"
+
+namespace strew {
+
+class RequestAdmission {
+ public:
+  explicit RequestAdmission(Runtime& runtime);
+
+  // Returns the request's slot, or kBusy well before the timeout of its caller.
+  Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class);
+  // Whether requests have been waiting for the thread for so long that heartbeats may be late.
+  bool is_overloaded() const;
+
+ private:
+  struct QueuedRequest : ListHook {
+    Event may_start;
+  };
+  struct ClassState {
+    std::optional<Semaphore> slots;
+    IntrusiveList<QueuedRequest> queue;  // The requests that wait only for the thread.
+    uint32_t remaining_start_count = 0;  // In the current round of the weighted round robin.
+  };
+
+  bool has_queued_requests() const;
+  bool is_slice_used();
+  Task<bool> wait_for_thread(ClassState& state, TimePoint deadline);
+  void start_next_request();
+  Task<> dispatch_requests();
+
+  Runtime& runtime_;
+  std::array<ClassState, kRequestClassCount> classes_;
+  TimePoint slice_start_time_;
+  std::optional<TimePoint> backlog_start_time_;  // Set while requests wait for the thread.
+  Condition request_queued_;
+  TaskScope tasks_;
+};
+
+}  // namespace strew
