@@ -16,7 +16,8 @@ from bench.process_metrics import read_peak_memory_bytes, read_thread_cpu_second
 from bench.stand_in_cluster import StandInCluster, create_stand_in_cluster
 
 STAND_IN_EVENTS = ("view.received_bytes", "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
-                   "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "node.lookup_relayed")
+                   "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "gateway.volume_lookup",
+                   "node.lookup_relayed")
 CONTROLLER_EVENTS = ("term_started", "disk_suspicion_changed")
 
 

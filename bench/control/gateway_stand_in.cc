@@ -108,12 +108,15 @@ Task<Result<bool>> GatewayStandIn::open_session(uint32_t volume) {
   request.set_volume(volume);
   bool is_forwarded = false;
   const auto is_loaded = [&] { return recovered_volumes_.contains(volume) || volumes_.contains(volume); };
-  for (TimePoint lookup_time; !is_forwarded && !is_loaded(); lookup_time = runtime_.now()) {
+  const TimePoint start_time = runtime_.now();
+  for (TimePoint lookup_time; !is_forwarded && !is_loaded();) {
     if (runtime_.now() >= deadline) co_return make_error(ErrorCode::kUnavailable, "volume {} is not loaded", volume);
+    if (co_await locator_.wait_for_takeover(VolumeId{volume}, std::max(start_time, lookup_time), deadline)) continue;
     co_await locator_.wait_for_next_lookup(lookup_time);
     const auto location = co_await locator_.query_leader(request);
     is_forwarded = location && location->serving_address() != settings_.advertised_address;
     if (has_error(location, ErrorCode::kUnavailable)) (void)co_await locator_.query_through_node(request);
+    lookup_time = runtime_.now();
   }
   const ClientKey key{.volume = volume, .identity = fmt::format("process {}", start_id_ % 100'000 + volume)};
   CO_RETURN_IF_ERROR(clients_.add_connection(key, record.rollback_count()));
@@ -197,6 +200,7 @@ Task<> GatewayStandIn::send_heartbeats() {
     for (const wire::JournalRecord& record : reply->journals_to_recover()) {
       if (started_takeovers_.insert(record.id()).second) takeovers_.spawn(take_over_journal(record));
     }
+    listings_.record_heartbeat_reply();
     heartbeat_answered_.set();
     previous = *reply;
   }
@@ -235,7 +239,10 @@ Task<std::vector<wire::VolumeRecord>> GatewayStandIn::list_volumes(uint64_t jour
 
 Task<> GatewayStandIn::take_over_journal(wire::JournalRecord record) {
   if (record.gateway_name() != journal_.gateway_name()) runtime_.count_event("gateway.foreign_takeover");
+  std::optional<TakeoverListings::Listing> listing(std::in_place, listings_);
+  const TimePoint listing_time = runtime_.now();
   const std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
+  listing->set_volumes(volumes, listing_time);
   co_await sleep_for(kLeaseDuration);
   wire::DecideJournalRequest request;
   request.set_journal(record.id());
@@ -243,6 +250,7 @@ Task<> GatewayStandIn::take_over_journal(wire::JournalRecord record) {
   (void)co_await call_until_answered(kDecideJournal, request);
   TaskScope adoptions(runtime_);
   for (const wire::VolumeRecord& volume : volumes) adoptions.spawn(adopt_volume(volume));
+  listing.reset();
   co_await adoptions.join();
 }
 

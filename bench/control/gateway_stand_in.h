@@ -50,7 +50,8 @@ class GatewayStandIn {
   RpcClient rpc_{runtime_, fleet_.key};
   ControllerClient controller_{rpc_, fleet_.controller_addresses};
   ClusterView& view_;
-  VolumeLocator locator_{runtime_, shared_.node_rpc, controller_, view_};
+  TakeoverListings listings_;
+  VolumeLocator locator_{runtime_, shared_.node_rpc, controller_, view_, listings_};
   ClientRegistry clients_{runtime_, shared_.node_rpc, controller_, view_, settings_};
   DamageReporter damage_reporter_{runtime_, controller_, settings_.chunk_client};
   const uint64_t start_id_ = runtime_.generate_random();

@@ -38,8 +38,9 @@ struct Gateway::Components {
   std::unique_ptr<ChunkStore> wrapped_chunks;
   ClusterServices services{runtime, rpc, controller, view, wrapped_chunks ? *wrapped_chunks : chunks};
   IoMeter meter{runtime};
+  TakeoverListings takeover_listings;
   std::unique_ptr<JournalOwner> owner;
-  VolumeRouter router{services, settings, owner, meter};
+  VolumeRouter router{services, settings, owner, meter, takeover_listings};
   RpcServer server{runtime, settings.cluster_key, rpc_settings};
   VolumeAccess access{runtime, controller, settings.cluster_key,
                       std::bind_front(&VolumeRouter::locate_without_controller, &router),
@@ -80,7 +81,7 @@ Task<> Gateway::Components::own_journals() {
   while (true) {
     const wire::JournalRecord record = co_await open_journal();
     runtime.get_logger().info("journal_opened journal={}", record.id());
-    owner = std::make_unique<JournalOwner>(services, meter, settings, record);
+    owner = std::make_unique<JournalOwner>(services, meter, takeover_listings, settings, record);
     co_await owner->run();
     runtime.get_logger().warn("journal_fenced journal={}", record.id());
     runtime.count_event("gateway.journal_fenced");

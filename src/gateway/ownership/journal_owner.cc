@@ -17,10 +17,11 @@ constexpr size_t kMaxUsagesPerHeartbeat = 1024;
 
 }  // namespace
 
-JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
-                           const wire::JournalRecord& record)
+JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, TakeoverListings& listings,
+                           const GatewaySettings& settings, const wire::JournalRecord& record)
     : services_(services),
       meter_(meter),
+      takeover_listings_(listings),
       settings_(settings),
       engine_(services, record, settings.volume),
       tasks_(services.runtime) {}
@@ -251,6 +252,7 @@ void JournalOwner::apply_heartbeat(const wire::GatewayHeartbeatResponse& respons
   for (const wire::JournalRecord& record : response.journals_to_recover()) {
     if (started_takeovers_.insert(record.id()).second) tasks_.spawn(take_over_journal(record));
   }
+  takeover_listings_.record_heartbeat_reply();
   for (const uint32_t id : response.volumes_to_attach()) tasks_.spawn(attach_detached_volume(id));
 }
 

@@ -11,6 +11,7 @@
 #include "gateway/ownership/adoption_scheduler.h"
 #include "gateway/ownership/move_batcher.h"
 #include "gateway/ownership/owned_volume.h"
+#include "gateway/ownership/takeover_listings.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
 #include "volume/loss/undecided_resolver.h"
@@ -22,7 +23,7 @@ namespace strew {
 
 class JournalOwner {
  public:
-  JournalOwner(ClusterServices services, IoMeter& meter, const GatewaySettings& settings,
+  JournalOwner(ClusterServices services, IoMeter& meter, TakeoverListings& listings, const GatewaySettings& settings,
                const wire::JournalRecord& record);
 
   // Returns when the journal is fenced.
@@ -90,6 +91,7 @@ class JournalOwner {
 
   ClusterServices services_;
   IoMeter& meter_;
+  TakeoverListings& takeover_listings_;
   const GatewaySettings& settings_;
   VolumeEngine engine_;
   std::map<VolumeId, std::shared_ptr<OwnedVolume>> volumes_;

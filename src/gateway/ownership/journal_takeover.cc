@@ -41,6 +41,7 @@ struct JournalOwner::Takeover {
   std::shared_ptr<JournalRecovery> recovery;               // Null once the journal is decided.
   std::map<uint32_t, wire::VolumeRecord> waiting_volumes;  // Those whose adoption has not started, by ID.
   Event loaded;                                            // The end is recorded, and no volume is waiting.
+  std::unique_ptr<TakeoverListings::Listing> listing;      // Null once the volumes have been added.
   bool has_decision = false;
   uint64_t length_bytes = 0;    // As of the latest decision.
   uint64_t reserved_bytes = 0;  // Its part of takeover_bytes_.
@@ -50,15 +51,18 @@ struct JournalOwner::Takeover {
 
 Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
   spdlog::logger& logger = services_.runtime.get_logger();
+  auto listing = std::make_unique<TakeoverListings::Listing>(takeover_listings_);
   Semaphore::Permit permit = co_await takeover_slots_.acquire();
   logger.info("takeover_started journal={} gateway={}", record.id(), record.gateway_name());
   Takeover takeover(services_.runtime, JournalId{record.id()});
   takeover.recovery = std::make_shared<JournalRecovery>(services_, record, get_journal_id());
   takeover.slots.spawn(hold_takeover_slot(takeover, std::move(permit), services_.runtime.now() + kTakeoverSlotTimeout));
   undecided_resolver_.share_recovery(takeover.journal, takeover.recovery);
-  for (const wire::VolumeRecord& volume : co_await list_volumes(record.id())) {
-    takeover.waiting_volumes[volume.id()] = volume;
-  }
+  const TimePoint listing_time = services_.runtime.now();
+  std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
+  listing->set_volumes(volumes, listing_time);
+  takeover.listing = std::move(listing);
+  for (wire::VolumeRecord& volume : volumes) takeover.waiting_volumes[volume.id()].Swap(&volume);
   if (takeover.waiting_volumes.empty()) takeover.recovery->skip_lease_wait();
   TaskScope loader(services_.runtime);
   loader.spawn(load_each_decision(takeover));
@@ -136,6 +140,7 @@ Task<> JournalOwner::load_each_decision(Takeover& takeover) {
     loads.cancel_all();
     for (const auto& [id, volume] : std::map(takeover.waiting_volumes))
       loads.spawn(recover_volume(takeover, volume, *journal));
+    takeover.listing = nullptr;
     if (takeover.waiting_volumes.empty()) takeover.loaded.set();
   }
   takeover.recovery = nullptr;

@@ -9,10 +9,30 @@ namespace {
 constexpr Duration kOwnerLookupInterval = 50ms;
 constexpr Duration kNameLookupInterval = 200ms;
 constexpr int kRelayAttemptCount = 3;
+// From the loading of the view. A gateway that gets no journal by then can still forward.
+constexpr Duration kListingTimeout = 5s;
+// A volume that is being taken over here is looked up only to notice its deletion, or another recoverer.
+constexpr int kPollsPerTakeoverLookup = 8;
 
 }  // namespace
 
+VolumeLocator::VolumeLocator(Runtime& runtime, RpcClient& rpc, ControllerClient& controller, ClusterView& view,
+                             TakeoverListings& listings)
+    : runtime_(runtime), rpc_(rpc), controller_(controller), view_(view), listings_(listings), tasks_(runtime) {
+  tasks_.spawn(end_startup());
+}
+
+Task<> VolumeLocator::end_startup() {
+  co_await view_.wait_until_loaded();
+  const TimePoint deadline = runtime_.now() + kListingTimeout;
+  while (listings_.is_listing_expected() && co_await listings_.get_change_condition().wait(deadline)) {
+  }
+  is_starting_ = false;
+  listings_.get_change_condition().notify_all();
+}
+
 Task<Result<wire::LocateVolumeResponse>> VolumeLocator::query_leader(wire::LocateVolumeRequest request) {
+  runtime_.count_event("gateway.volume_lookup");
   return controller_.call(kLocateVolume, std::move(request), kVolumeLookupTimeout);
 }
 
@@ -31,9 +51,19 @@ Task<Result<wire::LocateVolumeResponse>> VolumeLocator::locate_volume(wire::Loca
 
 Task<Result<wire::VolumeRecord>> VolumeLocator::find_record(std::string name, TimePoint deadline,
                                                             VolumeLookup locate_without_controller) {
+  const TimePoint start_time = runtime_.now();
   wire::LocateVolumeRequest request;
   request.set_name(name);
   while (true) {
+    if (const wire::VolumeRecord* listed = listings_.find_record(name, start_time)) {
+      runtime_.count_event("gateway.lookup_answered_by_listing");
+      co_return *listed;
+    }
+    // The last attempt is a lookup, whose error tells the cause.
+    if (is_starting_ && runtime_.now() < deadline - kVolumeLookupTimeout) {
+      co_await listings_.get_change_condition().wait(deadline - kVolumeLookupTimeout);
+      continue;
+    }
     const Result<wire::LocateVolumeResponse> location = co_await locate_volume(request);
     if (location) co_return location->volume();
     if (!is_unanswered(location)) co_return std::unexpected(location.error());
@@ -42,6 +72,13 @@ Task<Result<wire::VolumeRecord>> VolumeLocator::find_record(std::string name, Ti
     if (runtime_.now() >= deadline) co_return std::unexpected(location.error());
     co_await sleep_for(kNameLookupInterval);
   }
+}
+
+Task<bool> VolumeLocator::wait_for_takeover(VolumeId id, TimePoint previous_lookup_time, TimePoint deadline) {
+  const TimePoint next_lookup_time = previous_lookup_time + kPollsPerTakeoverLookup * controller_.get_poll_interval();
+  if (!listings_.contains_volume(id) || runtime_.now() >= next_lookup_time) co_return false;
+  co_await listings_.get_change_condition().wait(std::min(next_lookup_time, deadline));
+  co_return true;
 }
 
 Task<> VolumeLocator::wait_for_next_lookup(TimePoint previous_lookup_time) {

@@ -19,12 +19,13 @@ constexpr Duration kMaxRefreshDuration = 2s;  // For all idle routes.
 }  // namespace
 
 VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& settings,
-                           const std::unique_ptr<JournalOwner>& owner, IoMeter& meter)
+                           const std::unique_ptr<JournalOwner>& owner, IoMeter& meter, TakeoverListings& listings)
     : services_(services),
       settings_(settings),
       owner_(owner),
       meter_(meter),
       clients_(services.runtime, services.controller, settings),
+      locator_(services.runtime, services.rpc, services.controller, services.view, listings),
       last_running_time_(services.runtime.now()),
       tasks_(services.runtime) {
   tasks_.spawn([this]() -> Task<> {
@@ -251,6 +252,7 @@ Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
 Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint deadline) {
   const VolumeId id{route.record.id()};
   Result<> lookup = make_error(ErrorCode::kUnavailable, "volume {} is being taken over", route.record.name());
+  const TimePoint start_time = services_.runtime.now();
   while (true) {
     if (route.local != nullptr) route.has_limits = route.local->get_limiter().has_limits();
     route.local = owner_ == nullptr ? nullptr : owner_->find_volume(id);
@@ -264,6 +266,7 @@ Task<Result<Destination>> VolumeRouter::find_destination(Route& route, TimePoint
       co_return make_error(ErrorCode::kUnavailable, "no gateway serves volume {}{}", route.record.name(),
                            lookup ? "" : ": " + lookup.error().message);
     }
+    if (co_await locator_.wait_for_takeover(id, std::max(start_time, route.locate_time), deadline)) continue;
     // One request at a time does the lookup, and the others use its result.
     const TimePoint previous_lookup_time = route.locate_time;
     const Semaphore::Permit lock = co_await route.lookup_lock.acquire();

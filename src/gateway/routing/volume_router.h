@@ -51,7 +51,7 @@ class VolumeRouter final : public SessionProvider {
  public:
   // owner is null between two journals.
   VolumeRouter(ClusterServices services, const GatewaySettings& settings, const std::unique_ptr<JournalOwner>& owner,
-               IoMeter& meter);
+               IoMeter& meter, TakeoverListings& listings);
 
   Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
 
@@ -107,7 +107,7 @@ class VolumeRouter final : public SessionProvider {
   IoMeter& meter_;
   ClientRegistry clients_;
   ClientFlags client_flags_{services_.runtime, std::bind_front(&VolumeRouter::locate_volume, this)};
-  VolumeLocator locator_{services_.runtime, services_.rpc, services_.controller, services_.view};
+  VolumeLocator locator_;
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;
   VolumeLookup locate_in_threads_;
