@@ -116,7 +116,7 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     co_await sleep_for(FailureDetector::kTickInterval);
     const bool lacks_holders = !state_.store.get_holders().disks().empty() && !state_.replicator.is_quorum_appending();
     duration_without_holders_ = lacks_holders ? duration_without_holders_ + FailureDetector::kTickInterval : 0s;
-    state_.detector.tick(is_serving());
+    state_.detector.tick(is_serving(), admission_.is_overloaded());
     state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();

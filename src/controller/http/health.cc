@@ -151,6 +151,10 @@ class HealthAssessment {
           "the cluster is full: {} machines have free space, and writes need {}: trim or delete volumes, or add disks",
           machines_with_space.size(), kWriteQuorum);
     }
+    if (const Duration pause = state_.detector.get_overload_pause(); pause > state_.settings.suspect_timeout) {
+      add_problem(Health::kDegraded, "the leader is overloaded, and has not checked for silent machines for {:.0f} s",
+                  to_seconds(pause));
+    }
     if (state_.detector.is_mass_silence()) {
       add_problem(Health::kDegraded,
                   "so many machines are silent that silence starts no repair: check the network and the power, and run "

@@ -17,6 +17,8 @@ constexpr Duration kBriefSilenceLimit = 5s;
 constexpr Duration kOpenTimeout = 30s;
 constexpr Duration kProbeTimeout = 700ms;
 constexpr Duration kSilentProbeInterval = 2s;
+// The budget for pauses in an overload grows by the time without overload, divided by this.
+constexpr int kPauseBudgetDivisor = 10;
 constexpr size_t kMaxRefusalCount = 1000;
 constexpr size_t kRandomRelayCount = 2;
 constexpr size_t kMassSilenceMachineCount = 4;
@@ -33,7 +35,7 @@ FailureDetector::FailureDetector(Runtime& runtime, const ControllerSettings& set
       ticked_at_(runtime.now()),
       probes_(runtime) {}
 
-void FailureDetector::tick(bool can_observe) {
+void FailureDetector::tick(bool can_observe, bool is_overloaded) {
   const Duration elapsed = runtime_.now() - ticked_at_;
   ticked_at_ += elapsed;
   if (!can_observe || elapsed > 4 * kTickInterval) {
@@ -41,6 +43,9 @@ void FailureDetector::tick(bool can_observe) {
     table_.set_silence_trusted(false);
     return;
   }
+  // Heartbeats have waited in their sockets for as long as this tick is late.
+  update_overload_pause(elapsed, is_overloaded || elapsed > 2 * kTickInterval);
+  if (overload_pause_ > Duration::zero()) return;
   observed_time_ += elapsed;
   std::erase_if(refusals_, [&](const auto& entry) { return !is_recent(entry.second.refused_at); });
   start_probes();
@@ -48,6 +53,22 @@ void FailureDetector::tick(bool can_observe) {
   table_.set_silence_trusted(!is_mass_silence_ && observed_time_ - interrupted_at_ > kReconnectPeriod);
   for (const auto& [id, machine] : registry_.get_machines()) evaluate_machine(id);
   update_readiness();
+}
+
+void FailureDetector::update_overload_pause(Duration elapsed, bool is_overloaded) {
+  if (is_overloaded && elapsed <= overload_pause_budget_) {
+    runtime_.count_event("controller.detection_paused");
+    overload_pause_budget_ -= elapsed;
+    overload_pause_ += elapsed;
+    return;
+  }
+  if (overload_pause_ > settings_.suspect_timeout) {
+    runtime_.get_logger().warn("failure_detection_resumed paused_seconds={:.1f} is_overloaded={}",
+                               to_seconds(overload_pause_), is_overloaded);
+  }
+  overload_pause_ = {};
+  if (is_overloaded) return;
+  overload_pause_budget_ = std::min(overload_pause_budget_ + elapsed / kPauseBudgetDivisor, kMaxOverloadPause);
 }
 
 void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration) {

@@ -3,6 +3,8 @@
 // Invariants:
 // - Silence is measured in observed time, which does not advance while this controller is paused or has no lease, and
 //   starts at zero in each term. So the controller's own outage is never evidence against a disk.
+// - Observed time does not advance either while the leader is overloaded, since it then delays heartbeats itself. That
+//   prolongs a detection by at most kMaxOverloadPause and a tenth of its usual time.
 // - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
 // - A probe's reply proves only the disks that have registered since their node's start.
 // - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
@@ -30,12 +32,13 @@ class FailureDetector {
   };
 
   static constexpr Duration kTickInterval = 250ms;
+  static constexpr Duration kMaxOverloadPause = 30s;
 
   FailureDetector(Runtime& runtime, const ControllerSettings& settings, RpcClient& rpc, DiskRegistry& registry,
                   DiskTable& table);
 
   // Called every kTickInterval. can_observe is false while the leader refuses heartbeats.
-  void tick(bool can_observe);
+  void tick(bool can_observe, bool is_overloaded = false);
   // Called after the registry has applied the heartbeat.
   void record_heartbeat(const wire::NodeHeartbeatRequest& request, bool is_registration);
   // Returns kConflict if the sender would take the name or the disks of a node that runs at another address.
@@ -45,6 +48,8 @@ class FailureDetector {
   // The nodes whose last heartbeat was refused within suspect_timeout, by address.
   const std::map<std::string, Refusal>& get_refusals() const { return refusals_; }
   Duration get_observed_time() const { return observed_time_; }
+  // How long the current overload has kept observed time from advancing.
+  Duration get_overload_pause() const { return overload_pause_; }
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
   bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
@@ -87,6 +92,7 @@ class FailureDetector {
     bool is_slow = false;
   };
 
+  void update_overload_pause(Duration elapsed, bool is_overloaded);
   void record_answer(MachineId id);
   Duration get_grace_period(const DiskRegistry::Disk& disk) const;
   bool is_recent(std::optional<Duration> time) const;
@@ -111,6 +117,8 @@ class FailureDetector {
   TimePoint ticked_at_;
   Duration observed_time_{};
   Duration interrupted_at_{};
+  Duration overload_pause_{};
+  Duration overload_pause_budget_ = kMaxOverloadPause;
   Duration mass_silence_at_{};
   std::optional<Duration> majority_silence_at_;
   Duration last_heartbeat_at_{};
