@@ -49,8 +49,17 @@ Executor& SimulatedProcess::start_bulk_loop(size_t thread_index) {
   return *bulk_loops_.emplace_back(std::make_unique<SimulatedBulkLoop>(simulator_, thread_index, *this));
 }
 
+void SimulatedProcess::charge_event_costs() {
+  for (auto& [name, event] : event_costs_) {
+    const uint64_t count = get_event_count(name);
+    const auto new_count = static_cast<int64_t>(count - std::exchange(event.charged_count, count));
+    if (new_count > 0) busy_end_time_ = std::max(busy_end_time_, simulator_.get_time()) + new_count * event.cost;
+  }
+}
+
 TimePoint SimulatedProcess::now() {
-  const Duration time = simulator_.get_time();
+  charge_event_costs();
+  const Duration time = std::max(simulator_.get_time(), busy_end_time_);
   return clock_origin_ + time + scale_duration(time, clock_rate_error_);
 }
 
@@ -131,6 +140,7 @@ Duration SimulatedProcess::get_wake_time() {
   if (is_paused_) return earliest;
   const auto convert = std::bind_front(&SimulatedProcess::to_true_time, this);
   visit_loops([&](auto& loop) { earliest = std::min(earliest, loop.get_loop_wake_time(convert)); });
+  if (busy_end_time_ > simulator_.get_time()) earliest = std::max(earliest, busy_end_time_);
   if (processor_percent_ == 100 || earliest == Duration::max()) return earliest;
   const Duration time = std::max(earliest, simulator_.get_time());
   return time % 100ms < processor_percent_ * 1ms ? earliest : time - time % 100ms + 100ms;
@@ -142,6 +152,7 @@ void SimulatedProcess::run_iteration() {
   visit_loops([&](auto& loop) {
     if (loop.get_loop_wake_time(convert) <= simulator_.get_time()) loop.run_loop_iteration();
   });
+  charge_event_costs();
 }
 
 Simulator::Simulator(uint64_t seed, SimulatorSettings settings)

@@ -8,7 +8,7 @@
 //
 // Invariants:
 // - The seed determines the whole run.
-// - Computation takes no simulated time.
+// - Computation takes no simulated time, except as set_event_cost() specifies.
 // - The Simulator outlives every object that uses one of its processes, except those owned by spawned tasks.
 #pragma once
 
@@ -81,11 +81,20 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   void resume();
   // The process runs only in the first percent milliseconds of every 100, as under a cgroup quota.
   void set_processor_percent(uint32_t percent) { processor_percent_ = percent; }
+  // From now on, each count_event(name) occupies the process for cost. Its clock advances by that at once, and its next
+  // loop iteration begins when the true time has caught up.
+  void set_event_cost(std::string_view name, Duration cost) { event_costs_[name] = {cost, get_event_count(name)}; }
   void jump_clock_forward(Duration duration);
 
  private:
   friend class Simulator;
 
+  struct EventCost {
+    Duration cost;
+    uint64_t charged_count = 0;
+  };
+
+  void charge_event_costs();
   Executor& start_bulk_loop(size_t thread_index) override;
   void call_on_bulk_loop(size_t /*thread_index*/, Function function) override { function(); }
   void visit_loops(auto visit);
@@ -103,6 +112,8 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   bool is_paused_ = false;
   std::optional<TimePoint> suspension_time_;
   uint32_t processor_percent_ = 100;
+  std::map<std::string_view, EventCost> event_costs_;
+  Duration busy_end_time_{};  // In true time.
   std::vector<std::unique_ptr<SimulatedBulkLoop>> bulk_loops_;
   TaskScope tasks_{*this};
 };
