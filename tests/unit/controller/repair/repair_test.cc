@@ -344,6 +344,21 @@ TEST(RepairTest, UndecodableChunkBesideThreeUnreachableDisksToleratesNoFailure) 
   EXPECT_GE(cluster.get_service().get_summary().max_lost_count, kParityFragmentCount);
 }
 
+TEST(RepairTest, RestartOfAllDisksScansTheMapOnceForTheirCleanup) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  const Layout layout = cluster.fetch_map().find_range(0)->layout;
+  cluster.write_chunk(0);
+  uint32_t other_id = 1;
+  while (std::ranges::count(layout, DiskId{other_id}) != 0) ++other_id;
+  cluster.get_disk(other_id).fragments = cluster.get_disk(std::to_underlying(layout[0])).fragments;
+  for (uint32_t id = 1; id <= 28; ++id) cluster.update_disk(id, [](DiskEntry& disk) { ++disk.start_id; });
+  cluster.get_simulator().run_for(10s);
+  EXPECT_EQ(cluster.get_simulator().get_event_count("repair.cleanup_map_scanned"), 1);
+  EXPECT_EQ(cluster.count_keys("placement/cleanup/"), 0);
+  EXPECT_TRUE(cluster.get_disk(other_id).fragments.empty());
+  for (const DiskId home : layout) EXPECT_EQ(cluster.get_disk(std::to_underlying(home)).fragments.size(), 1);
+}
+
 TEST(RepairTest, CleanupEndsOnADiskThatAnUncommittedMoveReturnsTo) {
   PlacementSettings settings = kSmallMap;
   settings.rebalance_delay = 1h;
