@@ -26,6 +26,9 @@ constexpr size_t kMaxAssignmentsPerTick = 64;  // Each examines all journals.
 // the gap between two returns may be.
 constexpr Duration kRestartGapPerGateway = 250ms;
 constexpr Duration kMaxRestartGap = 30s;
+// The last gateways of a large restart are alive, but wait for the view or back off from the busy leader.
+constexpr Duration kRestartGapPerReturnedGateway = 5ms;
+constexpr Duration kMaxRestartGapForReturnedGateways = 5s;
 constexpr Duration kMaxRestartPeriod = 300s;
 
 Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t caller) {
@@ -121,7 +124,10 @@ bool JournalTable::are_gateways_restarting() const {
   if (observed_time > kMaxRestartPeriod) return false;
   const ptrdiff_t missing_count = std::ranges::count_if(
       journals_, [](const auto& entry) { return entry.second.is_open() && !entry.second.report; });
-  return observed_time - last_restart_at_ < std::min(kRestartGapPerGateway * missing_count, kMaxRestartGap);
+  const Duration max_gap =
+      kRestartGapPerGateway * missing_count +
+      std::min(kRestartGapPerReturnedGateway * returned_gateway_count_, kMaxRestartGapForReturnedGateways);
+  return observed_time - last_restart_at_ < std::min(max_gap, kMaxRestartGap);
 }
 
 Result<> JournalTable::start_takeover(JournalId id) {
@@ -180,7 +186,10 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   if (gateways_.erase(former_name) > 0) store_.stage_erase(kGatewayPrefix + former_name);
   runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
   if (predecessor != nullptr) {
-    if (!predecessor->report) last_restart_at_ = detector_.get_observed_time();
+    if (!predecessor->report) {
+      last_restart_at_ = detector_.get_observed_time();
+      ++returned_gateway_count_;
+    }
     assign_recoverer(*predecessor, journal, std::move(group));
   } else {
     store_.stage(std::move(group));

@@ -102,6 +102,7 @@ class JournalTable {
   VolumeCatalog& catalog_;
   LaneAllocator lanes_;
   Duration last_restart_at_{};                  // Of a gateway that had not reported in this term.
+  int64_t returned_gateway_count_ = 0;          // The number of such restarts.
   std::map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;

@@ -127,5 +127,17 @@ TEST_F(StandbyTest, GatewaysThatReturnOneByOneAfterAPowerLossRecoverTheirOwnJour
   EXPECT_EQ(count_events("takeover_started"), kGatewayCount);
 }
 
+TEST_F(StandbyTest, LastGatewayOfALargeRestartMayBackOffBeforeItOpensItsJournal) {
+  constexpr int kGatewayCount = 150;
+  for (int index = 0; index < kGatewayCount; ++index) start_gateway(fmt::format("g{}", index));
+  for (const ScriptedGateway& gateway : gateways) gateway.process->crash();
+  restart_controllers();
+  for (int index = 1; index < kGatewayCount; ++index) start_gateway(fmt::format("g{}", index));
+  simulator.run_for(550ms);
+  EXPECT_EQ(count_events("takeover_started"), kGatewayCount - 1);
+  simulator.run_for(1s);
+  EXPECT_EQ(count_events("takeover_started"), kGatewayCount);
+}
+
 }  // namespace
 }  // namespace strew
