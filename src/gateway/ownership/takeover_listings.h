@@ -36,7 +36,7 @@ class TakeoverListings {
 
     TakeoverListings& listings_;
     std::optional<TimePoint> request_time_;
-    std::vector<wire::VolumeRecord> records_;                    // Without their roots.
+    std::vector<wire::VolumeRecord> records_;                   // Without their roots.
     absl::flat_hash_map<std::string, size_t> indexes_by_name_;  // By name and by export name.
     absl::flat_hash_set<VolumeId> volume_ids_;
   };
