@@ -17,7 +17,7 @@ from bench.stand_in_cluster import StandInCluster, create_stand_in_cluster
 
 STAND_IN_EVENTS = ("view.received_bytes", "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
                    "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "gateway.volume_lookup",
-                   "node.lookup_relayed")
+                   "gateway.client_record_late", "node.lookup_relayed")
 CONTROLLER_EVENTS = ("term_started", "disk_suspicion_changed")
 
 

@@ -67,6 +67,7 @@ Task<> GatewayStandIn::run() {
   request.set_gateway_id(settings_.id);
   request.set_request_id(runtime_.generate_random());
   journal_ = co_await call_until_answered(kOpenJournal, request);
+  last_contact_time_ = runtime_.now();
   move_batcher_.emplace(runtime_, controller_, JournalId{journal_.id()});
   runtime_.count_event("gateway.journal_opened");
   tasks.spawn(send_heartbeats());
@@ -119,9 +120,11 @@ Task<Result<bool>> GatewayStandIn::open_session(uint32_t volume) {
     lookup_time = runtime_.now();
   }
   const ClientKey key{.volume = volume, .identity = fmt::format("process {}", start_id_ % 100'000 + volume)};
-  CO_RETURN_IF_ERROR(clients_.add_connection(key, record.rollback_count()));
-  // The node stand-ins record no clients, so a guest waits until the leader has.
-  while (!co_await clients_.wait_until_reported(key, record.rollback_count(), record.name())) {
+  clients_.add_connection(key);
+  // A real gateway would flag the volume instead, and then serve the guest without a record.
+  while (!co_await clients_.wait_until_reported(key, last_contact_time_)) {
+    runtime_.count_event("gateway.client_record_late");
+    co_await sleep_for(kRetryDelay);
   }
   co_return is_forwarded;
 }
@@ -195,6 +198,7 @@ Task<> GatewayStandIn::send_heartbeats() {
     const auto reply = co_await controller_.call(kGatewayHeartbeat, make_heartbeat(previous), kHeartbeatTimeout);
     if (has_error(reply, ErrorCode::kFenced)) co_return runtime_.count_event("gateway.fenced");
     if (!reply) continue;
+    last_contact_time_ = runtime_.now();
     if (previous.term() != 0 && previous.term() != reply->term()) runtime_.count_event("gateway.term_changed");
     if (reply->has_catalog_changes()) catalog_changed_.set();
     for (const wire::JournalRecord& record : reply->journals_to_recover()) {

@@ -52,7 +52,7 @@ class GatewayStandIn {
   ClusterView& view_;
   TakeoverListings listings_;
   VolumeLocator locator_{runtime_, shared_.node_rpc, controller_, view_, listings_};
-  ClientRegistry clients_{runtime_, shared_.node_rpc, controller_, view_, settings_};
+  ClientRegistry clients_{runtime_, controller_, settings_};
   DamageReporter damage_reporter_{runtime_, controller_, settings_.chunk_client};
   const uint64_t start_id_ = runtime_.generate_random();
   Event view_loaded_;
@@ -65,6 +65,7 @@ class GatewayStandIn {
   std::set<uint64_t> started_takeovers_;
   uint64_t report_number_ = 0;
   TimePoint next_rate_time_;
+  TimePoint last_contact_time_ = runtime_.now();
   std::optional<MoveBatcher> move_batcher_;
   TaskScope snapshot_listings_{runtime_};
   TaskScope takeovers_{runtime_};
