@@ -14,6 +14,7 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryDelay = 100ms;
 // A client that is admitted without a record costs its volume a fence, so it first waits for an election.
 constexpr Duration kLeaderChangeTimeout = 5s;
+constexpr Duration kBusyLeaderTimeout = 30s;
 constexpr Duration kExitPollInterval = 100ms;
 constexpr size_t kMaxClientsPerReport = 256;
 
@@ -68,11 +69,16 @@ void ClientRegistry::add_connection(const Key& key) {
 }
 
 Task<bool> ClientRegistry::wait_until_reported(Key key, TimePoint last_contact_time) {
+  const TimePoint max_deadline = runtime_.now() + kBusyLeaderTimeout;
   while (is_unreported(key)) {
     // The report gets one attempt in any case, because the outage may just have ended.
-    const TimePoint deadline = std::clamp(last_contact_time + kLeaderChangeTimeout, progress_time_ + kReportTimeout,
-                                          progress_time_ + kLeaderChangeTimeout);
-    if (!co_await report_succeeded_.wait(deadline)) break;
+    const TimePoint outage_deadline =
+        std::clamp(last_contact_time + kLeaderChangeTimeout, progress_time_ + kReportTimeout,
+                   progress_time_ + kLeaderChangeTimeout);
+    const TimePoint deadline =
+        std::max(outage_deadline, std::min(last_busy_time_ + kLeaderChangeTimeout, max_deadline));
+    if (runtime_.now() >= deadline) break;
+    co_await report_succeeded_.wait(deadline);
   }
   co_return !is_unreported(key);
 }
@@ -140,7 +146,11 @@ Task<> ClientRegistry::send_reports() {
     }
     wire::ReportClientsRequest request = make_report(keys_in_flight_);
     request.set_sequence(sequence);
-    while (!co_await controller_.call(kReportClients, request, kReportTimeout)) co_await sleep_for(kReportRetryDelay);
+    for (;; co_await sleep_for(kReportRetryDelay)) {
+      const Result<wire::Empty> reply = co_await controller_.call(kReportClients, request, kReportTimeout);
+      if (reply) break;
+      if (has_error(reply, ErrorCode::kBusy)) last_busy_time_ = runtime_.now();
+    }
     keys_in_flight_.clear();
     progress_time_ = runtime_.now();
     report_succeeded_.notify_all();

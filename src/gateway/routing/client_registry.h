@@ -24,7 +24,8 @@ class ClientRegistry {
 
   void add_connection(const Key& key);
   // Returns whether the controller has the client's record. It waits for as long as a change of leader takes, counted
-  // from the first report that has not been answered, or from last_contact_time if that is earlier.
+  // from the first report that has not been answered, or from last_contact_time if that is earlier. It waits
+  // longer for a leader that is only overloaded.
   Task<bool> wait_until_reported(Key key, TimePoint last_contact_time);
   void remove_closed_connection(const Key& key);
   void remove_interrupted_connection(const Key& key, bool is_unreachable);
@@ -56,6 +57,7 @@ class ClientRegistry {
   std::set<Key> changed_keys_;
   std::set<Key> keys_in_flight_;
   TimePoint progress_time_;  // When a report last succeeded, or the first change after that was scheduled.
+  TimePoint last_busy_time_ = TimePoint::min();
   Condition key_changed_;
   Condition report_succeeded_;
   TaskScope tasks_;
