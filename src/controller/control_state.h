@@ -73,7 +73,7 @@ struct ControlState {
   ControlPlaneMonitor control_plane;
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
-  DeletionTable deletions{runtime, store};
+  DeletionTable deletions{store};
 };
 
 }  // namespace strew

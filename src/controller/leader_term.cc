@@ -440,15 +440,7 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::ReportClientsRequest& r
 }
 
 Task<Result<wire::ApiResponse>> LeaderTerm::handle(const wire::ApiRequest& request) {
-  Result<wire::ApiResponse> response = co_await api::handle_request(state_, request);
-  if (request.method() == "DELETE" && request.binding_timeout_ms() == 0) {
-    if (const wire::ApiResponse* first_reply = deletion_replies_.find_reply(request.request_id())) {
-      if (!response || request.path().starts_with("/v1/losses")) response = *first_reply;
-    } else if (response && !response->is_binding_stale()) {
-      deletion_replies_.add_reply(request.request_id(), *response);
-    }
-  }
-  co_return response;
+  return api::handle_request(state_, request);
 }
 
 LeaderTerm::RequestKind LeaderTerm::classify_request(const wire::ApiRequest& request) {

@@ -14,9 +14,9 @@
 
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
-#include "controller/http/deletion_reply_cache.h"
 #include "controller/request_admission.h"
 #include "controller/standby.h"
+#include "protocol/api_service.pb.h"
 #include "protocol/request_policy.h"
 
 namespace strew {
@@ -132,7 +132,6 @@ class LeaderTerm {
   RpcClient& rpc_;
   const uint64_t initial_control_version_;
   ControlState state_;
-  api::DeletionReplyCache deletion_replies_;
   Duration duration_without_holders_{};
   RequestAdmission admission_{runtime_};
   Event has_enough_machines_;

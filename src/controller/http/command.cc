@@ -57,6 +57,7 @@ Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state
 Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route,
                                PathParameters parameters) {
   Command command(state, request, route, std::move(parameters));
+  for (const Step step : {Step::kMain, Step::kFence}) state.command_log.record_repetition(command.get_step_id(step));
   ASSIGN_OR_RETURN(command.body_, parse_body(request.json(), route.field_names));
   if (!command.is_bound()) {
     const Result<> resolved = command.resolve_path();
@@ -161,7 +162,10 @@ void Command::record_refusal(const Error& error) {
   state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }
 
-bool Command::is_applied(Step step) const { return is_bound() && state_.command_log.contains(get_step_id(step)); }
+// A request_id of 0 is never a repetition.
+bool Command::is_applied(Step step) const {
+  return request_.request_id() != 0 && state_.command_log.contains(get_step_id(step));
+}
 
 Result<> Command::check_binding() {
   if (!is_bound()) return {};
@@ -175,13 +179,32 @@ Result<> Command::check_binding() {
 
 Result<> Command::apply(absl::FunctionRef<Result<>()> change, Step step) {
   if (is_applied(step)) return {};
+  const auto change_without_reply = [&]() -> Result<std::string> {
+    RETURN_IF_ERROR(change());
+    return "";
+  };
+  return apply_and_log(change_without_reply, step);
+}
+
+Result<Json> Command::apply_deletion(absl::FunctionRef<Result<Json>()> change) {
+  if (is_applied())
+    return make_error(ErrorCode::kConflict, "the request has taken effect, but its reply is not stored");
+  Json reply;
+  const auto change_and_serialize = [&]() -> Result<std::string> {
+    ASSIGN_OR_RETURN(reply, change());
+    return serialize(reply);
+  };
+  RETURN_IF_ERROR(apply_and_log(change_and_serialize, Step::kMain));
+  return reply;
+}
+
+Result<> Command::apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step) {
   RETURN_IF_ERROR(check_binding());
   const std::vector<std::string> keys = list_object_keys();
   return state_.store.stage_together([&]() -> Result<> {
-    RETURN_IF_ERROR(change());
-    if (!is_bound()) return {};
-    state_.command_log.add_id(get_step_id(step));
-    state_.command_order.record_change(keys, binding_.sequence(), state_.runtime.now());
+    ASSIGN_OR_RETURN(std::string reply_json, change());
+    if (request_.request_id() != 0) state_.command_log.add_id(get_step_id(step), std::move(reply_json));
+    if (is_bound()) state_.command_order.record_change(keys, binding_.sequence(), state_.runtime.now());
     return {};
   });
 }

@@ -65,6 +65,9 @@ class Command {
   bool is_binding_stale() const { return is_binding_stale_; }
   // Calls change unless the step has taken effect or the binding is stale. If change fails, it has changed nothing.
   Result<> apply(absl::FunctionRef<Result<>()> change, Step step = Step::kMain);
+  // As apply(), for a change whose reply describes what no longer exists afterwards. handle_command() answers a
+  // repetition with that reply.
+  Result<Json> apply_deletion(absl::FunctionRef<Result<Json>()> change);
 
  private:
   Command(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route, PathParameters parameters)
@@ -72,6 +75,8 @@ class Command {
 
   bool is_bound() const { return !request_.binding().empty(); }
   uint64_t get_step_id(Step step) const { return request_.request_id() + std::to_underlying(step); }
+  // change returns the reply to store, or an empty string.
+  Result<> apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step);
   Result<> resolve_path();
   Result<> check_outcome_is_known() const;
   std::string make_snapshot_key() const;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "controller/http/credential_api.h"
+#include "controller/http/fence_api.h"
 #include "controller/http/limits_api.h"
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
@@ -38,6 +39,17 @@ Result<std::pair<const CommandRoute*, PathParameters>> find_route(const wire::Ap
     if (auto parameters = match_path(route.pattern, request.path())) return std::pair(&route, std::move(*parameters));
   }
   return make_route_error(request);
+}
+
+// The deletion of a volume has not ended before its former owner has confirmed it.
+Task<Result<wire::ApiResponse>> repeat_reply(ControlState& state, uint64_t request_id, std::string reply_json) {
+  state.command_log.record_repetition(request_id);
+  if (const std::optional<wire::VolumeRecord> volume = state.deletions.find_unconfirmed_volume(request_id)) {
+    CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, *volume));
+  }
+  wire::ApiResponse response;
+  response.set_json(std::move(reply_json));
+  co_return response;
 }
 
 }  // namespace
@@ -84,6 +96,10 @@ const std::vector<CommandRoute>& get_command_routes() {
 }
 
 Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::ApiRequest& request) {
+  const auto find_stored_reply = [&] {
+    return request.binding_timeout_ms() == 0 ? state.command_log.find_reply(request.request_id()) : std::nullopt;
+  };
+  if (auto reply = find_stored_reply()) co_return co_await repeat_reply(state, request.request_id(), std::move(*reply));
   CO_ASSIGN_OR_RETURN(const auto match, find_route(request));
   CO_ASSIGN_OR_RETURN(Command command, Command::parse(state, request, *match.first, match.second));
   wire::ApiResponse response;
@@ -93,6 +109,10 @@ Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::
   }
   if (command.is_applied() || command.check_binding()) {
     const Result<Json> body = co_await match.first->handler(state, command);
+    // Another attempt at this request has deleted the object while this one was suspended.
+    if (auto reply = has_error(body, ErrorCode::kNotFound) ? find_stored_reply() : std::nullopt) {
+      co_return co_await repeat_reply(state, request.request_id(), std::move(*reply));
+    }
     if (body) response.set_json(serialize(*body));
     if (!body) command.record_refusal(body.error());
     if (!body && !command.is_binding_stale()) co_return std::unexpected(body.error());

@@ -2,7 +2,6 @@
 
 #include "controller/http/gateway_calls.h"
 #include "controller/http/record_confirmation.h"
-#include "controller/store/request_history.h"
 #include "protocol/volume_credential.h"
 #include "protocol/volume_methods.h"
 
@@ -12,7 +11,7 @@ namespace {
 Result<> issue_credential(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
   ASSIGN_OR_RETURN(const std::optional<bool> only_if_none, get_boolean_field(command.get_body(), "only_if_none"));
   if (only_if_none == true && !volume.get_record().credential_ids().empty()) return {};
-  return state.credentials.issue_credential(volume, command.get_request().request_id());
+  return state.credentials.issue_credential(volume);
 }
 
 Result<> revoke_credentials(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
@@ -28,7 +27,7 @@ Result<> revoke_credentials(ControlState& state, const VolumeCatalog::Volume& vo
     }
     credential_id = credential->id;
   }
-  state.credentials.revoke_credentials(volume, credential_id, command.get_request().request_id());
+  state.credentials.revoke_credentials(volume, credential_id);
   return {};
 }
 
@@ -42,9 +41,7 @@ Json describe_credentials(const wire::VolumeRecord& record) {
 
 Result<Json> change_credentials(ControlState& state, Command& command, decltype(issue_credential) change) {
   ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
-  if (!is_repeated_request(volume->durable.credential_request_ids(), command.get_request().request_id())) {
-    RETURN_IF_ERROR(command.apply([&] { return change(state, *volume, command); }));
-  }
+  RETURN_IF_ERROR(command.apply([&] { return change(state, *volume, command); }));
   return describe_credentials(volume->get_record());
 }
 

@@ -65,7 +65,7 @@ Result<std::string> find_owner_address(const ControlState& state, const Volume& 
 Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step) {
   CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
   const auto record_fence = [&]() -> Result<> {
-    state.catalog.fence_volume(*volume, command.get_request().request_id());
+    state.catalog.fence_volume(*volume);
     return {};
   };
   CO_RETURN_IF_ERROR(command.apply(record_fence, step));
@@ -87,8 +87,7 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
   record.set_fence_count(record.fence_count() + 1);
-  const auto deletion = state.deletions.find_deletion(VolumeId{record.id()});
-  const JournalId recoverer{deletion ? deletion->recoverer() : 0};
+  const JournalId recoverer = state.deletions.get_recoverer(VolumeId{record.id()});
   for (const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;;
        co_await sleep_for(kOwnerRetryDelay)) {
     Result<> confirmed = co_await fence_at_former_owner(state, JournalId{record.journal()}, record);

@@ -58,8 +58,8 @@ Json describe_losses(const ControlState& state) {
 }
 
 Task<Result<Json>> handle_loss_acceptance(ControlState& state, Command& command) {
-  std::vector<std::string> names;
-  const auto accept_losses = [&]() -> Result<> {
+  const auto accept_losses = [&]() -> Result<Json> {
+    std::vector<std::string> names;
     std::vector<const VolumeCatalog::Volume*> volumes;
     if (command.get_parameters().volume) {
       ASSIGN_OR_RETURN(volumes.emplace_back(), command.find_volume());
@@ -73,10 +73,9 @@ Task<Result<Json>> handle_loss_acceptance(ControlState& state, Command& command)
     for (const VolumeCatalog::Volume* volume : volumes) {
       if (state.losses.accept_loss(*volume)) names.push_back(volume->get_record().name());
     }
-    return {};
+    return Json{{"accepted", names}};
   };
-  CO_RETURN_IF_ERROR(command.apply(accept_losses));
-  co_return Json{{"accepted", names}};
+  co_return command.apply_deletion(accept_losses);
 }
 
 // Unlike an acceptance, it deletes none of the chunks that are kept for a loss.

@@ -7,7 +7,6 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/record_confirmation.h"
 #include "controller/http/volume_api.h"
-#include "controller/store/request_history.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/volume_name.h"
 
@@ -145,7 +144,6 @@ Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& comman
 // Only a detached volume is rolled back, so that no gateway holds the content that is replaced, and the catalog has the
 // flag of its unrecorded clients.
 Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command) {
-  const uint64_t request_id = command.get_request().request_id();
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
   CO_RETURN_IF_ERROR(command.find_snapshot());
@@ -158,14 +156,12 @@ Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command
     CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
     Json description = describe_snapshot(state, *volume, *snapshot);
     description["export_name"] = volume->get_record().export_name();
-    if (command.is_applied() || is_repeated_request(volume->durable.rollback_request_ids(), request_id)) {
-      co_return description;
-    }
+    if (command.is_applied()) co_return description;
     CO_RETURN_IF_ERROR(check_no_other_rollback(command));
     CO_RETURN_IF_ERROR(unused);
     if (volume->get_record().journal() == 0) {
       const auto roll_back = [&]() -> Result<> {
-        state.snapshots.roll_back_volume(*volume, *snapshot, request_id);
+        state.snapshots.roll_back_volume(*volume, *snapshot);
         return {};
       };
       CO_RETURN_IF_ERROR(command.apply(roll_back));
@@ -200,9 +196,10 @@ Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& comman
   CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
   const std::string name = snapshot->name();
   Json description = describe_with_clones(state, *volume, *snapshot);
-  CO_RETURN_IF_ERROR(command.apply(
-      [&] { return state.snapshots.delete_snapshot(*volume, name, command.get_request().request_id()); }));
-  co_return description;
+  co_return command.apply_deletion([&]() -> Result<Json> {
+    RETURN_IF_ERROR(state.snapshots.delete_snapshot(*volume, name));
+    return description;
+  });
 }
 
 Result<Json> handle_snapshot_query(const ControlState& state, const wire::ApiRequest& request) {

@@ -128,27 +128,20 @@ Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
 
 Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
-  const uint64_t request_id = command.get_request().request_id();
-  if (const auto deletion = state.deletions.find_deletion(command.get_volume_id());
-      deletion && deletion->request_id() == request_id) {
-    Json description = Json::parse(deletion->reply_json(), nullptr, /*allow_exceptions=*/false);
-    CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, deletion->record()));
-    co_return description;
-  }
   CO_RETURN_IF_ERROR(co_await prepare_deletion(state, command, force == true));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   const wire::VolumeRecord record = volume->get_record();
-  Json description = describe_volume(state, *volume);
-  const auto delete_volume = [&]() -> Result<> {
-    RETURN_IF_ERROR(state.catalog.delete_volume(record.name(), request_id));
-    if (record.journal() == 0) return {};
+  const auto delete_volume = [&]() -> Result<Json> {
+    Json description = describe_volume(state, *volume);
+    RETURN_IF_ERROR(state.catalog.delete_volume(record.name()));
+    if (record.journal() == 0) return description;
     const auto& journals = state.journals.get_journals();
     const auto journal = journals.find(JournalId{record.journal()});
     const JournalId recoverer{journal != journals.end() ? journal->second.record.recoverer() : 0};
-    state.deletions.add_deletion(request_id, record, recoverer, serialize(description));
-    return {};
+    state.deletions.add_deletion(command.get_request().request_id(), record, recoverer);
+    return description;
   };
-  CO_RETURN_IF_ERROR(command.apply(delete_volume));
+  CO_ASSIGN_OR_RETURN(Json description, command.apply_deletion(delete_volume));
   CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, record));
   co_return description;
 }

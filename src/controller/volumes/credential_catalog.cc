@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <bit>
 
-#include "controller/store/request_history.h"
 #include "protocol/volume_credential.h"
 
 namespace strew {
 
 // The ID is random, so that no credential is issued twice, even after etcd has been restored from a backup.
-Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume, uint64_t request_id) {
+Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume) {
   if (volume.get_record().credential_ids_size() >= kMaxCredentialsPerVolume) {
     return make_error(ErrorCode::kConflict, "volume {} has the maximum of {} credentials; revoke one",
                       volume.get_record().name(), kMaxCredentialsPerVolume);
@@ -18,19 +17,16 @@ Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume
   runtime_.fill_secure_random(random_bytes);
   catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
     durable.mutable_record()->add_credential_ids(std::bit_cast<uint64_t>(random_bytes));
-    record_request(*durable.mutable_credential_request_ids(), request_id);
   });
   runtime_.get_logger().info("credential_issued volume={}", volume.get_id());
   return {};
 }
 
-void CredentialCatalog::revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id,
-                                           uint64_t request_id) {
+void CredentialCatalog::revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id) {
   catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
     auto& ids = *durable.mutable_record()->mutable_credential_ids();
     ids.erase(credential_id ? std::remove(ids.begin(), ids.end(), *credential_id) : ids.begin(), ids.end());
     durable.mutable_record()->set_revocation_count(durable.record().revocation_count() + 1);
-    record_request(*durable.mutable_credential_request_ids(), request_id);
   });
   ++revocation_count_;
   runtime_.get_logger().info("credentials_revoked volume={} remaining_count={}", volume.get_id(),

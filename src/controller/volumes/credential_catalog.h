@@ -14,11 +14,9 @@ class CredentialCatalog {
   CredentialCatalog(Runtime& runtime, const LeaderStore& store, VolumeCatalog& catalog)
       : runtime_(runtime), store_(store), catalog_(catalog) {}
 
-  // Both record request_id in the volume's credential_request_ids.
-  Result<> issue_credential(const VolumeCatalog::Volume& volume, uint64_t request_id);
+  Result<> issue_credential(const VolumeCatalog::Volume& volume);
   // Revokes one credential, or without credential_id all of them.
-  void revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id,
-                          uint64_t request_id);
+  void revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id);
 
   wire::CheckCredentialsResponse check_credentials(const wire::CheckCredentialsRequest& request) const;
 

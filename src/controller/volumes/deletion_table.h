@@ -12,25 +12,20 @@ namespace strew {
 
 class DeletionTable {
  public:
-  DeletionTable(Runtime& runtime, LeaderStore& store) : runtime_(runtime), store_(store) {}
+  explicit DeletionTable(LeaderStore& store) : store_(store) {}
 
   Task<Result<>> load();
-  void add_deletion(uint64_t request_id, wire::VolumeRecord record, JournalId recoverer, std::string reply_json);
-  // Also finds one that this term has recently confirmed, for a repetition of its request.
-  std::optional<stored::UnconfirmedDeletion> find_deletion(VolumeId id) const;
+  void add_deletion(uint64_t request_id, wire::VolumeRecord record, JournalId recoverer);
+  // Returns the volume that the request has deleted, unless that is confirmed.
+  std::optional<wire::VolumeRecord> find_unconfirmed_volume(uint64_t request_id) const;
+  // Returns 0 if the deletion is confirmed, or if the volume's journal had no recoverer.
+  JournalId get_recoverer(VolumeId id) const;
   void confirm_deletion(VolumeId id);
-  // Also forgets old confirmed ones.
-  std::vector<wire::VolumeRecord> list_unconfirmed_volumes();
+  std::vector<wire::VolumeRecord> list_unconfirmed_volumes() const;
 
  private:
-  struct Entry {
-    stored::UnconfirmedDeletion durable;
-    std::optional<TimePoint> confirmation_time;
-  };
-
-  Runtime& runtime_;
   LeaderStore& store_;
-  std::map<VolumeId, Entry> entries_;
+  std::map<VolumeId, stored::UnconfirmedDeletion> deletions_;
 };
 
 }  // namespace strew

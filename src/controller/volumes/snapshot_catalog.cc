@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "controller/store/request_history.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/volume_name.h"
 
@@ -48,23 +47,17 @@ Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stor
   return {};
 }
 
-Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name,
-                                          uint64_t request_id) {
-  if (is_repeated_request(volume.durable.snapshot_deletion_request_ids(), request_id)) {
-    return make_error(ErrorCode::kNotFound, "this request has already deleted snapshot {}", name);
-  }
+Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name) {
   RETURN_IF_ERROR(find_snapshot(volume, name));
   RETURN_IF_ERROR(catalog_.check_no_clones(volume, name));
   runtime_.get_logger().info("snapshot_deleted volume={} name={}", volume.get_id(), name);
   catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
     durable.mutable_snapshots()->erase(std::ranges::find(durable.snapshots(), name, &stored::Snapshot::name));
-    record_request(*durable.mutable_snapshot_deletion_request_ids(), request_id);
   });
   return {};
 }
 
-void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot,
-                                       uint64_t request_id) {
+void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot) {
   STREW_CHECK(volume.get_record().journal() == 0);
   runtime_.get_logger().info("volume_rolled_back volume={} snapshot={}", volume.get_id(), snapshot.name());
   runtime_.count_event("snapshot.rolled_back");
@@ -73,7 +66,6 @@ void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, cons
     add_root_journals(*durable.mutable_record());
     durable.mutable_usage()->set_live_bytes(snapshot.live_bytes());
     durable.mutable_record()->set_rollback_count(durable.record().rollback_count() + 1);
-    record_request(*durable.mutable_rollback_request_ids(), request_id);
   });
 }
 

@@ -32,9 +32,9 @@ class SnapshotCatalog {
   void end_capture(VolumeId id) { captures_.erase(id); }
 
   Result<> add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot);
-  Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name, uint64_t request_id);
+  Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
   // Requires a detached volume.
-  void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot, uint64_t request_id);
+  void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
   // The caller checks that the journal is open.
   Result<wire::SyncSnapshotsResponse> sync_snapshots(const wire::SyncSnapshotsRequest& request);
   wire::SyncSnapshotsResponse list_snapshot_roots(const VolumeCatalog::Volume& volume) const;

@@ -4,7 +4,6 @@
 
 #include <charconv>
 
-#include "controller/store/request_history.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/control_epoch.h"
 #include "protocol/volume_fence.h"
@@ -15,7 +14,6 @@ namespace {
 
 constexpr char kRetiredNamePrefix[] = "retired-name/";
 constexpr char kDeletedVolumePrefix[] = "deleted-volume/";
-constexpr int kMaxDeletionRequestCount = 256;
 constexpr size_t kExportClusterIdBytes = 4;
 constexpr size_t kListPageBytes = 256 * kKiB;
 
@@ -149,13 +147,9 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
 Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume durable) {
   const std::string name = durable.record().name();
   const uint64_t size_bytes = durable.record().size_bytes();
-  const uint64_t request_id = durable.request_id();
   RETURN_IF_ERROR(validate_name("volume", name));
   RETURN_IF_ERROR(validate_size(size_bytes));
-  if (const auto existing = find_volume(name)) {
-    if (request_id != 0 && (*existing)->durable.request_id() == request_id) return existing;
-    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
-  }
+  if (find_volume(name)) return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   if (volumes_.size() >= kMaxVolumeCount || counter_.last_volume() == UINT32_MAX) {
     return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes", kMaxVolumeCount);
   }
@@ -191,8 +185,7 @@ Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLi
   return {};
 }
 
-void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
-  if (is_repeated_request(volume.durable.fence_request_ids(), request_id)) return;
+void VolumeCatalog::fence_volume(const Volume& volume) {
   retire_name_if_in_use(volume);
   volumes_.at(volume.get_id()).may_have_version_1_client = false;
   change_record(volume.get_id(), [&](stored::Volume& durable) {
@@ -200,7 +193,6 @@ void VolumeCatalog::fence_volume(const Volume& volume, uint64_t request_id) {
     durable.set_fence_cursor(cursor_);
     durable.clear_clients();
     durable.clear_has_unlisted_clients();
-    record_request(*durable.mutable_fence_request_ids(), request_id);
   });
   runtime_.count_event("controller.volume_fenced");
   runtime_.get_logger().info("volume_fenced volume={} fence_count={}", volume.get_id(),
@@ -273,10 +265,7 @@ void VolumeCatalog::retire_name(const std::string& name) {
   store_.stage_put(kRetiredNamePrefix + retired.name(), retired);
 }
 
-Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_id) {
-  if (is_repeated_request(counter_.deletion_request_ids(), request_id)) {
-    return make_error(ErrorCode::kNotFound, "this request has already deleted its volume");
-  }
+Result<> VolumeCatalog::delete_volume(const std::string& name) {
   ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
   RETURN_IF_ERROR(check_no_clones(*volume));
   retire_name_if_in_use(*volume);
@@ -295,7 +284,6 @@ Result<> VolumeCatalog::delete_volume(const std::string& name, uint64_t request_
   volumes_.erase(VolumeId{id});
   unchecked_ids_.erase(VolumeId{id});
   sweep_records_.add_deleted_volumes(id, id);
-  record_request(*counter_.mutable_deletion_request_ids(), request_id, kMaxDeletionRequestCount);
   ChangeGroup group;
   group.put(kVolumeCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id));
   if (id <= counter_.last_unproven_volume()) {

@@ -64,14 +64,13 @@ class VolumeCatalog {
   const std::map<std::string, VolumeId>& get_ids_by_name() const { return ids_by_name_; }
   uint32_t get_last_volume_id() const { return counter_.last_volume(); }
 
-  // Repeating it with the same non-zero request_id returns the volume.
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
   Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
                                      uint64_t request_id);
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
-  // Changes the export name and forgets the clients. A repetition with the same non-zero request_id changes nothing.
-  void fence_volume(const Volume& volume, uint64_t request_id);
+  // Changes the export name and forgets the clients.
+  void fence_volume(const Volume& volume);
   // The export name stays, so that clients can reconnect.
   Result<> rename_volume(const Volume& volume, const std::string& new_name);
   // Returns the volume that an owner may still know by this previous name, or 0. The volume may be deleted.
@@ -82,7 +81,7 @@ class VolumeCatalog {
   void remove_parent(const Volume& clone);
   // Deletes its snapshots too.
   // Returns kNotFound for a repetition, also if another volume has the name by then.
-  Result<> delete_volume(const std::string& name, uint64_t request_id);
+  Result<> delete_volume(const std::string& name);
   void begin_pending_deletion(VolumeId id) { ++volumes_.at(id).pending_deletion_count; }
   void end_pending_deletion(VolumeId id);
   // Takes the flag of a root: the volume has had a client of fence_count whose record no controller took.

@@ -180,6 +180,27 @@ TEST_F(CommandTest, RepetitionInALaterTermDoesNotUndoALaterChange) {
   EXPECT_EQ(get_disk(1).at("is_draining"), false);
 }
 
+TEST_F(CommandTest, DeletionThatIsRepeatedInALaterTermGetsItsFirstReply) {
+  for (const char* path : {"/v1/snapshots/db/nightly", "/v1/losses", "/v1/volumes/db"}) {
+    wire::ApiRequest request = bind_request("DELETE", path);
+    const std::string first_reply = call(kApi, request).value().json();
+    restart_controllers();
+    renew_binding(request);
+    const Result<wire::ApiResponse> repeated = call(kApi, request);
+    ASSERT_TRUE(repeated) << path << ": " << repeated.error().message;
+    EXPECT_EQ(repeated->json(), first_reply);
+  }
+}
+
+TEST_F(CommandTest, RequestThatIsStillRepeatedStaysInTheLog) {
+  constexpr uint64_t kRequestId = 1000;
+  for (int count = 0; count < 100; ++count, simulator.run_for(2s)) {
+    ASSERT_TRUE(call_api("POST", "/v1/credentials/db", {}, kRequestId));
+    ASSERT_TRUE(run_command("PATCH", "/v1/volumes/db", R"({"iops_limit":200})"));
+  }
+  EXPECT_EQ(get_json("/v1/credentials/db").at("usernames").size(), 1);
+}
+
 TEST_F(CommandTest, RequestWhoseIdWasErasedIsNotBoundAgain) {
   wire::ApiRequest request = bind_request("PATCH", "/v1/volumes/db", R"({"iops_limit":100})");
   ASSERT_FALSE(is_refused_as_stale(request));

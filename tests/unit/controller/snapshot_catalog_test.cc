@@ -49,8 +49,10 @@ TEST_F(SnapshotCatalogTest, InvalidNamesAndTooManySnapshotsAreRefused) {
   }
   EXPECT_THAT(create_snapshot("s"), has_error_code(ErrorCode::kAlreadyExists));
   EXPECT_THAT(create_clone("a"), has_error_code(ErrorCode::kAlreadyExists));
-  for (int count = 1; count < kMaxSnapshotCount; ++count) ASSERT_TRUE(create_snapshot(fmt::format("s{}", count), 7));
-  EXPECT_TRUE(create_snapshot("s1", 7)) << "a repeated request succeeds";
+  for (int count = 1; count < kMaxSnapshotCount; ++count) {
+    ASSERT_TRUE(create_snapshot(fmt::format("s{}", count), /*request_id=*/count));
+  }
+  EXPECT_TRUE(create_snapshot("s1", /*request_id=*/1)) << "a repeated request succeeds";
   EXPECT_THAT(create_snapshot("more").error().message, HasSubstr("limit of 100 snapshots"));
 }
 

@@ -129,8 +129,10 @@ TEST_F(VolumeCatalogTest, RepeatedDeletionKeepsASuccessorOfTheSameName) {
   ASSERT_TRUE(call_api("DELETE", snapshot_path, {}, 2));
   ASSERT_TRUE(create_snapshot());
   restart_controllers();
-  EXPECT_FALSE(call_api("DELETE", "/v1/volumes/a", {}, 1));
-  EXPECT_FALSE(call_api("DELETE", snapshot_path, {}, 2));
+  EXPECT_EQ(call_api("DELETE", "/v1/volumes/a", {}, 1).value().at("id"), 1);
+  EXPECT_TRUE(call_api("DELETE", snapshot_path, {}, 2));
+  EXPECT_EQ(get_json("/v1/volumes/a").at("id"), 2);
+  EXPECT_TRUE(call_api("GET", snapshot_path));
   EXPECT_TRUE(call_api("DELETE", snapshot_path, {}, 3));
   EXPECT_TRUE(call_api("DELETE", "/v1/volumes/a", {}, 4));
 }
