@@ -27,4 +27,6 @@ The next merge puts all references in the base, and clears the field.
 never deletes its parent's chunks. The volume's own relocation commits each chunk with one record.
 
 **Test.** `test_overwrite_after_a_rollback_deletes_a_live_chunk.py` overwrites either layer's references. Both cases failed without the fix.
-The simulator's seeds roll back to snapshots and compact them, but did not find this.
+The simulator's seeds rolled back to snapshots and compacted them, but did not find this. Random writes rarely end all references of one layer before the next merge.
+So one volume of the snapshot workload now repeats the sequence: compact, roll back, delete, and overwrite the newer of the remaining blocks. With the fix disabled
+(`delete-a-chunk-that-the-other-index-layer-needs` in `scripts/plant_bugs.py`), 1 of the first 16 seeds lost a chunk. Eight of them had snapshots, and ran 28 sequences.

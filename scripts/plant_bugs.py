@@ -53,6 +53,8 @@ BUGS = (
     Bug("free-chunks-of-a-lost-index", "src/volume/snapshot/snapshot_maintainer.cc",
         "snapshot.is_cloned() && index.has_lost_part()", "false",
         test_filter="LossAcceptanceTest*", seed_options=("--operator",)),
+    Bug("delete-a-chunk-that-the-other-index-layer-needs", "src/volume/index/volume_loader.cc",
+        "index.set_split_end_serial(root.split_end_serial());", "", test_filter="-*"),
     Bug("reply-before-holders-have-the-change", "src/controller/store/leader_store.cc",
         "copied_version_ >= *required_version && confirmed_round_ >= round", "true", test_filter="ControlRecovery*"),
     Bug("trust-seven-holders", "src/protocol/control_log.cc",

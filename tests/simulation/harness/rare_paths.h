@@ -57,6 +57,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "chunk.straggler_abandoned",
         "chunk.write_fenced",
         "client.clone_cloned",
+        "client.rollback_sequence_checked",
         "client.changed_block_dirty",
         "client.snapshot_has_concurrent_write",
         "client_flag.committed",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/scope_exit.h"
 #include "protocol/api_methods.h"
@@ -17,6 +18,9 @@ constexpr uint64_t kMaxRequestsPerSession = 80;
 constexpr DurationRange kOperationInterval{0ms, 1500ms};
 constexpr DurationRange kConnectInterval{10ms, 600ms};
 constexpr DurationRange kThinkTime{0ms, 40ms};
+constexpr DurationRange kRandomWritePeriod{1s, 5s};
+constexpr DurationRange kCompactionPeriod{500ms, 3s};
+constexpr size_t kKeptBlockCount = 12;
 constexpr Duration kExportInterval = 5s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kCheckTimeout = 600s;
@@ -78,7 +82,35 @@ bool SnapshotWorkload::is_possible_content(const Snapshot& snapshot, const Conte
 }
 
 bool SnapshotWorkload::has_work(const Volume& volume) const {
-  return !volume.is_paused && (is_enabled_ || volume.needs_scan);
+  const bool has_writes =
+      volume.has_random_writes ? is_enabled_ : volume.pending_write || !volume.planned_writes.empty();
+  return !volume.is_paused && (has_writes || volume.needs_scan);
+}
+
+void SnapshotWorkload::plan_writes(Volume& volume, absl::FunctionRef<bool(uint64_t block)> is_included) {
+  BlockSet blocks;
+  for (uint64_t block = 0; block < kVolumeBlocks; ++block) {
+    if (is_included(block)) blocks.add({block, block + 1});
+  }
+  volume.planned_writes.clear();
+  for (const auto& [first, end] : blocks.get_intervals()) volume.planned_writes.push_back({first, end});
+}
+
+ClientRequest SnapshotWorkload::generate_write(Volume& volume) {
+  BlockRange blocks;
+  if (volume.planned_writes.empty()) {
+    const uint64_t block_count = random_.generate_between(1, random_.generate_bool(0.04) ? kVolumeBlocks / 2 : 3);
+    blocks.first = random_.generate_between(0, kVolumeBlocks - block_count);
+    blocks.end = blocks.first + block_count;
+  } else {
+    blocks = volume.planned_writes.front();
+    volume.planned_writes.pop_front();
+  }
+  const bool is_zeros = random_.generate_bool(0.1);
+  return {.kind = is_zeros ? ClientRequest::Kind::kWriteZeros : ClientRequest::Kind::kWrite,
+          .offset = blocks.first * kBlockBytes,
+          .size_bytes = blocks.get_count() * kBlockBytes,
+          .id = is_zeros ? 0 : ++last_id_};
 }
 
 bool SnapshotWorkload::has_clones(const std::shared_ptr<Snapshot>& snapshot) const {
@@ -90,6 +122,9 @@ Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionP
   TaskScope export_clients(process);
   while (true) {
     co_await sleep_for(random_.generate_duration(kConnectInterval));
+    if (sequence_volume_ != nullptr && !sequence_volume_->has_client && has_work(*sequence_volume_)) {
+      clients.spawn(use_volume(sessions, sequence_volume_));
+    }
     if (volumes_.empty()) continue;
     const std::shared_ptr<Volume> volume = random_.choose_element(volumes_);
     if (!volume->has_client && has_work(*volume)) clients.spawn(use_volume(sessions, volume));
@@ -146,12 +181,7 @@ Task<> SnapshotWorkload::use_volume(SessionProvider& sessions, std::shared_ptr<V
 
 Task<Result<>> SnapshotWorkload::send_write(Session& session, Volume& volume) {
   if (!volume.pending_write) {
-    const uint64_t block_count = random_.generate_between(1, random_.generate_bool(0.04) ? kVolumeBlocks / 2 : 3);
-    const bool is_zeros = random_.generate_bool(0.1);
-    volume.pending_write = {.kind = is_zeros ? ClientRequest::Kind::kWriteZeros : ClientRequest::Kind::kWrite,
-                            .offset = random_.generate_between(0, kVolumeBlocks - block_count) * kBlockBytes,
-                            .size_bytes = block_count * kBlockBytes,
-                            .id = is_zeros ? 0 : ++last_id_};
+    volume.pending_write = generate_write(volume);
     if (volume.open_snapshot != nullptr) volume.open_snapshot->concurrent_writes.push_back(*volume.pending_write);
   }
   const ClientRequest write = *volume.pending_write;
@@ -195,6 +225,16 @@ Task<nlohmann::json> SnapshotWorkload::call_api(std::string method, std::string 
     if (method == "DELETE" && has_error(reply, ErrorCode::kNotFound)) co_return nlohmann::json();
     co_await sleep_for(4 * kPollInterval);
   }
+}
+
+Task<std::shared_ptr<SnapshotWorkload::Volume>> SnapshotWorkload::create_volume(std::string name) {
+  co_await call_api("POST", "/v1/volumes", {{"name", name}, {"size_bytes", kVolumeBytes}});
+  co_return std::make_shared<Volume>(name, Content(kVolumeBlocks));
+}
+
+Task<> SnapshotWorkload::delete_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot) {
+  co_await call_api("DELETE", fmt::format("/v1/snapshots/{}/{}", volume.name, snapshot->name));
+  std::erase(volume.snapshots, snapshot);
 }
 
 Task<> SnapshotWorkload::create_snapshot(Volume& volume) {
@@ -255,6 +295,10 @@ Task<> SnapshotWorkload::run_random_operation() {
     co_return co_await create_snapshot(*volume);
   }
   const std::shared_ptr<Snapshot> snapshot = random_.choose_element(volume->snapshots);
+  if (volume->unread_source == nullptr && random_.generate_bool(0.2)) {
+    // Repeats the addresses that were written since the snapshot.
+    plan_writes(*volume, [&](uint64_t block) { return volume->content[block] != snapshot->content[block]; });
+  }
   const uint64_t choice = random_.generate_below(10);
   if (choice < 2) {
     if (volumes_.size() == kMaxVolumeCount) co_return;
@@ -269,9 +313,42 @@ Task<> SnapshotWorkload::run_random_operation() {
     if (std::ranges::any_of(volume->snapshots, is_cloned)) co_return;
     co_await (choice == 5 && volume->parent != nullptr ? flatten_volume(*volume) : delete_volume(volume));
   } else if (!has_clones(snapshot)) {
-    co_await call_api("DELETE", fmt::format("/v1/snapshots/{}/{}", volume->name, snapshot->name));
-    std::erase(volume->snapshots, snapshot);
+    co_await delete_snapshot(*volume, snapshot);
   }
+}
+
+// Leaves a few blocks in many chunks of a snapshot, so that a compaction packs them together. After a rollback to that
+// snapshot and its deletion, it repeats the addresses of the newer of those blocks, and reads the older ones.
+Task<> SnapshotWorkload::run_rollback_sequence(Volume& volume) {
+  const auto is_idle = [&] { return !has_work(volume); };
+  volume.has_random_writes = true;
+  co_await sleep_for(random_.generate_duration(kRandomWritePeriod));
+  volume.has_random_writes = false;
+  co_await wait_until(is_idle);
+  co_await create_snapshot(volume);
+
+  const Content old_content = volume.content;
+  std::set<uint64_t> kept_blocks{static_cast<uint64_t>(std::ranges::max_element(old_content) - old_content.begin())};
+  while (kept_blocks.size() < kKeptBlockCount) kept_blocks.insert(random_.generate_below(kVolumeBlocks));
+  plan_writes(volume, [&](uint64_t block) { return !kept_blocks.contains(block); });
+  co_await wait_until(is_idle);
+  co_await create_snapshot(volume);
+  co_await delete_snapshot(volume, volume.snapshots.front());
+  co_await sleep_for(random_.generate_duration(kCompactionPeriod));
+  co_await roll_back_volume(volume, volume.snapshots.front());
+  co_await delete_snapshot(volume, volume.snapshots.front());
+
+  std::vector<uint32_t> kept_ids;
+  kept_ids.reserve(kept_blocks.size());
+  for (const uint64_t block : kept_blocks) kept_ids.push_back(old_content[block]);
+  const uint32_t last_kept_id = random_.choose_element(kept_ids);
+  plan_writes(volume, [&](uint64_t block) { return kept_blocks.contains(block) && old_content[block] > last_kept_id; });
+  co_await wait_until(is_idle);
+  // The index changes only when the idle volume is flushed.
+  co_await sleep_for(cluster_.get_settings().gateway.volume.idle_timeout + 1s);
+  volume.needs_scan = true;
+  co_await wait_until(is_idle);
+  cluster_.get_admin().count_event("client.rollback_sequence_checked");
 }
 
 Task<> SnapshotWorkload::check_all_content() {
@@ -284,14 +361,21 @@ Task<> SnapshotWorkload::check_all_content() {
 
 Task<> SnapshotWorkload::run_operator() {
   if (volumes_.empty()) {
-    co_await call_api("POST", "/v1/volumes", {{"name", "image"}, {"size_bytes", kVolumeBytes}});
-    volumes_.push_back(std::make_shared<Volume>("image", Content(kVolumeBlocks)));
+    volumes_.push_back(co_await create_volume("image"));
+    sequence_volume_ = co_await create_volume("sequence");
   }
+  TaskScope sequences(cluster_.get_admin());
+  sequences.spawn([this]() -> Task<> {
+    do {
+      co_await run_rollback_sequence(*sequence_volume_);
+    } while (is_enabled_);
+  });
   while (is_enabled_) {
     co_await run_random_operation();
     co_await sleep_for(random_.generate_duration(kOperationInterval));
   }
   co_await check_all_content();
+  co_await sequences.join();
 }
 
 }  // namespace strew

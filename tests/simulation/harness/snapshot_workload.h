@@ -4,12 +4,17 @@
 // These volumes are apart from those of Workload. Each has one request at a time, from any gateway, and a failed write
 // is repeated until it is acknowledged. So a volume has one sequence of states, and a snapshot must equal a state
 // between its request and its reply, with any part of the write that was in progress then.
+//
+// Random writes rarely end all references of one index layer to a chunk. So some writes repeat an earlier set of
+// addresses, and one volume keeps running the sequence: compact, roll back, delete, overwrite.
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 
+#include "journal/block_set.h"
 #include "tests/simulation/harness/cluster.h"
 #include "tests/simulation/harness/history.h"
 
@@ -41,6 +46,8 @@ class SnapshotWorkload {
     std::shared_ptr<Snapshot> open_snapshot;  // Between its request and its reply.
     std::vector<std::shared_ptr<Snapshot>> snapshots;
     std::optional<ClientRequest> pending_write;
+    std::deque<BlockRange> planned_writes;  // They precede random ones.
+    bool has_random_writes = true;
     bool needs_scan = false;
     bool is_paused = false;
     bool has_client = false;
@@ -48,6 +55,8 @@ class SnapshotWorkload {
 
   static void apply_write(const ClientRequest& write, Content& content);
   static bool is_possible_content(const Snapshot& snapshot, const Content& content);
+  static void plan_writes(Volume& volume, absl::FunctionRef<bool(uint64_t block)> is_included);
+  ClientRequest generate_write(Volume& volume);
   bool has_work(const Volume& volume) const;
   bool has_clones(const std::shared_ptr<Snapshot>& snapshot) const;
 
@@ -61,6 +70,9 @@ class SnapshotWorkload {
 
   Task<> run_operator();
   Task<> run_random_operation();
+  Task<> run_rollback_sequence(Volume& volume);
+  Task<std::shared_ptr<Volume>> create_volume(std::string name);
+  Task<> delete_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<nlohmann::json> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
   Task<> create_snapshot(Volume& volume);
   Task<std::shared_ptr<Volume>> create_clone(Volume& volume, std::shared_ptr<Snapshot> snapshot);
@@ -72,7 +84,8 @@ class SnapshotWorkload {
 
   SimulatedCluster& cluster_;
   SeededRandom& random_;
-  std::vector<std::shared_ptr<Volume>> volumes_;
+  std::vector<std::shared_ptr<Volume>> volumes_;  // Those of the random operations.
+  std::shared_ptr<Volume> sequence_volume_;
   uint32_t last_id_ = 0;  // For writes and names.
   bool is_enabled_ = false;
   std::string current_call_;
