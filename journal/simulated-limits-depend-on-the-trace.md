@@ -1,4 +1,4 @@
-# Four simulated limits depend on the trace
+# Simulated limits depend on the trace
 
 **Found by** the tests themselves. Each measures one run of one seed, and any change of a message or a timer gives that seed another trace. The fixes since df37df9 made these fail:
 
@@ -36,3 +36,35 @@ the queue and shrank. It now halves the latency beyond 20 ms, and five seeds kee
 | `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 2 of 9 seeds, with 11 and 12 ms | In the one that was traced, a stalled large read made the gateway avoid the busiest disk, and reconstruct its blocks. |
 | `LargeWritesKeepTheirThroughput/Links` | 1 of 9 seeds, with 390 ms against 388 | Not traced. The window's probe delays a read by about that much. |
 | The two tests of large reads on links | 1 of 9 seeds | [A busy link is marked slow.](busy-link-marked-slow.md) |
+
+## Judging limits over several seeds
+
+Work on speed changes messages all the time, and each change draws a new sample of every test. To see how often that fails, the scripted tests ran with seeds 2 to 8
+(`--gtest_random_seed`), on the code of f58c9f2 with the fix of the probe's reply. The random-fault tests and four long ones ran only with seed 2. Six of the 7 seeds failed at least one test.
+
+| Test | Seeds that fail, of 7 | Values | Cause |
+|---|---|---|---|
+| `OverloadOfOneGatewayTest/Links` | 2 | 0.886 to 1.00 of the peak, median 0.956, against 0.9 | The spread of the measurement |
+| `SmallWritesDoNotWaitBehindMediumRequests/Links` | 1 | A p99 of 7.8 to 10.2 ms, median 9.1, against 10 | The same |
+| `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 1 | A slowest write of 5.6 to 23.7 ms, median 13.6, against 20 | The same |
+| `FaultDuringTheRebuildDoesNotSetItsPace/Frozen` | 1 | 38 to 43 s, and once no end | The rebuild had ended after 41 s. One range had a damage record for its fragment on the frozen machine, and stayed degraded until that returned. The record's origin was not traced. |
+| `LanesThatWereDrawnInARackOutage...` | 3 | | The test. It stopped three fixed racks of six, which in half of all clusters have 8 of the 15 holders, so no leader remained. It now stops those with the fewest, and passes 12 of 12 seeds. |
+| `VolumeThatIsDeletedDuringItsTakeoverIsForgotten` | 1 | | The test. It expected a handoff after exactly the idle time of 1 s. It failed 2 of 40 seeds, and fails none with a further second. |
+| `PartitionOfOneThirdBeyondGracePeriodMovesNothing` | 1 | 471 moves | [A bug.](bugs/end-of-a-mass-silence-moved-data.md) |
+
+The first four are limits on a measured value, and their medians meet them. The table gives the probability that a test passes, by the fraction of seeds that meet all of its limits. It is computed, without the cap of 15 seeds.
+
+| Rule | 0.2 | 0.4 | 0.5 | 0.75 | 0.9 | Runs if all pass |
+|---|---|---|---|---|---|---|
+| One seed, as before | 0.2 | 0.4 | 0.5 | 0.75 | 0.9 | 1 |
+| A second seed after a miss | 0.36 | 0.64 | 0.75 | 0.94 | 0.99 | 1 |
+| The majority of 3 | 0.10 | 0.35 | 0.5 | 0.84 | 0.97 | 2 |
+| A lead of 2 | 0.06 | 0.31 | 0.5 | 0.90 | 0.988 | 2 |
+| **A lead of 3** | 0.015 | 0.23 | 0.5 | 0.96 | 0.999 | 3 |
+
+A second seed after a miss costs nothing, but weakens every limit. A symmetric rule is stricter than one seed wherever most seeds miss. It does notice less often that a minority of seeds miss.
+The median of each value by itself was rejected, because it would pass code in which every seed misses another limit.
+
+No limit has changed. Errors, lost fragments, suspect disks, the bytes that a rebuild writes and its balance must hold for each seed, so they now get three samples.
+
+**Cost.** These tests take 730 CPU seconds instead of 274, and the longest 51 s instead of 20. The sanitized build, which is the critical path of CI, runs one seed as before.

@@ -5,6 +5,7 @@
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/random_run.h"
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -23,7 +24,7 @@ void crash_nodes(SimulatedCluster& cluster, size_t count) {
 TEST(ClusterTest, FailedDiskIsRebuiltByAllEligibleDisksWithoutClientErrors) {
   ClusterSettings settings{.machine_count = 24, .disks_per_machine = 4, .volume_count = 4, .volume_bytes = 32 * kMiB};
   settings.controller.placement.ranges_per_disk = 480;
-  SimulatedCluster cluster(1, settings);
+  SimulatedCluster cluster(get_test_seed(), settings);
   Workload workload(cluster, {.think_time = {0ms, 200ms}, .hot_block_probability = 0.1, .session_duration = {1h, 1h}});
   ASSERT_TRUE(is_success(workload.start()));
   cluster.get_simulator().run_for(60s);
@@ -45,7 +46,7 @@ TEST(ClusterTest, FailedDiskIsRebuiltByAllEligibleDisksWithoutClientErrors) {
 }
 
 TEST(ClusterTest, ReadsAndWritesWorkWithTwoOfTwelveMachinesDown) {
-  SimulatedCluster cluster(1, {.machine_count = 12});
+  SimulatedCluster cluster(get_test_seed(), {.machine_count = 12});
   Workload workload(cluster, kSteadyWorkload);
   ASSERT_TRUE(is_success(workload.start()));
   cluster.get_simulator().run_for(10s);
@@ -64,7 +65,7 @@ TEST(ClusterTest, ReadsAndWritesWorkWithTwoOfTwelveMachinesDown) {
 class BelowWriteQuorumTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(BelowWriteQuorumTest, ReadsWorkAndWritesGetTheRetryableError) {
-  SimulatedCluster cluster(1, {.machine_count = 12});
+  SimulatedCluster cluster(get_test_seed(), {.machine_count = 12});
   Workload workload(cluster, kSteadyWorkload);
   ASSERT_TRUE(is_success(workload.start()));
   cluster.get_simulator().run_for(10s);
@@ -88,7 +89,7 @@ INSTANTIATE_TEST_SUITE_P(MachinesDown, BelowWriteQuorumTest, testing::Values(3, 
 class TotalCrashTest : public testing::TestWithParam<bool> {};
 
 TEST_P(TotalCrashTest, AcknowledgedWritesSurvive) {
-  SimulatedCluster cluster(1, {});
+  SimulatedCluster cluster(get_test_seed(), {});
   Workload workload(cluster, kSteadyWorkload);
   ASSERT_TRUE(is_success(workload.start()));
   cluster.get_simulator().run_for(20s);
@@ -107,10 +108,10 @@ INSTANTIATE_TEST_SUITE_P(IsPowerLoss, TotalCrashTest, testing::Bool());
 
 TEST(ClusterTest, TenfoldOverwriteFitsAClusterOfThreeTimesTheVolume) {
   constexpr uint64_t kVolumeBytes = 64 * kMiB;
-  SimulatedCluster cluster(1, {.machine_count = 12,
-                               .disk_bytes = 3 * kVolumeBytes / kDataFragmentCount,
-                               .volume_count = 1,
-                               .volume_bytes = kVolumeBytes});
+  SimulatedCluster cluster(get_test_seed(), {.machine_count = 12,
+                                             .disk_bytes = 3 * kVolumeBytes / kDataFragmentCount,
+                                             .volume_count = 1,
+                                             .volume_bytes = kVolumeBytes});
   Workload workload(cluster, {.think_time = {0ms, 10ms},
                               .read_probability = 0.1,
                               .write_zeros_probability = 0,
@@ -127,7 +128,7 @@ TEST(ClusterTest, TenfoldOverwriteFitsAClusterOfThreeTimesTheVolume) {
 
 TEST(ClusterTest, FullClusterRestartsServesReadsAndResumesWritesAfterTrims) {
   SimulatedCluster cluster(
-      1, {.machine_count = 12, .disk_bytes = 12 * kMiB, .volume_count = 2, .volume_bytes = 64 * kMiB});
+      get_test_seed(), {.machine_count = 12, .disk_bytes = 12 * kMiB, .volume_count = 2, .volume_bytes = 64 * kMiB});
   WorkloadSettings settings{.think_time = {0ms, 100ms},
                             .read_probability = 0.1,
                             .write_zeros_probability = 0,

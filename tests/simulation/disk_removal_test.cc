@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/harness/cluster.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 constexpr size_t kDeadMachineCount = 5;
 
 TEST(DiskRemovalTest, UndecidedJournalIsDecidedOnceItsSilentDisksAreRemoved) {
-  SimulatedCluster cluster(1, {.machine_count = 18, .gateway_count = 1, .volume_count = 1});
+  SimulatedCluster cluster(get_test_seed(), {.machine_count = 18, .gateway_count = 1, .volume_count = 1});
   Simulator& simulator = cluster.get_simulator();
   bool is_written = false;
   ASSERT_TRUE(cluster.bring_up([&](SimulatedProcess& /*process*/, SessionProvider& sessions) -> Task<> {

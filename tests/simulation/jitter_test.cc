@@ -10,7 +10,7 @@ constexpr Duration kJitter = 6ms;
 constexpr uint64_t kRequestBytes = 4 * kMiB;
 constexpr size_t kQueueDepth = 8;
 
-ClusterSettings make_cluster_settings() {
+ClusterSettings make_jitter_settings() {
   return {.disk_bytes = kGiB,
           .controller_count = 1,
           .volume_count = 1,
@@ -19,14 +19,15 @@ ClusterSettings make_cluster_settings() {
           .gateway = {}};
 }
 
-class JitterTest : public SessionFixture {
- protected:
-  JitterTest() : SessionFixture(make_cluster_settings()) {}
-
-  void SetUp() override {
-    SessionFixture::SetUp();
+class JitterCluster : public SessionCluster {
+ public:
+  explicit JitterCluster(uint64_t seed) : SessionCluster(seed, make_jitter_settings()) {
+    EXPECT_TRUE(is_success(bring_up()));
     session = open_session(get_gateway(0), 0).value();
   }
+  JitterCluster(const JitterCluster&) = delete;
+  JitterCluster& operator=(const JitterCluster&) = delete;
+  ~JitterCluster() { EXPECT_TRUE(is_success(cluster.check_no_violation())); }
 
   void set_conditions(uint64_t gateway_bytes_per_second, Duration max_jitter) {
     for (const ClusterMember& member : cluster.get_members()) {
@@ -57,14 +58,15 @@ class JitterTest : public SessionFixture {
     return rate;
   }
 
-  void expect_throughput_despite_jitter(bool is_write) {
+  void check_throughput_despite_jitter(bool is_write, LimitChecker& limits) {
     constexpr uint64_t kLinkBytesPerSecond = 250'000'000;
     set_conditions(kLinkBytesPerSecond, 0s);
     measure_bytes_per_second(true, 1);
     const double rate_without_jitter = measure_bytes_per_second(is_write, 2);
     set_conditions(kLinkBytesPerSecond, kJitter);
     measure_bytes_per_second(is_write, 2);  // The window adapts.
-    EXPECT_GT(measure_bytes_per_second(is_write, 6), 0.8 * rate_without_jitter);
+    limits.check_value("throughput_ratio", measure_bytes_per_second(is_write, 6) / rate_without_jitter,
+                       testing::Gt(0.8));
   }
 
   // The owner's client keeps overwriting one of the write's blocks, so the write's token is contended.
@@ -84,20 +86,28 @@ class JitterTest : public SessionFixture {
   std::unique_ptr<Session> session;
 };
 
-TEST_F(JitterTest, WritesKeepTheirThroughput) { expect_throughput_despite_jitter(true); }
-
-TEST_F(JitterTest, ReadsKeepTheirThroughput) { expect_throughput_despite_jitter(false); }
-
-TEST_F(JitterTest, ForwardedWriteIsSentOnce) {
-  set_conditions(0, kJitter);
-  expect_contended_forwarded_write(1s);
-  EXPECT_EQ(simulator.get_event_count("forward.stale_token_refused"), 0);
+void expect_throughput_despite_jitter(bool is_write) {
+  expect_limits_met([&](uint64_t seed, LimitChecker& limits) {
+    JitterCluster(seed).check_throughput_despite_jitter(is_write, limits);
+  });
 }
 
-TEST_F(JitterTest, ForwardedWriteWhoseTransferOutlastsItsTokenSucceeds) {
-  set_conditions(3'000'000, kJitter);
-  expect_contended_forwarded_write(10s);
-  EXPECT_GT(simulator.get_event_count("forward.stale_token_refused"), 0);
+TEST(JitterTest, WritesKeepTheirThroughput) { expect_throughput_despite_jitter(true); }
+
+TEST(JitterTest, ReadsKeepTheirThroughput) { expect_throughput_despite_jitter(false); }
+
+TEST(JitterTest, ForwardedWriteIsSentOnce) {
+  JitterCluster test(get_test_seed());
+  test.set_conditions(0, kJitter);
+  test.expect_contended_forwarded_write(1s);
+  EXPECT_EQ(test.simulator.get_event_count("forward.stale_token_refused"), 0);
+}
+
+TEST(JitterTest, ForwardedWriteWhoseTransferOutlastsItsTokenSucceeds) {
+  JitterCluster test(get_test_seed());
+  test.set_conditions(3'000'000, kJitter);
+  test.expect_contended_forwarded_write(10s);
+  EXPECT_GT(test.simulator.get_event_count("forward.stale_token_refused"), 0);
 }
 
 }  // namespace

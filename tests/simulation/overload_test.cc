@@ -1,5 +1,5 @@
 // Throughput and latency when the clients ask for more than the disks or links can serve. Time is simulated, so the
-// figures are exact.
+// figures of a seed are exact.
 #include <gtest/gtest.h>
 
 #include "tests/simulation/session_fixture.h"
@@ -14,7 +14,7 @@ constexpr uint64_t kOverloadVolumeBytes = 4 * kMiB;
 // Low, so that a backlog longer than every timeout takes little memory.
 constexpr uint64_t kLowBytesPerSecond = kMiB;
 
-ClusterSettings make_cluster_settings(size_t gateway_count, bool has_merges) {
+ClusterSettings make_overload_settings(size_t gateway_count = kGatewayCount, bool has_merges = true) {
   ClusterSettings settings{.machine_count = kOverloadMachineCount,
                            .disk_bytes = 2 * kGiB,
                            .gateway_count = gateway_count,
@@ -47,30 +47,28 @@ struct VolumeStatistics {
   std::vector<Duration> latencies;
 };
 
-class OverloadTest : public SessionFixture, public testing::WithParamInterface<Bottleneck> {
- protected:
-  explicit OverloadTest(size_t count = kGatewayCount, bool has_merges = true)
-      : SessionFixture(make_cluster_settings(count, has_merges)) {}
+class OverloadCluster : public SessionCluster {
+ public:
+  OverloadCluster(uint64_t seed, ClusterSettings settings, Bottleneck limited_part, LimitChecker& checker)
+      : SessionCluster(seed, std::move(settings)), bottleneck(limited_part), limits(checker) {}
 
-  void SetUp() override {
-    SessionFixture::SetUp();
+  void run_scenario(const std::function<void(OverloadCluster&)>& scenario) {
+    ASSERT_TRUE(is_success(bring_up()));
     for (size_t index = 0; index < volume_count; ++index) {
       SimulatedProcess& gateway = get_gateway(index % gateway_count);
       sessions.push_back(open_session(gateway, index).value());
       clients.emplace_back(gateway);
     }
-  }
-
-  void TearDown() override {
+    scenario(*this);
     EXPECT_EQ(failure_count, 0) << last_failure;
     EXPECT_EQ(max_suspect_count, 0);
-    EXPECT_EQ(simulator.get_event_count("controller.disk_avoided"), 0);
-    SessionFixture::TearDown();
+    limits.check_value("avoided_disk_count", simulator.get_event_count("controller.disk_avoided"), testing::Eq(0));
+    EXPECT_TRUE(is_success(cluster.check_no_violation()));
   }
 
   void limit_bandwidth_and_fill(uint64_t bytes_per_second) {
     for (const ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
-      if (GetParam() == Bottleneck::kDisks) {
+      if (bottleneck == Bottleneck::kDisks) {
         SimulatedCluster::get_disk(node, 0).set_faults({.bytes_per_second = bytes_per_second});
       } else {
         simulator.get_network().set_link_conditions(node.process, {.bytes_per_second = bytes_per_second});
@@ -142,9 +140,8 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
     double peak = 0;
     for (const size_t count : request_counts) {
       start_loads(count, load);
-      const double throughput =
-          record_value(fmt::format("mib_per_second_{}", count), measure_throughput(phase_duration));
-      EXPECT_GT(throughput, 0.9 * peak) << "request_count=" << count;
+      const double throughput = measure_throughput(phase_duration);
+      limits.check_value(fmt::format("mib_per_second_{}", count), throughput, testing::Gt(0.9 * peak));
       peak = std::max(peak, throughput);
     }
   }
@@ -162,10 +159,10 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
       measure_throughput(idle_duration);
       return statistics[0].get_p99_seconds();
     };
-    const double initial_p99_seconds = record_value("initial_p99_seconds", measure_idle_p99_seconds());
+    const double initial_p99_seconds = measure_idle_p99_seconds();
     expect_throughput_near_peak(load, request_counts, phase_duration);
     simulator.run_for(5s);
-    EXPECT_LT(record_value("final_p99_seconds", measure_idle_p99_seconds()), 1.5 * initial_p99_seconds);
+    limits.check_value("final_p99_seconds", measure_idle_p99_seconds(), testing::Lt(1.5 * initial_p99_seconds));
     EXPECT_EQ(simulator.get_event_count("chunk.write_attempt_failed"), 0);
     EXPECT_EQ(simulator.get_event_count("chunk.fragment_not_written"), 0);
   }
@@ -176,19 +173,16 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
       neighbor_load.write_percent = write_percent;
       start_load(0, neighbor_load);
       start_load(kGatewayCount, {.size_bytes = 2300, .write_percent = 100});
-      record_value(fmt::format("mib_per_second_{}", write_percent), measure_throughput(duration));
-      EXPECT_LT(record_value(fmt::format("p99_seconds_{}", write_percent), statistics[kGatewayCount].get_p99_seconds()),
-                0.010);
-      const double max_seconds = to_seconds(std::ranges::max(statistics[kGatewayCount].latencies));
-      EXPECT_LT(record_value(fmt::format("max_seconds_{}", write_percent), max_seconds), 0.020);
+      fmt::print("mib_per_second_{}={:.4g}\n", write_percent, measure_throughput(duration));
+      VolumeStatistics& writes = statistics[kGatewayCount];
+      limits.check_value(fmt::format("p99_seconds_{}", write_percent), writes.get_p99_seconds(), testing::Lt(0.010));
+      limits.check_value(fmt::format("max_seconds_{}", write_percent), to_seconds(std::ranges::max(writes.latencies)),
+                         testing::Lt(0.020));
     }
   }
 
-  static double record_value(const std::string& name, double value) {
-    fmt::print("{}={:.4g}\n", name, value);
-    return value;
-  }
-
+  const Bottleneck bottleneck;
+  LimitChecker& limits;
   const size_t gateway_count = cluster.get_settings().gateway_count;
   const size_t volume_count = cluster.get_settings().volume_count;
   const Buffer data = make_block(1, kOverloadVolumeBytes / kBlockBytes);
@@ -201,106 +195,145 @@ class OverloadTest : public SessionFixture, public testing::WithParamInterface<B
   std::deque<TaskScope> clients;
 };
 
+class OverloadTest : public testing::TestWithParam<Bottleneck> {
+ protected:
+  explicit OverloadTest(ClusterSettings settings = make_overload_settings()) : settings_(std::move(settings)) {}
+
+  void run_with_seeds(const std::function<void(OverloadCluster&)>& scenario) {
+    expect_limits_met([&](uint64_t seed, LimitChecker& limits) {
+      OverloadCluster(seed, settings_, GetParam(), limits).run_scenario(scenario);
+    });
+  }
+
+ private:
+  ClusterSettings settings_;
+};
+
 // Merges start a minute after the fill, and change the idle latency of large reads: those then use 2 disks instead
 // of 8.
 class OverloadWithoutMergesTest : public OverloadTest {
  protected:
-  OverloadWithoutMergesTest() : OverloadTest(kGatewayCount, false) {}
+  OverloadWithoutMergesTest() : OverloadTest(make_overload_settings(kGatewayCount, false)) {}
 };
 
 TEST_P(OverloadTest, LargeReadsKeepTheirThroughputDuringMerges) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_throughput_near_peak({.write_percent = 0}, {64, 800}, 30s);
-  EXPECT_GT(simulator.get_event_count("gc.blocks_merged"), 0);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_throughput_near_peak({.write_percent = 0}, {64, 800}, 30s);
+    EXPECT_GT(test.simulator.get_event_count("gc.blocks_merged"), 0);
+  });
 }
 
 TEST_P(OverloadWithoutMergesTest, LargeWritesKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({}, {8, 64, 800});
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_stable_throughput({}, {8, 64, 800});
+  });
 }
 
 TEST_P(OverloadWithoutMergesTest, LargeReadsKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.write_percent = 0}, {8, 64, 800});
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_stable_throughput({.write_percent = 0}, {8, 64, 800});
+  });
 }
 
 TEST_P(OverloadTest, SmallReadsKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_stable_throughput({.size_bytes = 16 * kKiB, .write_percent = 0}, {16, 128, 1600});
+  });
 }
 
 TEST_P(OverloadTest, SmallWritesKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 4 * kKiB}, {128, 1024, 12800});
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_stable_throughput({.size_bytes = 4 * kKiB}, {128, 1024, 12800});
+  });
 }
 
 TEST_P(OverloadTest, MediumWritesKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 64 * kKiB}, {16, 128, 1600});
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    test.expect_stable_throughput({.size_bytes = 64 * kKiB}, {16, 128, 1600});
+  });
 }
 
 TEST_P(OverloadTest, SmallWritesDoNotWaitBehindLargeRequests) {
-  limit_bandwidth_and_fill(GetParam() == Bottleneck::kDisks ? 25 * kMiB : 125 * kMiB);
-  expect_fast_small_writes({.size_bytes = 2 * kMiB, .depth = 16}, 1500ms);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(GetParam() == Bottleneck::kDisks ? 25 * kMiB : 125 * kMiB);
+    test.expect_fast_small_writes({.size_bytes = 2 * kMiB, .depth = 16}, 1500ms);
+  });
 }
 
 TEST_P(OverloadTest, SmallWritesDoNotWaitBehindMediumRequests) {
-  limit_bandwidth_and_fill(100 * kMiB);
-  expect_fast_small_writes({.size_bytes = 64 * kKiB, .depth = 256}, 1500ms);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(100 * kMiB);
+    test.expect_fast_small_writes({.size_bytes = 64 * kKiB, .depth = 256}, 1500ms);
+  });
 }
 
 TEST_P(OverloadTest, DeepQueueGetsNoLargerShareThanOtherVolumes) {
-  limit_bandwidth_and_fill(4 * kMiB);
-  const std::array<size_t, 2> neighbors{1, kGatewayCount};  // On another gateway, and on the same one.
-  start_load(0, {.size_bytes = 4 * kMiB, .depth = 16, .write_percent = 100});
-  for (const size_t index : neighbors) start_load(index, {.size_bytes = 4 * kMiB, .depth = 2, .write_percent = 100});
-  simulator.run_for(6s);
-  for (const size_t index : neighbors) {
-    const double ratio =
-        static_cast<double>(statistics[index].completed_bytes) / static_cast<double>(statistics[0].completed_bytes);
-    EXPECT_GT(record_value(fmt::format("share_ratio_{}", index), ratio), 0.75) << "index=" << index;
-  }
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(4 * kMiB);
+    const std::array<size_t, 2> neighbors{1, kGatewayCount};  // On another gateway, and on the same one.
+    test.start_load(0, {.size_bytes = 4 * kMiB, .depth = 16, .write_percent = 100});
+    for (const size_t index : neighbors)
+      test.start_load(index, {.size_bytes = 4 * kMiB, .depth = 2, .write_percent = 100});
+    test.simulator.run_for(6s);
+    for (const size_t index : neighbors) {
+      const double ratio = static_cast<double>(test.statistics[index].completed_bytes) /
+                           static_cast<double>(test.statistics[0].completed_bytes);
+      test.limits.check_value(fmt::format("share_ratio_{}", index), ratio, testing::Gt(0.75));
+    }
+  });
 }
 
 TEST_P(OverloadTest, DiskIsRebuiltDuringTheOverload) {
-  limit_bandwidth_and_fill(2 * kLowBytesPerSecond);
-  for (size_t index = 0; index < kGatewayCount; ++index) start_load(index, {.depth = 25});
-  simulator.run_for(5s);
-  SimulatedCluster::get_disk(cluster.get_node(0), 0).set_faults({.is_missing = true});
-  const TimePoint start_time = cluster.get_admin().now();
-  const auto check_redundancy = [&]() -> Result<> {
-    ASSIGN_OR_RETURN(const nlohmann::json status, cluster.call_api("GET", "/v1/status"));
-    EXPECT_NE(status.at("health"), "data_lost");
-    if (status.at("disk_counts").at("failed") == 1 && status.at("tolerated_failure_count") == 4) return {};
-    return make_error(ErrorCode::kUnavailable, "{}", status.dump());
-  };
-  EXPECT_TRUE(is_success(cluster.wait_until(check_redundancy, 60s)));
-  record_value("rebuild_seconds", to_seconds(cluster.get_admin().now() - start_time));
-  measure_throughput(0s);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(2 * kLowBytesPerSecond);
+    for (size_t index = 0; index < kGatewayCount; ++index) test.start_load(index, {.depth = 25});
+    test.simulator.run_for(5s);
+    SimulatedCluster::get_disk(test.cluster.get_node(0), 0).set_faults({.is_missing = true});
+    const TimePoint start_time = test.cluster.get_admin().now();
+    const auto check_redundancy = [&]() -> Result<> {
+      ASSIGN_OR_RETURN(const nlohmann::json status, test.cluster.call_api("GET", "/v1/status"));
+      EXPECT_NE(status.at("health"), "data_lost");
+      if (status.at("disk_counts").at("failed") == 1 && status.at("tolerated_failure_count") == 4) return {};
+      return make_error(ErrorCode::kUnavailable, "{}", status.dump());
+    };
+    EXPECT_TRUE(is_success(test.cluster.wait_until(check_redundancy, 60s)));
+    fmt::print("rebuild_seconds={:.4g}\n", to_seconds(test.cluster.get_admin().now() - start_time));
+    test.measure_throughput(0s);
+  });
 }
 
 class OverloadOfOneGatewayTest : public OverloadTest {
  protected:
-  OverloadOfOneGatewayTest() : OverloadTest(1) {}
+  OverloadOfOneGatewayTest() : OverloadTest(make_overload_settings(1)) {}
 };
 
 TEST_P(OverloadOfOneGatewayTest, SmallRequestsKeepTheirThroughput) {
-  limit_bandwidth_and_fill(kLowBytesPerSecond);
-  const Load load{.size_bytes = 32 * kKiB, .write_percent = 50};
-  start_loads(32, load);
-  measure_throughput(20s);  // Flushes and GC reach their steady state.
-  simulator.run_for(5s);
-  expect_stable_throughput(load, {32, 3200}, 40s, 20s);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(kLowBytesPerSecond);
+    const Load load{.size_bytes = 32 * kKiB, .write_percent = 50};
+    test.start_loads(32, load);
+    test.measure_throughput(20s);  // Flushes and GC reach their steady state.
+    test.simulator.run_for(5s);
+    test.expect_stable_throughput(load, {32, 3200}, 40s, 20s);
+  });
 }
 
 class OverloadOfManyGatewaysTest : public OverloadTest {
  protected:
-  OverloadOfManyGatewaysTest() : OverloadTest(32) {}
+  OverloadOfManyGatewaysTest() : OverloadTest(make_overload_settings(32)) {}
 };
 
 TEST_P(OverloadOfManyGatewaysTest, SmallRequestsKeepTheirThroughput) {
-  limit_bandwidth_and_fill(2 * kLowBytesPerSecond);
-  expect_stable_throughput({.size_bytes = 32 * kKiB, .write_percent = 50}, {32, 3200}, 5s);
+  run_with_seeds([](OverloadCluster& test) {
+    test.limit_bandwidth_and_fill(2 * kLowBytesPerSecond);
+    test.expect_stable_throughput({.size_bytes = 32 * kKiB, .write_percent = 50}, {32, 3200}, 5s);
+  });
 }
 
 constexpr std::array kBottlenecks{Bottleneck::kDisks, Bottleneck::kLinks};

@@ -3,6 +3,7 @@
 
 #include "tests/simulation/harness/disk_filler.h"
 #include "tests/simulation/session_fixture.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -108,7 +109,7 @@ class ReclamationTest : public testing::TestWithParam<Scenario> {
  protected:
   std::map<std::string, SessionProvider*> providers;
   size_t finished_count = 0;
-  SimulatedCluster cluster{1, make_cluster_settings(GetParam())};
+  SimulatedCluster cluster{get_test_seed(), make_cluster_settings(GetParam())};
   Simulator& simulator = cluster.get_simulator();
   const Buffer content = Buffer::allocate(cluster.get_settings().volume_bytes);
 };

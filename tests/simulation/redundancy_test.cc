@@ -1,6 +1,8 @@
 // Status counts as damaged what the controller does not know. No scrub runs, so nothing else finds the damage.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/scope_exit.h"
 #include "chunk/cluster_view.h"
 #include "chunk/codec/fragment_format.h"
@@ -582,15 +584,31 @@ class RackRedundancyTest : public RedundancyTest {
     for (const nlohmann::json& disk : disks) racks[disk.at("id")] = disk.at("rack");
     return racks;
   }
-  void crash_racks(size_t rack_count) {
-    for (size_t index = 0; index < kMachineCount; ++index) {
-      if (index % kRackCount < rack_count) crash_nodes({index});
+  void crash_rack(size_t rack_index) {
+    for (size_t index = rack_index; index < kMachineCount; index += kRackCount) crash_nodes({index});
+  }
+  // Returns the arguments of crash_rack, in ascending order of the rack's holders of the control state.
+  std::vector<size_t> sort_racks_by_holder_count() {
+    std::set<std::string> holder_names;
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) {
+      if (disk.at("control_log_bytes") != 0) holder_names.insert(get_process_name(disk));
     }
+    std::vector<size_t> holder_counts(kRackCount);
+    for (size_t index = 0; index < kMachineCount; ++index) {
+      holder_counts[index % kRackCount] += holder_names.count(cluster.get_node(index).process.name);
+    }
+    std::vector<size_t> rack_indexes(kRackCount);
+    std::iota(rack_indexes.begin(), rack_indexes.end(), 0);
+    std::ranges::stable_sort(rack_indexes, {}, [&](size_t index) { return holder_counts[index]; });
+    return rack_indexes;
   }
 };
 
 TEST_F(RackRedundancyTest, LanesThatWereDrawnInARackOutageAreReplacedBeforeHealthIsOk) {
-  crash_racks(3);
+  // Only a leader draws lanes, and it needs 8 of the 15 holders.
+  const std::vector<size_t> rack_indexes = sort_racks_by_holder_count();
+  for (size_t rank = 0; rank < 3; ++rank) crash_rack(rack_indexes[rank]);
   simulator.run_for(15s);
   ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
   cluster.start_all();
@@ -612,7 +630,7 @@ TEST_F(RackRedundancyTest, LanesThatWereDrawnInARackOutageAreReplacedBeforeHealt
 
 TEST_F(RackRedundancyTest, RangesThatWereRebuiltInARackOutageAreMovedBeforeHealthIsOk) {
   // Only the silent machines of its own rack could take the fragments of node0 within the limit.
-  crash_racks(1);
+  crash_rack(0);
   simulator.run_for(5s);
   ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node0", {{"is_failed", true}}));
   simulator.run_for(20s);

@@ -6,21 +6,20 @@
 #include "protocol/volume_methods.h"
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 
-class SessionFixture : public testing::Test {
- protected:
-  explicit SessionFixture(ClusterSettings settings = {}) : cluster(1, std::move(settings)) {}
+class SessionCluster {
+ public:
+  SessionCluster(uint64_t seed, ClusterSettings settings) : cluster(seed, std::move(settings)) {}
 
-  void SetUp() override {
-    ASSERT_TRUE(cluster.bring_up([this](SimulatedProcess& process, SessionProvider& sessions) -> Task<> {
+  Result<> bring_up() {
+    return cluster.bring_up([this](SimulatedProcess& process, SessionProvider& sessions) -> Task<> {
       providers[process.name] = &sessions;
       co_return;
-    }));
+    });
   }
-
-  void TearDown() override { EXPECT_TRUE(is_success(cluster.check_no_violation())); }
 
   SimulatedProcess& get_gateway(size_t index) {
     return cluster.get_member(ClusterMember::Role::kGateway, index).process;
@@ -79,6 +78,14 @@ class SessionFixture : public testing::Test {
   SimulatedCluster cluster;
   Simulator& simulator = cluster.get_simulator();
   std::map<std::string, SessionProvider*> providers;
+};
+
+class SessionFixture : public testing::Test, public SessionCluster {
+ protected:
+  explicit SessionFixture(ClusterSettings settings = {}) : SessionCluster(get_test_seed(), std::move(settings)) {}
+
+  void SetUp() override { ASSERT_TRUE(is_success(bring_up())); }
+  void TearDown() override { EXPECT_TRUE(is_success(cluster.check_no_violation())); }
 };
 
 }  // namespace strew

@@ -5,6 +5,7 @@
 #include "chunk/codec/fragment_format.h"
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -56,7 +57,8 @@ ClusterSettings make_slow_cluster_settings() {
 
 class SlowCluster {
  public:
-  explicit SlowCluster(ClusterSettings settings = make_slow_cluster_settings()) : cluster(1, std::move(settings)) {
+  explicit SlowCluster(uint64_t seed, ClusterSettings settings = make_slow_cluster_settings())
+      : cluster(seed, std::move(settings)) {
     EXPECT_TRUE(is_success(cluster.bring_up([this](SimulatedProcess& /*process*/, SessionProvider& provider) -> Task<> {
       sessions_ = &provider;
       co_return;
@@ -146,19 +148,18 @@ class SlowCluster {
   uint64_t link_bytes_per_second_ = 0;
 };
 
-struct RebuildResult {
-  double seconds = 0;
-  uint64_t partial_commit_count = 0;
-};
+// Twice the time of the healthy rebuild. One that waits for the slow part takes several minutes.
+constexpr double kMaxRebuildSeconds = 60;
 
 // The fault starts fault_delay after the disk has failed, or before it if that is negative.
-RebuildResult measure_rebuild(SlowPart part, Duration fault_delay,
-                              ClusterSettings settings = make_slow_cluster_settings()) {
+// Returns the number of partial commits.
+uint64_t run_rebuild(uint64_t seed, LimitChecker& limits, SlowPart part, Duration fault_delay,
+                     ClusterSettings settings = make_slow_cluster_settings()) {
   constexpr uint64_t kDataBlocks = kLostFragmentCount * kFilledChunkBlocks;
   const uint64_t data_chunk_count =
       kDataBlocks / std::min<uint64_t>(kFilledChunkBlocks, settings.gateway.volume.chunk_blocks);
   settings.gateway.chunk_client.benchmark_disks = {kFailedNode + 1};
-  SlowCluster test(std::move(settings));
+  SlowCluster test(seed, std::move(settings));
   test.append_chunks(kLostFragmentCount);
   const uint64_t min_index_blocks = test.count_fragments(kFailedNode) - data_chunk_count;
   const uint64_t lost_bytes = (kDataBlocks / kDataFragmentCount + min_index_blocks) * kStoredBlockBytes;
@@ -176,14 +177,20 @@ RebuildResult measure_rebuild(SlowPart part, Duration fault_delay,
     if (test.get_repaired_bytes() > 0 && repair.at("degraded_ranges") == 0) return {};
     return make_error(ErrorCode::kTimeout, "the rebuild has not ended: {}", repair.dump());
   };
-  EXPECT_TRUE(is_success(test.cluster.wait_until(check_rebuilt, 280s, 250ms)));
-  const Duration duration = test.simulator.get_time() - start_time;
-  fmt::print("rebuild_seconds={:.1f} written_ratio={:.3f} read_ratio={:.2f} avoided_count={}\n", to_seconds(duration),
+  if (const Result<> rebuilt = test.cluster.wait_until(check_rebuilt, 280s, 250ms); !rebuilt) {
+    fmt::print("{}\n", rebuilt.error().message);
+  }
+  EXPECT_TRUE(is_success(test.cluster.check_no_violation()));
+  limits.check_value("rebuild_seconds", to_seconds(test.simulator.get_time() - start_time),
+                     testing::Le(kMaxRebuildSeconds));
+  fmt::print("written_ratio={:.3f} read_ratio={:.2f} avoided_count={}\n",
              static_cast<double>(test.get_repaired_bytes()) / static_cast<double>(lost_bytes),
              static_cast<double>(test.simulator.get_event_count("repair.read_bytes")) / static_cast<double>(lost_bytes),
              test.simulator.get_event_count("controller.disk_avoided"));
   EXPECT_LE(test.get_repaired_bytes(), lost_bytes * 102 / 100);
-  if (part == SlowPart::kNone) EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 0);
+  if (part == SlowPart::kNone) {
+    limits.check_value("avoided_disk_count", test.simulator.get_event_count("controller.disk_avoided"), testing::Eq(0));
+  }
 
   test.end_fault();
   test.limit_links(0);
@@ -193,18 +200,15 @@ RebuildResult measure_rebuild(SlowPart part, Duration fault_delay,
   }
   EXPECT_TRUE(is_success(wait_for_health(test.cluster, "ok")));
   EXPECT_TRUE(is_success(verify_chunks(test.cluster)));
-  return {to_seconds(duration), test.simulator.get_event_count("repair.completed_part_committed")};
+  return test.simulator.get_event_count("repair.completed_part_committed");
 }
 
-// Twice the time of the healthy rebuild. One that waits for the slow part takes several minutes.
-constexpr double kMaxRebuildSeconds = 60;
-
 TEST(SaturatedRebuildTest, NoMachineIsSlow) {
-  EXPECT_LE(measure_rebuild(SlowPart::kNone, 0s).seconds, kMaxRebuildSeconds);
+  expect_limits_met([](uint64_t seed, LimitChecker& limits) { run_rebuild(seed, limits, SlowPart::kNone, 0s); });
 }
 
 TEST(SaturatedRebuildTest, LinkThatWasSlowBeforeDoesNotSetThePace) {
-  EXPECT_LE(measure_rebuild(SlowPart::kLink, -10s).seconds, kMaxRebuildSeconds);
+  expect_limits_met([](uint64_t seed, LimitChecker& limits) { run_rebuild(seed, limits, SlowPart::kLink, -10s); });
 }
 
 // All of the target's ranges have many chunks and are in progress.
@@ -214,15 +218,16 @@ TEST(SaturatedRebuildTest, ChunksThatAFrozenTargetHasCompletedAreNotRebuiltAgain
   settings.node.repair.memory_bytes = kFilledChunkBytes;
   settings.controller.placement.ranges_per_disk = 48;
   settings.controller.placement.max_tasks_per_node = 32;
-  const RebuildResult result = measure_rebuild(SlowPart::kFrozen, 25s, settings);
-  EXPECT_LE(result.seconds, kMaxRebuildSeconds);
-  EXPECT_GT(result.partial_commit_count, 0);
+  expect_limits_met([&](uint64_t seed, LimitChecker& limits) {
+    limits.check_value("partial_commit_count", run_rebuild(seed, limits, SlowPart::kFrozen, 25s, settings),
+                       testing::Gt(0));
+  });
 }
 
 class SlowRebuildTest : public testing::TestWithParam<SlowPart> {};
 
 TEST_P(SlowRebuildTest, FaultDuringTheRebuildDoesNotSetItsPace) {
-  EXPECT_LE(measure_rebuild(GetParam(), 8s).seconds, kMaxRebuildSeconds);
+  expect_limits_met([](uint64_t seed, LimitChecker& limits) { run_rebuild(seed, limits, GetParam(), 8s); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SlowRebuildTest,
@@ -246,7 +251,7 @@ class SlowMachineTest : public testing::TestWithParam<SlowPart> {
 };
 
 TEST_P(SlowMachineTest, IsNamedAndAvoidedUntilItRecoversAndFlappingMovesNothing) {
-  SlowCluster test;
+  SlowCluster test(get_test_seed());
   test.limit_links(kClientLinkBytesPerSecond);
   test.append_chunks(20);
   test.simulator.run_for(10s);
@@ -281,7 +286,7 @@ INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineTest,
                          get_part_name);
 
 TEST(PeerConnectionTest, NodesBackOffAcrossALastingPartition) {
-  SimulatedCluster cluster(1, {.machine_count = 12});
+  SimulatedCluster cluster(get_test_seed(), {.machine_count = 12});
   ASSERT_TRUE(is_success(cluster.bring_up([](SimulatedProcess&, SessionProvider&) -> Task<> { co_return; })));
   Simulator& simulator = cluster.get_simulator();
   simulator.get_network().partition(cluster.get_node(1).process, cluster.get_node(5).process);
@@ -294,7 +299,7 @@ TEST(PeerConnectionTest, NodesBackOffAcrossALastingPartition) {
 }
 
 TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
-  SlowCluster test;
+  SlowCluster test(get_test_seed());
   test.append_chunks(50);
   test.simulator.run_for(10s);
   ASSERT_THAT(test.list_disks().at(kSlowNode).at("lane_indexes"), testing::Contains(0));
@@ -312,21 +317,22 @@ TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
 class SlowMachineLatencyTest : public testing::TestWithParam<SlowPart> {};
 
 TEST_P(SlowMachineLatencyTest, ClientP99RisesByAtMostHalf) {
-  SlowCluster test;
-  test.limit_links(kClientLinkBytesPerSecond);
-  test.append_chunks(50);
-  test.simulator.run_for(10s);
-  const std::array healthy_p99s{test.measure_p99(false), test.measure_p99(true)};
-  test.start_fault(GetParam());
-  for (const Duration end_time = test.simulator.get_time() + 10s; test.simulator.get_time() < end_time;) {
-    test.append_chunks(1);
-    test.simulator.run_for(200ms);
-  }
-  for (const bool is_write : {false, true}) {
-    const double ratio = to_seconds(test.measure_p99(is_write)) / to_seconds(healthy_p99s.at(is_write));
-    fmt::print("is_write={} p99_ratio={:.2f}\n", is_write, ratio);
-    EXPECT_LE(ratio, 1.5);
-  }
+  expect_limits_met([](uint64_t seed, LimitChecker& limits) {
+    SlowCluster test(seed);
+    test.limit_links(kClientLinkBytesPerSecond);
+    test.append_chunks(50);
+    test.simulator.run_for(10s);
+    const std::array healthy_p99s{test.measure_p99(false), test.measure_p99(true)};
+    test.start_fault(GetParam());
+    for (const Duration end_time = test.simulator.get_time() + 10s; test.simulator.get_time() < end_time;) {
+      test.append_chunks(1);
+      test.simulator.run_for(200ms);
+    }
+    for (const bool is_write : {false, true}) {
+      const double ratio = to_seconds(test.measure_p99(is_write)) / to_seconds(healthy_p99s.at(is_write));
+      limits.check_value(is_write ? "write_p99_ratio" : "read_p99_ratio", ratio, testing::Le(1.5));
+    }
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineLatencyTest,
@@ -337,7 +343,7 @@ INSTANTIATE_TEST_SUITE_P(Parts, SlowMachineLatencyTest,
 
 // Synchronous writes on 24 virtual machines took between 0.4 and 6.5 ms, with periods of seconds at the upper end.
 TEST(UnevenDiskTest, VariationAmongHealthyDisksMarksNone) {
-  SlowCluster test;
+  SlowCluster test(get_test_seed());
   for (int period = 0; period < 12; ++period) {
     for (size_t index = 0; index < kSlowClusterMachineCount; ++index) {
       constexpr std::array<Duration, 8> kLatencies{200us, 6000us, 300us, 500us, 2000us, 600us, 1500us, 700us};
@@ -353,7 +359,7 @@ TEST(UnevenDiskTest, VariationAmongHealthyDisksMarksNone) {
 }
 
 TEST(StandbyConnectionTest, RebuildAfterAnIdlePeriodOpensNoConnectionToANode) {
-  SlowCluster test;
+  SlowCluster test(get_test_seed());
   test.append_chunks(50);
   test.simulator.run_for(90s);
   size_t connection_count = 0;

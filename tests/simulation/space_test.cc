@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -57,7 +58,7 @@ class SpaceTest : public testing::Test {
   Duration write_interval = 10ms;
   Duration max_latency{};
   uint64_t overwritten_bytes = 0;
-  SimulatedCluster cluster{1, make_space_cluster_settings()};
+  SimulatedCluster cluster{get_test_seed(), make_space_cluster_settings()};
   Simulator& simulator = cluster.get_simulator();
 };
 

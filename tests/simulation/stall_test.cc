@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/harness/cluster.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -74,7 +75,7 @@ class StallTest : public testing::Test {
   Event is_started;
   Duration max_latency{};
   size_t request_count = 0;
-  SimulatedCluster cluster{1, make_cluster_settings()};
+  SimulatedCluster cluster{get_test_seed(), make_cluster_settings()};
 };
 
 TEST_F(StallTest, KilledNodeDelaysNoRequest) { expect_no_stall_from_crash(cluster.get_node(0), false); }

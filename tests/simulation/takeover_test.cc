@@ -214,6 +214,7 @@ TEST_F(TakeoverTest, LastBatchWithSevenSlicesGivesAnErrorIfAnEarlierOneIsLost) {
 }
 
 TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
+  simulator.run_for(1s);  // The owner is then idle for over 1 s, also if its clock is slow.
   // A handoff writes a checkpoint, which the takeover then cannot read.
   ASSERT_EQ(read_block(1, 0).value_or(0), 'a');
   simulator.run_for(2s);
