@@ -6,6 +6,7 @@
 #include "chunk/codec/fragment_format.h"
 #include "tests/simulation/assertions.h"
 #include "tests/simulation/harness/recovery_checks.h"
+#include "tests/simulation/test_seeds.h"
 
 namespace strew {
 namespace {
@@ -146,7 +147,7 @@ class ChurnTest : public testing::Test {
 
   uint64_t requested_chunk_count = 0;
   uint64_t written_chunk_count = 0;
-  SimulatedCluster cluster{1, make_settings()};
+  SimulatedCluster cluster{get_test_seed(), make_settings()};
   Simulator& simulator = cluster.get_simulator();
   nlohmann::json disks;
   std::set<uint32_t> broken_disks;
@@ -175,6 +176,21 @@ TEST_F(ChurnTest, PartitionOfOneThirdBeyondGracePeriodMovesNothing) {
   simulator.run_for(400s);
   simulator.get_network().heal();
   expect_only_missed_writes_repaired({});
+}
+
+TEST_F(ChurnTest, MachinesThatReturnFromAMassSilenceInTwoGroupsMoveNothing) {
+  partition_first_nodes(kMachineCount / 3);
+  simulator.run_for(20s);
+  simulator.get_network().heal();
+  partition_first_nodes(4);
+  const uint64_t up_count = simulator.get_event_count("controller.disk_up");
+  ASSERT_TRUE(
+      simulator.run_until([&] { return simulator.get_event_count("controller.disk_up") >= up_count + 4; }, 60s));
+  simulator.run_for(1500ms);
+  ASSERT_EQ(simulator.get_event_count("controller.disk_up"), up_count + 4);
+  simulator.get_network().heal();
+  expect_full_redundancy();
+  EXPECT_EQ(simulator.get_event_count("repair.move_recorded"), 0);
 }
 
 TEST_F(ChurnTest, SecondFailureDuringRebuildWritesNothingTwice) {

@@ -64,7 +64,7 @@ class DiskTable {
   uint64_t get_change_count() const { return change_count_; }
 
   // False while silence is no evidence: early in a term, after the leader was paused or cut off, and while more than
-  // 4 machines and more than 10% of all are silent. Suspect disks must then start no repair.
+  // 4 machines and more than 10% of all are silent and shortly afterwards. Suspect disks must then start no repair.
   bool is_silence_trusted() const { return is_silence_trusted_; }
   // True once initial_machine_count machines have an up disk, and no disk has registered for registration_quiet_period.
   bool is_ready_for_initial_map() const { return is_ready_for_initial_map_; }

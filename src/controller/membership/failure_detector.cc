@@ -50,7 +50,9 @@ void FailureDetector::tick(bool can_observe, bool is_overloaded) {
   std::erase_if(refusals_, [&](const auto& entry) { return !is_recent(entry.second.refused_at); });
   start_probes();
   update_mass_silence();
-  table_.set_silence_trusted(!is_mass_silence_ && observed_time_ - interrupted_at_ > kReconnectPeriod);
+  // When a partition heals, the first machines to return end the mass silence, and the others are about to follow.
+  if (is_mass_silence_) silence_distrusted_until_ = observed_time_ + kBriefSilenceLimit;
+  table_.set_silence_trusted(observed_time_ > std::max(silence_distrusted_until_, interrupted_at_ + kReconnectPeriod));
   for (const auto& [id, machine] : registry_.get_machines()) evaluate_machine(id);
   update_readiness();
 }

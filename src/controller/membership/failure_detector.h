@@ -120,6 +120,7 @@ class FailureDetector {
   Duration overload_pause_{};
   Duration overload_pause_budget_ = kMaxOverloadPause;
   Duration mass_silence_at_{};
+  Duration silence_distrusted_until_{};
   std::optional<Duration> majority_silence_at_;
   Duration last_heartbeat_at_{};
   Duration last_registration_at_{};
