@@ -13,17 +13,21 @@ Totals could not separate the changes: `bench.single_node --unthrottled` on 2 co
 So each change is judged by the perf samples of its own part, in `full-rate` with 1.5 GiB lost, in one cluster and with switches that changed between failures.
 The parts that no change touches are the control.
 
-| Bulk threads, s/GB | Before, two runs | After, two runs | Changed by |
+| Bulk threads, s/GB | Before, two runs | After, three runs | Changed by |
 |---|---|---|---|
-| Decode | 0.27, 0.27 | 0.18, 0.17 | The single pass |
-| Checksums, with those of flushes | 0.23, 0.24 | 0.14, 0.16 | Deferred verification |
-| Encrypt | 0.23, 0.26 | 0.18, 0.18 | Prefetching |
-| Decrypt | 0.23, 0.27 | 0.13, 0.13 | Prefetching |
-| Read from tmpfs; write to it | 0.41, 0.44; 0.14, 0.16 | 0.45, 0.41; 0.16, 0.19 | Nothing |
-| Send; receive | 0.33, 0.36; 0.27, 0.29 | 0.40, 0.48; 0.34, 0.35 | Nothing |
-| General code, with no symbol above 0.03 | 0.55, 0.63 | 0.72, 1.14 | Nothing; the second run also had batches of 4 chunks |
+| Decode | 0.26, 0.26 | 0.17, 0.16, 0.16 | The single pass |
+| Checksums, with those of flushes | 0.23, 0.24 | 0.14, 0.16, 0.13 | Deferred verification |
+| Encrypt | 0.23, 0.26 | 0.23, 0.23, 0.22 | Prefetching |
+| Decrypt | 0.23, 0.27 | 0.18, 0.17, 0.16 | Prefetching |
+| Read from tmpfs | 0.41, 0.44 | 0.45, 0.41, 0.43 | Nothing |
+| Write to tmpfs | 0.14, 0.16 | 0.16, 0.19, 0.17 | Nothing |
+| Send and receive | 0.60, 0.65 | 0.74, 0.83, 0.70 | Nothing |
+| General code, with no symbol above 0.03 | 0.56, 0.63 | 0.63, 1.06, 0.65 | Nothing |
 
-The host became busier with each run, and the last two rows show its effect. When a node gets less processor time its rate falls, the link's pieces shrink with the rate, and each byte costs
+Each of the three changes thus gains about 0.10 s/GB, of 2.8 to 3.0. The last two runs also had batches of 4 chunks, and the last a budget of 20 MiB instead of 48, which left the buffers as cold as before.
+A first reading gave prefetching twice that gain, because the samples of the prefetch instructions had been counted as general code.
+
+The host was busier in the later runs, and the last two rows show its effect. When a node gets less processor time its rate falls, the link's pieces shrink with the rate, and each byte costs
 more messages. With all 14 nodes on 3 cores, the passes over bytes were only a third of the time. So a profile on fewer cores than the benchmark has is misleading.
 
 ## A single pass for the Clay repair
@@ -52,7 +56,8 @@ unlike in the prototype, which gained 0.18 s/GB on another Xeon.
 - A parity fragment rests on its 32-bit digest. A corrupt source passes that with the same probability with which a corrupt block passes its CRC.
 - Damage in bytes that the result does not depend on is left to scrub, like damage in the three quarters that a repair does not read.
 
-The check before the write stays. It costs about 0.05 s/GB, and also covers the time in which the fragment waits in memory.
+The check before the write stays. It costs 0.08 s/GB, with the fragments of flushes, and also covers the time in which the fragment waits in memory.
+Prefetching each next block took a CRC of cold blocks from 0.098 to 0.080 s/GB, which would gain under 0.01, and was not built.
 
 ## Prefetching for the cipher
 
