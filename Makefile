@@ -138,10 +138,11 @@ test-sanitize: test-dependencies ## Run the unit and simulation tests, and each 
 
 threads-build: test-dependencies
 	cmake --preset threads
-	cmake --build build-threads --parallel $(JOBS) --target strew thread_test
+	cmake --build build-threads --parallel $(JOBS) --target strew thread_test lane_thread_test
 
 test-threads: threads-build ## Run the thread tests, and a cluster through faults and shutdowns, under TSan
 	build-threads/bin/thread_test
+	build-threads/bin/lane_thread_test
 	STREW_BINARY=$(CURDIR)/build-threads/bin/strew $(PYTHON) -m pytest tests/system/test_threads.py
 
 test-cluster: test-dependencies ## Run the tests on clusters of real processes

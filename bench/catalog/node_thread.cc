@@ -21,7 +21,7 @@ Task<> NodeThread::run_node(Runtime& runtime, NodeSettings settings) {
   Node node(runtime, std::move(settings));
   TaskScope scope(runtime);
   scope.spawn([&]() -> Task<> { abort_on_violation((co_await node.run()).error().message); });
-  scope.spawn(collect_bulk_heaps(runtime));
+  scope.spawn(collect_worker_heaps(runtime));
   co_await should_stop_.wait();
 }
 

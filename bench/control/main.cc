@@ -84,7 +84,7 @@ Task<> play_gateways(const Fleet& fleet, const json& options) {
   SharedGatewayState shared{.node_rpc = {fleet.runtime, fleet.key}};
   std::deque<GatewayStandIn> gateways;
   TaskScope starts(fleet.runtime);
-  const BulkThreads handshake_threads(fleet.runtime, 2);
+  const WorkerThreads handshake_threads(fleet.runtime, 2);
   for (const uint32_t index : options.at("indexes")) starts.spawn(gateways.emplace_back(fleet, shared, index).run());
   co_await starts.join();
 }

@@ -136,7 +136,7 @@ class NodeDriver {
   std::map<std::string, uint32_t> disk_ids_;  // By UUID.
   RpcClient rpc_{context_.runtime, context_.key};
   RpcServer controller_{context_.runtime, context_.key};
-  BulkThreads threads_{context_.runtime, options_.at("driver_threads")};
+  WorkerThreads threads_{context_.runtime, options_.at("driver_threads")};
 };
 
 }  // namespace

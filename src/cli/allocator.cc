@@ -103,13 +103,13 @@ void release_free_pages() {
 
 void reserve_buffer_pool(size_t size_bytes, size_t resident_bytes) { enable_buffer_pool(size_bytes, resident_bytes); }
 
-Task<> collect_bulk_heaps(Runtime& runtime) {
+Task<> collect_worker_heaps(Runtime& runtime) {
   constexpr Duration kCollectionInterval = 20s;
   while (true) {
     co_await sleep_for(kCollectionInterval);
     // Each cache would otherwise fill, for over an hour, with blocks of sizes that only other threads allocate.
     free_cached_blocks();
-    for (size_t index = 1; index <= runtime.get_bulk_thread_count(); ++index) {
+    for (const size_t index : runtime.list_worker_thread_indexes()) {
       runtime.get_thread(index).get_executor().post([] {
         free_cached_blocks();
         mi_collect(/*force=*/true);
@@ -130,7 +130,7 @@ size_t count_allocated_bytes() {
 
 #else
 
-Task<> collect_bulk_heaps(Runtime& /*runtime*/) { co_return; }
+Task<> collect_worker_heaps(Runtime& /*runtime*/) { co_return; }
 size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}

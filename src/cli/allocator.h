@@ -19,7 +19,7 @@ void release_free_pages();
 
 // Memory that one thread frees stays in the heap of the thread that allocated it until that one collects it. This has
 // the bulk threads do so periodically, since they load the catalogs that the main thread then changes.
-Task<> collect_bulk_heaps(Runtime& runtime);
+Task<> collect_worker_heaps(Runtime& runtime);
 
 // The bytes that the calling thread has allocated and not freed, or 0 in a build with sanitizers.
 size_t count_allocated_bytes();

@@ -147,11 +147,10 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
   return runtime;
 }
 
-// One core is left to the main thread.
-uint32_t choose_bulk_thread_count(uint32_t process_count) {
+uint32_t count_usable_cores() {
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof(cores), &cores);
-  return std::clamp<uint32_t>((CPU_COUNT(&cores) - 1) / process_count, 1, 8);
+  return CPU_COUNT(&cores);
 }
 
 void log_event_counts(Runtime& runtime) {
@@ -276,7 +275,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   }
   if (!options.emulation_file.empty()) settings.max_standby_connections /= config.local.machine_count;
   const uint32_t process_count = options.emulation_file.empty() ? 1 : config.local.machine_count;
-  if (settings.bulk_thread_count == 0) settings.bulk_thread_count = choose_bulk_thread_count(process_count);
+  choose_thread_counts(settings, count_usable_cores(), process_count);
   reserve_buffer_pool(kNodePoolBytes, std::min(options.disk_paths.size() * kResidentPoolBytesPerDisk,
                                                kMaxResidentPoolBytesPerHost / process_count));
   settings.force_format = options.force_format;
@@ -285,7 +284,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   is_block_cache_enabled = true;
   Node node(*runtime, std::move(settings));
   TaskScope heap_collection(*runtime);
-  heap_collection.spawn(collect_bulk_heaps(*runtime));
+  heap_collection.spawn(collect_worker_heaps(*runtime));
   heap_collection.spawn(shrink_buffer_pool(*runtime));
   IterationProfile profile;
   std::function<void()> log_profile;

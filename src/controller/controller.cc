@@ -150,7 +150,7 @@ class Controller::State {
   Result<> recovery_result_;  // An error is kept until one request has returned it.
   bool may_resign_ = true;
   std::optional<LeaderTerm> term_;  // Destroyed before the server, whose handlers wait for it.
-  BulkThreads threads_{runtime_, kHandshakeThreadCount};
+  WorkerThreads threads_{runtime_, kHandshakeThreadCount};
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata, ControllerSettings settings)

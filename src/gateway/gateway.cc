@@ -47,7 +47,7 @@ struct Gateway::Components {
                       VolumeAccess::NodeRelay{rpc, view}};
   NbdServer nbd{runtime, router, settings.nbd, &access};
   TaskScope tasks{runtime};
-  BulkThreads threads{runtime, 1};
+  WorkerThreads threads{runtime, 1};
 };
 
 Task<wire::JournalRecord> Gateway::Components::open_journal() {

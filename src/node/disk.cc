@@ -116,15 +116,21 @@ Task<Result<>> Disk::advance_generation() {
     runtime_.get_logger().warn("disk_rolled_back path={} incarnation={}", path_, incarnation);
   }
   if (!is_registered_) CO_RETURN_IF_ERROR(cache_registration());
+  publish_writable_identity();
   if (!std::exchange(is_registered_, true)) on_change_(*this);
   co_return {};
+}
+
+void Disk::publish_writable_identity() {
+  const Superblock& superblock = stores_->superblock.get();
+  writable_identity_ = Identity{superblock.disk_id, superblock.incarnation};
 }
 
 Result<> Disk::cache_registration() {
   if (settings_.registration_cache == nullptr) return {};
   const Superblock& superblock = stores_->superblock.get();
   wire::NodeHeartbeatResponse registration;
-  registration.set_machine(std::to_underlying(assignment_.machine));
+  registration.set_machine(std::to_underlying(get_machine()));
   registration.add_disks()->set_min_generation(assignment_.min_generation);
   registration.mutable_disks(0)->set_incarnation(superblock.incarnation);
   stores_->lanes.save_fences(registration);
@@ -147,7 +153,8 @@ void Disk::resume_cached_registration() {
     return;
   }
   stores_->lanes.restore_fences(registration);
-  assignment_.machine = MachineId{registration.machine()};
+  machine_ = MachineId{registration.machine()};
+  publish_writable_identity();
   is_resumed_ = true;
   runtime_.count_event("disk.registration_resumed");
   runtime_.get_logger().info("disk_registration_resumed path={} id={}", path_, superblock.disk_id);
@@ -220,8 +227,8 @@ void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
 void Disk::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                                  const wire::NodeHeartbeatResponse::Disk& entry) {
   if (!check_open()) return;
+  machine_ = MachineId{reply.machine()};
   assignment_ = {.cluster_id = reply.cluster_id(),
-                 .machine = MachineId{reply.machine()},
                  .disk_id = DiskId{entry.id()},
                  .incarnation = std::max(assignment_.incarnation, entry.incarnation()),
                  .min_generation = std::max(assignment_.min_generation, entry.min_generation()),

@@ -6,6 +6,7 @@
 // - A disk that was opened and then failed stays failed until the node restarts. Its device is closed.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -52,7 +53,11 @@ class Disk {
     return std::max(find_superblock()->control_version, assignment_.control_version);
   }
   const std::string& get_path() const { return path_; }
-  MachineId get_machine() const { return assignment_.machine; }
+  // Any thread may call these two once the disk is open. has_writable_identity implies check_writable.
+  MachineId get_machine() const { return machine_; }
+  bool has_writable_identity(DiskId id, uint32_t incarnation) const {
+    return id != DiskId{} && writable_identity_.load() == Identity{id, incarnation} && !has_io_failed();
+  }
   // Precondition: the disk is open.
   bool has_io_failed() const { return stores_->io.has_failed(); }
   DiskScheduler& get_scheduler() { return stores_->io.get_scheduler(); }
@@ -75,11 +80,17 @@ class Disk {
   // The controller's latest answer.
   struct Assignment {
     std::string cluster_id;
-    MachineId machine{};
     DiskId disk_id{};
     uint32_t incarnation = 0;
     uint64_t min_generation = 0;
     uint64_t control_version = 0;
+  };
+
+  struct alignas(uint64_t) Identity {
+    DiskId id{};
+    uint32_t incarnation = 0;
+
+    bool operator==(const Identity&) const = default;
   };
 
   Task<> run(size_t disk_index);
@@ -88,6 +99,7 @@ class Disk {
   Task<Result<>> monitor_device();
   bool has_unstored_assignment() const;
   Task<Result<>> advance_generation();
+  void publish_writable_identity();
   void report_failure(const Error& error);
 
   Runtime& runtime_;
@@ -105,6 +117,8 @@ class Disk {
   std::string cached_registration_;
   uint64_t start_generation_ = 0;
   Assignment assignment_;
+  std::atomic<MachineId> machine_{};
+  std::atomic<Identity> writable_identity_{Identity{}};  // That of the superblock, once the disk is writable.
   Condition assignment_changed_;
   TaskScope scope_;
 };

@@ -3,6 +3,7 @@
 #include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "protocol/node_methods.h"
+#include "runtime/thread_safety.h"
 
 namespace strew {
 namespace {
@@ -50,8 +51,10 @@ void DiskService::add_handlers(RpcServer& server) {
   server.add_handler(kFenceRange, std::bind_front(&DiskService::fence_range, this), get_catalog_demand);
   server.add_handler(kDropFragments, std::bind_front(&DiskService::drop_fragments, this), get_catalog_demand);
   server.add_handler(kMeasureRanges, std::bind_front(&DiskService::measure_ranges, this));
-  server.add_handler(kAppendSlice, std::bind_front(&DiskService::append_slice, this), get_append_demand);
-  server.add_handler(kRenewLease, std::bind_front(&DiskService::renew_lease, this));
+  server.add_handler(kAppendSlice, std::bind_front(&DiskService::append_slice, this), get_append_demand,
+                     RpcServer::Affinity::kLatencyThread);
+  server.add_handler(kRenewLease, std::bind_front(&DiskService::renew_lease, this), nullptr,
+                     RpcServer::Affinity::kLatencyThread);
   server.add_handler(kRecoverLane, std::bind_front(&DiskService::recover_lane, this), get_recovery_demand);
 }
 
@@ -67,9 +70,9 @@ Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
   co_return response;
 }
 
-// A Disk is never destroyed, and one that fails later fails its reads. So a bulk thread asks the main thread only once.
+// A disk that fails later fails its reads.
 Task<Result<Disk*>> DiskService::find_readable_disk(DiskId id) {
-  auto& known_disks = readable_disks_[Executor::get_current_thread_index()];
+  auto& known_disks = known_disks_[Executor::get_current_thread_index()];
   if (const auto entry = known_disks.find(id); entry != known_disks.end()) {
     if (!entry->second->has_io_failed()) co_return entry->second;
     known_disks.erase(entry);
@@ -165,7 +168,22 @@ Task<Result<Message<wire::MeasureRangesResponse>>> DiskService::measure_ranges(
   co_return response;
 }
 
-Result<Disk*> DiskService::find_lane_member(const wire::LaneTarget& target) const {
+// Only a thread's first request for a disk, and a request that is refused, wait for the main thread.
+Task<Result<Disk*>> DiskService::find_lane_member(const wire::LaneTarget& target) {
+  const DiskId id{target.disk()};
+  auto& known_disks = known_disks_[Executor::get_current_thread_index()];
+  const auto entry = known_disks.find(id);
+  if (entry != known_disks.end() && entry->second->has_writable_identity(id, target.incarnation())) {
+    co_return entry->second;
+  }
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await runtime_.get_main_thread().run([this, target]() -> Task<Result<Disk*>> {
+    co_return check_lane_member(target);
+  }));
+  co_return known_disks[id] = disk;
+}
+
+Result<Disk*> DiskService::check_lane_member(const wire::LaneTarget& target) const {
+  assert_main_thread();
   ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{target.disk()}));
   RETURN_IF_ERROR(disk->check_writable());
   if (const uint32_t incarnation = disk->find_superblock()->incarnation; incarnation != target.incarnation()) {
@@ -176,7 +194,7 @@ Result<Disk*> DiskService::find_lane_member(const wire::LaneTarget& target) cons
 }
 
 Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Message<wire::AppendSliceRequest> request) {
-  CO_ASSIGN_OR_RETURN(Disk * disk, find_lane_member(request.body.target()));
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_lane_member(request.body.target()));
   disk->get_scheduler().record_journal_append();
   CO_RETURN_IF_ERROR(co_await disk->get_lanes().append(request.body, flatten(request.payload)));
   Message<wire::AppendSliceResponse> response;
@@ -185,7 +203,7 @@ Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Messa
 }
 
 Task<Result<Message<wire::RenewLeaseResponse>>> DiskService::renew_lease(Message<wire::RenewLeaseRequest> request) {
-  CO_ASSIGN_OR_RETURN(Disk * disk, find_lane_member(request.body.target()));
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_lane_member(request.body.target()));
   Message<wire::RenewLeaseResponse> response;
   CO_ASSIGN_OR_RETURN(response.body, disk->get_lanes().renew_lease(request.body));
   co_return response;
@@ -195,7 +213,7 @@ Task<Result<Message<wire::RecoverLaneResponse>>> DiskService::recover_lane(Messa
   CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_registered_disk(DiskId{request.body.target().disk()}));
   CO_ASSIGN_OR_RETURN(Message<wire::RecoverLaneResponse> response, co_await disk->get_lanes().recover(request.body));
   CO_RETURN_IF_ERROR(disk->cache_registration());
-  if (!find_lane_member(request.body.target())) {
+  if (!check_lane_member(request.body.target())) {
     response.body.set_is_complete(false);
     response.body.set_is_rolled_back(true);
     response.body.clear_first_sequence_since_open();

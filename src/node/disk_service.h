@@ -2,7 +2,11 @@
 //
 // Fragment reads, deletes and measurements need only an open disk. All else waits for its registration, which tells
 // the disk of a rollback and of its machine. For writes and lease renewals, a cached registration suffices.
+//
+// Fragment reads, scrubs, appends and renewals run on the thread of their connection. All else runs on the main thread.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include "chunk/damage_reporter.h"
 #include "node/disk_set.h"
@@ -35,12 +39,14 @@ class DiskService : public LocalFragmentService {
   Task<Result<Disk*>> find_readable_disk(DiskId id);
   Task<Result<BufferChain>> read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
                                       const wire::ChunkId& chunk);
-  Result<Disk*> find_lane_member(const wire::LaneTarget& target) const;
+  Task<Result<Disk*>> find_lane_member(const wire::LaneTarget& target);
+  Result<Disk*> check_lane_member(const wire::LaneTarget& target) const;
 
   Runtime& runtime_;
   DiskSet& disks_;
   DamageReporter& damage_reporter_;
-  std::array<std::map<DiskId, Disk*>, kMaxThreadCount> readable_disks_;
+  // By thread index. A Disk is never destroyed, so a thread asks the main thread for it only once.
+  std::array<absl::flat_hash_map<DiskId, Disk*>, kMaxThreadCount> known_disks_;
 };
 
 }  // namespace strew

@@ -39,7 +39,8 @@ struct Node::State {
   MapRelay map_relay{runtime, rpc, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
   TaskScope scope{runtime};
-  BulkThreads threads{runtime, settings.bulk_thread_count};
+  WorkerThreads threads{runtime, settings.bulk_thread_count,
+                        settings.latency_thread_count > 1 ? settings.latency_thread_count : 0};
 };
 
 Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<wire::ProbeNodeRequest> request) {

@@ -9,7 +9,7 @@
 namespace strew {
 
 // Each channel has its own connection to a peer, so that bulk transfers do not queue ahead of small requests. A server
-// moves all but kForeground to its bulk threads.
+// moves kForeground to its latency threads, and the others to its bulk threads.
 enum class Channel : uint8_t { kForeground, kBulk, kBackground };
 
 // The connections on which a process requires TLS. It also uses TLS whenever its peer requires it.

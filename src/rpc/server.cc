@@ -35,11 +35,21 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 Task<> RpcServer::start_connection(std::unique_ptr<Socket> socket) {
   Result<AuthenticatedSocket> client = co_await authenticate_client(std::move(socket));
   if (!client) co_return log_protocol_error(client.error());
+  const size_t thread_index = choose_thread_index(client->channel);
+  if (thread_index == 0) co_return co_await serve_connection(std::move(client->socket));
+  runtime_.get_thread(thread_index).spawn([this, owned = std::move(client->socket)]() mutable {
+    return serve_connection(std::move(owned));
+  });
+}
+
+// Takes the threads of the channel's kind in rotation, or the main thread if there is none.
+size_t RpcServer::choose_thread_index(Channel channel) {
+  if (channel == Channel::kForeground) {
+    const size_t thread_count = runtime_.get_latency_thread_count();
+    return thread_count == 0 ? 0 : kFirstLatencyThreadIndex + foreground_connection_count_++ % thread_count;
+  }
   const size_t thread_count = runtime_.get_bulk_thread_count();
-  if (client->channel == Channel::kForeground || thread_count == 0)
-    co_return co_await serve_connection(std::move(client->socket));
-  runtime_.get_thread(1 + bulk_connection_count_++ % thread_count)
-      .spawn([this, owned = std::move(client->socket)]() mutable { return serve_connection(std::move(owned)); });
+  return thread_count == 0 ? 0 : 1 + bulk_connection_count_++ % thread_count;
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {

@@ -1,8 +1,8 @@
 // Serves calls from authenticated peers.
 //
-// Handlers start in the order in which requests have credit and finish arriving, run concurrently, and run to
-// completion even if the caller has gone. Destroying the server cancels them, so it is declared after everything that
-// they use, and before the BulkThreads.
+// The handlers of one connection and affinity start in the order in which requests have credit and finish arriving, run
+// concurrently, and run to completion even if the caller has gone. Destroying the server cancels them, so it is
+// declared after everything that they use, and before the WorkerThreads.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -31,7 +31,9 @@ class RpcServer {
   // Accepts connections from now on.
   Result<> listen(const std::string& address);
 
-  enum class Affinity : uint8_t { kMainThread, kConnectionThread };
+  // Where a handler runs. kLatencyThread is the thread of the connection, unless that is a bulk thread, whose requests
+  // go to the main thread.
+  enum class Affinity : uint8_t { kMainThread, kLatencyThread, kConnectionThread };
 
   template <typename Request>
   using DemandFunction = RequestDemand (*)(const Request&);
@@ -41,7 +43,8 @@ class RpcServer {
   void add_handler(Method<Request, Response> method, std::type_identity_t<Handler<Request, Response>> handler,
                    std::type_identity_t<DemandFunction<Request>> get_demand = nullptr,
                    Affinity affinity = Affinity::kMainThread) {
-    if (affinity == Affinity::kMainThread) handler = bind_to_main_thread<Request, Response>(std::move(handler));
+    if (affinity != Affinity::kConnectionThread)
+      handler = bind_to_thread<Request, Response>(std::move(handler), affinity);
     auto dispatcher = [this, handler = std::move(handler), get_demand](std::shared_ptr<ServerConnection> connection,
                                                                        Frame& frame) {
       return serve_call<Request, Response>(handler, get_demand, std::move(connection), frame);
@@ -58,9 +61,12 @@ class RpcServer {
   };
 
   template <typename Request, typename Response>
-  Handler<Request, Response> bind_to_main_thread(Handler<Request, Response> unbound) {
-    return [this, handler = std::move(unbound)](Message<Request> request) {
-      if (Executor::get_current_thread_index() == 0) return handler(std::move(request));
+  Handler<Request, Response> bind_to_thread(Handler<Request, Response> unbound, Affinity affinity) {
+    return [this, handler = std::move(unbound), affinity](Message<Request> request) {
+      const ThreadKind kind = Executor::get_current_thread_kind();
+      if (kind == ThreadKind::kMain || (kind == ThreadKind::kLatency && affinity == Affinity::kLatencyThread)) {
+        return handler(std::move(request));
+      }
       return runtime_.get_main_thread().run(
           [&handler, owned = std::move(request)]() mutable { return handler(std::move(owned)); });
     };
@@ -94,6 +100,7 @@ class RpcServer {
   Task<> accept_connections(std::unique_ptr<Listener> listener);
   Task<> serve_connection(std::unique_ptr<Socket> socket);
   Task<> start_connection(std::unique_ptr<Socket> socket);
+  size_t choose_thread_index(Channel channel);
   Task<Result<AuthenticatedSocket>> authenticate_client(std::unique_ptr<Socket> socket);
   Task<> monitor_connection(ServerConnection& connection);
   Result<> dispatch_frame(const std::shared_ptr<ServerConnection>& connection, Frame& frame);
@@ -109,6 +116,7 @@ class RpcServer {
   std::map<uint64_t, Event*> handshakes_;  // By age. Setting the event ends the handshake.
   uint64_t next_handshake_id_ = 0;
   size_t bulk_connection_count_ = 0;
+  size_t foreground_connection_count_ = 0;
   std::atomic<TimePoint> next_log_time_{};
   TaskScope scope_;
 };

@@ -8,10 +8,9 @@
 #include <mutex>
 #include <string_view>
 
-namespace strew {
+#include "runtime/thread_index.h"
 
-// A main thread and its bulk threads.
-inline constexpr size_t kMaxThreadCount = 17;
+namespace strew {
 
 class EventCounts {
  public:

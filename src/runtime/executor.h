@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "base/units.h"
+#include "runtime/thread_index.h"
 
 namespace strew {
 
@@ -55,8 +56,9 @@ class Executor {
   virtual void post(Function function) = 0;
   // Whether the caller runs inside this loop.
   bool is_current() const;
-  // Of the loop that the caller runs in: 0 for a main thread, and from 1 for its bulk threads.
+  // Of the loop that the caller runs in. Code outside any loop counts as the main thread.
   static size_t get_current_thread_index();
+  static ThreadKind get_current_thread_kind() { return get_thread_kind(get_current_thread_index()); }
 
   // Up to this many times in a loop iteration, I/O that has completed meanwhile is handled before the deferred
   // coroutines run. That enlarges the batches of a saturated loop, and costs an idle one nothing.

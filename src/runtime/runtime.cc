@@ -22,13 +22,21 @@ Task<Result<>> Device::read_spans(DeviceSpans spans, Buffer destination) {
 }
 
 Runtime::Runtime(size_t thread_index) : Executor(thread_index) {
-  threads_[0] = std::make_unique<Thread>(*this, thread_epoch_);
+  threads_[0] = std::make_unique<Thread>(*this, thread_index, thread_epoch_);
 }
 
 Runtime::~Runtime() = default;
 
 Thread& Runtime::choose_bulk_thread() {
   return get_thread(bulk_thread_count_ == 0 ? 0 : 1 + choice_count_++ % bulk_thread_count_);
+}
+
+std::vector<size_t> Runtime::list_worker_thread_indexes() const {
+  std::vector<size_t> indexes;
+  indexes.reserve(bulk_thread_count_ + latency_thread_count_);
+  for (size_t rank = 0; rank < bulk_thread_count_; ++rank) indexes.push_back(1 + rank);
+  for (size_t rank = 0; rank < latency_thread_count_; ++rank) indexes.push_back(kFirstLatencyThreadIndex + rank);
+  return indexes;
 }
 
 }  // namespace strew

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -88,7 +89,7 @@ class Device {
 
 class Thread;
 
-// It is also the executor of the main thread. Its bulk threads (runtime/thread.h) may use everything else, except
+// It is also the executor of the main thread. Its worker threads (runtime/thread.h) may use everything else, except
 // listen and open_device.
 class Runtime : public Executor, public EventCounts {
  public:
@@ -115,20 +116,24 @@ class Runtime : public Executor, public EventCounts {
   size_t get_bulk_thread_count() const { return bulk_thread_count_; }
   // Returns the bulk threads in rotation, or the main thread if there is none.
   Thread& choose_bulk_thread();
+  size_t get_latency_thread_count() const { return latency_thread_count_; }
+  // Those of the bulk threads, and then those of the latency threads.
+  std::vector<size_t> list_worker_thread_indexes() const;
 
  protected:
-  // The loop lasts as long as the runtime, and is reused by later BulkThreads.
-  virtual Executor& start_bulk_loop(size_t thread_index) = 0;
+  // The loop lasts as long as the runtime, and is reused by later WorkerThreads.
+  virtual Executor& start_worker_loop(size_t thread_index) = 0;
   // Returns after function has run on that loop.
-  virtual void call_on_bulk_loop(size_t thread_index, Function function) = 0;
+  virtual void call_on_worker_loop(size_t thread_index, Function function) = 0;
 
  private:
-  friend class BulkThreads;
+  friend class WorkerThreads;
 
   std::array<std::unique_ptr<Thread>, kMaxThreadCount> threads_;
   size_t bulk_thread_count_ = 0;
+  size_t latency_thread_count_ = 0;
   std::atomic<size_t> choice_count_ = 0;
-  std::atomic<uint64_t> thread_epoch_ = 0;  // Odd while a BulkThreads exists.
+  std::atomic<uint64_t> thread_epoch_ = 0;  // Odd while a WorkerThreads exists.
 };
 
 }  // namespace strew

@@ -4,11 +4,8 @@
 
 namespace strew {
 
-// A function that was posted for an earlier BulkThreads may refer to destroyed objects.
 void Thread::spawn(TaskFunction function) {
-  executor_.post([this, epoch = epoch_.load(), owned = std::move(function)]() mutable {
-    if (epoch % 2 == 1 && epoch == epoch_) scope_.spawn(std::move(owned));
-  });
+  post([this, owned = std::move(function)]() mutable { scope_.spawn(std::move(owned)); });
 }
 
 Task<> Thread::run_remotely(TaskFunction function) {
@@ -33,23 +30,28 @@ Task<> Thread::run_remotely(TaskFunction function) {
   co_await call->answered.wait();
 }
 
-BulkThreads::BulkThreads(Runtime& runtime, size_t thread_count) : runtime_(runtime) {
-  STREW_CHECK(thread_count < kMaxThreadCount && runtime.thread_epoch_ % 2 == 0);
-  for (size_t index = 1; index <= thread_count; ++index) {
+WorkerThreads::WorkerThreads(Runtime& runtime, size_t bulk_thread_count, size_t latency_thread_count)
+    : runtime_(runtime) {
+  STREW_CHECK(bulk_thread_count <= kMaxBulkThreadCount && latency_thread_count <= kMaxLatencyThreadCount);
+  STREW_CHECK(runtime.thread_epoch_ % 2 == 0);
+  runtime.bulk_thread_count_ = bulk_thread_count;
+  runtime.latency_thread_count_ = latency_thread_count;
+  for (const size_t index : runtime.list_worker_thread_indexes()) {
     std::unique_ptr<Thread>& thread = runtime.threads_[index];
-    if (thread == nullptr) thread = std::make_unique<Thread>(runtime.start_bulk_loop(index), runtime.thread_epoch_);
+    if (thread == nullptr)
+      thread = std::make_unique<Thread>(runtime.start_worker_loop(index), index, runtime.thread_epoch_);
   }
-  runtime.bulk_thread_count_ = thread_count;
   ++runtime.thread_epoch_;
 }
 
-BulkThreads::~BulkThreads() {
+WorkerThreads::~WorkerThreads() {
   ++runtime_.thread_epoch_;
-  for (size_t index = 1; index <= runtime_.bulk_thread_count_; ++index) {
-    runtime_.call_on_bulk_loop(index, [&] { runtime_.get_thread(index).get_scope().cancel_all(); });
+  for (const size_t index : runtime_.list_worker_thread_indexes()) {
+    runtime_.call_on_worker_loop(index, [&] { runtime_.get_thread(index).get_scope().cancel_all(); });
   }
   runtime_.get_main_thread().get_scope().cancel_all();
   runtime_.bulk_thread_count_ = 0;
+  runtime_.latency_thread_count_ = 0;
 }
 
 }  // namespace strew

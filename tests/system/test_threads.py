@@ -10,7 +10,8 @@ from bench.rebuild_measurement import time_rebuild
 from inspection import wait_for_disk_state
 from support import assert_fully_redundant, create_filled_load
 
-SETTINGS = ("cluster.encryption=always", "local.nbd_transport=tls", "node.bulk_threads=2", "gateway.threads=2")
+SETTINGS = ("cluster.encryption=always", "local.nbd_transport=tls", "node.bulk_threads=2",
+            "node.latency_threads=2", "gateway.threads=2")
 
 
 def test_encrypted_rebuilds_and_shutdowns_under_load_have_no_data_race(start_cluster):

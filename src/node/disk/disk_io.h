@@ -18,7 +18,7 @@
 
 namespace strew {
 
-// Bulk threads may call the reads, write and has_failed.
+// Worker threads may call the reads, write and has_failed, and get_status after has_failed has returned true.
 class DiskIo {
  public:
   // The disk fails at this many disjoint unreadable extents within kReadErrorWindow.

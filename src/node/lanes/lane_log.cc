@@ -4,6 +4,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "runtime/thread.h"
+
 namespace strew {
 namespace {
 
@@ -25,7 +27,7 @@ Task<Result<>> LaneLog::open(std::function<void()> on_damage) {
   for (const auto& [nonce, segment] : catalog_.get_state().segments) segments.push_back(segment);
   for (SegmentRecord& segment : segments) CO_RETURN_IF_ERROR(co_await recover_segment(std::move(segment), on_damage));
   allocate_standby(1);
-  scope_.spawn(io_.fail_on_error(write_commits(), slices_finished_));
+  scope_.spawn(seal_old_segments());
   co_return {};
 }
 
@@ -46,18 +48,13 @@ Task<Result<>> LaneLog::recover_segment(SegmentRecord segment, const std::functi
 }
 
 Task<Result<uint64_t>> LaneLog::verify_segment(uint64_t nonce) {
-  const DiskExtents& extents = catalog_.get_state().segments.at(nonce).extents;
-  const uint64_t sector_count = segment_ && segment_->nonce == nonce ? segment_->end_sector : count_sectors(extents);
-  CommitRegion region{slice_extents(extents, 0, sector_count), nonce};
+  const SegmentRecord& segment = catalog_.get_state().segments.at(nonce);
+  const uint64_t sector_count = segment.is_sealed ? count_sectors(segment.extents) : written_sector_count_.load();
+  CommitRegion region{slice_extents(segment.extents, 0, sector_count), nonce};
   const auto ignore_commit = [](const Commit& /*commit*/) { return Result<>(); };
   CO_RETURN_IF_ERROR(
       co_await replay_commits(io_, region, sector_count, kMaxCommitSectors, ignore_commit, wire::TRAFFIC_SCRUB));
   co_return sector_count;
-}
-
-void LaneLog::request_seal() {
-  seal_deadline_ = io_.get_runtime().now();
-  slice_enqueued_.notify_all();
 }
 
 Result<> LaneLog::parse_commit(uint64_t segment_nonce, const Commit& commit) {
@@ -70,46 +67,95 @@ Result<> LaneLog::parse_commit(uint64_t segment_nonce, const Commit& commit) {
   return {};
 }
 
-void LaneLog::enqueue(SliceKey key, Buffer slice) {
+uint64_t LaneLog::enqueue(SliceKey key, Buffer slice) {
   STREW_CHECK(slice.size() <= kMaxSliceBytes);
+  const MutexLock lock(mutex_);
   queue_.push_back({{key, slice.size()}, std::move(slice)});
-  slice_enqueued_.notify_all();
+  start_writer();
+  return ++enqueued_count_;
+}
+
+Task<Result<>> LaneLog::flush(uint64_t ticket) {
+  if (!io_.has_failed()) co_await finished_ticket_.wait_until_reached(ticket);
+  co_return io_.has_failed() ? io_.get_status() : Result<>();
 }
 
 Task<Result<>> LaneLog::flush() {
-  const uint64_t enqueued_count = finished_count_ + queue_.size();
-  while (finished_count_ < enqueued_count) {
-    CO_RETURN_IF_ERROR(io_.get_status());
-    co_await slices_finished_.wait();
-  }
-  co_return {};
+  const MutexLock lock(mutex_);
+  return flush(enqueued_count_);
 }
 
-Task<Result<>> LaneLog::write_commits() {
+// The writer suspends before it takes the mutex.
+void LaneLog::start_writer() {
+  if (std::exchange(has_writer_, true)) return;
+  const bool is_on_main_thread = Executor::get_current_thread_kind() == ThreadKind::kMain;
+  (is_on_main_thread ? scope_ : io_.get_runtime().get_current_thread().get_scope()).spawn(run_writer());
+}
+
+// After a failure, has_writer_ stays set, so that nothing more is written.
+Task<> LaneLog::run_writer() {
+  Thread& main_thread = io_.get_runtime().get_main_thread();
   while (true) {
-    if (!queue_.empty()) {
-      co_await defer_until_idle();
-      CO_RETURN_IF_ERROR(co_await write_commit());
-    } else {
-      co_await slice_enqueued_.wait(seal_deadline_);
+    co_await defer_until_idle();
+    const WriterStep step = take_writer_step();
+    if (step.should_seal) co_await main_thread.run([this] { return seal_segment_if_old(); });
+    if (step.should_write) {
+      if (const Result<> written = co_await write_commit(); !written) {
+        co_await main_thread.run([this, error = written.error()]() -> Task<> { co_return io_.fail(error); });
+        co_return finished_ticket_.raise_to(UINT64_MAX);
+      }
     }
-    if (io_.get_runtime().now() < seal_deadline_) continue;
-    // The segment did not fill in its lifetime, so the load has fallen.
-    next_segment_sectors_ = segment_ ? segment_->end_sector : 0;
-    seal_deadline_ = segment_ ? io_.get_runtime().now() + settings_.max_segment_age : kNoDeadline;
-    close_segment();
-    if (standby_ && queue_.empty() &&
-        count_sectors(standby_->region.extents) > clamp_segment_sectors(2 * next_segment_sectors_)) {
-      free_standby();
-    }
-    if (!standby_) allocate_standby(1);
+    if (!step.should_write && !step.should_seal) co_return;
   }
+}
+
+// If there is nothing to do, another thread may start a writer at once, so the caller must end.
+LaneLog::WriterStep LaneLog::take_writer_step() {
+  const MutexLock lock(mutex_);
+  std::ranges::move(queue_, std::back_inserter(taken_slices_));
+  queue_.clear();
+  const WriterStep step{.should_write = !taken_slices_.empty(), .should_seal = std::exchange(is_seal_due_, false)};
+  has_writer_ = step.should_write || step.should_seal;
+  return step;
+}
+
+Task<> LaneLog::seal_old_segments() {
+  while (true) {
+    while (io_.get_runtime().now() < seal_deadline_) co_await seal_deadline_changed_.wait(seal_deadline_);
+    {
+      const MutexLock lock(mutex_);
+      is_seal_due_ = true;
+      start_writer();
+    }
+    co_await seal_deadline_changed_.wait();
+  }
+}
+
+// The writer may have opened another segment since the seal became due.
+Task<> LaneLog::seal_segment_if_old() {
+  if (io_.get_runtime().now() < seal_deadline_) co_return;
+  // The segment did not fill in its lifetime, so the load has fallen.
+  next_segment_sectors_ = segment_ ? segment_->end_sector : 0;
+  set_seal_deadline(segment_ ? io_.get_runtime().now() + settings_.max_segment_age : kNoDeadline);
+  close_segment();
+  if (standby_ && taken_slices_.empty() &&
+      count_sectors(standby_->region.extents) > clamp_segment_sectors(2 * next_segment_sectors_)) {
+    free_standby();
+  }
+  if (!standby_) allocate_standby(1);
+}
+
+void LaneLog::set_seal_deadline(TimePoint deadline) {
+  assert_main_thread();
+  seal_deadline_ = deadline;
+  seal_deadline_changed_.notify_all();
 }
 
 Task<Result<>> LaneLog::write_commit() {
   if (!segment_ || segment_->get_free_sector_count() < measure_commit(kMaxCommitSectors).second) {
+    const uint64_t min_sector_count = count_commit_sectors(sizeof(SliceHeader) + taken_slices_.front().content.size());
     CO_RETURN_IF_ERROR(
-        co_await open_segment(count_commit_sectors(sizeof(SliceHeader) + queue_.front().content.size())));
+        co_await io_.get_runtime().get_main_thread().run([=, this] { return open_segment(min_sector_count); }));
   }
   if (!segment_) {
     io_.get_runtime().count_event("lanes.no_space");
@@ -119,8 +165,8 @@ Task<Result<>> LaneLog::write_commit() {
   const size_t slice_count = measure_commit(std::min(kMaxCommitSectors, segment_->get_free_sector_count())).first;
   commit_pieces_.clear();
   for (size_t index = 0; index < slice_count; ++index) {
-    commit_pieces_.push_back(get_value_bytes(queue_[index].header));
-    commit_pieces_.push_back(queue_[index].content);
+    commit_pieces_.push_back(get_value_bytes(taken_slices_[index].header));
+    commit_pieces_.push_back(taken_slices_[index].content);
   }
   auto offset = static_cast<uint32_t>(get_payload_stream_offset(segment_->end_sector));
   const Result<> appended = co_await append_commit(io_, *segment_, commit_pieces_, wire::TRAFFIC_CLIENT);
@@ -129,8 +175,9 @@ Task<Result<>> LaneLog::write_commit() {
     co_return {};
   }
   CO_RETURN_IF_ERROR(appended);
+  written_sector_count_ = segment_->end_sector;
   for (size_t index = 0; index < slice_count; ++index) {
-    const SliceHeader& header = queue_[index].header;
+    const SliceHeader& header = taken_slices_[index].header;
     offset += sizeof(SliceHeader);
     on_durable_(header.key, {segment_->nonce, offset, static_cast<uint32_t>(header.size_bytes)});
     offset += header.size_bytes;
@@ -139,11 +186,11 @@ Task<Result<>> LaneLog::write_commit() {
   co_return {};
 }
 
-// Returns how many queued slices fit in a commit of at most max_sector_count, and how many sectors they take.
+// Returns how many taken slices fit in a commit of at most max_sector_count, and how many sectors they take.
 std::pair<size_t, uint64_t> LaneLog::measure_commit(uint64_t max_sector_count) const {
   size_t slice_count = 0;
   uint64_t payload_bytes = 0;
-  for (const QueuedSlice& slice : queue_) {
+  for (const QueuedSlice& slice : taken_slices_) {
     const uint64_t slice_bytes = sizeof(SliceHeader) + slice.content.size();
     if (payload_bytes + slice_bytes > get_commit_capacity_bytes(max_sector_count)) break;
     payload_bytes += slice_bytes;
@@ -153,9 +200,9 @@ std::pair<size_t, uint64_t> LaneLog::measure_commit(uint64_t max_sector_count) c
 }
 
 void LaneLog::finish_slices(size_t slice_count) {
-  queue_.erase(queue_.begin(), queue_.begin() + slice_count);
+  taken_slices_.erase(taken_slices_.begin(), taken_slices_.begin() + slice_count);
   finished_count_ += slice_count;
-  slices_finished_.notify_all();
+  finished_ticket_.raise_to(finished_count_);
 }
 
 // Leaves segment_ empty if the disk has fewer than min_sector_count free sectors.
@@ -174,7 +221,8 @@ Task<Result<>> LaneLog::open_segment(uint64_t min_sector_count) {
   }
   const uint64_t catalog_ticket = standby_->catalog_ticket;
   segment_ = std::move(std::exchange(standby_, std::nullopt)->region);
-  seal_deadline_ = io_.get_runtime().now() + settings_.max_segment_age;
+  written_sector_count_ = 0;
+  set_seal_deadline(io_.get_runtime().now() + settings_.max_segment_age);
   allocate_standby(1);
   co_return co_await catalog_.sync(catalog_ticket);
 }

@@ -5,16 +5,19 @@
 // - A segment is written only after its catalog record is durable. A standby segment is allocated ahead, so that an
 //   append does not wait for that.
 // - A sealed segment consists of intact commits only. Anything else in it is damage.
+// - At most one writer task exists. It runs on the thread that needed it, so an append to an idle disk involves no
+//   other thread. It alone changes the segment in use, and calls the main thread for all that touches the catalog.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
 
 #include "node/catalog/catalog.h"
+#include "runtime/shared_counter.h"
+#include "runtime/thread_safety.h"
 
 namespace strew {
 
@@ -37,10 +40,11 @@ struct SliceLocation {
   uint32_t size_bytes = 0;
 };
 
+// Any thread may call enqueue and flush. The other calls belong to the main thread.
 class LaneLog {
  public:
-  // on_durable is called for each slice that open finds, and for each that becomes durable later. on_sealed is called
-  // after a segment has been sealed.
+  // on_durable is called for each slice that open finds, and on any thread for each that becomes durable later.
+  // on_sealed is called on the main thread after a segment has been sealed. The log holds no lock during either.
   LaneLog(DiskIo& io, Catalog& catalog, const DiskSettings& settings,
           std::function<void(SliceKey, SliceLocation)> on_durable, std::function<void()> on_sealed)
       : io_(io),
@@ -53,16 +57,19 @@ class LaneLog {
   // Reads and seals all segments. on_damage is called before a damaged segment is sealed.
   Task<Result<>> open(std::function<void()> on_damage);
 
-  void enqueue(SliceKey key, Buffer slice);
-  // Waits until each slice enqueued so far is durable, or was discarded because the disk is full.
+  // Returns a ticket for flush. It calls no callback, so the caller may hold a lock.
+  uint64_t enqueue(SliceKey key, Buffer slice);
+  // Waits until each slice up to the ticket, or else each so far, is durable, or was discarded because the disk is
+  // full.
+  Task<Result<>> flush(uint64_t ticket);
   Task<Result<>> flush();
   // A corrupt slice returns kCorrupt in its element. The segments must not be deleted meanwhile.
   Task<Result<std::vector<Result<Buffer>>>> read(std::vector<SliceLocation> locations,
                                                  wire::TrafficClass traffic_class);
-  // Checks the commits of a segment as open does, and returns their number of sectors.
+  // Checks the commits of a segment that has a durable slice, as open does, and returns their number of sectors.
   Task<Result<uint64_t>> verify_segment(uint64_t nonce);
   // The segment in use is sealed after the current commit.
-  void request_seal();
+  void request_seal() { set_seal_deadline(io_.get_runtime().now()); }
 
  private:
   struct QueuedSlice {
@@ -74,10 +81,20 @@ class LaneLog {
     uint64_t catalog_ticket = 0;
   };
 
+  struct WriterStep {
+    bool should_write = false;
+    bool should_seal = false;
+  };
+
   Task<Result<>> recover_segment(SegmentRecord segment, const std::function<void()>& on_damage);
   Result<> parse_commit(uint64_t segment_nonce, const Commit& commit);
-  Task<Result<>> write_commits();
+  void start_writer() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Task<> run_writer();
+  WriterStep take_writer_step();
   Task<Result<>> write_commit();
+  Task<> seal_old_segments();
+  Task<> seal_segment_if_old();
+  void set_seal_deadline(TimePoint deadline);
   Task<Result<>> open_segment(uint64_t min_sector_count);
   void seal_segment(const CommitRegion& region);
   void close_segment();
@@ -92,15 +109,26 @@ class LaneLog {
   const DiskSettings& settings_;
   std::function<void(SliceKey, SliceLocation)> on_durable_;
   std::function<void()> on_sealed_;
-  std::deque<QueuedSlice> queue_;
-  uint64_t finished_count_ = 0;
+
+  Mutex mutex_;
+  std::vector<QueuedSlice> queue_ ABSL_GUARDED_BY(mutex_);
+  uint64_t enqueued_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_writer_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_seal_due_ ABSL_GUARDED_BY(mutex_) = false;
+  SharedCounter finished_ticket_{io_.get_runtime()};  // UINT64_MAX once the writer has seen the disk fail.
+  std::atomic<uint64_t> written_sector_count_ = 0;    // Of the segment in use.
+
+  // These belong to the writer.
+  std::deque<QueuedSlice> taken_slices_;  // They precede those in queue_.
   std::optional<CommitRegion> segment_;
+  std::vector<Bytes> commit_pieces_;
+  uint64_t finished_count_ = 0;
+
+  // These belong to the main thread.
   std::optional<Standby> standby_;
   TimePoint seal_deadline_ = kNoDeadline;
   uint64_t next_segment_sectors_ = 0;
-  std::vector<Bytes> commit_pieces_;
-  Condition slice_enqueued_;
-  Condition slices_finished_;
+  Condition seal_deadline_changed_;
   TaskScope scope_;
 };
 

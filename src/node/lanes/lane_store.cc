@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/thread.h"
+
 namespace strew {
 namespace {
 
@@ -34,17 +36,21 @@ LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
     : io_(io),
       catalog_(catalog),
       settings_(settings),
-      log_(io, catalog, settings, std::bind_front(&LaneStore::index_slice, this), [this] { has_garbage_.set(); }),
+      log_(io, catalog, settings, std::bind_front(&LaneStore::index_slice, this), [this] { signal_garbage(); }),
       scope_(io.get_runtime()) {}
 
 Task<Result<>> LaneStore::open(std::string path) {
-  open_id_ = io_.generate_nonce();
-  floor_ = catalog_.get_state().lane_floor;
-  for (const auto& [id, record] : catalog_.get_state().lanes) {
-    lanes_[id] = {.record = record, .first_uncorrupted_sequence = record.is_incomplete ? UINT64_MAX : 0};
+  {
+    const MutexLock lock(mutex_);
+    open_id_ = io_.generate_nonce();
+    floor_ = catalog_.get_state().lane_floor;
+    damage_end_lane_ = catalog_.get_state().lane_damage.end_lane;
+    for (const auto& [id, record] : catalog_.get_state().lanes) {
+      lanes_[id] = {.record = record, .first_uncorrupted_sequence = record.is_incomplete ? UINT64_MAX : 0};
+    }
   }
   CO_RETURN_IF_ERROR(co_await log_.open([&] { record_damaged_segment(path); }));
-  has_garbage_.set();
+  signal_garbage();
   scope_.spawn(reclaim_space());
   scope_.spawn(scrub_segments());
   co_return {};
@@ -53,15 +59,20 @@ Task<Result<>> LaneStore::open(std::string path) {
 void LaneStore::record_damaged_segment(const std::string& path) {
   io_.get_runtime().count_event("lanes.damaged_segment");
   io_.get_runtime().get_logger().warn("lane_segment_damaged path={}", path);
-  catalog_.append(LaneDamageRecord{kAllLanes});
+  const MutexLock lock(mutex_);
+  record_damage(kAllLanes);
+}
+
+void LaneStore::record_damage(LaneId end_lane) {
+  catalog_.append(LaneDamageRecord{end_lane});
+  damage_end_lane_ = catalog_.get_state().lane_damage.end_lane;
 }
 
 void LaneStore::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                                       const wire::NodeHeartbeatResponse::Disk& entry) {
   const LaneFloor floor = make_lane_floor(reply, entry);
-  if (catalog_.get_state().lane_damage.end_lane == kAllLanes) {
-    catalog_.append(LaneDamageRecord{floor.next_lane});
-  }
+  const MutexLock lock(mutex_);
+  if (damage_end_lane_ == kAllLanes) record_damage(floor.next_lane);
   raise_floor(floor);
   if (first_lane_since_open_) return;
   first_lane_since_open_ = floor.next_lane;
@@ -75,6 +86,7 @@ void LaneStore::fence_closed_lanes(const wire::NodeHeartbeatResponse::Disk& entr
 }
 
 void LaneStore::save_fences(wire::NodeHeartbeatResponse& registration) const {
+  const MutexLock lock(mutex_);
   wire::NodeHeartbeatResponse::Disk& entry = *registration.mutable_disks(0);
   registration.set_next_lane(std::to_underlying(floor_.next_lane));
   for (const LaneId id : floor_.live_lanes) entry.add_live_lanes(std::to_underlying(id));
@@ -85,6 +97,7 @@ void LaneStore::save_fences(wire::NodeHeartbeatResponse& registration) const {
 
 // Unlike a heartbeat reply, it does not tell which lanes exist.
 void LaneStore::restore_fences(const wire::NodeHeartbeatResponse& registration) {
+  const MutexLock lock(mutex_);
   raise_floor(make_lane_floor(registration, registration.disks(0)));
   fence_closed_lanes(registration.disks(0));
 }
@@ -92,11 +105,16 @@ void LaneStore::restore_fences(const wire::NodeHeartbeatResponse& registration) 
 void LaneStore::raise_floor(const LaneFloor& floor) {
   floor_.merge(floor);
   // Each new lane in the cluster raises the floor. It needs a write only where it replaces the state of a lane.
-  const size_t retired_count = std::erase_if(lanes_, [this](auto& entry) {
-    if (!floor_.is_retired(entry.first)) return false;
-    for (const auto& [sequence, location] : entry.second.slices) release_slice(location);
-    return true;
-  });
+  size_t retired_count = 0;
+  for (auto entry = lanes_.begin(); entry != lanes_.end();) {
+    if (!floor_.is_retired(entry->first)) {
+      ++entry;
+      continue;
+    }
+    for (const auto& [sequence, location] : entry->second.slices) release_slice(location);
+    entry = lanes_.erase(entry);
+    ++retired_count;
+  }
   if (retired_count == 0) return;
   io_.get_runtime().count_event("lanes.retired", retired_count);
   append_lane_floor(catalog_, floor_);
@@ -139,26 +157,48 @@ Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer
     co_return make_error(ErrorCode::kInvalidArgument, "the slice has {} bytes, which is not between 1 and {}",
                          slice.size(), kMaxSliceBytes);
   }
+  CO_ASSIGN_OR_RETURN(const uint64_t ticket, enqueue_slice(request, std::move(slice)));
+  CO_RETURN_IF_ERROR(co_await log_.flush(ticket));
   const SliceKey key{LaneId{request.target().lane()}, request.sequence()};
-  CO_ASSIGN_OR_RETURN(const Lane* lane, admit_to_lane(request.target(), request.truncation(), request.is_spare()));
-  if (key.sequence >= lane->record.truncation && !lane->slices.contains(key.sequence)) {
-    log_.enqueue(key, std::move(slice));
-    CO_RETURN_IF_ERROR(co_await log_.flush());
-    lane = find_lane(key.lane);
-    if (lane == nullptr) co_return make_retired_error(key.lane);
+  switch (get_slice_state(key)) {
+    case SliceState::kDurable:
+      co_return {};
+    case SliceState::kTruncated:
+      io_.get_runtime().count_event("lanes.append_below_truncation");
+      co_return co_await io_.get_runtime().get_main_thread().run([this, key] { return sync_truncation(key.lane); });
+    case SliceState::kRetired:
+      co_return make_retired_error(key.lane);
+    case SliceState::kMissing:
+      co_return make_error(ErrorCode::kNoSpace, "the disk has no free space for a slice");
   }
-  if (key.sequence < lane->record.truncation) {
-    io_.get_runtime().count_event("lanes.append_below_truncation");
-    record_lane(*lane);
-    co_return co_await catalog_.sync();
-  }
-  if (!lane->slices.contains(key.sequence)) {
-    co_return make_error(ErrorCode::kNoSpace, "the disk has no free space for a slice");
-  }
-  co_return {};
+}
+
+// Returns the log's ticket, which is 0 if the slice need not be written.
+Result<uint64_t> LaneStore::enqueue_slice(const wire::AppendSliceRequest& request, Buffer slice) {
+  const MutexLock lock(mutex_);
+  ASSIGN_OR_RETURN(const Lane* lane, admit_to_lane(request.target(), request.truncation(), request.is_spare()));
+  if (request.sequence() < lane->record.truncation || lane->slices.contains(request.sequence())) return 0;
+  return log_.enqueue({lane->record.lane, request.sequence()}, std::move(slice));
+}
+
+// Precondition: the lane has admitted a request.
+LaneStore::SliceState LaneStore::get_slice_state(SliceKey key) const {
+  const MutexLock lock(mutex_);
+  const auto entry = lanes_.find(key.lane);
+  if (entry == lanes_.end()) return SliceState::kRetired;
+  if (key.sequence < entry->second.record.truncation) return SliceState::kTruncated;
+  return entry->second.slices.contains(key.sequence) ? SliceState::kDurable : SliceState::kMissing;
+}
+
+// A lane that was retired meanwhile has its floor in the catalog instead.
+Task<Result<>> LaneStore::sync_truncation(LaneId id) {
+  const MutexLock lock(mutex_);
+  if (const Lane* lane = find_lane(id)) record_lane(*lane);
+  return catalog_.sync();
 }
 
 Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRequest& request) {
+  const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(Lane * lane, admit_to_lane(request.target(), request.truncation()));
   if (io_.get_scheduler().is_hung()) return make_error(ErrorCode::kBusy, "the device is hung");
   lane->journal = JournalId{request.target().journal()};
@@ -168,76 +208,111 @@ Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRe
   }
   wire::RenewLeaseResponse response;
   response.set_open_id(open_id_);
-  response.set_is_damaged(lane->record.is_incomplete || lane->record.lane < catalog_.get_state().lane_damage.end_lane);
+  response.set_is_damaged(lane->record.is_incomplete || lane->record.lane < damage_end_lane_);
   return response;
 }
 
 Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::RecoverLaneRequest& request) {
   const LaneId id{request.target().lane()};
-  if (Lane* lane = find_or_create_lane(id)) {
-    lane->record.is_fenced = true;
-    record_lane(*lane);
-  } else if (!catalog_.get_state().lane_floor.is_retired(id)) {
-    append_lane_floor(catalog_, floor_);  // It serves as the fence.
-  }
+  fence_lane(id);
   if (io_.get_scheduler().is_hung()) co_return make_error(ErrorCode::kBusy, "the device is hung");
   CO_RETURN_IF_ERROR(co_await log_.flush());
 
   const Semaphore::Permit lock = co_await segment_mutex_.acquire();
   Message<wire::RecoverLaneResponse> response;
-  std::vector<std::pair<SliceKey, SliceLocation>> page;
-  if (const Lane* lane = find_lane(id)) {
-    response.body.set_truncation(lane->record.truncation);
-    if (lane->first_sequence_since_open) response.body.set_first_sequence_since_open(*lane->first_sequence_since_open);
-    uint64_t page_bytes = 0;
-    auto slice = lane->slices.lower_bound(request.first_sequence());
-    for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < settings_.max_listing_count;
-         ++slice) {
-      page.emplace_back(SliceKey{id, slice->first}, slice->second);
-      page_bytes += slice->second.size_bytes;
-    }
-    response.body.set_has_more(slice != lane->slices.end());
-  }
+  SliceList page = list_page(id, request.first_sequence(), response.body);
   CO_ASSIGN_OR_RETURN(const auto slices, co_await read_slices(std::move(page), wire::TRAFFIC_CLIENT));
   for (const auto& [key, content] : slices) {
     response.body.add_sequences(key.sequence);
     response.body.add_slice_sizes(content.size());
     response.payload.push_back(content);
   }
-  if (const Lane* lane = find_lane(id); lane != nullptr && id >= catalog_.get_state().lane_damage.end_lane) {
-    response.body.set_is_complete(!lane->record.is_incomplete);
-    response.body.set_first_uncorrupted_sequence(lane->first_uncorrupted_sequence);
-  }
+  report_completeness(id, response.body);
   CO_RETURN_IF_ERROR(co_await catalog_.sync());
   co_return response;
 }
 
-// Returns the intact slices. A corrupt one leaves the index and makes its lane incomplete.
-Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> LaneStore::read_slices(
-    std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class) {
+void LaneStore::fence_lane(LaneId id) {
+  const MutexLock lock(mutex_);
+  if (Lane* lane = find_or_create_lane(id)) {
+    lane->record.is_fenced = true;
+    record_lane(*lane);
+  } else if (!catalog_.get_state().lane_floor.is_retired(id)) {
+    append_lane_floor(catalog_, floor_);  // It serves as the fence.
+  }
+}
+
+LaneStore::SliceList LaneStore::list_page(LaneId id, uint64_t first_sequence, wire::RecoverLaneResponse& response) {
+  const MutexLock lock(mutex_);
+  SliceList page;
+  const Lane* lane = find_lane(id);
+  if (lane == nullptr) return page;
+  STREW_CHECK(lane->record.is_fenced);
+  response.set_truncation(lane->record.truncation);
+  if (lane->first_sequence_since_open) response.set_first_sequence_since_open(*lane->first_sequence_since_open);
+  uint64_t page_bytes = 0;
+  auto slice = lane->slices.lower_bound(first_sequence);
+  for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < settings_.max_listing_count;
+       ++slice) {
+    page.emplace_back(SliceKey{id, slice->first}, slice->second);
+    page_bytes += slice->second.size_bytes;
+  }
+  response.set_has_more(slice != lane->slices.end());
+  return page;
+}
+
+void LaneStore::report_completeness(LaneId id, wire::RecoverLaneResponse& response) {
+  const MutexLock lock(mutex_);
+  const Lane* lane = find_lane(id);
+  if (lane == nullptr || id < damage_end_lane_) return;
+  response.set_is_complete(!lane->record.is_incomplete);
+  response.set_first_uncorrupted_sequence(lane->first_uncorrupted_sequence);
+}
+
+// Returns the intact slices.
+Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> LaneStore::read_slices(SliceList slices,
+                                                                              wire::TrafficClass traffic_class) {
   std::vector<SliceLocation> locations;
   locations.reserve(slices.size());
   for (const auto& [key, location] : slices) locations.push_back(location);
   CO_ASSIGN_OR_RETURN(std::vector<Result<Buffer>> contents, co_await log_.read(std::move(locations), traffic_class));
   std::vector<std::pair<SliceKey, Buffer>> intact_slices;
   for (size_t index = 0; index < slices.size(); ++index) {
-    const SliceKey key = slices[index].first;
     if (contents[index]) {
-      intact_slices.emplace_back(key, std::move(*contents[index]));
-    } else if (Lane* lane = find_lane(key.lane); lane != nullptr && lane->slices.contains(key.sequence)) {
-      io_.get_runtime().count_event("lanes.corrupt_slice");
-      release_slice(lane->slices.extract(key.sequence).mapped());
-      open_id_ = io_.generate_nonce();  // The owner then rewrites its batches.
-      ++corrupt_slice_count_;           // For the controller, because the owner may be unable to reach this node.
-      lane->record.is_incomplete = true;
-      lane->first_uncorrupted_sequence = std::max(lane->first_uncorrupted_sequence, key.sequence + 1);
-      record_lane(*lane);
+      intact_slices.emplace_back(slices[index].first, std::move(*contents[index]));
+    } else {
+      drop_corrupt_slice(slices[index].first);
     }
   }
   co_return intact_slices;
 }
 
+// The slice leaves the index and makes its lane incomplete.
+void LaneStore::drop_corrupt_slice(SliceKey key) {
+  const MutexLock lock(mutex_);
+  Lane* lane = find_lane(key.lane);
+  if (lane == nullptr || !lane->slices.contains(key.sequence)) return;
+  io_.get_runtime().count_event("lanes.corrupt_slice");
+  release_slice(lane->slices.extract(key.sequence).mapped());
+  open_id_ = io_.generate_nonce();  // The owner then rewrites its batches.
+  ++corrupt_slice_count_;           // For the controller, because the owner may be unable to reach this node.
+  lane->record.is_incomplete = true;
+  lane->first_uncorrupted_sequence = std::max(lane->first_uncorrupted_sequence, key.sequence + 1);
+  record_lane(*lane);
+}
+
+bool LaneStore::has_slice(LaneId lane, uint64_t sequence) const {
+  const MutexLock lock(mutex_);
+  return lanes_.contains(lane) && lanes_.at(lane).slices.contains(sequence);
+}
+
+bool LaneStore::is_truncated(LaneId lane, uint64_t sequence) const {
+  const MutexLock lock(mutex_);
+  return lanes_.contains(lane) ? sequence < lanes_.at(lane).record.truncation : floor_.is_retired(lane);
+}
+
 std::vector<JournalId> LaneStore::list_journals_renewed_since(TimePoint time) const {
+  const MutexLock lock(mutex_);
   std::vector<JournalId> journals;
   for (const auto& [id, lane] : lanes_) {
     if (lane.renewal_time >= time) journals.push_back(lane.journal);
@@ -246,6 +321,7 @@ std::vector<JournalId> LaneStore::list_journals_renewed_since(TimePoint time) co
 }
 
 void LaneStore::index_slice(SliceKey key, SliceLocation location) {
+  const MutexLock lock(mutex_);
   Lane* lane = find_or_create_lane(key.lane);
   if (lane == nullptr || key.sequence < lane->record.truncation) return;
   SegmentUsage& usage = usages_[location.segment_nonce];
@@ -259,7 +335,25 @@ void LaneStore::release_slice(const SliceLocation& location) {
   const auto segment = usages_.find(location.segment_nonce);
   segment->second.live_bytes -= sizeof(SliceHeader) + location.size_bytes;
   if (segment->second.live_bytes == 0) usages_.erase(segment);
-  has_garbage_.set();
+  signal_garbage();
+}
+
+void LaneStore::signal_garbage() {
+  if (is_garbage_signaled_ || is_garbage_signaled_.exchange(true)) return;
+  io_.get_runtime().get_main_thread().dispatch([this] { has_garbage_.set(); });
+}
+
+bool LaneStore::is_segment_used(uint64_t nonce) const {
+  const MutexLock lock(mutex_);
+  return usages_.contains(nonce);
+}
+
+std::vector<uint64_t> LaneStore::list_used_segments() const {
+  const MutexLock lock(mutex_);
+  std::vector<uint64_t> nonces;
+  nonces.reserve(usages_.size());
+  for (const auto& [nonce, usage] : usages_) nonces.push_back(nonce);
+  return nonces;
 }
 
 void LaneStore::release_slices_below(Lane& lane, uint64_t sequence) {
@@ -269,6 +363,7 @@ void LaneStore::release_slices_below(Lane& lane, uint64_t sequence) {
 }
 
 void LaneStore::record_lane(const Lane& lane) {
+  assert_main_thread();
   const auto recorded = catalog_.get_state().lanes.find(lane.record.lane);
   if (recorded == catalog_.get_state().lanes.end() || recorded->second != lane.record) catalog_.append(lane.record);
 }
@@ -276,15 +371,17 @@ void LaneStore::record_lane(const Lane& lane) {
 // Ends when the disk fails.
 Task<Result<>> LaneStore::reclaim_space() {
   while (true) {
-    co_await has_garbage_.wait(usages_.empty() ? kNoDeadline : io_.get_runtime().now() + settings_.max_segment_age);
+    const bool is_empty = list_used_segments().empty();
+    co_await has_garbage_.wait(is_empty ? kNoDeadline : io_.get_runtime().now() + settings_.max_segment_age);
     co_await sleep_for(kReclaimDelay);
     has_garbage_.reset();
+    is_garbage_signaled_ = false;
     for (bool has_made_progress = true; has_made_progress;) {
       const Semaphore::Permit lock = co_await segment_mutex_.acquire();
       delete_empty_segments();
       const std::optional<uint64_t> nonce = choose_segment_to_compact();
       if (nonce) CO_RETURN_IF_ERROR(co_await compact_segment(*nonce));
-      has_made_progress = nonce && !usages_.contains(*nonce);
+      has_made_progress = nonce && !is_segment_used(*nonce);
     }
   }
 }
@@ -292,9 +389,7 @@ Task<Result<>> LaneStore::reclaim_space() {
 // Reads back the segments that have outlived a pass, which on a busy journal are few. Ends when the disk fails.
 Task<Result<>> LaneStore::scrub_segments() {
   while (true) {
-    std::vector<uint64_t> nonces;
-    nonces.reserve(usages_.size());
-    for (const auto& [nonce, usage] : usages_) nonces.push_back(nonce);
+    const std::vector<uint64_t> nonces = list_used_segments();
     co_await sleep_for(kMinScrubInterval);
     for (const uint64_t nonce : nonces) CO_RETURN_IF_ERROR(co_await scrub_segment(nonce));
   }
@@ -302,7 +397,7 @@ Task<Result<>> LaneStore::scrub_segments() {
 
 // An open drops a whole commit for any damage in it, so even intact slices must leave a damaged segment.
 Task<Result<>> LaneStore::scrub_segment(uint64_t nonce) {
-  if (!usages_.contains(nonce)) co_return {};
+  if (!is_segment_used(nonce)) co_return {};
   const Result<uint64_t> sector_count = co_await log_.verify_segment(nonce);
   CO_RETURN_IF_ERROR(io_.get_status());
   if (sector_count) {
@@ -311,7 +406,7 @@ Task<Result<>> LaneStore::scrub_segment(uint64_t nonce) {
   }
   const Semaphore::Permit lock = co_await segment_mutex_.acquire();
   // A segment that was deleted during the read looks damaged once it is reused.
-  if (!usages_.contains(nonce)) co_return {};
+  if (!is_segment_used(nonce)) co_return {};
   io_.get_runtime().count_event("lanes.damage_scrubbed");
   while (!catalog_.get_state().segments.at(nonce).is_sealed) {
     CO_RETURN_IF_ERROR(io_.get_status());
@@ -322,6 +417,7 @@ Task<Result<>> LaneStore::scrub_segment(uint64_t nonce) {
 }
 
 void LaneStore::delete_empty_segments() {
+  const MutexLock lock(mutex_);
   std::vector<uint64_t> nonces;
   for (const auto& [nonce, segment] : catalog_.get_state().segments) {
     if (segment.is_sealed && !usages_.contains(nonce)) nonces.push_back(nonce);
@@ -338,6 +434,7 @@ std::optional<uint64_t> LaneStore::choose_segment_to_compact() const {
   const uint64_t allowed_bytes = catalog_.get_capacity_bytes() / 100;
   const bool is_nearly_full = catalog_.get_free_bytes() < 2 * allowed_bytes;
   const TimePoint old_time = io_.get_runtime().now() - 2 * settings_.max_segment_age;
+  const MutexLock lock(mutex_);
   uint64_t total_garbage_bytes = 0;
   std::pair<uint64_t, uint64_t> best;  // Garbage bytes and nonce.
   for (const auto& [nonce, usage] : usages_) {
@@ -352,15 +449,20 @@ std::optional<uint64_t> LaneStore::choose_segment_to_compact() const {
   return best.second;
 }
 
-Task<Result<>> LaneStore::compact_segment(uint64_t nonce) {
-  io_.get_runtime().count_event("lanes.segment_compacted");
-  std::vector<std::pair<SliceKey, SliceLocation>> live_slices;
+LaneStore::SliceList LaneStore::list_live_slices(uint64_t nonce) const {
+  const MutexLock lock(mutex_);
+  SliceList live_slices;
   for (const auto& [id, lane] : lanes_) {
     for (const auto& [sequence, location] : lane.slices) {
       if (location.segment_nonce == nonce) live_slices.emplace_back(SliceKey{id, sequence}, location);
     }
   }
-  CO_ASSIGN_OR_RETURN(auto slices, co_await read_slices(std::move(live_slices), wire::TRAFFIC_FLUSH));
+  return live_slices;
+}
+
+Task<Result<>> LaneStore::compact_segment(uint64_t nonce) {
+  io_.get_runtime().count_event("lanes.segment_compacted");
+  CO_ASSIGN_OR_RETURN(auto slices, co_await read_slices(list_live_slices(nonce), wire::TRAFFIC_FLUSH));
   for (auto& [key, content] : slices) log_.enqueue(key, std::move(content));
   co_return co_await log_.flush();
 }

@@ -6,6 +6,9 @@
 // - A lane is complete only if no damage that could have held one of its slices was ever found.
 // - Any open may follow a rollback. So fences are taken again from the controller, and the store tells a recoverer
 //   from which sequence on it has seen every append.
+// - One mutex guards the lanes for all threads. An append checks the fence and joins the log's queue under it, a
+//   renewal checks the fence under it, and recover sets the fence under it before it flushes the log. So every append
+//   that is not refused is in the recoverer's listing, and every renewal that arrives after its reply is refused.
 // - The caller checks the target's disk and incarnation.
 #pragma once
 
@@ -20,6 +23,7 @@
 
 namespace strew {
 
+// Any thread may call append and renew_lease. The other calls belong to the main thread.
 class LaneStore {
  public:
   LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
@@ -38,13 +42,9 @@ class LaneStore {
 
   std::vector<JournalId> list_journals_renewed_since(TimePoint time) const;
   uint64_t get_corrupt_slice_count() const { return corrupt_slice_count_; }
-  bool has_slice(LaneId lane, uint64_t sequence) const {
-    return lanes_.contains(lane) && lanes_.at(lane).slices.contains(sequence);
-  }
+  bool has_slice(LaneId lane, uint64_t sequence) const;
   // Whether the disk has been told that the batch is no longer needed.
-  bool is_truncated(LaneId lane, uint64_t sequence) const {
-    return lanes_.contains(lane) ? sequence < lanes_.at(lane).record.truncation : floor_.is_retired(lane);
-  }
+  bool is_truncated(LaneId lane, uint64_t sequence) const;
 
  private:
   struct Lane {
@@ -61,36 +61,61 @@ class LaneStore {
     TimePoint creation_time;
   };
 
-  void fence_closed_lanes(const wire::NodeHeartbeatResponse::Disk& entry);
-  void raise_floor(const LaneFloor& floor);
-  Lane* find_lane(LaneId id);
-  Lane* find_or_create_lane(LaneId id);
-  Result<Lane*> admit_to_lane(const wire::LaneTarget& target, uint64_t truncation, bool ignores_fence = false);
+  using SliceList = std::vector<std::pair<SliceKey, SliceLocation>>;
+  enum class SliceState : uint8_t { kMissing, kDurable, kTruncated, kRetired };
+
+  void fence_closed_lanes(const wire::NodeHeartbeatResponse::Disk& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void raise_floor(const LaneFloor& floor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Lane* find_lane(LaneId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Lane* find_or_create_lane(LaneId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Result<Lane*> admit_to_lane(const wire::LaneTarget& target, uint64_t truncation, bool ignores_fence = false)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void release_slice(const SliceLocation& location) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void release_slices_below(Lane& lane, uint64_t sequence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void record_lane(const Lane& lane) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void record_damage(LaneId end_lane) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  // These take the mutex, which no coroutine holds while it is suspended.
+  Result<uint64_t> enqueue_slice(const wire::AppendSliceRequest& request, Buffer slice);
+  SliceState get_slice_state(SliceKey key) const;
+  Task<Result<>> sync_truncation(LaneId id);
+  void fence_lane(LaneId id);
+  SliceList list_page(LaneId id, uint64_t first_sequence, wire::RecoverLaneResponse& response);
+  void report_completeness(LaneId id, wire::RecoverLaneResponse& response);
   void index_slice(SliceKey key, SliceLocation location);
-  void release_slice(const SliceLocation& location);
-  void release_slices_below(Lane& lane, uint64_t sequence);
-  void record_lane(const Lane& lane);
+  void drop_corrupt_slice(SliceKey key);
   void record_damaged_segment(const std::string& path);
-  Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(
-      std::vector<std::pair<SliceKey, SliceLocation>> slices, wire::TrafficClass traffic_class);
+  bool is_segment_used(uint64_t nonce) const;
+  std::vector<uint64_t> list_used_segments() const;
+  SliceList list_live_slices(uint64_t nonce) const;
+  void delete_empty_segments();
+  std::optional<uint64_t> choose_segment_to_compact() const;
+
+  void signal_garbage();
+  Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(SliceList slices,
+                                                                     wire::TrafficClass traffic_class);
   Task<Result<>> reclaim_space();
   Task<Result<>> scrub_segments();
   Task<Result<>> scrub_segment(uint64_t nonce);
-  void delete_empty_segments();
-  std::optional<uint64_t> choose_segment_to_compact() const;
   Task<Result<>> compact_segment(uint64_t nonce);
 
   DiskIo& io_;
   Catalog& catalog_;
   const DiskSettings& settings_;
-  uint64_t open_id_ = 0;
-  uint64_t corrupt_slice_count_ = 0;
-  std::optional<LaneId> first_lane_since_open_;  // Set by the first heartbeat reply.
-  LaneFloor floor_;
-  std::map<LaneId, Lane> lanes_;                    // None is retired.
-  absl::btree_map<uint64_t, SegmentUsage> usages_;  // By the nonce of each segment that has indexed slices.
-  Semaphore segment_mutex_{1};                      // Held to read from segments and to delete them.
+
+  mutable Mutex mutex_;  // Is taken before the mutex of log_.
+  uint64_t open_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<LaneId> first_lane_since_open_ ABSL_GUARDED_BY(mutex_);  // Set by the first heartbeat reply.
+  LaneId damage_end_lane_ ABSL_GUARDED_BY(mutex_){};  // As in the catalog, which only the main thread may read.
+  LaneFloor floor_ ABSL_GUARDED_BY(mutex_);
+  std::map<LaneId, Lane> lanes_ ABSL_GUARDED_BY(mutex_);  // None is retired.
+  // By the nonce of each segment that has indexed slices.
+  absl::btree_map<uint64_t, SegmentUsage> usages_ ABSL_GUARDED_BY(mutex_);
+
+  std::atomic<bool> is_garbage_signaled_ = false;  // has_garbage_ is set, or is about to be.
   Event has_garbage_;
+  uint64_t corrupt_slice_count_ = 0;
+  Semaphore segment_mutex_{1};  // Held to read from segments and to delete them.
   LaneLog log_;
   TaskScope scope_;
 };

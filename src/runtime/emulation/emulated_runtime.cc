@@ -33,10 +33,11 @@ Task<> EmulatedRuntime::steal_processor_time() {
   while (true) {
     const Duration stolen_time = get_degradation().stolen_processor_percent.load() * 1ms;
     co_await sleep_for(stolen_time == 0s ? 500ms : 100ms - stolen_time);
-    for (size_t index = 0; stolen_time > 0s && index <= get_bulk_thread_count(); ++index) {
-      get_thread(index).get_executor().post([stolen_time] { std::this_thread::sleep_for(stolen_time); });
-    }
-    if (stolen_time > 0s) co_await sleep_for(stolen_time);
+    if (stolen_time == 0s) continue;
+    const auto block_thread = [stolen_time] { std::this_thread::sleep_for(stolen_time); };
+    post(block_thread);
+    for (const size_t index : list_worker_thread_indexes()) get_thread(index).get_executor().post(block_thread);
+    co_await sleep_for(stolen_time);
   }
 }
 

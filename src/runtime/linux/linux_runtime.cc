@@ -27,8 +27,8 @@ uint64_t generate_seed() {
 }  // namespace
 
 // A ring belongs to the thread that creates it, so the thread owns its loop.
-struct LinuxRuntime::BulkLoop {
-  ~BulkLoop() {
+struct LinuxRuntime::WorkerLoop {
+  ~WorkerLoop() {
     executor->post([this] { should_exit.set(); });
   }
 
@@ -37,15 +37,22 @@ struct LinuxRuntime::BulkLoop {
   std::jthread thread;
 };
 
-Executor& LinuxRuntime::start_bulk_loop(size_t thread_index) {
-  BulkLoop& loop = *bulk_loops_.emplace_back(std::make_unique<BulkLoop>());
+Executor& LinuxRuntime::start_worker_loop(size_t thread_index) {
+  WorkerLoop& loop = *(worker_loops_[thread_index] = std::make_unique<WorkerLoop>());
+  const bool is_bulk = get_thread_kind(thread_index) == ThreadKind::kBulk;
   std::promise<Executor*> promise;
   std::future<Executor*> executor = promise.get_future();
-  loop.thread = std::jthread([&loop, thread_index, name = logger_.name(), started = std::move(promise)]() mutable {
-    configure_bulk_thread();
+  loop.thread = std::jthread([&loop, thread_index, is_bulk, name = logger_.name(), policy = poll_policy_,
+                              started = std::move(promise)]() mutable {
+    if (is_bulk) {
+      configure_bulk_thread();
+    } else {
+      configure_latency_thread();
+    }
     Result<std::unique_ptr<IoRing>> ring = IoRing::create();
     if (!ring) abort_on_violation(ring.error().message);
     LinuxRuntime runtime(std::move(*ring), name, thread_index);
+    if (!is_bulk) runtime.poll_policy_ = policy;
     started.set_value(&runtime);
     const auto wait_for_exit = [&]() -> Task<> { co_await loop.should_exit.wait(); };
     runtime.run_until_complete(wait_for_exit());
@@ -53,10 +60,10 @@ Executor& LinuxRuntime::start_bulk_loop(size_t thread_index) {
   return *(loop.executor = executor.get());
 }
 
-void LinuxRuntime::call_on_bulk_loop(size_t thread_index, Function function) {
+void LinuxRuntime::call_on_worker_loop(size_t thread_index, Function function) {
   std::packaged_task<void()> task(std::move(function));
   const std::future<void> finished = task.get_future();
-  bulk_loops_[thread_index - 1]->executor->post(std::move(task));
+  worker_loops_[thread_index]->executor->post(std::move(task));
   finished.wait();
 }
 

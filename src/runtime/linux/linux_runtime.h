@@ -35,7 +35,8 @@ class LinuxRuntime : public Runtime {
     }
   }
 
-  // Under load, the loop polls for up to this long before it sleeps. The default of 0 disables polling.
+  // Under load, the loop polls for up to this long before it sleeps, and so do the latency threads that start later.
+  // The default of 0 disables polling.
   void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
   void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
   // For profiling. The loop calls observer once in each iteration.
@@ -62,10 +63,10 @@ class LinuxRuntime : public Runtime {
   spdlog::logger& get_logger() final { return logger_; }
 
  private:
-  struct BulkLoop;
+  struct WorkerLoop;
 
-  Executor& start_bulk_loop(size_t thread_index) final;
-  void call_on_bulk_loop(size_t thread_index, Function function) final;
+  Executor& start_worker_loop(size_t thread_index) final;
+  void call_on_worker_loop(size_t thread_index, Function function) final;
   void poll_ready_io() final { ring_->poll_if_ready(); }
   void run_loop(Task<> task);
   // Returns after a completion or at the next timer.
@@ -80,7 +81,7 @@ class LinuxRuntime : public Runtime {
   Function iteration_observer_;
   Semaphore lookup_slots_{4};  // Each thread that resolves a host name takes its own 32 MiB segment of the heap.
   TaskScope scope_{*this};
-  std::vector<std::unique_ptr<BulkLoop>> bulk_loops_;
+  std::array<std::unique_ptr<WorkerLoop>, kMaxThreadCount> worker_loops_;  // By thread index.
 };
 
 // The executor of every task that uses a socket or device of a LinuxRuntime is one too.

@@ -64,7 +64,7 @@ void enlarge_unix_send_buffer(const FileDescriptor& socket) {
 
 // The ring copies for all sockets together, at the end of a loop iteration. A bulk thread moves megabytes in one, which
 // would leave the processor's cache between the cipher and the kernel, so it makes its own system calls.
-bool is_on_bulk_thread() { return Executor::get_current_thread_index() != 0; }
+bool is_on_bulk_thread() { return Executor::get_current_thread_kind() == ThreadKind::kBulk; }
 
 // An offloaded operation never waits for the peer, because it would hold its thread, and could miss a cancellation.
 // After EAGAIN the caller repeats it without an offload.

@@ -52,4 +52,6 @@ void configure_bulk_thread() {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+void configure_latency_thread() { ::pthread_setname_np(::pthread_self(), "strew-latency"); }
+
 }  // namespace strew

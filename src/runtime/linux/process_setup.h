@@ -18,5 +18,7 @@ void raise_resource_limits();
 
 // Names the calling thread, and lets every other thread that wakes take its core. Its share of the time is unchanged.
 void configure_bulk_thread();
+// Names the calling thread. It keeps the scheduling policy of the main thread.
+void configure_latency_thread();
 
 }  // namespace strew

@@ -1,4 +1,4 @@
-// An executor in simulated time: the main thread of a process, or one of its bulk threads.
+// An executor in simulated time: the main thread of a process, or one of its worker threads.
 #pragma once
 
 #include <vector>
@@ -61,9 +61,9 @@ class SimulatedLoop : public Base {
   Duration converted_time_ = Duration::max();
 };
 
-class SimulatedBulkLoop final : public SimulatedLoop<Executor> {
+class SimulatedWorkerLoop final : public SimulatedLoop<Executor> {
  public:
-  SimulatedBulkLoop(EventQueue& events, size_t thread_index, Executor& main_loop)
+  SimulatedWorkerLoop(EventQueue& events, size_t thread_index, Executor& main_loop)
       : SimulatedLoop(events, thread_index), main_loop_(main_loop) {}
 
   TimePoint now() override { return main_loop_.now(); }

@@ -42,11 +42,11 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string process_nam
 
 void SimulatedProcess::visit_loops(auto visit) {
   visit(*this);
-  for (const auto& loop : bulk_loops_) visit(*loop);
+  for (const auto& loop : worker_loops_) visit(*loop);
 }
 
-Executor& SimulatedProcess::start_bulk_loop(size_t thread_index) {
-  return *bulk_loops_.emplace_back(std::make_unique<SimulatedBulkLoop>(simulator_, thread_index, *this));
+Executor& SimulatedProcess::start_worker_loop(size_t thread_index) {
+  return *worker_loops_.emplace_back(std::make_unique<SimulatedWorkerLoop>(simulator_, thread_index, *this));
 }
 
 void SimulatedProcess::charge_event_costs() {

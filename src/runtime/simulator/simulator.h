@@ -95,8 +95,8 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   };
 
   void charge_event_costs();
-  Executor& start_bulk_loop(size_t thread_index) override;
-  void call_on_bulk_loop(size_t /*thread_index*/, Function function) override { function(); }
+  Executor& start_worker_loop(size_t thread_index) override;
+  void call_on_worker_loop(size_t /*thread_index*/, Function function) override { function(); }
   void visit_loops(auto visit);
   Duration to_true_time(TimePoint time) const;
   void set_power(bool is_on);
@@ -114,7 +114,7 @@ class SimulatedProcess : public SimulatedLoop<Runtime>, public SimulatedHost {
   uint32_t processor_percent_ = 100;
   std::map<std::string_view, EventCost> event_costs_;
   Duration busy_end_time_{};  // In true time.
-  std::vector<std::unique_ptr<SimulatedBulkLoop>> bulk_loops_;
+  std::vector<std::unique_ptr<SimulatedWorkerLoop>> worker_loops_;
   TaskScope tasks_{*this};
 };
 

@@ -234,6 +234,7 @@ Task<> SimulatedCluster::run_node(ClusterMember& member) {
   if (settings_.rack_count != 0) settings.rack = fmt::format("rack{}", member.process.index % settings_.rack_count);
   if (member.rename_count != 0) settings.name += fmt::format(".{}", member.rename_count);
   settings.bulk_thread_count = 1 + member.process.index % 2;
+  settings.latency_thread_count = 1 + member.process.index % 3;
   Node node(member.process, std::move(settings));
   member.node = &node;
   const ScopeExit clear_node([&] { member.node = nullptr; });

@@ -11,6 +11,7 @@ class CrashWorkload : public NodeHarness {
   explicit CrashWorkload(uint64_t seed) : NodeHarness(seed), random_(seed) {
     settings.disk.min_checkpoint_interval_bytes = 4 * kSectorBytes;
     settings.disk.max_segment_age = 30ms;
+    settings.latency_thread_count = 1 + seed % 2;
     restart_node();
   }
 

@@ -235,7 +235,7 @@ class BulkCopyTest : public BlockDeviceTest {
     copy.spawn(write_on_bulk_thread(gateway, device.memory, destination, source));
   }
 
-  BulkThreads threads{gateway, 1};
+  WorkerThreads threads{gateway, 1};
   GuestBuffers destination;
   BufferChain source{Buffer::copy_from(to_bytes("a"))};
   TaskScope copy{gateway};

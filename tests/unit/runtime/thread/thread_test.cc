@@ -27,7 +27,7 @@ class ThreadTest : public LinuxTest {
     runtime->post([&event] { event.set(); });
   }
 
-  std::optional<BulkThreads> threads{std::in_place, *runtime, kThreadCount};
+  std::optional<WorkerThreads> threads{std::in_place, *runtime, kThreadCount};
   Thread& bulk_thread = runtime->get_thread(1);
 };
 

@@ -1,0 +1,1 @@
+strew_add_test(lane_thread strew_node strew_linux)
