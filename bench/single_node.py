@@ -26,6 +26,9 @@ HELPER_PORT_COUNT = 144
 DISK_BYTES_PER_SECOND = 250_000_000
 LINK_BYTES_PER_SECOND = 1_250_000_000
 MAX_DRIVER_THREAD_COUNT = 12
+# The driver sends the clients' requests from one thread for this many of its cores, or else from its main thread.
+DRIVER_CORES_PER_CLIENT_THREAD = 7
+MAX_CLIENT_THREAD_COUNT = 4
 # Above this share of its cores, the driver may have been the limit.
 MAX_DRIVER_UTILIZATION = 0.8
 # Counted under the cloud load at 190 IOPS per gateway, with commit f58c9f2. They are fixed, so that all versions get
@@ -131,7 +134,8 @@ class NodeRun:
 def measure_node(options: argparse.Namespace, directory: Path, base_port: int) -> JsonObject:
     cores = sorted(os.sched_getaffinity(0))
     node_cores, driver_cores = cores[:options.cores], cores[options.cores:]
-    driver_thread_count = max(1, min(len(driver_cores) - 1, MAX_DRIVER_THREAD_COUNT))
+    client_thread_count = min(len(driver_cores) // DRIVER_CORES_PER_CLIENT_THREAD, MAX_CLIENT_THREAD_COUNT)
+    driver_thread_count = max(1, min(len(driver_cores) - max(1, client_thread_count), MAX_DRIVER_THREAD_COUNT))
     node_address, controller_address = f"127.0.0.1:{base_port}", f"127.0.0.1:{base_port + 1}"
     key_path, config_path, emulation_path, log_path = (
         directory / name for name in ("cluster.key", "strew.toml", "emulation", "node.log"))
@@ -154,7 +158,8 @@ def measure_node(options: argparse.Namespace, directory: Path, base_port: int) -
     driver_options = vars(options) | {
         "key_file": key_path, "emulation_file": emulation_path, "node_address": node_address,
         "controller_address": controller_address, "first_helper_port": base_port + 2,
-        "driver_threads": driver_thread_count, "fragments_per_disk": options.disk_mib * 4 // 5,
+        "driver_threads": driver_thread_count, "client_threads": client_thread_count,
+        "fragments_per_disk": options.disk_mib * 4 // 5,
         "disk_bandwidth": DISK_BYTES_PER_SECOND, "link_bandwidth": LINK_BYTES_PER_SECOND}
 
     with run_pinned([options.driver, json.dumps(driver_options, default=str)], driver_cores) as driver, \
@@ -166,7 +171,7 @@ def measure_node(options: argparse.Namespace, directory: Path, base_port: int) -
         final_counters = run.sample_counters()
         peak_memory_bytes = read_peak_memory_bytes(node.pid)
     rates = [repair[f"{direction}_bytes"] / repair["seconds"] / 1e9 for direction in ("inbound", "outbound")]
-    driver_core_count = min(len(driver_cores), driver_thread_count + 1)
+    driver_core_count = min(len(driver_cores), driver_thread_count + max(1, client_thread_count))
     return {"baseline": baseline, "repair": repair, "final_counters": final_counters, "summary": {
         "inbound_gb_per_second": rates[0], "outbound_gb_per_second": rates[1], "peak_memory_bytes": peak_memory_bytes,
         "cpu_seconds_per_gb": (repair["cores"]["node"] - baseline["cores"]["node"]) / (sum(rates) / 2),

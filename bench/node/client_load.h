@@ -1,5 +1,7 @@
 // The gateways of a cluster as one node sees them: Poisson arrivals of appends, renewals and small reads, on one
 // connection and one lane for each gateway. A latency counts from the time at which the request was due.
+//
+// One thread sends about 50,000 requests per second at most, so the gateways are divided among the latency threads.
 #pragma once
 
 #include <deque>
@@ -37,15 +39,18 @@ class ClientLoad {
     uint64_t next_sequence = 0;
   };
 
-  Task<> append_slice(size_t gateway_index);
+  // The gateways of a shard are those whose index is congruent to its own.
+  size_t count_shards() const { return std::max<size_t>(1, context_.runtime.get_latency_thread_count()); }
+  Thread& get_shard_thread(size_t shard_index) const;
+  Task<> open_shard_connections(size_t shard_index);
+  Task<Measurement> send_shard_requests(size_t shard_index, uint32_t second_count, Rates rates);
+  Task<> append_slice(size_t gateway_index, size_t batch_bytes);
   Task<> renew_lease(size_t gateway_index);
 
   DriverContext& context_;
   SourceLoad& sources_;
   std::deque<Gateway> gateways_;
   Buffer slice_content_;
-  std::mt19937_64 random_{context_.runtime.generate_random()};
-  std::discrete_distribution<size_t> batch_size_indexes_;
 };
 
 }  // namespace strew::node_bench

@@ -20,7 +20,7 @@ namespace {
 
 using nlohmann::json;
 
-// The main thread only times the clients' requests. It polls, so that its own wake-ups add no latency.
+// The threads that time the clients' requests poll, so that their own wake-ups add no latency.
 constexpr Duration kBusyPollTime = 500us;
 
 void print_line(const json& value) { std::cout << value << '\n' << std::flush; }
@@ -136,7 +136,7 @@ class NodeDriver {
   std::map<std::string, uint32_t> disk_ids_;  // By UUID.
   RpcClient rpc_{context_.runtime, context_.key};
   RpcServer controller_{context_.runtime, context_.key};
-  WorkerThreads threads_{context_.runtime, options_.at("driver_threads")};
+  WorkerThreads threads_{context_.runtime, options_.at("driver_threads"), options_.at("client_threads")};
 };
 
 }  // namespace
