@@ -58,6 +58,10 @@ std::vector<PlannedPiece> cut_range(const MoveRequest& request, std::vector<Meas
   return pieces;
 }
 
+uint64_t subtract_headroom(const TargetState& target) {
+  return target.repair_free_bytes - std::min(target.repair_free_bytes, target.headroom_bytes);
+}
+
 }  // namespace
 
 // One fragment index of one piece.
@@ -98,6 +102,9 @@ RepairPlanner::RepairPlanner(const Ring& ring, const std::vector<TargetState>& t
     total_bytes += target.assigned_bytes;
     max_free_bytes_ =
         std::max(max_free_bytes_, target.repair_free_bytes - std::min(target.repair_free_bytes, target.assigned_bytes));
+    const uint64_t free_bytes = subtract_headroom(target);
+    max_free_bytes_above_headroom_ =
+        std::max(max_free_bytes_above_headroom_, free_bytes - std::min(free_bytes, target.assigned_bytes));
   }
   compute_shares(std::max<uint64_t>(1, total_bytes));
   max_examined_disk_count_ = piece_size == PieceSize::kFine ? kMaxFineExaminedDiskCount : kMaxExaminedDiskCount;
@@ -141,10 +148,12 @@ void RepairPlanner::compute_shares(uint64_t total_bytes) {
       min_disk_share = std::min(min_disk_share, disks_[disk_index].share_bytes);
     }
   }
+  // Without space above the headroom, only requests that may take it get targets.
+  const uint64_t free_bytes = max_free_bytes_above_headroom_ > 0 ? max_free_bytes_above_headroom_ : max_free_bytes_;
   max_piece_bytes_ =
       static_cast<uint64_t>(std::min({kMaxPiecePerDiskShare * min_disk_share,
                                       kMaxPiecePerMachineShare * total / static_cast<double>(machines_by_load_.size()),
-                                      static_cast<double>(max_free_bytes_) / 2}));
+                                      static_cast<double>(free_bytes) / 2}));
 }
 
 void RepairPlanner::add_request(MoveRequest request) {
@@ -242,9 +251,10 @@ RepairPlanner::Demand RepairPlanner::make_movable_demand(const PieceReference& p
 bool RepairPlanner::has_free_space(uint32_t disk_index, const Demand& demand, uint64_t released_bytes) const {
   const Disk& disk = disks_[disk_index];
   uint64_t free_bytes = demand.request.is_rebalance ? disk.state.rebalance_free_bytes : disk.state.repair_free_bytes;
+  if (!demand.request.is_rebalance && !demand.request.may_take_headroom) free_bytes = subtract_headroom(disk.state);
   if (demand.rack_ring != nullptr && !demand.request.is_rebalance && disk.state.write_margin_bytes > 0) {
-    free_bytes =
-        disk.state.rebalance_free_bytes - std::min(disk.state.rebalance_free_bytes, disk.state.write_margin_bytes);
+    free_bytes = std::min(free_bytes, disk.state.rebalance_free_bytes -
+                                          std::min(disk.state.rebalance_free_bytes, disk.state.write_margin_bytes));
   }
   const uint64_t bytes = demand.piece.stored_bytes;
   return bytes == 0 || static_cast<uint64_t>(disk.assigned_bytes) - released_bytes + bytes <= free_bytes;

@@ -29,6 +29,7 @@ struct TargetState {
   uint64_t repair_free_bytes = 0;
   uint64_t rebalance_free_bytes = 0;
   uint64_t write_margin_bytes = 0;  // A rebuild exceeds the rack limit sooner than leave clients less than this.
+  uint64_t headroom_bytes = 0;      // The part of repair_free_bytes that is left to client writes.
 };
 
 struct MeasuredFragment {
@@ -41,10 +42,11 @@ struct MoveRequest {
   std::array<MachineId, kFragmentCount> machines{};  // Of range.layout.
   // By fragment index: the machine of a former home that still has the older chunks, or MachineId{}.
   std::array<MachineId, kFragmentCount> source_machines{};
-  FragmentSet fragments;                 // The indexes to move.
-  bool is_rebalance = false;             // No fragment is lost, so the repair reserve is not available.
-  uint64_t stored_bytes = 0;             // Of one fragment index.
-  std::vector<MeasuredFragment> chunks;  // Needed only above get_max_piece_bytes().
+  FragmentSet fragments;      // The indexes to move.
+  bool is_rebalance = false;  // No fragment is lost, so the repair reserve is not available.
+  bool may_take_headroom = false;
+  uint64_t stored_bytes = 0;                                  // Of one fragment index.
+  std::vector<MeasuredFragment> chunks;                       // Needed only above get_max_piece_bytes().
   double read_amplification = kReedSolomonReadAmplification;  // Weights the load on the target's link.
 };
 
@@ -146,6 +148,7 @@ class RepairPlanner {
   absl::btree_set<std::pair<double, uint32_t>> machines_by_load_;  // Those with a share.
   uint64_t max_piece_bytes_ = UINT64_MAX;
   uint64_t max_free_bytes_ = 0;
+  uint64_t max_free_bytes_above_headroom_ = 0;
   uint32_t max_fragment_bytes_ = 0;
   uint64_t examined_disk_count_ = 0;  // By reduce_max_load().
   uint64_t max_examined_disk_count_ = 0;

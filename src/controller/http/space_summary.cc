@@ -2,12 +2,17 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "controller/repair/repair_assessment.h"
+#include "controller/repair/repair_planning.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
 namespace {
+
+// No rack holds this many storage machines.
+constexpr size_t kMinMultiRackMachineCount = 50;
 
 using FreeBytesByMachine = std::map<std::pair<RackId, MachineId>, uint64_t>;
 
@@ -49,6 +54,44 @@ uint64_t compute_stripe_free_bytes(const FreeBytesByMachine& machines, bool has_
 }
 
 }  // namespace
+
+std::vector<std::string> list_rack_notices(const ControlState& state) {
+  struct RackSpace {
+    std::set<MachineId> machines;
+    uint64_t used_bytes = 0;
+    uint64_t free_bytes = 0;
+  };
+  std::map<RackId, RackSpace> racks;
+  RackSpace total;
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.is_removed || disk.state == wire::DISK_FAILED || disk.is_draining) continue;
+    const uint64_t free_bytes = get_free_bytes(disk, wire::TRAFFIC_CLIENT);
+    for (RackSpace* space : {&racks[disk.rack], &total}) {
+      space->machines.insert(disk.machine);
+      space->used_bytes += disk.used_bytes;
+      space->free_bytes += free_bytes - std::min(free_bytes, get_write_headroom_bytes(disk.capacity_bytes));
+    }
+  }
+  racks.erase(RackId{});
+  if (racks.empty()) {
+    if (total.machines.size() < kMinMultiRackMachineCount) return {};
+    return {
+        fmt::format("none of the {} machines has a rack label, so the loss of a rack can make data unreadable: "
+                    "start the nodes with --rack",
+                    total.machines.size())};
+  }
+  // The other racks lack the most space for the rack that has the most, whether it is used or free.
+  const RackSpace& largest = std::ranges::max_element(racks, {}, [](const auto& rack) {
+                               return rack.second.used_bytes + rack.second.free_bytes;
+                             })->second;
+  const uint64_t other_free_bytes = total.free_bytes - largest.free_bytes;
+  const bool is_rebuilt = total.machines.size() - largest.machines.size() >= kFragmentCount;
+  if (!is_rebuilt || largest.used_bytes <= other_free_bytes) return {};
+  return {fmt::format(
+      "free space does not cover the rebuild of rack {}, which holds {} bytes while the others have "
+      "{} free: add disks, or trim or delete volumes",
+      state.registry.get_machines().at(*largest.machines.begin()).record.rack(), largest.used_bytes, other_free_bytes)};
+}
 
 SpaceSummary summarize_space(const ControlState& state) {
   SpaceSummary summary;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "controller/control_state.h"
 
@@ -13,6 +15,9 @@ struct SpaceSummary {
   // What client writes can still fill. Empty while too few machines take writes, whatever space they have.
   std::optional<uint64_t> free_bytes;
 };
+
+// Notices about a loss of a rack for which the cluster is not prepared.
+std::vector<std::string> list_rack_notices(const ControlState& state);
 
 SpaceSummary summarize_space(const ControlState& state);
 

@@ -21,6 +21,8 @@ constexpr size_t kMeasureAttemptCount = 5;
 // These bound the size of a reply, and the requests in flight.
 constexpr size_t kMeasuredIntervalsPerRequest = 64;
 constexpr size_t kMaxConcurrentRequests = 2048;
+// A rebuild that cannot fit must not stop the writes, unless its stripes are one failure from their last 8 fragments.
+constexpr size_t kMinUrgentLostCount = 3;
 
 // Prefers the disks most likely to hold every chunk of the range, and to answer quickly. A disk that has failed to
 // answer is still a candidate, because a stall of the controller makes all requests in flight time out.
@@ -40,6 +42,21 @@ std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem*
     best_cost = cost;
   }
   return best;
+}
+
+// Clients have then used most of the headroom themselves, and the reserve exists for such a rebuild.
+bool fits_in_reserve_of_full_cluster(const DiskTable& disks, uint64_t rebuild_bytes) {
+  uint64_t headroom_bytes = 0;
+  uint64_t client_free_bytes = 0;
+  uint64_t repair_free_bytes = 0;
+  for (const auto& [id, disk] : disks.get_disks()) {
+    if (disk.state != wire::DISK_UP) continue;
+    const uint64_t disk_headroom_bytes = get_write_headroom_bytes(disk.capacity_bytes);
+    headroom_bytes += disk_headroom_bytes;
+    client_free_bytes += std::min(get_free_bytes(disk, wire::TRAFFIC_CLIENT), disk_headroom_bytes);
+    repair_free_bytes += get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST);
+  }
+  return client_free_bytes < headroom_bytes / 2 && rebuild_bytes <= repair_free_bytes;
 }
 
 }  // namespace
@@ -89,6 +106,9 @@ Task<> RepairPlanning::plan_batch() {
   }
   if (requests.empty()) co_return;
 
+  if (fits_in_reserve_of_full_cluster(context_.disk_table, total_bytes)) {
+    for (MoveRequest& request : requests) request.may_take_headroom = true;
+  }
   update_ring();
   for (const PieceSize piece_size : {PieceSize::kNormal, PieceSize::kFine}) {
     RepairPlanner planner(ring_, get_target_states(requests, accepts_slow_targets), total_bytes,
@@ -212,6 +232,7 @@ std::optional<MoveRequest> RepairPlanning::make_request(RingPosition first) cons
   MoveRequest request{.range = item->range,
                       .fragments = item->to_move,
                       .is_rebalance = !item->is_degraded,
+                      .may_take_headroom = item->lost.count() >= kMinUrgentLostCount,
                       .stored_bytes = *item->stored_bytes};
   if (!request.is_rebalance && (request.fragments | assess_range(item->range, context_.disks).impaired).count() == 1) {
     request.read_amplification = item->read_amplification;
@@ -268,7 +289,10 @@ std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<Mov
          .rebuilt_bytes = queue_.get_rebuilt_bytes().get_bytes(disk.id),
          .repair_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST),
          .rebalance_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REBALANCE),
-         .write_margin_bytes = static_cast<uint64_t>(write_margin * static_cast<double>(disk.capacity_bytes))});
+         .write_margin_bytes = static_cast<uint64_t>(write_margin * static_cast<double>(disk.capacity_bytes)),
+         .headroom_bytes = get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) -
+                           get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REPAIR_1_LOST) +
+                           get_write_headroom_bytes(disk.capacity_bytes)});
   }
   return states;
 }

@@ -38,5 +38,15 @@ TEST_F(SpaceSummaryTest, SpaceAboveAReducedWeightIsNotFree) {
   EXPECT_NEAR(get_free_bytes(), 13 * disk_free_bytes + 256 * kMiB, kMiB);
 }
 
+TEST_F(SpaceSummaryTest, LargeClusterWithoutRackLabelsHasANotice) {
+  start_cluster(50, 1);
+  EXPECT_TRUE(call_api("GET", "/v1/status").value().at("problems").dump().contains("has a rack label"));
+}
+
+TEST_F(SpaceSummaryTest, SmallClusterWithoutRackLabelsHasNoNotice) {
+  start_cluster(49, 1);
+  EXPECT_FALSE(call_api("GET", "/v1/status").value().at("problems").dump().contains("has a rack label"));
+}
+
 }  // namespace
 }  // namespace strew

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "protocol/conversions.h"
+#include "protocol/space_reserve.h"
 #include "tests/unit/controller/repair/repair_cluster.h"
 
 namespace strew {
@@ -404,6 +405,42 @@ TEST(RepairTest, ShortageOfSpaceIsReportedUntilSpaceIsFreed) {
   cluster.update_disk(2, [](DiskEntry& disk) { disk.used_bytes = 0; });
   expect_full_recovery(cluster);
   EXPECT_FALSE(cluster.get_service().get_summary().is_short_of_space);
+}
+
+// The fake nodes do not report the bytes that repair writes, so the usage stays as it is set.
+void set_client_free_bytes(RepairCluster& cluster, uint32_t disk_count, bool has_headroom) {
+  for (uint32_t id = 1; id <= disk_count; ++id) {
+    cluster.update_disk(id, [&](DiskEntry& disk) {
+      disk.used_bytes = disk.capacity_bytes - get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) -
+                        (has_headroom ? get_write_headroom_bytes(disk.capacity_bytes) : 0);
+    });
+  }
+}
+
+TEST(RepairTest, RebuildTakesTheClientsHeadroomOnlyAfterTheyHaveFilledTheCluster) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.write_chunks(20);
+  set_client_free_bytes(cluster, 28, true);
+  cluster.fail_disk(1);
+  EXPECT_FALSE(cluster.run_until_redundant(20s));
+  EXPECT_TRUE(cluster.get_service().get_summary().is_short_of_space);
+  set_client_free_bytes(cluster, 28, false);
+  expect_full_recovery(cluster);
+}
+
+TEST(RepairTest, StripeThatLacks3FragmentsTakesTheClientsHeadroom) {
+  RepairCluster cluster(12, 2, kSmallMap);
+  cluster.write_chunks(1);
+  set_client_free_bytes(cluster, 24, true);
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 1; id <= 24 && ids.size() < 3; ++id) {
+    if (!cluster.get_disk(id).fragments.empty()) ids.push_back(id);
+  }
+  cluster.fail_disk(ids[0]);
+  cluster.fail_disk(ids[1]);
+  EXPECT_FALSE(cluster.run_until_redundant(20s));
+  cluster.fail_disk(ids[2]);
+  expect_full_recovery(cluster);
 }
 
 TEST(RepairTest, TargetThatTurnsOutFullIsReplaced) {
