@@ -69,6 +69,7 @@ Task<Result<>> ClusterView::fetch_changes() {
     const wire::GetClusterViewResponse& reply = *fetched;
     CO_RETURN_IF_ERROR(apply_changes(reply.changes()));
     feed_.advance_past(reply);
+    runtime_.get_version_gate().record_active_version(reply.active_cluster_version());
     journals_per_disk_ = static_cast<double>(reply.journal_count() * kFragmentCount) /
                          static_cast<double>(std::max(up_disk_count_, kFragmentCount));
     if (reply.is_deferred()) co_return make_error(ErrorCode::kBusy, "the leader is sending the view to other gateways");

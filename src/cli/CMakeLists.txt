@@ -7,13 +7,13 @@ file(READ dashboard/page.html DASHBOARD_PAGE)
 file(READ dashboard/script.js DASHBOARD_SCRIPT)
 configure_file(dashboard/files.h.in ${STREW_GENERATED_DIRECTORY}/cli/dashboard/files.h @ONLY)
 
-add_executable(strew main.cc)
 if(NOT STREW_SANITIZERS)
-  # First in the link order, so that its malloc replaces that of libc.
-  target_link_libraries(strew PRIVATE mimalloc)
   add_subdirectory(allocation)
-  target_link_libraries(strew PRIVATE strew_allocation)
   target_link_libraries(strew_cli PRIVATE mimalloc)
   set_source_files_properties(allocator.cc PROPERTIES COMPILE_DEFINITIONS STREW_USES_MIMALLOC)
+  # mimalloc is first in the link order, so that its malloc replaces that of libc.
+  set(allocation_libraries mimalloc strew_allocation)
 endif()
-target_link_libraries(strew PRIVATE strew_cli)
+add_library(strew_main OBJECT main.cc)
+target_link_libraries(strew_main PRIVATE ${allocation_libraries} strew_cli)
+add_subdirectory(build_info)

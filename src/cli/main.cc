@@ -17,6 +17,7 @@
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
 #include "cli/status_commands.h"
+#include "cli/upgrade_commands.h"
 #include "cli/verify_command.h"
 #include "cli/vhost_command.h"
 #include "cli/volume_commands.h"
@@ -61,6 +62,7 @@ class CommandLine {
     add_snapshot_commands();
     add_disk_commands();
     add_machine_commands();
+    add_upgrade_commands();
     add_inspection_commands();
     add_setup_commands();
     add_role_commands();
@@ -409,6 +411,14 @@ class CommandLine {
     drain.add_flag("--wait", membership_.wait, "Return when its disks can be removed")->excludes("--cancel");
     add_named("resume", "End maintenance", end_maintenance);
     add_named("fail", "Rebuild a silent machine's data now, also during a mass silence", fail_machine);
+  }
+
+  void add_upgrade_commands() {
+    CLI::App& upgrade = *add_command(app_, "upgrade", "Follow and end a rolling upgrade").require_subcommand(0, 1);
+    add_command(upgrade, "status", "Count the processes by role and version",
+                bind_config(show_upgrade_status, format_));
+    add_command(upgrade, "finalize", "Activate the new cluster version; after this there is no rollback",
+                bind_config(finalize_upgrade, format_));
   }
 
   void add_inspection_commands() {

@@ -7,6 +7,7 @@
 #include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
 #include "controller/membership/slowness_detector.h"
+#include "controller/membership/version_monitor.h"
 #include "controller/repair/placement_service.h"
 #include "controller/store/command_log.h"
 #include "controller/view/view_publisher.h"
@@ -67,6 +68,7 @@ struct ControlState {
   JournalTable journals;
   OwnerMonitor owner_monitor{runtime, journals, catalog};
   UnreportedGateways unreported_gateways{store, journals, catalog};
+  VersionMonitor versions{runtime, registry, journals};
   LossCatalog losses;
   PlacementService placement;
   ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement.ranges_per_page};

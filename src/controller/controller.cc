@@ -1,11 +1,13 @@
 #include "controller/controller.h"
 
 #include "base/scope_exit.h"
+#include "base/version.h"
 #include "controller/control_log/state_recovery.h"
 #include "controller/http/recovery_api.h"
 #include "controller/leader_term.h"
 #include "controller/store/election.h"
 #include "protocol/api_methods.h"
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/view_methods.h"
@@ -32,8 +34,7 @@ class Controller::State {
         election_(runtime, metadata, settings_.name),
         rpc_(runtime, settings_.cluster_key),
         server_(runtime, settings_.cluster_key) {
-    server_.add_handler(kProbeController,
-                        [](Message<wire::Empty>) -> Task<Result<Message<wire::Empty>>> { co_return {}; });
+    server_.add_handler(kProbeController, [this](Message<wire::Empty>) { return answer_probe(); });
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
                  kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss, kLocateSnapshots, kGetMapPage);
@@ -63,6 +64,14 @@ class Controller::State {
   bool is_leader() const { return term_ && term_->is_serving(); }
 
  private:
+  Task<Result<Message<wire::ProbeControllerResponse>>> answer_probe() {
+    Message<wire::ProbeControllerResponse> response;
+    response.body.set_name(settings_.name);
+    response.body.set_version(get_version());
+    *response.body.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
+    co_return response;
+  }
+
   void add_handlers(auto... methods) { (add_handler(methods), ...); }
 
   template <typename Request, typename Response>

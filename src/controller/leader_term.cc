@@ -10,6 +10,7 @@
 #include "controller/http/snapshot_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
+#include "protocol/conversions.h"
 #include "protocol/node_methods.h"
 
 namespace strew {
@@ -196,6 +197,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
 }
 
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeatRequest& request) {
+  CO_RETURN_IF_ERROR(admit_node_version(request));
   Result<wire::NodeHeartbeatResponse> response = co_await apply_heartbeat(request);
   if (!response && response.error().code != ErrorCode::kUnavailable) {
     state_.detector.record_refusal(truncate_text(request.address(), kMaxTextBytes), response.error().message);
@@ -227,6 +229,11 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
     }
   }
 
+  // An upgrade may have been finalized during the waits above.
+  if (const Result<> admitted = admit_node_version(request); !admitted) {
+    runtime_.count_event("controller.registration_overtaken");
+    co_return std::unexpected(admitted.error());
+  }
   wire::NodeHeartbeatResponse response;
   state_.registry.apply_heartbeat(request, response);
   state_.detector.record_heartbeat(request, is_registration);
@@ -243,6 +250,10 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   CO_RETURN_IF_ERROR(co_await state_.store.sync(kHolderQuorumTimeout));
   response.set_control_version(state_.store.get_copied_version());
   co_return response;
+}
+
+Result<> LeaderTerm::admit_node_version(const wire::NodeHeartbeatRequest& request) {
+  return state_.versions.admit_process("node", request.machine_name(), from_wire(request.cluster_versions()));
 }
 
 Result<> LeaderTerm::check_cluster_id(const wire::NodeHeartbeatRequest& request) {
@@ -345,7 +356,9 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::PublishSweepRecordsRequ
 }
 
 Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClusterViewRequest& request) {
-  co_return state_.view.get_changes(request, state_.journals.get_journals().size());
+  wire::GetClusterViewResponse response = state_.view.get_changes(request, state_.journals.get_journals().size());
+  response.set_active_cluster_version(state_.registry.get_active_version());
+  co_return response;
 }
 
 Task<Result<wire::GetMapPageResponse>> LeaderTerm::handle(const wire::GetMapPageRequest& request) {
@@ -363,6 +376,8 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::OpenJournalRequ
     co_return make_error(ErrorCode::kTooFewHomes, "the cluster is waiting for {} machines to register; {} have",
                          state_.settings.initial_machine_count, state_.disks.get_machines().size());
   }
+  CO_RETURN_IF_ERROR(
+      state_.versions.admit_process("gateway", request.gateway_name(), from_wire(request.cluster_versions())));
   state_.unreported_gateways.apply_journal_request(request);
   co_return state_.journals.open_journal(request);
 }
@@ -372,7 +387,18 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequ
 }
 
 Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(wire::GatewayHeartbeatRequest& request) {
-  co_return state_.journals.apply_gateway_heartbeat(std::move(request));
+  const ClusterVersion known_version = request.active_cluster_version();
+  auto response = state_.journals.apply_gateway_heartbeat(std::move(request));
+  if (response) restore_active_version(known_version);
+  co_return response;
+}
+
+// A forced recovery may have lost a finalization on which a gateway has acted. A node that knew of one has a later
+// control version, which refuses the recovery.
+void LeaderTerm::restore_active_version(ClusterVersion known_version) {
+  if (known_version <= state_.registry.get_active_version()) return;
+  if (const Result<> fit = check_controller_version(runtime_, known_version); !fit) return end(fit.error());
+  state_.registry.raise_active_version(known_version);
 }
 
 // A recoverer takes this list as complete.

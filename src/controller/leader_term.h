@@ -99,6 +99,7 @@ class LeaderTerm {
   bool is_new_cluster() const;
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
   Task<> verify_and_lead();
+  Result<> admit_node_version(const wire::NodeHeartbeatRequest& request);
   Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
   Task<> load_and_tick(Task<Result<DecodedState>> read_state);
@@ -106,6 +107,7 @@ class LeaderTerm {
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);
   Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
   Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
+  void restore_active_version(ClusterVersion known_version);
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
 
   Task<Result<wire::NodeHeartbeatResponse>> handle(wire::NodeHeartbeatRequest& request);

@@ -4,6 +4,7 @@
 #include "gateway/routing/forwarding_service.h"
 #include "gateway/routing/volume_router.h"
 #include "gateway/volume_access.h"
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/volume_methods.h"
 #include "runtime/thread.h"
@@ -54,6 +55,7 @@ Task<wire::JournalRecord> Gateway::Components::open_journal() {
   wire::OpenJournalRequest request;
   request.set_gateway_name(settings.name);
   request.set_gateway_id(settings.id);
+  *request.mutable_cluster_versions() = to_wire(runtime.get_version_gate().get_supported_versions());
   request.set_address(settings.advertised_address);
   request.set_nbd_address(settings.nbd_advertised_address);
   request.set_request_id(runtime.generate_random());

@@ -97,7 +97,8 @@ bool Disk::has_unstored_assignment() const {
   const Superblock& superblock = stores_->superblock.get();
   return assignment_.disk_id != DiskId{} &&
          (!is_registered_ || assignment_.disk_id != superblock.disk_id ||
-          assignment_.incarnation > superblock.incarnation || assignment_.min_generation > superblock.generation);
+          assignment_.incarnation > superblock.incarnation || assignment_.min_generation > superblock.generation ||
+          assignment_.cluster_version > superblock.cluster_version);
 }
 
 Task<Result<>> Disk::advance_generation() {
@@ -109,6 +110,7 @@ Task<Result<>> Disk::advance_generation() {
     superblock.incarnation = std::max(superblock.incarnation, assignment_.incarnation);
     superblock.generation = std::max(superblock.generation, assignment_.min_generation) + 1;
     superblock.control_version = std::max(superblock.control_version, assignment_.control_version);
+    superblock.cluster_version = std::max<uint64_t>(superblock.cluster_version, assignment_.cluster_version);
     stores_->catalog.record_log_length(superblock);
   }));
   if (const uint32_t incarnation = stores_->superblock.get().incarnation; incarnation != previous_incarnation) {
@@ -232,7 +234,8 @@ void Disk::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                  .disk_id = DiskId{entry.id()},
                  .incarnation = std::max(assignment_.incarnation, entry.incarnation()),
                  .min_generation = std::max(assignment_.min_generation, entry.min_generation()),
-                 .control_version = std::max(assignment_.control_version, reply.control_version())};
+                 .control_version = std::max(assignment_.control_version, reply.control_version()),
+                 .cluster_version = std::max(assignment_.cluster_version, reply.active_cluster_version())};
   stores_->lanes.apply_heartbeat_reply(reply, entry);
   if (has_unstored_assignment()) assignment_changed_.notify_all();
 }

@@ -84,6 +84,7 @@ class Disk {
     uint32_t incarnation = 0;
     uint64_t min_generation = 0;
     uint64_t control_version = 0;
+    ClusterVersion cluster_version = 0;
   };
 
   struct alignas(uint64_t) Identity {

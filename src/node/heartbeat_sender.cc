@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/version.h"
+#include "protocol/conversions.h"
 #include "protocol/membership_methods.h"
 
 namespace strew {
@@ -54,6 +55,7 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
                          reply->cluster_id().size());
   }
   cluster_id_ = reply->cluster_id();
+  runtime_.get_version_gate().record_active_version(reply->active_cluster_version());
   disks_.apply_membership(*reply);
   peers_.apply_heartbeat_reply(*reply);
   refuse_disks_of_other_clusters();
@@ -94,6 +96,7 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   request.set_start_id(start_id_);
   request.set_rack(settings_.rack);
   request.set_version(get_version());
+  *request.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
   disks_.get_eraser().fill_heartbeat(request);
   request.set_cluster_id(cluster_id);
   *request.mutable_transfers() = peers_.take_report();

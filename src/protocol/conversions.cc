@@ -80,6 +80,17 @@ Result<Range> from_wire(const wire::Range& message) {
   return range;
 }
 
+wire::ClusterVersionInterval to_wire(const ClusterVersionInterval& interval) {
+  wire::ClusterVersionInterval message;
+  message.set_min(interval.min);
+  message.set_max(interval.max);
+  return message;
+}
+
+ClusterVersionInterval from_wire(const wire::ClusterVersionInterval& message) {
+  return {std::max(message.min(), kFirstClusterVersion), std::max(message.max(), kFirstClusterVersion)};
+}
+
 Result<> check_traffic_class(wire::TrafficClass traffic_class) {
   if (wire::TrafficClass_IsValid(traffic_class)) return {};
   return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown", std::to_underlying(traffic_class));

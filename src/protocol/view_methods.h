@@ -8,7 +8,7 @@ namespace strew {
 
 inline constexpr Method<wire::GetClusterViewRequest, wire::GetClusterViewResponse> kGetClusterView{203};
 inline constexpr Method<wire::ReportDamageRequest, wire::Empty> kReportDamage{204};
-inline constexpr Method<wire::Empty, wire::Empty> kProbeController{219};
+inline constexpr Method<wire::Empty, wire::ProbeControllerResponse> kProbeController{219};
 inline constexpr Method<wire::GetMapPageRequest, wire::GetMapPageResponse> kGetMapPage{500};
 
 }  // namespace strew

@@ -15,8 +15,11 @@ namespace {
 constexpr std::string_view kMagic = "STREWRPC";
 constexpr size_t kTlsFlagOffset = kMagic.size() + sizeof(kRpcVersion);
 constexpr size_t kChannelOffset = kTlsFlagOffset + 1;
-constexpr size_t kNonceOffset = kChannelOffset + 1;
-constexpr size_t kNonceBytes = 18;
+constexpr size_t kMinVersionOffset = kChannelOffset + 1;
+constexpr size_t kMaxVersionOffset = kMinVersionOffset + 1;
+static_assert(kMaxClusterVersion < UINT8_MAX);
+constexpr size_t kNonceOffset = kMaxVersionOffset + 1;
+constexpr size_t kNonceBytes = 16;
 constexpr size_t kGreetingBytes = kNonceOffset + kNonceBytes;
 constexpr size_t kProofBytes = sizeof(Secret);
 constexpr char kTlsIdentity[] = "strew";
@@ -37,21 +40,37 @@ Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encrypti
   greeting.data()[kTlsFlagOffset] =
       encryption == Encryption::kAlways || (encryption == Encryption::kRemote && !socket.is_local()) ? 1 : 0;
   greeting.data()[kChannelOffset] = std::to_underlying(channel);
+  const ClusterVersionInterval& versions = runtime.get_version_gate().get_supported_versions();
+  greeting.data()[kMinVersionOffset] = versions.min;
+  greeting.data()[kMaxVersionOffset] = versions.max;
   runtime.fill_secure_random(greeting.span().subspan(kNonceOffset));
   return greeting;
 }
 
+Result<PeerVersions> parse_versions(const Buffer& greeting) {
+  if (!to_string_view(greeting.span()).starts_with(kMagic)) {
+    return make_error(ErrorCode::kInvalidArgument, "the peer does not speak the Strew RPC protocol");
+  }
+  return PeerVersions{boost::endian::load_little_u32(greeting.data() + kMagic.size()),
+                      {greeting.data()[kMinVersionOffset], greeting.data()[kMaxVersionOffset]}};
+}
+
 Task<Result<Buffer>> receive_greeting(Socket& socket) {
   CO_ASSIGN_OR_RETURN(const Buffer greeting, co_await receive_exactly(socket, kGreetingBytes));
-  if (!to_string_view(greeting.span()).starts_with(kMagic)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the peer does not speak the Strew RPC protocol");
-  }
-  const uint32_t version = boost::endian::load_little_u32(greeting.data() + kMagic.size());
-  if (version != kRpcVersion) {
+  CO_ASSIGN_OR_RETURN(const PeerVersions peer, parse_versions(greeting));
+  if (peer.rpc_version != kRpcVersion) {
     co_return make_error(ErrorCode::kInvalidArgument, "the peer speaks RPC version {}, and this process speaks {}",
-                         version, kRpcVersion);
+                         peer.rpc_version, kRpcVersion);
   }
   co_return greeting;
+}
+
+Result<> check_common_version(Runtime& runtime, const Buffer& peer_greeting) {
+  ASSIGN_OR_RETURN(const PeerVersions peer, parse_versions(peer_greeting));
+  const ClusterVersionInterval& versions = runtime.get_version_gate().get_supported_versions();
+  if (versions.overlaps(peer.cluster_versions)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the peer supports {}, and this process supports {}",
+                    describe_versions(peer.cluster_versions), describe_versions(versions));
 }
 
 struct Greetings {
@@ -86,6 +105,7 @@ Task<Result<Greetings>> exchange_proofs_as_client(Runtime& runtime, Socket* sock
       co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value(key, "client"))}));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
   CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive_value(key, "server")));
+  CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.server));
   co_return greetings;
 }
 
@@ -99,12 +119,19 @@ Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* sock
   CO_RETURN_IF_ERROR(
       co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value(key, "server") : Secret{})}));
   CO_RETURN_IF_ERROR(verified);
+  CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.client));
   co_return greetings;
 }
 
 Task<> hold_tls_slot(Semaphore::Permit /*permit*/) { co_await sleep_for(kTlsSlotTimeout); }
 
 }  // namespace
+
+Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string address) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Socket> socket, co_await runtime.connect(std::move(address)));
+  CO_ASSIGN_OR_RETURN(const Buffer greeting, co_await receive_exactly(*socket, kGreetingBytes));
+  co_return parse_versions(greeting);
+}
 
 Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
                                       Channel channel, HandshakeLimits limits) {

@@ -3,7 +3,8 @@
 //
 // Invariants:
 // - The server reveals nothing derived from the key, and parses no TLS, before the client has proved that it knows it.
-// - The proofs cover both ends' TLS flags, so nothing between them can clear one.
+// - The proofs cover both ends' TLS flags and cluster versions, so nothing between them can change one.
+// - Peers connect only if they have a cluster version in common.
 #pragma once
 
 #include "rpc/message.h"
@@ -12,7 +13,16 @@
 
 namespace strew {
 
+// It covers only the greeting. What follows changes with the cluster version.
 inline constexpr uint32_t kRpcVersion = 4;
+
+struct PeerVersions {
+  uint32_t rpc_version = 0;
+  ClusterVersionInterval cluster_versions;  // Meaningful only with kRpcVersion.
+};
+
+// Reads the greeting of a server of any release. It is not authenticated, and so serves only for messages.
+Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string address);
 
 struct HandshakeLimits {
   TimePoint proof_deadline = kNoDeadline;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/cluster_version.h"
 #include "base/result.h"
 #include "runtime/event_counts.h"
 #include "runtime/logger.h"
@@ -110,6 +111,8 @@ class Runtime : public Executor, public EventCounts {
   // A log line is an event name followed by key=value fields.
   virtual spdlog::logger& get_logger() = 0;
 
+  VersionGate& get_version_gate() { return version_gate_; }
+
   Thread& get_main_thread() { return get_thread(0); }
   Thread& get_current_thread() { return get_thread(get_current_thread_index()); }
   Thread& get_thread(size_t index) { return *threads_[index]; }
@@ -129,6 +132,7 @@ class Runtime : public Executor, public EventCounts {
  private:
   friend class WorkerThreads;
 
+  VersionGate version_gate_;
   std::array<std::unique_ptr<Thread>, kMaxThreadCount> threads_;
   size_t bulk_thread_count_ = 0;
   size_t latency_thread_count_ = 0;

@@ -51,7 +51,7 @@ def restart_node_with(cluster, name, options):
 def test_documented_loop_reboots_one_machine_at_a_time(cluster, data_directory):
     load = create_filled_load(cluster, 1, 16 * MIB)
     names = list(get_machines(cluster))
-    loop = read_shell_block("operations.md", "Maintenance and rolling restarts")
+    loop = read_shell_block("upgrades.md", "Rebooting the storage machines")
     result = run_shell_block(cluster, loop, data_directory, {"ssh": ASYNCHRONOUS_REBOOT})
     assert result.returncode == 0, result.stderr
     assert (data_directory / "reboots.log").read_text().splitlines() == [

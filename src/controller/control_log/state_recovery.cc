@@ -59,6 +59,7 @@ class StateRecovery {
       CO_ASSIGN_OR_RETURN(image, co_await read_newest_state());
     }
     runtime_.count_event("control_recovery.state_read");
+    CO_RETURN_IF_ERROR(preserve_active_version(image));
     // Without a quorum, the next leader could neither verify its state nor replace the holders.
     if (!has_quorum(read_holders(image))) image.set_value(make_state_key(kHoldersKey), std::nullopt);
     CO_RETURN_IF_ERROR(co_await store_.replace_state(image, source, writer.term()));
@@ -70,6 +71,18 @@ class StateRecovery {
   }
 
  private:
+  // The holders may lack a finalization that etcd has. Nodes and gateways may have acted on it.
+  Result<> preserve_active_version(StateImage& image) const {
+    stored::Cluster cluster = read_cluster(image);
+    const stored::Cluster etcd_cluster = read_cluster(store_.get_state().image);
+    if (etcd_cluster.id() == cluster.id() && etcd_cluster.active_version() > cluster.active_version()) {
+      runtime_.count_event("control_recovery.active_version_preserved");
+      cluster.set_active_version(etcd_cluster.active_version());
+      image.set_value(make_state_key(kClusterIdKey), encode_stored_value(cluster));
+    }
+    return check_controller_version(runtime_, std::max(cluster.active_version(), kFirstClusterVersion));
+  }
+
   // Chooses the cluster that most nodes belong to.
   Result<> find_copies() {
     std::map<std::string, size_t> node_counts;
@@ -78,7 +91,7 @@ class StateRecovery {
     }
     if (node_counts.empty()) return make_error(ErrorCode::kConflict, "no node with data has reported: start the nodes");
     cluster_id_ = std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })->first;
-    const std::string stored_id = read_cluster_id(store_.get_state().image);
+    const std::string stored_id = read_cluster(store_.get_state().image).id();
     if (!stored_id.empty() && stored_id != cluster_id_ && !store_.get_holders().disks().empty()) {
       return make_error(ErrorCode::kConflict, "etcd holds cluster {}, but the nodes belong to {}: use an empty etcd",
                         absl::BytesToHexString(stored_id), absl::BytesToHexString(cluster_id_));
@@ -116,7 +129,7 @@ class StateRecovery {
   }
 
   bool is_etcd_newest() const {
-    return is_forced_ && store_.is_state_intact() && read_cluster_id(store_.get_state().image) == cluster_id_ &&
+    return is_forced_ && store_.is_state_intact() && read_cluster(store_.get_state().image).id() == cluster_id_ &&
            (copies_.empty() || is_before(copies_.front().status.position(), store_.get_position()));
   }
 

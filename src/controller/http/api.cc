@@ -13,6 +13,7 @@
 #include "controller/http/report_coverage.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/space_summary.h"
+#include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
 
 namespace strew::api {
@@ -82,6 +83,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path == "/v1/repair") co_return state.placement.describe_repair();
   if (path == "/v1/gateways") co_return describe_gateways(state);
   if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
+  if (path == "/v1/upgrade") co_return co_await handle_upgrade_query(state);
   if (path == "/v1/losses") co_return describe_losses(state);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
   if (path.starts_with(kVolumePathPrefix)) co_return handle_volume_query(state, request);

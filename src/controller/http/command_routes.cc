@@ -9,6 +9,7 @@
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
 
 namespace strew::api {
@@ -90,6 +91,7 @@ const std::vector<CommandRoute>& get_command_routes() {
        kMembership,
        handle_machine_change},
       {"POST", "/v1/rebalance", {}, kMembership, handle_rebalance_request},
+      {"POST", "/v1/upgrade/finalize", {}, kNone, handle_upgrade_finalization},
       {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
   };
   return routes;

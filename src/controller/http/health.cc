@@ -10,6 +10,7 @@
 #include "controller/http/redundancy_bound.h"
 #include "controller/http/report_coverage.h"
 #include "controller/http/space_summary.h"
+#include "controller/http/upgrade_api.h"
 #include "controller/journals/recovery_remedy.h"
 #include "controller/repair/repair_assessment.h"
 #include "protocol/control_log.h"
@@ -55,6 +56,7 @@ class HealthAssessment {
     for (const std::string& conflict : state_.registry.list_rack_label_conflicts())
       add_problem(Health::kOk, "{}", conflict);
     for (const std::string& notice : list_rack_notices(state_)) add_problem(Health::kOk, "{}", notice);
+    for (const std::string& notice : api::list_upgrade_notices(state_)) add_problem(Health::kOk, "{}", notice);
     for (const auto& [address, refusal] : state_.detector.get_refusals()) {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }

@@ -176,6 +176,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   record.set_address(request.address());
   record.set_request_id(request.request_id());
   record.set_revision(1);
+  *record.mutable_cluster_versions() = request.cluster_versions();
   Journal& journal =
       journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
   journals_by_gateway_.emplace(name, journal.get_id());

@@ -42,9 +42,11 @@ Task<Result<>> DiskRegistry::load() {
     std::array<uint8_t, kClusterIdBytes> id{};
     runtime_.fill_secure_random(id);
     clusters.emplace_back().set_id(id.data(), id.size());
+    clusters.front().set_active_version(runtime_.get_version_gate().get_supported_versions().max);
     store_.stage_put(kClusterIdKey, clusters.front());
   }
-  cluster_id_ = clusters.front().id();
+  cluster_ = clusters.front();
+  CO_RETURN_IF_ERROR(check_controller_version(runtime_, get_active_version()));
 
   for (const stored::Machine& record : machines) {
     const MachineId id{record.id()};
@@ -76,6 +78,15 @@ Task<Result<>> DiskRegistry::load() {
   }
   dirty_pages_.clear();
   co_return {};
+}
+
+void DiskRegistry::raise_active_version(ClusterVersion version) {
+  STREW_CHECK(runtime_.get_version_gate().get_supported_versions().max >= version);
+  if (version <= get_active_version()) return;
+  runtime_.count_event("controller.cluster_version_raised");
+  runtime_.get_logger().info("cluster_version_raised version={}", version);
+  cluster_.set_active_version(version);
+  store_.stage_put(kClusterIdKey, cluster_);
 }
 
 const DiskRegistry::Disk* DiskRegistry::find_disk(const std::string& uuid) const {
@@ -182,7 +193,8 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
     assignment.set_min_generation(disk->record.min_generation());
   }
   fail_missing_disks(machine, request);
-  response.set_cluster_id(cluster_id_);
+  response.set_cluster_id(get_cluster_id());
+  response.set_active_cluster_version(get_active_version());
   response.set_machine(machine.record.id());
   *response.mutable_added_devices() = machine.record.added_devices();
 }
@@ -203,6 +215,7 @@ DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatR
   machine.record.set_address(request.address());
   machine.record.set_start_id(request.start_id());
   set_rack(machine, request.rack());
+  *machine.record.mutable_cluster_versions() = request.cluster_versions();
   // The observers of the disks come first, as in save_disk.
   for (const DiskId disk : machine.disks) publish_disk(disks_.at(disk));
   save_machine(machine);

@@ -57,7 +57,10 @@ class DiskRegistry {
 
   Task<Result<>> load();
 
-  const std::string& get_cluster_id() const { return cluster_id_; }
+  const std::string& get_cluster_id() const { return cluster_.id(); }
+  ClusterVersion get_active_version() const { return std::max(cluster_.active_version(), kFirstClusterVersion); }
+  // Ignores a version that is not higher. Precondition: this controller supports a higher one.
+  void raise_active_version(ClusterVersion version);
   const std::map<DiskId, Disk>& get_disks() const { return disks_; }
   const std::map<MachineId, Machine>& get_machines() const { return machines_; }
   const Disk* find_disk(const std::string& uuid) const;
@@ -106,7 +109,7 @@ class DiskRegistry {
   Runtime& runtime_;
   LeaderStore& store_;
   DiskTable& table_;
-  std::string cluster_id_;
+  stored::Cluster cluster_;
   std::map<DiskId, Disk> disks_;
   std::map<MachineId, Machine> machines_;
   absl::flat_hash_map<std::string, Disk*> disks_by_uuid_;

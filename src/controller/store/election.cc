@@ -33,6 +33,13 @@ MetadataTransaction make_leader_transaction(const Leadership& expected, const st
           .changes = {{std::string(kLeaderKey), value}}};
 }
 
+Result<> check_controller_version(Runtime& runtime, ClusterVersion active_version) {
+  const Result<> fit =
+      check_version_fits("this controller", runtime.get_version_gate().get_supported_versions(), active_version);
+  if (fit) return {};
+  return make_error(ErrorCode::kCorrupt, "{}", fit.error().message);
+}
+
 Election::Election(Runtime& runtime, MetadataStore& metadata, std::string name)
     : runtime_(runtime), metadata_(metadata), name_(std::move(name)) {
   runtime.fill_secure_random({reinterpret_cast<MutableBytes::value_type*>(&process_id_), sizeof(process_id_)});
@@ -44,6 +51,9 @@ Task<Result<Leadership>> Election::campaign(std::function<bool()> has_state) {
   for (TimePoint polled_at = runtime_.now();; co_await sleep_for(kPollInterval)) {
     Result<Leadership> current = co_await read_leadership(metadata_);
     if (has_error(current, ErrorCode::kCorrupt)) co_return current;
+    if (current && current->record.cluster_version() != 0) {
+      CO_RETURN_IF_ERROR(check_controller_version(runtime_, current->record.cluster_version()));
+    }
     // The leader cannot renew while the metadata store is slow or down, so that time does not count against it.
     const Duration elapsed = std::min(runtime_.now() - polled_at, 2 * kPollInterval);
     polled_at = runtime_.now();

@@ -32,6 +32,9 @@ Task<Result<Leadership>> read_leadership(MetadataStore& metadata);
 Duration estimate_load_time(const stored::Leader& record);
 MetadataTransaction make_leader_transaction(const Leadership& expected, const std::string& value);
 
+// Returns kCorrupt, which stops the controller, unless it supports active_version.
+Result<> check_controller_version(Runtime& runtime, ClusterVersion active_version);
+
 class Election {
  public:
   Election(Runtime& runtime, MetadataStore& metadata, std::string name);

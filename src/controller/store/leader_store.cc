@@ -284,6 +284,7 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
   // The only keys in which image may differ from the state at source.
   entry.add_keys(make_state_key(kVolumeCounterKey));
   entry.add_keys(make_state_key(kHoldersKey));
+  entry.add_keys(make_state_key(kClusterIdKey));
   *entry.mutable_previous_position() = source;
   entry.mutable_position()->set_term(first_term);
   entry.mutable_position()->set_version(first_term);
@@ -301,6 +302,8 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
 Task<Result<>> LeaderStore::commit_transaction(stored::Leader record, Changes changes) {
   Leadership next{.record = std::move(record), .renewed_at = runtime_.now()};
   next.record.set_write_count(leadership_.record.write_count() + 1);
+  // The cluster that a leader creates in an emptied etcd never gets holders, and must exclude no controller.
+  if (!holders_.disks().empty()) next.record.set_cluster_version(read_cluster(state_.image).active_version());
   next.value = encode_stored_value(next.record);
   MetadataTransaction transaction = make_leader_transaction(leadership_, next.value);
   std::ranges::move(changes, std::back_inserter(transaction.changes));

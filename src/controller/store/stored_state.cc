@@ -68,6 +68,6 @@ wire::ControlHolders read_holders(const StateImage& image) {
   return read_record<wire::ControlHolders>(image, kHoldersKey);
 }
 
-std::string read_cluster_id(const StateImage& image) { return read_record<stored::Cluster>(image, kClusterIdKey).id(); }
+stored::Cluster read_cluster(const StateImage& image) { return read_record<stored::Cluster>(image, kClusterIdKey); }
 
 }  // namespace strew

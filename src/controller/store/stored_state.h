@@ -30,7 +30,7 @@ void set_control_position(stored::Leader& leader, const wire::ControlPosition& p
 std::string make_state_key(std::string_view relative_key);
 // Both return an empty result if the key is absent or unreadable.
 wire::ControlHolders read_holders(const StateImage& image);
-std::string read_cluster_id(const StateImage& image);
+stored::Cluster read_cluster(const StateImage& image);
 
 // Returns the values under the relative prefix, in key order. None of them may change meanwhile.
 template <typename Record>

@@ -206,6 +206,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
   request.set_version(get_version());
+  request.set_active_cluster_version(services_.runtime.get_version_gate().get_active_version());
   meter_.fill_heartbeat(request);
   // Traffic is sent once, so it waits here during an outage of the controllers.
   if (services_.runtime.now() - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval())

@@ -51,6 +51,7 @@ struct Superblock {
   std::array<Region, 2> logs;
   uint64_t added_sector_count = 0;  // By which the data area has grown since formatting.
   uint64_t is_erased = 0;           // It was removed, and the other sectors are or will be zeros.
+  uint64_t cluster_version = 0;     // The highest that its node has known to be active.
 
   uint64_t get_total_sector_count() const { return sector_count + added_sector_count; }
   DiskAreas get_areas() const {

@@ -31,6 +31,11 @@ Task<Result<>> SuperblockStore::open(bool force_format) {
     const Result<Superblock> copy = decode_superblock(sector);
     if (has_error(copy, ErrorCode::kInvalidArgument)) co_return std::unexpected(copy.error());
     if (!copy) continue;
+    const ClusterVersionInterval& versions = io_.get_runtime().get_version_gate().get_supported_versions();
+    if (copy->cluster_version > versions.max) {
+      co_return make_error(ErrorCode::kInvalidArgument, "the disk has cluster version {}, but this program supports {}",
+                           copy->cluster_version, describe_versions(versions));
+    }
     current_copy_count = newest == *copy ? current_copy_count + 1 : 1;
     if (!newest || copy->update_count > newest->update_count) newest = *copy;
   }

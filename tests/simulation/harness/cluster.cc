@@ -118,6 +118,8 @@ Result<> SimulatedCluster::bring_up(GatewayClient client) {
 void SimulatedCluster::start(ClusterMember& member) {
   if (std::exchange(member.is_running, true)) return;
   admin_.get_logger().info("process_start name={}", member.process.name);
+  member.process.get_version_gate().reset(member.cluster_versions);
+  member.exit_error.reset();
   switch (member.role) {
     case Role::kNode:
       return member.process.spawn(run_node(member));
@@ -262,6 +264,10 @@ Task<> SimulatedCluster::run_controller(ClusterMember& member) {
 
 void SimulatedCluster::handle_exit(ClusterMember& member, const Result<>& result) {
   member.is_running = false;
+  if (!result && result.error().message.starts_with("this controller supports")) {
+    member.exit_error = result.error();
+    if (settings_.has_mixed_builds) return;
+  }
   admin_.count_event("cluster.process_exit");
   report_violation(fmt::format("{} exited: {}", member.process.name, result ? "no error" : result.error().message));
 }

@@ -35,6 +35,7 @@ struct ClusterSettings {
   size_t volume_count = 3;
   uint64_t volume_bytes = 4 * kMiB;
   bool has_tls_gateways = false;  // They only advertise TLS, so that revocations wait for them.
+  bool has_mixed_builds = false;  // A controller that stops because of its cluster versions is then no violation.
   SimulatorSettings simulator{.max_clock_rate_error = 0.01};
   // The cluster sets the names, addresses and paths of these.
   NodeSettings node = make_small_node_settings();
@@ -50,9 +51,11 @@ struct ClusterMember {
   Role role;
   SimulatedProcess& process;
   bool is_running = false;
-  uint32_t rename_count = 0;   // A renamed node has the machine name "PROCESS_NAME.COUNT".
-  const Node* node = nullptr;  // While a node runs.
-  Gateway* gateway = nullptr;  // While a gateway runs.
+  uint32_t rename_count = 0;                // A renamed node has the machine name "PROCESS_NAME.COUNT".
+  const Node* node = nullptr;               // While a node runs.
+  Gateway* gateway = nullptr;               // While a gateway runs.
+  ClusterVersionInterval cluster_versions;  // Those of the build that its next start uses.
+  std::optional<Error> exit_error;          // Of a controller that has stopped because of its cluster versions.
 };
 
 // Tests that drive sessions themselves listen on the advertised port.

@@ -193,6 +193,25 @@ TEST_F(RpcTest, PeerOfAnotherVersionIsRefusedByBothEnds) {
   }
 }
 
+TEST_F(RpcTest, PeersConnectOnlyWithACommonClusterVersion) {
+  server_process.get_version_gate().reset({2, 3});
+  start_server();
+  const auto call_with_versions = [&](ClusterVersionInterval versions) {
+    client_process.get_version_gate().reset(versions);
+    RpcClient other_client(client_process, kKey);
+    return client_process.run(other_client.call(kEcho, server_address, text_request));
+  };
+  EXPECT_TRUE(call_with_versions({1, 2}));
+  EXPECT_TRUE(call_with_versions({3, 4}));
+  for (const ClusterVersionInterval versions : {ClusterVersionInterval{1, 1}, {4, 5}}) {
+    const Result<Text> reply = call_with_versions(versions);
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr("the peer supports cluster versions 2 to 3"));
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), 2);
+}
+
 TEST_F(RpcTest, IdleHandshakesDoNotLockOutAClient) {
   start_server({.max_handshakes = 2});
   const auto first = client_process.run(client_process.connect(kAddress));
