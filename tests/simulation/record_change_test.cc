@@ -120,7 +120,8 @@ TEST_F(RecordChangeTest, OwnerThatHasNotNoticedItsTakeoverDoesNotResolveThePrevi
   const auto forwarded = open_export(1, get_volume().export_name);
   isolate_gateway(0);
   ASSERT_TRUE(rename_volume("archive"));
-  EXPECT_FALSE(open_export(0, get_volume().name));
+  // The lookups at the controllers and through nodes may outlast kProbeTimeout.
+  EXPECT_FALSE(get_gateway(0).run(providers.at(get_gateway(0).name)->open_session(get_volume().name)));
   EXPECT_GT(simulator.get_event_count("gateway.unconfirmed_record_withheld"), 0);
   EXPECT_TRUE(open_export(1, "archive"));
 }
