@@ -10,6 +10,7 @@ namespace strew {
 class Avoidance {
  public:
   bool is_active(TimePoint now) const { return now < end_time_; }
+  bool has_started() const { return length_ > 0s; }
 
   // Starts a period of twice the previous length, within the bounds. Returns false, and changes nothing, during one.
   bool try_start(TimePoint now, Duration min_length, Duration max_length) {

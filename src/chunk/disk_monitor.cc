@@ -16,6 +16,12 @@ bool DiskMonitor::is_avoided(DiskId disk, Access access, TimePoint now) const {
   return entry != observations_.end() && entry->second.avoidances[std::to_underlying(access)].is_active(now);
 }
 
+bool DiskMonitor::has_missed_read(DiskId disk) const {
+  const auto entry = observations_.find(disk);
+  if (entry == observations_.end()) return false;
+  return entry->second.late_read_count > 0 || entry->second.avoidances[std::to_underlying(Access::kRead)].has_started();
+}
+
 bool DiskMonitor::is_unresponsive(DiskId disk) const {
   const auto entry = observations_.find(disk);
   return !is_up(disk) && entry != observations_.end() && runtime_.now() < entry->second.unresponsive_expiry;

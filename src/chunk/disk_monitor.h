@@ -26,6 +26,8 @@ class DiskMonitor {
   bool is_up(DiskId disk) const { return is_up(view_.find_disk(disk)); }
   // Whether this client has recently seen the disk fail or stall.
   bool is_avoided(DiskId disk, Access access, TimePoint now) const;
+  // Whether a read of the disk has failed or was late since its last timely one.
+  bool has_missed_read(DiskId disk) const;
   bool is_healthy(DiskId disk, Access access, TimePoint now) const {
     const wire::DiskInfo* info = view_.find_disk(disk);
     return is_up(info) && !info->is_slow() && !is_avoided(disk, access, now);

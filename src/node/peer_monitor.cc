@@ -82,7 +82,7 @@ Task<> PeerMonitor::keep_connected(std::string address) {
   for (size_t count = 1; co_await send_echo(count % count_repair_threads(), address, 0, CallOptions().timeout);
        ++count) {
     standby_backoffs_.erase(address);
-    if (count % count_repair_threads() == 0) co_await sleep_for(settings_.rpc.idle_timeout * 3 / 4);
+    if (count % count_repair_threads() == 0) co_await sleep_for(kStandbyEchoInterval);
   }
   standby_backoffs_[address].try_start(runtime_.now(), kMinStandbyBackoff, kMaxStandbyBackoff);
   connected_addresses_.erase(address);

@@ -56,6 +56,7 @@ struct Connection {
   Executor& executor;
   FrameStream stream;
   std::optional<Error> failure;  // Set during the backoff that follows a failure to connect.
+  TimePoint handshake_end_time = kNoDeadline;
   uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
   Condition call_started;
@@ -161,14 +162,23 @@ struct RpcClient::State {
     });
   }
 
+  // Returns false after idle_timeout without a call.
+  Task<bool> wait_for_call(Connection& connection) {
+    const uint64_t call_count = connection.call_count;
+    const TimePoint start_time = runtime.now();
+    co_await connection.call_started.wait(start_time + settings.buffer_timeout);
+    if (connection.call_count != call_count) co_return true;
+    connection.stream.append_notice(FrameType::kKeepalive);
+    co_await connection.call_started.wait(start_time + settings.idle_timeout);
+    co_return connection.call_count != call_count;
+  }
+
   // Counts intervals instead of reading the clock, so that a pause of this process does not count against the peer.
   Task<> close_when_unresponsive_or_idle(Connection& connection) {
     Duration time_without_bytes{};
     while (time_without_bytes < settings.receive_timeout) {
       if (connection.unanswered_count == 0) {
-        const uint64_t call_count = connection.call_count;
-        co_await connection.call_started.wait(runtime.now() + settings.idle_timeout);
-        if (connection.call_count == call_count) {
+        if (!co_await wait_for_call(connection)) {
           connection.stream.close({ErrorCode::kClosed, "the connection is idle"});
           co_return;
         }
@@ -213,6 +223,7 @@ struct RpcClient::State {
       co_await sleep_for(settings.reconnect_backoff);
       co_return;
     }
+    connection.handshake_end_time = runtime.now();
     const Error cause = co_await exchange_frames(connection, std::move(*socket));
     if (cause.code == ErrorCode::kInvalidArgument) {
       runtime.get_logger().warn("rpc_response_malformed address={:?} error={:?}", address, cause.message);
@@ -275,6 +286,11 @@ Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number,
       }));
   response.CheckTypeAndMergeFrom(*owned_response);
   co_return payload;
+}
+
+TimePoint RpcClient::get_handshake_end_time(const std::string& address, Channel channel) const {
+  const Connection* connection = state_->find_connection(address, channel);
+  return connection == nullptr || connection->failure ? TimePoint::min() : connection->handshake_end_time;
 }
 
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }

@@ -48,6 +48,8 @@ class RpcClient {
     co_return response;
   }
 
+  // Of the calling thread's connection. Returns kNoDeadline during the handshake, and TimePoint::min() without one.
+  TimePoint get_handshake_end_time(const std::string& address, Channel channel) const;
   const LinkScheduler& get_link() const;
   Runtime& get_runtime() const;
 

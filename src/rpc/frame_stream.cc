@@ -57,6 +57,10 @@ Task<Result<>> FrameStream::read_frames(FrameHandler handle_frame, size_t max_un
       CO_RETURN_IF_ERROR(co_await read_piece(reader, header, handle_frame));
       continue;
     }
+    // The connection is probably idle, and the next receive would hold the buffer of its last burst.
+    if (header.type == FrameType::kKeepalive && reader.has_large_buffer() && reader.get_buffered().empty()) {
+      reader.release_buffer();
+    }
     const size_t payload_bytes = header.is_paced() || header.type == FrameType::kGrant ? 0 : header.payload_bytes;
     const size_t size = header.body_bytes + payload_bytes;
     if (size > kMaxBufferedFrameBytes) {

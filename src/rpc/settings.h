@@ -9,6 +9,9 @@
 
 namespace strew {
 
+// Between the echoes that reopen a standby connection after its peer has restarted.
+inline constexpr Duration kStandbyEchoInterval = 22'500ms;
+
 struct RpcSettings {
   // The clients and servers of one process share it. If it is null, the client or server creates its own.
   std::shared_ptr<LinkScheduler> link;
@@ -23,8 +26,12 @@ struct RpcSettings {
   // A client closes a connection that has unanswered requests and delivers no byte for this long. A server closes
   // one that has paced transfers after twice as long.
   Duration receive_timeout = 4s;
-  // A client closes an unused connection after this long, and a server after four times as long.
-  Duration idle_timeout = 30s;
+  // A client sends one keepalive on a connection that has been unused for this long, and the server answers it. Both
+  // ends then release their large receive buffers.
+  Duration buffer_timeout = 30s;
+  // A client closes an unused connection after this long, and a server after four times as long. A gateway of a large
+  // cluster uses each node only every few minutes. TCP keepalives close the connections of dead peers.
+  Duration idle_timeout = 1h;
 
   // Per connection, without paced payloads. Above it a client refuses calls with kBusy, and a server stops reading.
   size_t max_unsent_bytes = 64 * kMiB;

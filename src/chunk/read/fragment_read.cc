@@ -66,9 +66,18 @@ Duration FragmentRead::get_stall_delay() const {
 }
 
 TimePoint FragmentRead::get_late_time(const Fetch& fetch) const {
-  const bool may_hedge = is_client() && !fetch.was_hedge_denied;
-  return fetch.get_progress_time() +
-         (may_hedge ? policy_.get_hedge_delay(context_.settings.min_hedge_delay) : get_stall_delay());
+  const TimePoint stall_time = fetch.get_progress_time() + get_stall_delay();
+  if (!is_client() || fetch.was_hedge_denied) return stall_time;
+  return std::min(stall_time, std::max(fetch.get_progress_time(), fetch.handshake_time) +
+                                  policy_.get_hedge_delay(context_.settings.min_hedge_delay));
+}
+
+// A handshake postpones the hedge, because the reconstruction would need up to 8 more. It does not once the disk has
+// missed a read, because the handshake with a dead node never ends.
+TimePoint FragmentRead::find_handshake_time(DiskId disk) const {
+  const wire::DiskInfo* info = context_.view.find_disk(disk);
+  if (!is_client() || info == nullptr || context_.monitor.has_missed_read(disk)) return TimePoint::min();
+  return std::min(now_, context_.rpc.get_handshake_end_time(info->address(), get_call_options().channel));
 }
 
 TimePoint FragmentRead::get_next_late_time() {
@@ -96,6 +105,8 @@ void FragmentRead::mark_late_fetches() {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     Fetch& fetch = fetches_[index];
     if (get_state(index) != State::kPending || now_ < get_late_time(fetch)) continue;
+    fetch.handshake_time = find_handshake_time(fetch.disk);
+    if (now_ < get_late_time(fetch)) continue;
     if (is_stripe_congested()) {
       context_.runtime.count_event("chunk.reconstruction_postponed");
       fetch.postponement_time = now_;

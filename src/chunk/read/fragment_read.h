@@ -35,6 +35,7 @@ class FragmentRead final : public Reconstruction {
 
     bool was_hedge_denied = false;
     TimePoint postponement_time = TimePoint::min();
+    TimePoint handshake_time = TimePoint::min();  // When its connection was last known to be in the handshake.
     const RequestWindow* awaited_window = nullptr;
     DiskId disk{};  // The home being read.
     TimePoint start_time;
@@ -48,6 +49,7 @@ class FragmentRead final : public Reconstruction {
 
   Error describe_failure() const;
   TimePoint get_late_time(const Fetch& fetch) const;
+  TimePoint find_handshake_time(DiskId disk) const;
   bool is_stripe_congested() const;
   bool is_cheap_to_replace(size_t index);
   void record_abandoned_fetches();

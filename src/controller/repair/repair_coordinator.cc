@@ -138,7 +138,7 @@ Task<> RepairCoordinator::keep_nodes_connected() {
   const auto& machines = context_.disk_table.get_machines();
   for (auto next = machines.begin(); !machines.empty(); ++next) {
     if (next == machines.end()) next = machines.begin();
-    co_await sleep_for(RpcSettings().idle_timeout * 3 / 4 / std::ssize(machines));
+    co_await sleep_for(kStandbyEchoInterval / std::ssize(machines));
     calls.spawn([this, address = next->second.address]() -> Task<> {
       (void)co_await context_.client.call(kEcho, address, {});
     });

@@ -184,6 +184,29 @@ TEST_F(ChunkRead, PausedNodeStallsNoReadWithoutAController) {
   EXPECT_LT(latencies.back(), 100ms);
 }
 
+TEST_F(ChunkRead, HandshakeThatOutlastsTheHedgeDelayCausesNoHedge) {
+  run_load(1000, 1ms);
+  cluster.simulator.get_network().reset_connections(cluster.nodes[2].process);
+  cluster.simulator.run_for(1ms);
+  const size_t read_count = cluster.count_reads();
+  cluster.nodes[2].process.pause();
+  cluster.process.spawn([&]() -> Task<> {
+    co_await sleep_for(15ms);
+    cluster.nodes[2].process.resume();
+  });
+  EXPECT_GE(expect_read(8), 15ms);
+  EXPECT_EQ(cluster.count_reads(), read_count + 1);
+}
+
+TEST_F(ChunkRead, HandshakeWithAPausedNodeDelaysOnlyTheFirstReadByTheStallDelay) {
+  run_load(1000, 1ms);
+  cluster.simulator.get_network().reset_connections(cluster.nodes[2].process);
+  cluster.simulator.run_for(1ms);
+  cluster.nodes[2].process.pause();
+  EXPECT_LT(expect_read(8), ChunkClientSettings().min_stall_delay + 5ms);
+  EXPECT_LT(run_load(2000, 2ms).back(), 10ms);
+}
+
 TEST_F(ChunkRead, ResumedNodeIsUsedAgain) {
   cluster.nodes[2].process.pause();
   run_load(1000, 5ms);

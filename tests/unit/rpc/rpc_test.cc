@@ -401,13 +401,95 @@ TEST_F(RpcTest, UnreadResponseBodiesCountTowardTheMemoryBound) {
   EXPECT_TRUE(call(kEcho));
 }
 
+TEST_F(RpcTest, ConnectionThatIsIdleFor59MinutesNeedsNoHandshake) {
+  start_server();
+  ASSERT_TRUE(call(kEcho));
+  const TimePoint idle_start_time = client_process.now();
+  simulator.run_for(59min);
+  ASSERT_TRUE(call(kEcho));
+  const TimePoint handshake_end_time = rpc_client.get_handshake_end_time(server_address, Channel::kForeground);
+  EXPECT_GT(handshake_end_time, TimePoint::min());
+  EXPECT_LE(handshake_end_time, idle_start_time);
+}
+
 TEST_F(RpcTest, IdleConnectionIsClosedAndReopenedOnDemand) {
   start_server();
   ASSERT_TRUE(call(kEcho));
-  simulator.run_for(40s);
+  simulator.run_for(RpcSettings().idle_timeout + 10s);
   server_process.cut_power();
   start_server();
   EXPECT_TRUE(call(kEcho));  // An open connection would have been reset.
+}
+
+// Records the size of the buffer that the last receive holds.
+class RecordingSocket : public Socket {
+ public:
+  RecordingSocket(std::unique_ptr<Socket> inner, size_t& buffer_bytes)
+      : inner_(std::move(inner)), buffer_bytes_(buffer_bytes) {}
+
+  Task<Result<size_t>> receive(Buffer destination) override {
+    buffer_bytes_ = destination.size();
+    return inner_->receive(std::move(destination));
+  }
+  Task<Result<>> send(BufferChain data) override { return inner_->send(std::move(data)); }
+
+ private:
+  std::unique_ptr<Socket> inner_;
+  size_t& buffer_bytes_;
+};
+
+// Records the receive buffer of its one connection, at either end.
+class RecordingProcess : public SimulatedProcess {
+ public:
+  RecordingProcess(Simulator& simulator, std::string process_name, size_t process_index, size_t& buffer_bytes)
+      : SimulatedProcess(simulator, std::move(process_name), process_index), buffer_bytes_(buffer_bytes) {}
+
+  Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override {
+    co_return std::make_unique<RecordingSocket>((co_await SimulatedProcess::connect(address)).value(), buffer_bytes_);
+  }
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    return std::make_unique<RecordingListener>(SimulatedProcess::listen(address).value(), buffer_bytes_);
+  }
+
+ private:
+  struct RecordingListener : Listener {
+    RecordingListener(std::unique_ptr<Listener> listener, size_t& size)
+        : inner(std::move(listener)), buffer_bytes(size) {}
+
+    Task<Result<std::unique_ptr<Socket>>> accept() override {
+      co_return std::make_unique<RecordingSocket>((co_await inner->accept()).value(), buffer_bytes);
+    }
+
+    std::unique_ptr<Listener> inner;
+    size_t& buffer_bytes;
+  };
+
+  size_t& buffer_bytes_;
+};
+
+TEST(RpcMemoryTest, BothEndsOfAnIdleConnectionReleaseTheReceiveBuffersOfItsLastBurst) {
+  size_t server_buffer_bytes = 0;
+  size_t client_buffer_bytes = 0;
+  Simulator simulator;
+  SimulatedProcess& server_process = simulator.add_process<RecordingProcess>("server", server_buffer_bytes);
+  SimulatedProcess& client_process = simulator.add_process<RecordingProcess>("client", client_buffer_bytes);
+  RpcServer server(server_process, kKey);
+  server.add_handler(kEcho, [](Text request) -> Task<Result<Text>> { co_return request; });
+  ASSERT_TRUE(server.listen(kAddress));
+  RpcClient client(client_process, kKey);
+  TaskScope calls(client_process);
+  for (int count = 0; count < 100; ++count) {
+    calls.spawn([&]() -> Task<> {
+      const CallOptions options{.payload = {Buffer::allocate_zeroed(16 * kKiB)}};
+      EXPECT_TRUE(co_await client.call(kEcho, kAddress, {}, options));
+    });
+  }
+  client_process.run(calls.join());
+  ASSERT_GE(std::min(server_buffer_bytes, client_buffer_bytes), 32 * kKiB);
+
+  simulator.run_for(RpcSettings().buffer_timeout + 2s);
+  EXPECT_LE(server_buffer_bytes, 8 * kKiB);
+  EXPECT_LE(client_buffer_bytes, 8 * kKiB);
 }
 
 TEST(FrameTest, HeaderMatchesTheDocumentedFormat) {
