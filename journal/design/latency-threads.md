@@ -53,7 +53,28 @@ Half of the node's cores, at most 8. Below 4 cores, and in a local cluster with 
 |---|---|---|---|
 | One thread, saturated: it got 0.73 of a core | 0.73 | 0.73 | 14.5 |
 | 4 latency threads | 0.04 | 0.33 | 26 |
+| 4 latency threads, and a driver with 3 client threads | 0.04 | 0.41 | 33 |
 
 A request costs more because the threads now sleep between requests, instead of finding 100 in the queue.
 
-The benchmark's driver had the same limit, one thread for all clients. It now divides the gateways among up to 4 threads, for every version that it measures.
+The benchmark's driver had the same limit, one thread for all clients, and so sent its requests in bursts. It now divides the gateways among up to 4 threads,
+for every version that it measures.
+
+A node without latency threads pays only for uncontended mutexes. On 2 cores at 500 IOPS, a request cost 46, 60 and 59 us before, and 53, 61, 52 and 54 us after.
+That is within the noise of that host. Two more runs of the new version gave no figure, because their 64 MiB disks were too small: the journals fill them in both versions.
+
+## What was left alone
+
+| Idea | Why |
+|---|---|
+| Allocate and record fragments without the main thread | The main thread took 0.05 to 0.07 cores beside 0.37 GB/s of repair. |
+| Fewer allocations and lookups per append | With 4 threads, the TCP send is 21% of the time, the receive 9%, sleeping 8%, the write 6%, mutexes 4% and the lane lookup 1%. No change in sight gains 3%, which that host could not have shown. |
+| One system call less in a thread's mailbox | All of `eventfd_write` is 0.8%. |
+| Pass the writer's role to the thread of the next slice | It would put a wake-up between two commits of a busy disk. |
+
+## Open
+
+- No idle machine has measured the latency, or compared 3, 4 and 6 threads. More threads lower each one's load, and raise the total.
+- An append can wait for two commits, each behind the disk's window of 0.7 ms. Threads do not change that. A second open segment for each disk would.
+- A writer that waits for a core delays that disk's appends on all threads. When other processes took 6 of the node's 8 cores, the median append took 1.3 s
+  and the median renewal 0.15 s. With one thread, on the same host, both took 0.5 s.
