@@ -23,13 +23,14 @@ Disk::Stores::Stores(Disk& disk, std::unique_ptr<Device> device)
       lanes(io, catalog, disk.settings_) {}
 
 Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-           std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock)
+           std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock, uint32_t reopen_count)
     : runtime_(runtime),
       path_(std::move(path)),
       settings_(settings),
       foreign_data_policy_(foreign_data_policy),
       on_change_(std::move(on_change)),
       maintenance_lock_(std::move(maintenance_lock)),
+      reopen_count_(reopen_count),
       scope_(runtime) {}
 
 Task<> Disk::run(size_t disk_index) {
@@ -164,6 +165,7 @@ void Disk::resume_cached_registration() {
 
 void Disk::report_failure(const Error& error) {
   failure_ = error.message;
+  has_device_error_ = error.code == ErrorCode::kIo;
   runtime_.count_event("disk.failed");
   runtime_.get_logger().error("disk_failed path={} cause={:?}", path_, failure_);
   on_change_(*this);
@@ -199,6 +201,7 @@ Result<> Disk::check_registered() const {
 void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   report.set_path(path_);
   report.set_failure(failure_);
+  report.set_reopen_count(reopen_count_);
   report.set_is_absent(!stores_ && !failure_.empty());
   const Superblock* superblock = find_superblock();
   if (superblock == nullptr) return;

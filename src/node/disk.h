@@ -3,7 +3,7 @@
 // Invariants:
 // - The disk is registered only when the controller's answer, with any new incarnation, is durable on it.
 // - Until then it takes writes only with a cached registration, which has every lane fence that it has confirmed.
-// - A disk that was opened and then failed stays failed until the node restarts. Its device is closed.
+// - A Disk that was opened and then failed stays failed, and its device is closed. DiskSet may replace it by a new one.
 #pragma once
 
 #include <atomic>
@@ -24,7 +24,7 @@ class Disk {
  public:
   // Starts to open the device. on_change is called when the disk has opened, registered or failed.
   Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-       std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock);
+       std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock, uint32_t reopen_count = 0);
   // disk_index is its position among the disks of the node.
   void start(size_t disk_index = 0) { scope_.spawn(run(disk_index)); }
 
@@ -34,6 +34,10 @@ class Disk {
   // As check_registered, but a resumed registration suffices.
   Result<> check_writable() const { return is_resumed_ ? check_open() : check_registered(); }
   bool is_opening() const { return !is_open_ && failure_.empty(); }
+  // Whether it has failed by an error of the device as a whole, and not by damage to its content.
+  bool has_device_error() const { return has_device_error_; }
+  // The number of earlier Disks that this start of the node has had for the same disk.
+  uint32_t get_reopen_count() const { return reopen_count_; }
   // Fails the disk and hides its identity, because it does not belong here.
   void refuse(const std::string& reason);
   // Stops all use of the device.
@@ -109,8 +113,10 @@ class Disk {
   ForeignDataPolicy foreign_data_policy_;
   std::function<void(Disk&)> on_change_;
   std::shared_ptr<Semaphore> maintenance_lock_;
+  uint32_t reopen_count_;
   std::optional<Stores> stores_;
   std::string failure_;
+  bool has_device_error_ = false;
   bool has_identity_ = false;
   bool is_open_ = false;
   bool is_registered_ = false;

@@ -5,15 +5,27 @@
 #include "base/scope_exit.h"
 
 namespace strew {
+namespace {
+
+// The first check of a failed device comes after this time, doubled for each earlier reopening.
+constexpr Duration kReopenInterval = 5s;
+// A device that keeps failing is given up. Each failed Disk also keeps its memory.
+constexpr uint32_t kMaxReopenCount = 5;
+
+}  // namespace
 
 DiskSet::DiskSet(Runtime& runtime, const NodeSettings& settings) : runtime_(runtime), settings_(settings) {
   const auto policy = settings.force_format ? ForeignDataPolicy::kFormat : ForeignDataPolicy::kSuggestForce;
   for (const std::string& path : settings.disk_paths) add_disk(path, policy);
 }
 
+std::unique_ptr<Disk> DiskSet::make_disk(const std::string& path, ForeignDataPolicy policy, uint32_t reopen_count) {
+  return std::make_unique<Disk>(runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this),
+                                maintenance_lock_, reopen_count);
+}
+
 Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy) {
-  return *disks_.emplace_back(std::make_unique<Disk>(
-      runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this), maintenance_lock_));
+  return *disks_.emplace_back(make_disk(path, policy, 0));
 }
 
 void DiskSet::retire_disk(std::string path) {
@@ -77,10 +89,29 @@ Task<> DiskSet::open_holder_device(std::string path, std::string uuid) {
   const auto is_unknown = [&] { return !added_devices_ && std::ranges::count(disks_, path, &Disk::get_path) == 0; };
   if (!is_unknown() || !probed_paths_.insert(path).second) co_return;
   const ScopeExit end_probe([&] { probed_paths_.erase(path); });
-  Result<std::unique_ptr<Device>> device = co_await runtime_.open_device(path);
-  if (!device || !co_await read_superblock(**device, uuid)) co_return;
-  device->reset();
-  if (is_unknown()) add_disk(path, ForeignDataPolicy::kRefuse).start();
+  if (co_await has_superblock(path, uuid) && is_unknown()) add_disk(path, ForeignDataPolicy::kRefuse).start();
+}
+
+Task<bool> DiskSet::has_superblock(std::string path, std::string uuid) {
+  const Result<std::unique_ptr<Device>> device = co_await runtime_.open_device(path);
+  co_return device&& co_await read_superblock(**device, uuid);
+}
+
+// The device is locked until failed_disk has closed it, which it does only after its last operation.
+Task<> DiskSet::reopen_disk(Disk& failed_disk, std::string uuid) {
+  const auto find_slot = [&] { return std::ranges::find(disks_, &failed_disk, &std::unique_ptr<Disk>::get); };
+  co_await sleep_for(kReopenInterval * (1 << failed_disk.get_reopen_count()));
+  while (find_slot() != disks_.end() && !co_await has_superblock(failed_disk.get_path(), uuid)) {
+    co_await sleep_for(kReopenInterval);
+  }
+  const auto slot = find_slot();
+  if (slot == disks_.end()) co_return;
+  const uint32_t reopen_count = failed_disk.get_reopen_count() + 1;
+  runtime_.count_event("disk.reopened");
+  runtime_.get_logger().warn("disk_reopened path={} reopen_count={}", failed_disk.get_path(), reopen_count);
+  retired_disks_.push_back(
+      std::exchange(*slot, make_disk(failed_disk.get_path(), ForeignDataPolicy::kRefuse, reopen_count)));
+  (*slot)->start(slot - disks_.begin());
 }
 
 void DiskSet::start() {
@@ -89,6 +120,9 @@ void DiskSet::start() {
 
 void DiskSet::handle_change(Disk& disk) {
   changed_.set();
+  if (disk.has_device_error() && disk.find_superblock() != nullptr && disk.get_reopen_count() < kMaxReopenCount) {
+    reopenings_.spawn(reopen_disk(disk, std::string(to_string_view(disk.find_superblock()->uuid))));
+  }
   if (!disk.check_open()) return;
   if (retired_uuids_.contains(disk.find_superblock()->uuid)) {
     return disk.refuse("the disk has failed or was removed; erase it, or restart the node to try a failed disk again");

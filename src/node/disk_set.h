@@ -1,4 +1,7 @@
 // The disks of one node. Each opens, runs and fails on its own.
+//
+// A disk that has failed by a device error is opened again once its superblock is readable. The new Disk shares no
+// memory with the failed one, and registers as after a restart of the node.
 #pragma once
 
 #include <map>
@@ -34,11 +37,14 @@ class DiskSet {
   Event& get_change_event() { return changed_; }
 
  private:
+  std::unique_ptr<Disk> make_disk(const std::string& path, ForeignDataPolicy policy, uint32_t reopen_count);
   Disk& add_disk(const std::string& path, ForeignDataPolicy policy);
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
   void retire_if_unassigned(const std::string& path, const wire::NodeHeartbeatResponse& reply);
   void handle_change(Disk& disk);
+  Task<bool> has_superblock(std::string path, std::string uuid);
+  Task<> reopen_disk(Disk& failed_disk, std::string uuid);
 
   Runtime& runtime_;
   const NodeSettings& settings_;
@@ -48,9 +54,10 @@ class DiskSet {
   std::set<std::string> probed_paths_;  // Those that open_holder_device is reading.
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<std::unique_ptr<Disk>> retired_disks_;  // Requests in progress may still refer to them.
-  // The controller checks a disk for a rollback once per start of its node, so these must not open again.
+  // The controller checks a disk for a rollback once per start and reopen count, so these must not open again.
   std::set<decltype(Superblock::uuid)> retired_uuids_;
   DiskEraser eraser_{runtime_};
+  TaskScope reopenings_{runtime_};
 };
 
 }  // namespace strew

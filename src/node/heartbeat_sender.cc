@@ -64,7 +64,8 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
     if (superblock == nullptr) continue;
     const std::string_view uuid = to_string_view(superblock->uuid);
     // The controller has not checked a disk for a rollback if it opened after the request was made.
-    if (std::ranges::count(request.disks(), uuid, &wire::NodeHeartbeatRequest::Disk::uuid) == 0) continue;
+    const auto report = std::ranges::find(request.disks(), uuid, &wire::NodeHeartbeatRequest::Disk::uuid);
+    if (report == request.disks().end() || report->reopen_count() != disk->get_reopen_count()) continue;
     const auto entry = std::ranges::find(reply->disks(), uuid, &wire::NodeHeartbeatResponse::Disk::uuid);
     if (entry != reply->disks().end() && entry->id() != 0) disk->apply_heartbeat_reply(*reply, *entry);
   }

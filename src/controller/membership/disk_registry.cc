@@ -15,6 +15,11 @@ constexpr size_t kClusterIdBytes = 16;
 
 bool is_working(const DiskRegistry::DiskReport& report) { return !report.uuid().empty() && report.failure().empty(); }
 
+// Whether the disk has registered since the node's start start_id opened it as in the report.
+bool is_registered_opening(const stored::Disk& record, uint64_t start_id, const DiskRegistry::DiskReport& report) {
+  return record.start_id() == start_id && record.reopen_count() >= report.reopen_count();
+}
+
 bool is_added_device(const stored::Machine& machine, const std::string& path) {
   return std::ranges::count(machine.added_devices(), path, &wire::AddedDevice::path) != 0;
 }
@@ -130,7 +135,7 @@ bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) co
   return std::ranges::any_of(request.disks(), [&](const DiskReport& report) {
     const Disk* disk = find_disk(report.uuid());
     if (disk != nullptr && disk->record.is_removed()) return false;
-    return is_working(report) && (disk == nullptr || disk->record.start_id() != request.start_id());
+    return is_working(report) && (disk == nullptr || !is_registered_opening(disk->record, request.start_id(), report));
   });
 }
 
@@ -282,8 +287,11 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
     disks_by_uuid_[report.uuid()] = &disk;
   }
   const auto is_registered = [&] {
-    return machine.disks.contains(disk.get_id()) && disk.record.start_id() == machine.record.start_id();
+    return machine.disks.contains(disk.get_id()) &&
+           is_registered_opening(disk.record, machine.record.start_id(), report);
   };
+  // A late heartbeat describes an opening that has ended.
+  if (is_registered() && report.reopen_count() < disk.record.reopen_count()) return nullptr;
   if (!is_registered() && is_working(report)) register_disk(disk, machine, report);
   if (is_registered()) update_progress(disk, report);
   if (!report.failure().empty() && machine.disks.contains(disk.get_id())) fail_disk(disk.get_id(), report.failure());
@@ -332,6 +340,7 @@ void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport&
   machine.disks.insert(disk.get_id());
   record.set_machine(machine.record.id());
   record.set_start_id(machine.record.start_id());
+  record.set_reopen_count(report.reopen_count());
   record.set_corrupt_slice_count(report.corrupt_slice_count());
   record.set_path(report.path());
   record.set_capacity_bytes(report.capacity_bytes());
@@ -524,7 +533,8 @@ void DiskRegistry::publish_disk(const Disk& disk) {
                    .is_removed = disk.record.is_removed(),
                    .weight_bytes = disk.record.weight_bytes(),
                    .rack = machines_.at(disk.get_machine()).rack,
-                   .start_id = disk.record.start_id() + disk.record.corrupt_slice_count(),
+                   .start_id = disk.record.start_id() + (uint64_t{disk.record.reopen_count()} << 32) +
+                               disk.record.corrupt_slice_count(),
                    .is_slow = disk.is_slow});
 }
 

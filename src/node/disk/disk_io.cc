@@ -113,8 +113,8 @@ Task<Error> DiskIo::handle_error(bool is_write, DiskExtent extent, Error error) 
   if (is_write || !status_ || !co_await is_superblock_readable()) {
     fail(error);
   } else if (record_read_error(extent) >= kMaxReadErrorCount) {
-    fail({ErrorCode::kIo, fmt::format("{} locations were unreadable within {:.0f} s: {}", kMaxReadErrorCount,
-                                      to_seconds(kReadErrorWindow), error.message)});
+    fail({ErrorCode::kCorrupt, fmt::format("{} locations were unreadable within {:.0f} s: {}", kMaxReadErrorCount,
+                                           to_seconds(kReadErrorWindow), error.message)});
   }
   co_return Error{ErrorCode::kCorrupt, fmt::format("{} sectors from sector {} are unreadable: {}", extent.sector_count,
                                                    extent.first_sector, error.message)};

@@ -410,8 +410,11 @@ bool FaultSchedule::set_disk_faults(ClusterMember& member, DiskFaults faults, bo
   disk.set_faults(faults);
   schedule_end(generate_duration(), [this, &member, &disk, needs_restart] {
     disk.set_faults({});
-    if (needs_restart) cluster_.crash(member);
-    schedule_restart(member, 0s);
+    if (!needs_restart) return schedule_restart(member, 0s);
+    schedule_end(random_.generate_bool(0.5) ? Duration::zero() : random_.generate_duration({5s, 10s}), [this, &member] {
+      cluster_.crash(member);
+      schedule_restart(member, 0s);
+    });
   });
   return true;
 }
@@ -440,7 +443,7 @@ bool FaultSchedule::fill_disk(ClusterMember& member) {
   return true;
 }
 
-// A node stops using a disk after an I/O error, until the operator restarts it.
+// The node may open the disk again by itself, but gives up after some failures. So the operator restarts it in the end.
 bool FaultSchedule::fail_disk_temporarily(ClusterMember& member) {
   static constexpr std::array<DiskFaults, 3> kFaults{
       {{.read_error_probability = 0.3}, {.write_error_probability = 0.1}, {.is_missing = true}}};

@@ -71,6 +71,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "controller.mass_silence",
         "controller.recoverer_replaced",
         "disk.out_of_space",
+        "disk.reopened",
         "disk.sector_unreadable",
         "repair.scrub_repeated",
         "forward.outcome_unknown",
