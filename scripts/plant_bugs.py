@@ -109,6 +109,12 @@ BUGS = (
         test_filter="*DuringADiscard*", test_program="node_test"),
     Bug("skip-read-confirmation", "src/journal/read_barrier.h",
         "CO_RETURN_IF_ERROR(co_await wait_for_confirmation(round, deadline));", "(void)round;"),
+    Bug("fence-one-member-fewer", "src/protocol/journal_quorums.h", "return kFragmentCount + 1 -",
+        "return kFragmentCount -", test_filter="ReadConfirmationTest*"),
+    Bug("five-confirm-without-a-lease", "src/journal/read_barrier.h", "? quorum_ : kLeaseQuorum", "? quorum_ : quorum_",
+        test_filter="ReadConfirmationTest*"),
+    Bug("earlier-append-confirms", "src/journal/journal.cc", "record_acceptances(*attempt.round,",
+        "record_acceptances(read_barrier_.start_round(),", test_filter="ReadConfirmationTest*"),
     Bug("erased-disk-counts-as-absent", "src/journal/recovery/journal_recovery.cc",
         "const Result<> added = page ? add_page(",
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"

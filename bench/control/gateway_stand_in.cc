@@ -4,7 +4,6 @@
 #include <iterator>
 
 #include "base/version.h"
-#include "journal/lane_set.h"
 #include "protocol/journal_methods.h"
 #include "protocol/latency_buckets.h"
 #include "protocol/volume_methods.h"
@@ -247,7 +246,6 @@ Task<> GatewayStandIn::take_over_journal(wire::JournalRecord record) {
   const TimePoint listing_time = runtime_.now();
   const std::vector<wire::VolumeRecord> volumes = co_await list_volumes(record.id());
   listing->set_volumes(volumes, listing_time);
-  co_await sleep_for(kLeaseDuration);
   wire::DecideJournalRequest request;
   request.set_journal(record.id());
   request.set_caller_journal(journal_.id());

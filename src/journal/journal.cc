@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "protocol/journal_quorums.h"
 #include "protocol/node_methods.h"
 
 namespace strew {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kImprovementScanInterval = 1s;
 constexpr uint64_t kRecordOverheadBytes = 24 * kDataFragmentCount;  // Its header is repeated in each slice.
 constexpr uint64_t kMaxOutstandingBytesPerMember = 8 * kMiB;
+// The appends of a larger batch confirm no read, which would wait for their transfer.
+constexpr uint64_t kMaxConfirmingBatchBytes = 64 * kKiB;
 constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kMinResendDelay = 30ms;
 constexpr Duration kMaxResendDelay = 500ms;
@@ -27,8 +30,9 @@ Journal::Journal(ClusterServices services, const wire::JournalRecord& record, Jo
       settings_(settings),
       id_(JournalId{record.id()}),
       lanes_(services, record, [this] { read_barrier_.wake_readers(); }),
-      read_barrier_(services.runtime, lanes_),
+      read_barrier_(services.runtime, lanes_, get_confirmation_quorum(record)),
       prober_(services, lanes_, read_barrier_),
+      confirmation_sender_(services, lanes_, read_barrier_, prober_),
       replacer_(services, lanes_, record.revision()),
       tasks_(services.runtime) {
   lanes_.set_truncation(kFirstSequence);
@@ -43,8 +47,8 @@ Task<> Journal::run(Observer observer) {
     tasks_.cancel_all();
     for (const std::shared_ptr<Batch>& batch : batches_) batch->acknowledged.notify_all();
   });
-  tasks_.spawn(prober_.probe_periodically());
-  tasks_.spawn(prober_.confirm_reads());
+  tasks_.spawn(prober_.run());
+  tasks_.spawn(confirmation_sender_.run());
   tasks_.spawn(replacer_.run());
   tasks_.spawn(seal_batches());
   tasks_.spawn(store_commit_watermark());
@@ -189,7 +193,10 @@ Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
 size_t Journal::send_missing_slices(const std::shared_ptr<Batch>& batch) {
   const std::shared_ptr<Lane> lane = lanes_.get_active();
   const size_t attempt_index = std::ranges::find(batch->attempts, lane, &Attempt::lane) - batch->attempts.begin();
-  if (attempt_index == batch->attempts.size()) batch->attempts.push_back({.lane = lane});
+  if (attempt_index == batch->attempts.size()) {
+    batch->attempts.push_back({.lane = lane});
+    if (batch->size_bytes <= kMaxConfirmingBatchBytes) batch->attempts.back().round = read_barrier_.start_round();
+  }
   lane->end_sequence = std::max(lane->end_sequence, batch->sequence + 1);
   const Attempt& attempt = batch->attempts[attempt_index];
   const FragmentSet missing = ~(attempt.durable.get_indexes() | attempt.outstanding);
@@ -229,6 +236,7 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
 
 void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine) {
   attempt.durable.add_slice(index, machine);
+  if (attempt.round) read_barrier_.record_acceptances(*attempt.round, attempt.durable.get_indexes().count());
   commit_.record_durable_slices(batch.sequence, attempt.durable);
   if (attempt.durable.is_complete()) {
     batch.is_complete = true;

@@ -13,7 +13,7 @@
 
 #include "journal/batch_format.h"
 #include "journal/commit_state.h"
-#include "journal/lane_prober.h"
+#include "journal/confirmation_sender.h"
 #include "journal/lane_replacer.h"
 #include "journal/settings.h"
 #include "runtime/task_scope.h"
@@ -61,6 +61,7 @@ class Journal {
  private:
   struct Attempt {
     std::shared_ptr<Lane> lane;
+    std::optional<uint64_t> round;  // Of the read barrier.
     FragmentSet outstanding;
     DurableSlices durable;
   };
@@ -108,6 +109,7 @@ class Journal {
   LaneSet lanes_;
   ReadBarrier read_barrier_;
   LaneProber prober_;
+  ConfirmationSender confirmation_sender_;
   LaneReplacer replacer_;
   Observer observer_;
   uint64_t length_limit_ = 0;

@@ -26,6 +26,8 @@ struct Lane {
     // The outcome of the latest renewal that has ended, and when that one was sent.
     bool is_reachable = false;
     TimePoint probe_time = TimePoint::min();
+    // When it was last the cause of a hedged confirmation.
+    TimePoint hedge_time = TimePoint::min();
     uint64_t open_id = 0;
     bool is_damaged = false;             // As in RenewLeaseResponse.
     uint64_t start_id = 0;               // As last seen in the view.

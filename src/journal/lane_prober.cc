@@ -7,31 +7,15 @@ namespace strew {
 namespace {
 
 constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kUrgentRenewalInterval = 100ms;
-constexpr Duration kRenewalTimeout = 1500ms;
-// Bounds what reads queue at a slow or paused node.
-constexpr uint32_t kMaxOutstandingReadRenewals = 8;
 
 }  // namespace
 
-Task<> LaneProber::probe_periodically() {
+Task<> LaneProber::run() {
   TaskScope renewals(services_.runtime);
   while (true) {
     for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) renewals.spawn(probe_lane(lane));
     const bool is_urgent = !lanes_.has_unexpired_lease() || !lanes_.get_active()->has_write_quorum();
     co_await sleep_for(is_urgent ? kUrgentRenewalInterval : kRenewalInterval);
-  }
-}
-
-// One round is in flight at a time, and the reads that arrive during it share the next.
-Task<> LaneProber::confirm_reads() {
-  TaskScope renewals(services_.runtime);
-  while (true) {
-    co_await barrier_.wait_for_request();
-    co_await defer_until_idle();
-    const uint64_t round = barrier_.get_next_round();
-    renewals.spawn(probe_lane(lanes_.get_active(), kMaxOutstandingReadRenewals));
-    co_await barrier_.wait_for_round(round, services_.runtime.now() + kUrgentRenewalInterval);
   }
 }
 

@@ -1,4 +1,4 @@
-// Sends a journal's renewals. They probe the members of its lanes, and are the rounds that confirm its reads.
+// Probes the members of a journal's lanes with renewals, from which it learns of their restarts and damage.
 //
 // Invariants:
 // - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
@@ -9,17 +9,20 @@
 
 namespace strew {
 
+inline constexpr Duration kRenewalTimeout = 1500ms;
+// Applies while too few members respond.
+inline constexpr Duration kUrgentRenewalInterval = 100ms;
+
 class LaneProber {
  public:
   LaneProber(ClusterServices services, LaneSet& lanes, ReadBarrier& barrier)
       : services_(services), lanes_(lanes), barrier_(barrier) {}
 
-  Task<> probe_periodically();
-  Task<> confirm_reads();
+  Task<> run();
+  // Is also a round of the barrier. Skips the members that have max_outstanding_count unanswered renewals.
+  Task<> probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstanding_count = UINT32_MAX);
 
  private:
-  // Skips the members that have max_outstanding_count unanswered renewals.
-  Task<> probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstanding_count = UINT32_MAX);
   void record_probe(Lane& lane, size_t index, const wire::RenewLeaseRequest& request,
                     const Result<Message<wire::RenewLeaseResponse>>& reply);
 

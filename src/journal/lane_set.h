@@ -14,12 +14,10 @@
 
 #include "journal/cluster_services.h"
 #include "journal/lane.h"
+#include "protocol/journal_quorums.h"
 
 namespace strew {
 
-// A constant of the protocol: a takeover waits this long for the lease of another process.
-inline constexpr Duration kLeaseDuration = 3s;
-inline constexpr size_t kLeaseQuorum = 8;
 inline constexpr size_t kPreferredLaneCount = 3;
 
 class LaneSet {
@@ -43,6 +41,7 @@ class LaneSet {
 
   // kLeaseQuorum members of one lane have accepted a renewal that was sent at send_time.
   void extend_lease(TimePoint send_time) { lease_expiry_ = std::max(lease_expiry_, send_time + kLeaseDuration); }
+  // It permits no read by itself: see ReadBarrier.
   bool has_unexpired_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
   void record_write_quorum() { write_quorum_time_ = services_.runtime.now(); }
   // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts

@@ -3,24 +3,24 @@
 namespace strew {
 
 uint64_t ReadBarrier::request_round() {
-  requested_round_ = get_next_round();
+  requested_round_ = last_started_round_ + 1;
   round_requested_.notify_all();
   return requested_round_;
 }
 
 void ReadBarrier::record_acceptances(uint64_t round, size_t member_count) {
   STREW_CHECK(round <= last_started_round_ && member_count <= kFragmentCount);
-  if (member_count != kLeaseQuorum) return;
-  confirmed_round_ = std::max(confirmed_round_, round);
+  if (is_confirmed(round) || member_count < get_quorum()) return;
+  confirmed_round_ = round;
   state_changed_.notify_all();
 }
 
-Task<> ReadBarrier::wait_for_request() {
-  while (confirmed_round_ >= requested_round_) co_await round_requested_.wait();
+Task<> ReadBarrier::wait_for_request(uint64_t handled_round) {
+  while (requested_round_ <= handled_round || is_confirmed(requested_round_)) co_await round_requested_.wait();
 }
 
 Task<> ReadBarrier::wait_for_round(uint64_t round, TimePoint deadline) {
-  while (confirmed_round_ < round && co_await state_changed_.wait(deadline)) {
+  while (!is_confirmed(round) && co_await state_changed_.wait(deadline)) {
   }
 }
 
@@ -29,12 +29,12 @@ Task<Result<>> ReadBarrier::wait_for_confirmation(uint64_t round, TimePoint dead
     if (lanes_.get_fenced_event().is_set()) {
       co_return make_error(ErrorCode::kSessionEnded, "journal {} was taken over", lanes_.get_journal());
     }
-    if (confirmed_round_ >= round) co_return {};
+    if (is_confirmed(round)) co_return {};
     if (!lanes_.has_unexpired_lease()) runtime_.count_event("journal.lease_awaited");
     if (!co_await state_changed_.wait(deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "the read lease has expired: fewer than {} disks of any lane of journal {} answer",
-                           kLeaseQuorum, lanes_.get_journal());
+                           "the read is not confirmed: fewer than {} disks of any lane of journal {} answer",
+                           get_quorum(), lanes_.get_journal());
     }
   }
 }

@@ -1,11 +1,12 @@
 // Delays the result of a read until the nodes have confirmed that the journal had no other owner at its arrival.
 //
-// A round is a set of requests to the members of one lane, which a fenced member refuses. No clock is involved, because
-// that of a suspended VM stands still.
+// A round is a set of renewals or appends to the members of one lane, which a fenced member refuses. The lease alone
+// would not do, because the clock of a suspended VM stands still.
 //
 // Invariants:
 // - A round gets its number before its first request is sent.
-// - A read returns only after 8 members have accepted one round whose number was taken after the read's arrival.
+// - A read returns only after get_quorum() members have accepted one round whose number was taken after the read's
+// arrival. A takeover fences so many members of every lane that fewer remain: see journal_quorums.h.
 // - confirmed_round <= last_started_round, and requested_round <= last_started_round + 1.
 #pragma once
 
@@ -15,7 +16,7 @@ namespace strew {
 
 class ReadBarrier {
  public:
-  ReadBarrier(Runtime& runtime, LaneSet& lanes) : runtime_(runtime), lanes_(lanes) {}
+  ReadBarrier(Runtime& runtime, LaneSet& lanes, size_t quorum) : runtime_(runtime), lanes_(lanes), quorum_(quorum) {}
 
   // Runs read concurrently with its confirmation. Concurrent reads share rounds. The outer error is that of
   // confirm_ownership. The read's own duration extends the deadline, so that a long queue does not use it up.
@@ -39,9 +40,13 @@ class ReadBarrier {
   uint64_t start_round() { return ++last_started_round_; }
   // member_count distinct members of the round's lane have accepted it so far.
   void record_acceptances(uint64_t round, size_t member_count);
-  uint64_t get_next_round() const { return last_started_round_ + 1; }
-  // Returns when a read needs a round that is not confirmed.
-  Task<> wait_for_request();
+  size_t get_quorum() const { return lanes_.has_unexpired_lease() ? quorum_ : kLeaseQuorum; }
+  bool is_started(uint64_t round) const { return round <= last_started_round_; }
+  bool is_confirmed(uint64_t round) const { return round <= confirmed_round_; }
+  // The round that the latest read needs, unless a later one is confirmed first.
+  uint64_t get_requested_round() const { return requested_round_; }
+  // Returns when a read needs a round above handled_round that is not confirmed.
+  Task<> wait_for_request(uint64_t handled_round);
   // Returns when the round or a later one is confirmed, or at the deadline.
   Task<> wait_for_round(uint64_t round, TimePoint deadline);
   // Must be called when the journal is fenced.
@@ -53,6 +58,7 @@ class ReadBarrier {
 
   Runtime& runtime_;
   LaneSet& lanes_;
+  size_t quorum_;
   uint64_t last_started_round_ = 0;
   uint64_t requested_round_ = 0;
   uint64_t confirmed_round_ = 0;

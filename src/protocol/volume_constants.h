@@ -7,9 +7,6 @@
 
 namespace strew {
 
-// A lane with this many fenced members can give neither a lease (8 members) nor a quorum (10 members).
-inline constexpr size_t kFenceQuorum = 5;
-
 // The catalog stores a volume's root up to this size, and the roots of all of its snapshots up to this size again.
 inline constexpr size_t kMaxCatalogRootBytes = 500 * kKiB;
 

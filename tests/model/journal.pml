@@ -27,7 +27,8 @@
  * HAS_LOW_RATE adds the batches of format 4 that LOW_RATE_DATA_COUNT slices decode. They need no marker once
  * LOW_RATE_QUORUM members of one lane have them.
  *
- * CONFIRMATION_QUORUM and FENCE_QUORUM are those of the journal's record. No rule uses a clock. */
+ * CONFIRMATION_QUORUM and FENCE_QUORUM are those of the journal's record. The owner's clock may stand still, so its lease
+ * never expires. With HAS_WRONG_REMOVALS the clock runs instead, and an operator removes disks that are only cut off. */
 #define GET_DECODING_COUNT(batch) \
   (HAS(self_contained, batch) -> 1 : (HAS(low_rate, batch) -> LOW_RATE_DATA_COUNT : DATA_COUNT))
 
@@ -93,6 +94,7 @@ byte first_unacknowledged;
 byte quorum_end;      /* Every batch below it has had WRITE_QUORUM slices in one lane. */
 byte self_contained;  /* The batches that one slice restores. */
 byte low_rate;
+bool has_lease = true;
 byte read_state = NO_READ;
 byte read_lanes;      /* The lanes that were in use when the read arrived. */
 byte sent_before_read[LANE_COUNT];
@@ -130,7 +132,7 @@ hidden byte result, is_decided, needs_operator, slice_count, possible_slice_coun
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
 hidden byte marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
-hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked;
+hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked, needs_lease_wait, denies_lease;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -141,6 +143,12 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 #define HAS_VALID_INCARNATION(member) (member.condition < ROLLED_BACK)
 #endif
 #define IS_ACCEPTING(member) (HAS_VALID_INCARNATION(member) && !member.is_fenced)
+
+#if defined(WEAKEN_CONFIRMATION_NEEDS_NO_LEASE)
+#define REQUIRED_CONFIRMATION_COUNT CONFIRMATION_QUORUM
+#else
+#define REQUIRED_CONFIRMATION_COUNT (has_lease -> CONFIRMATION_QUORUM : LEASE_QUORUM)
+#endif
 
 #define COUNT_MEMBERS(predicate) \
   count = 0; \
@@ -195,7 +203,7 @@ inline finish_step() {
      is_read_stale = is_replaced_recoverer_serving;
      FOR(each_lane, LANE_COUNT) {
        COUNT_MEMBERS(IS_ACCEPTING(MEMBER(each_lane, each_index)));
-       is_read_stale = is_read_stale || (HAS(used_lanes, each_lane) && count >= CONFIRMATION_QUORUM)
+       is_read_stale = is_read_stale || (HAS(used_lanes, each_lane) && count >= REQUIRED_CONFIRMATION_COUNT)
      }
      assert(!is_read_stale)
   :: else
@@ -210,21 +218,28 @@ c_code { static int compare_columns(const void* left, const void* right) { retur
 
 /* The decision: journal/recovery/recovery_decision.cc */
 
-/* A removed disk is final without a fence. Progress: up to MEMBER_COUNT - DATA_COUNT silent members block no takeover. */
+/* A removed disk is final without a fence. Progress: once the lease is denied, up to MEMBER_COUNT - DATA_COUNT silent
+ * members block no takeover. */
 inline check_fenced() {
   result = true;
+  needs_lease_wait = false;
   is_within_bound = true;
   FOR(each_lane, LANE_COUNT) {
-#if defined(WEAKEN_REMOVED_DISK_IS_NOT_COUNTED)
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_known_fenced);
+    needs_lease_wait = needs_lease_wait || (HAS(recovered_lanes, each_lane) && count < FENCE_QUORUM);
+#if defined(WEAKEN_LEASE_FENCE_ONE_FEWER)
+    denies_lease = count >= MEMBER_COUNT - LEASE_QUORUM;
 #else
-    COUNT_MEMBERS((MEMBER(each_lane, each_index).is_known_fenced || MEMBER(each_lane, each_index).is_final));
+    denies_lease = count > MEMBER_COUNT - LEASE_QUORUM;
 #endif
-    result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM);
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final);
-    is_within_bound = is_within_bound &&
-        (!HAS(recovered_lanes, each_lane) || count >= MAX(DATA_COUNT, MEMBER_COUNT - DATA_COUNT + 1))
+    denies_lease = denies_lease || count == MEMBER_COUNT;
+    result = result && (!HAS(recovered_lanes, each_lane) || (denies_lease && count >= FENCE_QUORUM));
+    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || (denies_lease && count >= DATA_COUNT))
   }
+#if defined(WEAKEN_REMOVED_DISK_IS_NOT_COUNTED)
+  result = result && !needs_lease_wait;
+#endif
   is_fence_blocked = is_within_bound && !result;
   assert(!is_fence_blocked)
 }
@@ -721,7 +736,7 @@ proctype run_lane(byte lane) {
 #else
        COUNT_MEMBERS(MEMBER(lane, each_index).has_confirmed_read);
 #endif
-       is_read_stale = count >= CONFIRMATION_QUORUM;
+       is_read_stale = count >= REQUIRED_CONFIRMATION_COUNT;
        assert(!is_read_stale)
      }
 #endif
@@ -902,6 +917,9 @@ proctype run_member(byte lane; byte index) {
   :: d_step {  /* An operator has removed the disk. */
 #if defined(WEAKEN_SILENT_COUNTS_AS_DESTROYED)
        CAN_ANSWER ->
+#elif HAS_WRONG_REMOVALS
+       CAN_ANSWER && fault_count < LEASE_QUORUM - 1 ->
+       fault_count++;
 #else
        CAN_ANSWER && SELF.condition == ERASED ->
 #endif
@@ -978,6 +996,9 @@ proctype run_takeover() {
   :: d_step {
        recoverer_count > 0 && phase == FENCING ->
        check_fenced();
+#if HAS_WRONG_REMOVALS && !defined(WEAKEN_NO_LEASE_WAIT_AFTER_REMOVAL)
+       has_lease = has_lease && !(result && needs_lease_wait && journal_state != DECIDED);
+#endif
        phase = (result -> DECIDING : FENCING)
      }
   :: d_step {

@@ -30,6 +30,7 @@ def make_quorums(member_count, data_count, write_quorum):
         "ABSENCE_QUORUM": member_count - write_quorum + 1,
         "CONFIRMATION_QUORUM": member_count - data_count + 1,
         "FENCE_QUORUM": data_count,
+        "LEASE_QUORUM": data_count,
         "LOW_RATE_DATA_COUNT": member_count - write_quorum + 1,
         "LOW_RATE_QUORUM": member_count,
     }
@@ -69,7 +70,7 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "DATA_BATCH_COUNT": batches,
         "HAS_HIGH_RATE": 1,
     } | dict.fromkeys(["HAS_MARKERS", "HAS_SELF_CONTAINED", "CHECKS_AVAILABILITY", "HAS_LOW_RATE",
-                       "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL"], 0)
+                       "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL", "HAS_WRONG_REMOVALS"], 0)
 
 
 def make_marker_configuration(quorums, batches=2, data_batches=1, self_contained=False, effective=False,
@@ -121,6 +122,7 @@ CONFIGURATIONS = {
     "confirming_appends": make_current_configuration(SIX_MEMBERS, reads=True),
     "confirmation_two_lanes": make_current_configuration(FOUR_MEMBERS, data_batches=0, reads=True, lanes=2),
     "removed_disks": make_current_configuration(FULL, data_batches=0, faults=2, detected=True, undetected=True),
+    "wrong_removals": make_current_configuration(FULL, data_batches=0, recoverers=2) | {"HAS_WRONG_REMOVALS": 1},
     "low_rate_rollbacks": make_current_configuration(FULL, faults=5, undetected=True, effective=True, sequential=True),
     "low_rate_two_recoverers": make_current_configuration(SIX_MEMBERS, faults=1, detected=True, recoverers=2),
     "low_rate_two_lanes": make_current_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, effective=True,
@@ -162,7 +164,7 @@ DEEP_CONFIGURATIONS = {
 
 # The name, a configuration in which the built rules hold, the changed macros, and the first violation found.
 WEAKENED_RULES = [
-    ("released_fence_one_fewer", "full_size", {"FENCE_QUORUM": 4}, STALE_READ),
+    ("released_fence_one_fewer", "full_size", {"FENCE_QUORUM": 4, "LEASE_QUORUM": 9}, STALE_READ),
     ("acknowledge_one_fewer", "full_size", {"WRITE_QUORUM": 9}, ACKNOWLEDGED_WRITE_MISSING),
     ("absent_one_fewer", "full_size", {"ABSENCE_QUORUM": 2}, ACKNOWLEDGED_WRITE_MISSING),
     ("no_markers", "undetected_rollbacks", {"WEAKEN_NO_MARKERS": 1}, ACKNOWLEDGED_WRITE_MISSING),
@@ -191,6 +193,9 @@ WEAKENED_RULES = [
         ("append_passes_fence", "confirming_appends", STALE_READ),
         ("confirmation_across_lanes", "confirmation_two_lanes", STALE_READ),
         ("removed_disk_is_not_counted", "removed_disks", FENCE_BLOCKED),
+        ("confirmation_needs_no_lease", "wrong_removals", STALE_READ),
+        ("no_lease_wait_after_removal", "wrong_removals", STALE_READ),
+        ("lease_fence_one_fewer", "wrong_removals", STALE_READ),
         ("low_rate_across_lanes", "low_rate_two_lanes", ACKNOWLEDGED_WRITE_MISSING),
         ("low_rate_has_one_spare_fewer", "low_rate_two_recoverers", INTACT_BLOCK_UNREADABLE),
         ("erased_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),
@@ -243,8 +248,9 @@ def test_weakened_rule_violates_several_properties(rule, configuration, violatio
 @pytest.mark.parametrize("header, constant, value", [
     ("erasure/geometry.h", "kDataFragmentCount", FULL["DATA_COUNT"]),
     ("erasure/geometry.h", "kWriteQuorum", FULL["WRITE_QUORUM"]),
-    ("journal/lane_set.h", "kLeaseQuorum", use_released_quorums(FULL)["CONFIRMATION_QUORUM"]),
-    ("protocol/volume_constants.h", "kFenceQuorum", use_released_quorums(FULL)["FENCE_QUORUM"]),
+    ("protocol/journal_quorums.h", "kConfirmationQuorum", FULL["CONFIRMATION_QUORUM"]),
+    ("protocol/journal_quorums.h", "kLeaseQuorum", FULL["LEASE_QUORUM"]),
+    ("protocol/journal_quorums.h", "kLegacyConfirmationQuorum", use_released_quorums(FULL)["CONFIRMATION_QUORUM"]),
 ])
 def test_full_size_quorum_equals_source_constant(header, constant, value):
     assert f" {constant} = {value};" in (SOURCE_DIRECTORY / header).read_text()

@@ -1,6 +1,6 @@
 add_subdirectory(harness)
 add_subdirectory(coding_faults)
-strew_add_test(simulation strew_simulation_harness)
+strew_add_test(simulation strew_simulation_harness strew_load_library)
 if(STREW_SANITIZERS)
   target_compile_definitions(simulation_test PRIVATE STREW_IS_SANITIZED)
 endif()

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kDeadMachineCount = 5;
 
-TEST(DiskRemovalTest, UndecidedJournalIsDecidedOnceItsSilentDisksAreRemoved) {
+TEST(DiskRemovalTest, WaitingJournalIsDecidedOnceItsSilentDisksAreRemoved) {
   SimulatedCluster cluster(get_test_seed(), {.machine_count = 18, .gateway_count = 1, .volume_count = 1});
   Simulator& simulator = cluster.get_simulator();
   bool is_written = false;
@@ -37,7 +37,8 @@ TEST(DiskRemovalTest, UndecidedJournalIsDecidedOnceItsSilentDisksAreRemoved) {
   simulator.run_for(5s);
   cluster.start(gateway);
   simulator.run_for(120s);
-  EXPECT_EQ(simulator.get_event_count("recovery.undecided"), 1);
+  EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 1);
+  EXPECT_NE(cluster.call_api("GET", "/v1/status")->dump().find("must fence 8 disks"), std::string::npos);
   EXPECT_EQ(simulator.get_event_count("controller.journal_decided"), 0);
 
   for (const std::string& path : dead_disk_paths) {

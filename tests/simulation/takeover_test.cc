@@ -5,7 +5,7 @@
 
 #include "erasure/checksum.h"
 #include "journal/format.pb.h"
-#include "journal/lane_set.h"
+#include "journal/lane.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/journal_methods.h"
 #include "protocol/node_methods.h"
@@ -125,17 +125,6 @@ TEST_F(TakeoverTest, IsolatedOwnerDoesNotAnswerFromItsMemtable) {
   ASSERT_TRUE(wait_for_event("volume.adopted"));
   ASSERT_TRUE(write_blocks(1, 0, 'b'));
   EXPECT_FALSE(get_gateway(0).run(session->read(0, kBlockBytes)));
-}
-
-TEST_F(TakeoverTest, ClockJumpDoesNotShortenTheWaitForTheLease) {
-  crash_gateway(0);
-  ASSERT_TRUE(wait_for_event("controller.takeover_started"));
-  const Duration start_time = simulator.get_time();
-  simulator.run_for(1s);
-  get_gateway(1).jump_clock_forward(kLeaseDuration);
-  get_gateway(2).jump_clock_forward(kLeaseDuration);
-  ASSERT_TRUE(wait_for_event("controller.journal_decided"));
-  EXPECT_GE(simulator.get_time() - start_time, kLeaseDuration);
 }
 
 TEST_F(TakeoverTest, KeptBatchWithEightSlicesSurvivesTwoDiskLossesBeforeItsAdoption) {
@@ -498,7 +487,7 @@ TEST_F(TakeoverTest, RestartsDuringATakeoverDoNotAddUp) {
   }
   const Duration start_time = simulator.get_time();
   EXPECT_EQ(read_block(1, 0).value_or(0), 'a');
-  EXPECT_LT(simulator.get_time() - start_time, kLeaseDuration + 2s);
+  EXPECT_LT(simulator.get_time() - start_time, 2s);
 }
 
 TEST_F(TakeoverTest, RemedyInStatusEndsAnUndecidedBatch) {

@@ -47,7 +47,7 @@ def test_writes_are_refused_and_reads_work_until_machines_return(cluster, killed
     assert handle.pread(4 * KIB, 4 * KIB) == b"a" * 4 * KIB
     assert handle.pread(4 * KIB, 0) in (b"a" * 4 * KIB, b"b" * 4 * KIB)
     assert cluster.get_health() == "read_only", cluster.try_command("status")
-    load.verify_volumes()  # The refusal took longer than a read lease lasts.
+    load.verify_volumes()  # Reads still work after the gateway has gone without a write quorum for long.
 
     cluster.start_processes(machines)
     handle.pwrite(b"c" * 4 * KIB, 0)

@@ -5,6 +5,7 @@
 #include "controller/text.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/control_epoch.h"
+#include "protocol/journal_quorums.h"
 #include "protocol/volume_constants.h"
 
 namespace strew {
@@ -177,6 +178,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   record.set_request_id(request.request_id());
   record.set_revision(1);
   *record.mutable_cluster_versions() = request.cluster_versions();
+  record.set_confirmation_quorum(kConfirmationQuorum);
   Journal& journal =
       journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
   journals_by_gateway_.emplace(name, journal.get_id());
@@ -472,7 +474,7 @@ bool JournalTable::has_lost_lease(const Journal& journal) const {
            !reports_renewal(machine, journal.get_id());
   };
   return std::ranges::all_of(journal.record.lanes(), [&](const wire::Lane& lane) {
-    return std::cmp_greater_equal(std::ranges::count_if(lane.members(), denies_lease), kFenceQuorum);
+    return std::cmp_greater_equal(std::ranges::count_if(lane.members(), denies_lease), kLeaseFenceQuorum);
   });
 }
 

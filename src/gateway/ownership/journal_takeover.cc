@@ -63,7 +63,6 @@ Task<> JournalOwner::take_over_journal(wire::JournalRecord record) {
   listing->set_volumes(volumes, listing_time);
   takeover.listing = std::move(listing);
   for (wire::VolumeRecord& volume : volumes) takeover.waiting_volumes[volume.id()].Swap(&volume);
-  if (takeover.waiting_volumes.empty()) takeover.recovery->skip_lease_wait();
   TaskScope loader(services_.runtime);
   loader.spawn(load_each_decision(takeover));
   co_await takeover.loaded.wait();

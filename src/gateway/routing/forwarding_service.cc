@@ -12,6 +12,7 @@ namespace strew {
 namespace {
 
 constexpr int kChunksPerPage = 262144;
+constexpr Duration kChunkListConfirmationTimeout = 3s;
 constexpr Duration kCaptureStartTimeout = 1s;
 constexpr Duration kFenceTimeout = 400ms;
 constexpr Duration kForwardedFlagTimeout = 400ms;  // Below the forwarder's timeout.
@@ -202,7 +203,7 @@ Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* o
     co_return make_error(ErrorCode::kNotOwner, "volume {} is not being served at present", request.volume());
   }
   Result<Result<std::vector<Chunk>>> confirmed = co_await volume.get_context().journal.get_read_barrier().run_read(
-      list_chunks(volume), volume.get_runtime().now() + kLeaseDuration);
+      list_chunks(volume), volume.get_runtime().now() + kChunkListConfirmationTimeout);
   if (!confirmed) {
     co_return make_error(ErrorCode::kNotOwner, "the nodes do not confirm this gateway as the owner of volume {}",
                          request.volume());

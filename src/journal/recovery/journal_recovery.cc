@@ -2,8 +2,9 @@
 
 #include <numeric>
 
-#include "journal/lane_set.h"
+#include "journal/lane.h"
 #include "protocol/journal_methods.h"
+#include "protocol/journal_quorums.h"
 #include "protocol/node_methods.h"
 
 namespace strew {
@@ -11,6 +12,8 @@ namespace {
 
 // Tolerates clocks whose rates differ by up to 5%.
 constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
+// How long the members beyond the fence quorum are awaited. With their slices, a kept batch rarely needs spare ones.
+constexpr Duration kSlowMemberDelay = 300ms;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kSpareTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
@@ -18,16 +21,6 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUndecidedDelay = 2s;
 constexpr Duration kOperatorPollInterval = 1s;
 constexpr uint64_t kBatchesPerYield = 64;
-
-// Counts in steps, so that a forward jump of this machine's clock shortens the wait by at most kMaxStep.
-Task<> wait_for_lease_expiry(Runtime& runtime) {
-  constexpr Duration kMaxStep = 20ms;
-  for (Duration elapsed{}; elapsed < kLeaseWait;) {
-    const TimePoint start_time = runtime.now();
-    co_await sleep_for(kMaxStep / 2);
-    elapsed += std::min(runtime.now() - start_time, kMaxStep);
-  }
-}
 
 }  // namespace
 
@@ -145,10 +138,25 @@ Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
   return {};
 }
 
+Task<> JournalRecovery::wait_for_fence() {
+  const size_t fence_quorum = get_fence_quorum(record_);
+  while (!evidence_.is_fenced_after_lease(fence_quorum)) co_await evidence_changed_.wait();
+  if (evidence_.recorded_end) co_return;
+  // Counts in steps, so that a forward jump of this machine's clock shortens the wait by at most kMaxStep.
+  constexpr Duration kMaxStep = 20ms;
+  for (Duration elapsed{}; elapsed < kLeaseWait && !evidence_.is_fenced(fence_quorum);) {
+    const TimePoint start_time = services_.runtime.now();
+    co_await sleep_for(kMaxStep / 2);
+    elapsed += std::min(services_.runtime.now() - start_time, kMaxStep);
+  }
+}
+
 Task<Result<RecoveredJournal>> JournalRecovery::recover() {
-  while (!evidence_.is_fenced()) co_await evidence_changed_.wait();
-  // The wait also gives slow disks time to answer, so that a batch is kept where possible.
-  if (!evidence_.recorded_end && needs_lease_wait_) co_await wait_for_lease_expiry(services_.runtime);
+  co_await wait_for_fence();
+  const TimePoint slow_member_deadline = services_.runtime.now() + kSlowMemberDelay;
+  while (!evidence_.recorded_end && !evidence_.are_all_members_final() &&
+         co_await evidence_changed_.wait(slow_member_deadline)) {
+  }
   const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
     const RecoveryDecision decision = decide_recovery(evidence_);

@@ -1,4 +1,4 @@
-// Takes over another gateway's journal: fences its lanes, reads them, waits out its lease and records where it ends.
+// Takes over another gateway's journal: fences its lanes, reads them and records where it ends.
 #pragma once
 
 #include <map>
@@ -37,8 +37,6 @@ class JournalRecovery {
   // the decision, or for a first bound on the undecided batches. Returns kFenced if this gateway may not decide.
   Task<Result<RecoveredJournal>> recover();
 
-  // For a journal without volumes. The reads of a recoverer need a confirmation, which the fence denies at once.
-  void skip_lease_wait() { needs_lease_wait_ = false; }
   // Until this is called, only the first page of each member is read. That fences it, and takes little memory.
   void allow_all_pages() { all_pages_allowed_.set(); }
   Event& get_second_page_event() { return second_page_needed_; }
@@ -49,6 +47,8 @@ class JournalRecovery {
 
  private:
   void start_readers();
+  // Returns when the former owner can no longer confirm a read.
+  Task<> wait_for_fence();
   Task<> read_member(size_t lane_index, size_t index);
   Result<> add_page(MemberEvidence& member, size_t index, const Message<wire::RecoverLaneResponse>& page);
   Task<Result<>> record_decision(const RecoveryDecision& decision);
@@ -63,7 +63,6 @@ class JournalRecovery {
   std::set<std::pair<size_t, size_t>> delivering_members_;  // By lane and index: a page is due, and none has failed.
   std::optional<uint64_t> returned_max_end_;                // Of the last decision that recover has returned.
   std::vector<uint64_t> max_member_bytes_;                  // By lane.
-  bool needs_lease_wait_ = true;
   // The owner of another volume may have kept a batch, and stored its spares, after the members were read.
   bool may_lack_spares_ = false;
   Event second_page_needed_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/journal_quorums.h"
+
 namespace strew {
 namespace {
 
@@ -19,6 +21,8 @@ FragmentSet get_unanswered_indexes(const LaneEvidence& lane) {
   for (size_t index = 0; index < kFragmentCount; ++index) indexes[index] = !lane[index].is_final;
   return indexes;
 }
+
+size_t count_fenced(const LaneEvidence& lane) { return std::ranges::count_if(lane, &MemberEvidence::is_fenced); }
 
 // True if more members have lost data than any stripe tolerates.
 bool exceeds_fault_bound(const LaneEvidence& lane) {
@@ -109,13 +113,19 @@ std::optional<uint64_t> find_undecided_end(const JournalEvidence& evidence, uint
 
 }  // namespace
 
-// A destroyed member renews no lease either.
-bool JournalEvidence::is_fenced() const {
-  return std::ranges::all_of(lanes, [](const auto& lane) {
-    return static_cast<size_t>(std::ranges::count_if(lane, &MemberEvidence::is_fenced)) >= kFenceQuorum ||
-           std::ranges::all_of(lane, &MemberEvidence::is_final);
+bool JournalEvidence::is_fenced(size_t fence_quorum) const {
+  return std::ranges::all_of(lanes, [&](const LaneEvidence& lane) { return count_fenced(lane) >= fence_quorum; });
+}
+
+bool JournalEvidence::is_fenced_after_lease(size_t fence_quorum) const {
+  const auto is_fenced_or_removed = [](const MemberEvidence& member) { return member.is_fenced || member.is_final; };
+  return std::ranges::all_of(lanes, [&](const LaneEvidence& lane) {
+    const bool denies_lease = count_fenced(lane) >= kLeaseFenceQuorum || get_unanswered_indexes(lane).none();
+    return denies_lease && std::cmp_greater_equal(std::ranges::count_if(lane, is_fenced_or_removed), fence_quorum);
   });
 }
+
+bool JournalEvidence::are_all_members_final() const { return get_unanswered_indexes(*this).none(); }
 
 uint64_t JournalEvidence::get_commit_watermark() const {
   uint64_t commit = 0;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "journal/batch_format.h"
-#include "protocol/volume_constants.h"
 
 namespace strew {
 
@@ -38,7 +37,11 @@ struct JournalEvidence {
   std::vector<std::array<MemberEvidence, kFragmentCount>> lanes;
   std::map<uint64_t, BatchSlices> batches;  // Each has at least one valid slice.
 
-  bool is_fenced() const;
+  // True if each lane has fence_quorum fenced members.
+  bool is_fenced(size_t fence_quorum) const;
+  // The same with removed disks counted, provided that the owner can get no new lease.
+  bool is_fenced_after_lease(size_t fence_quorum) const;
+  bool are_all_members_final() const;
   // Every batch below it was acknowledged.
   uint64_t get_commit_watermark() const;
 };
@@ -61,7 +64,7 @@ struct RecoveryDecision {
   uint64_t get_max_end() const { return is_decided ? end_sequence : undecided_end.value_or(UINT64_MAX); }
 };
 
-// Requires evidence.is_fenced().
+// Requires fenced evidence.
 RecoveryDecision decide_recovery(const JournalEvidence& evidence);
 // True if the answers show that the batch was never acknowledged, even if it can be decoded.
 bool is_unacknowledged(const JournalEvidence& evidence, uint64_t sequence);

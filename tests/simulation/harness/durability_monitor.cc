@@ -48,7 +48,10 @@ void DurabilityMonitor::observe_frames(size_t machine_index, const Buffer& data,
     const Buffer body = data.slice(offset + kFrameHeaderBytes, header.body_bytes);
     const Buffer payload = data.slice(offset + kFrameHeaderBytes + body.size(), has_payload ? header.payload_bytes : 0);
     offset += kFrameHeaderBytes + body.size() + payload.size();
-    if (header.type == FrameType::kRequest) requests[header.call_id] = {header, body};
+    if (header.type == FrameType::kRequest) {
+      requests[header.call_id] = {header, body};
+      ++request_counts_[header.code];
+    }
     if (!has_payload) continue;
     PartialRequest& request = requests.at(header.call_id);
     request.payload.push_back(payload);

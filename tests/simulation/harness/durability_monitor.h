@@ -40,6 +40,9 @@ class DurabilityMonitor {
   using RequestObserver = std::function<void(uint16_t method_number, Bytes body, const Buffer& payload)>;
   void set_request_observer(RequestObserver observer) { request_observer_ = std::move(observer); }
 
+  // Counts the requests of one method that gateways have sent to nodes.
+  uint64_t get_request_count(uint16_t method_number) { return request_counts_[method_number]; }
+
   void record_write_start(const ClientRequest& request);
   void record_write_end(const ClientRequest& request, bool is_acknowledged);
   // Succeeds if every batch and chunk that was first sent since start_time has been durable on 12 machines.
@@ -101,6 +104,7 @@ class DurabilityMonitor {
   const EventQueue& events_;
   std::function<void(std::string)> report_violation_;
   RequestObserver request_observer_;
+  std::map<uint16_t, uint64_t> request_counts_;                         // By method number.
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
   std::map<BatchKey, std::set<std::pair<DiskId, LaneId>>> slice_targets_;

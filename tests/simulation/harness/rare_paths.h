@@ -36,6 +36,8 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "gc.overwritten_extent_skipped",
         "index.segments_kept",
         "journal.batch_resent",
+        "journal.confirmation_hedged",
+        "journal.confirmation_shared",
         "journal.lane_retired",
         "lanes.segment_compacted",
         "repair.clay_repaired",

@@ -42,7 +42,7 @@ def test_acknowledged_write_survives_two_slow_takeovers(start_cluster):
     fill_journal(busy, [100] * 8)  # The journal carries the memtable of `idle` forward.
     cluster.wait_for_health("ok")
 
-    # The slow nodes deliver 4 pages, and then 1 page, of 2 MiB during the lease wait.
+    # A slow node needs about 1 s, and then 3 s, for each page of 2 MiB.
     for link_bandwidth in ("1900K", "650K"):
         run_slow_takeover(cluster, link_bandwidth)
         assert_content(uri, [data])

@@ -26,11 +26,10 @@ def crash_during_trim_with_7_slices(cluster, uri, trim_bytes):
 def crash_before_adoption(cluster):
     """Slow disks widen the time between the takeover's report of undecided blocks and its adoption of the volume."""
     disk_paths = [disk["path"] for disk in cluster.get_disks().values()]
+    for path in disk_paths:
+        run_local_command(cluster, "fault", path, "slow", "--delay", "150ms")
     cluster.start_processes(["gateway0"])
     with kill_on_exit(cluster, ["gateway0"]):
-        time.sleep(2)  # Within the lease wait.
-        for path in disk_paths:
-            run_local_command(cluster, "fault", path, "slow", "--delay", "150ms")
         poll_until(lambda: not has_undecided_blocks(cluster), 10, interval_seconds=0.005)
     for path in disk_paths:
         cluster.inject_fault(path, "resume")

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "journal/recovery/spare_slices.h"
+#include "protocol/journal_quorums.h"
 
 namespace strew {
 namespace {
@@ -326,15 +327,24 @@ TEST_F(RecoveryDecisionTest, StartsAtTheHighestTruncationAndObeysARecordedEnd) {
   EXPECT_EQ(decision.end_sequence, 6);
 }
 
-TEST_F(RecoveryDecisionTest, FourFencedDisksInOneLaneAreTooFew) {
-  replace_last_members(1, 7, {});
-  EXPECT_TRUE(evidence.is_fenced());
-  replace_last_members(1, 8, {});
-  EXPECT_FALSE(evidence.is_fenced());
-  replace_last_members(1, 7, {.is_final = true});
-  EXPECT_FALSE(evidence.is_fenced());
-  replace_last_members(1, 8, {.is_final = true});
-  EXPECT_TRUE(evidence.is_fenced());
+TEST_F(RecoveryDecisionTest, EachLaneNeedsTheFenceQuorumOfItsRecord) {
+  // The record of an earlier release has no confirmation_quorum.
+  for (const auto& [confirmation_quorum, expected_count] : {std::pair(0U, 5U), std::pair(kConfirmationQuorum, 8U)}) {
+    wire::JournalRecord record;
+    record.set_confirmation_quorum(confirmation_quorum);
+    for (size_t fenced_count = 0; fenced_count <= kFragmentCount; ++fenced_count) {
+      for (size_t removed_count = 0; fenced_count + removed_count <= kFragmentCount; ++removed_count) {
+        evidence.lanes[1].fill({});
+        replace_last_members(1, fenced_count + removed_count, {.is_final = true});
+        replace_last_members(1, fenced_count, {.is_fenced = true, .is_final = true});
+        SCOPED_TRACE(fmt::format("fenced_count={} removed_count={}", fenced_count, removed_count));
+        ASSERT_EQ(evidence.is_fenced(get_fence_quorum(record)), fenced_count >= expected_count);
+        const size_t count = fenced_count + removed_count;
+        ASSERT_EQ(evidence.is_fenced_after_lease(get_fence_quorum(record)),
+                  count >= expected_count && (fenced_count >= 5 || count == kFragmentCount));
+      }
+    }
+  }
 }
 
 class MarkerDecisionTest : public RecoveryDecisionTest {

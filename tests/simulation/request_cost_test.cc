@@ -1,0 +1,63 @@
+// Counts the appends and renewals per request of the cloud load, at the rate of a gateway on a hypervisor.
+#include "load/workload.h"
+#include "protocol/node_methods.h"
+#include "tests/simulation/session_fixture.h"
+
+namespace strew {
+namespace {
+
+ClusterSettings make_request_cost_settings() {
+  ClusterSettings settings{.machine_count = 16,
+                           .disk_bytes = 2 * kGiB,
+                           .gateway_count = 1,
+                           .controller_count = 1,
+                           .volume_count = 1,
+                           .volume_bytes = 20 * kMiB,
+                           .gateway = {}};
+  settings.simulator.disk_latency = {20us, 200us};
+  return settings;
+}
+
+class RequestCostTest : public SessionFixture {
+ protected:
+  RequestCostTest() : SessionFixture(make_request_cost_settings()) {}
+
+  static Task<> run_request(Session& session, load::Request request) {
+    const uint64_t offset = request.first_block * kBlockBytes;
+    if (request.is_write) {
+      EXPECT_TRUE(co_await session.write(offset, make_block('a', request.block_count)));
+    } else {
+      EXPECT_TRUE(co_await session.read(offset, request.block_count * kBlockBytes));
+    }
+  }
+};
+
+TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
+  constexpr int kRequestCount = 4000;
+  constexpr double kRequestsPerSecond = 190;
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  DurabilityMonitor& monitor = cluster.get_durability_monitor();
+  const uint64_t initial_append_count = monitor.get_request_count(kAppendSlice.number);
+  const uint64_t initial_renewal_count = monitor.get_request_count(kRenewLease.number);
+  gateway.run([&]() -> Task<> {
+    load::RequestGenerator generator(load::make_cloud_workload(), 1);
+    std::mt19937 random(1);
+    TaskScope requests(gateway);
+    for (int count = 0; count < kRequestCount; ++count) {
+      const std::chrono::duration<double> gap(std::exponential_distribution(kRequestsPerSecond)(random));
+      co_await sleep_for(std::chrono::ceil<Duration>(gap));
+      requests.spawn(
+          run_request(*session, generator.generate_request(cluster.get_settings().volume_bytes / kBlockBytes, 0)));
+    }
+    co_await requests.join();
+  });
+  const auto divide_by_requests = [](uint64_t count) { return static_cast<double>(count) / kRequestCount; };
+  const double appends = divide_by_requests(monitor.get_request_count(kAppendSlice.number) - initial_append_count);
+  const double renewals = divide_by_requests(monitor.get_request_count(kRenewLease.number) - initial_renewal_count);
+  fmt::print("appends_per_request={:.2f} renewals_per_request={:.2f}\n", appends, renewals);
+  EXPECT_LT(appends + renewals, 15.7);
+}
+
+}  // namespace
+}  // namespace strew
