@@ -84,6 +84,8 @@ BUGS = (
     Bug("acknowledge-batch-at-9", "src/journal/commit_state.h",
         "count_machines() >= kWriteQuorum", "count_machines() >= kWriteQuorum - 1"),
     Bug("acknowledge-without-marker", "src/journal/commit_state.cc", "? marked_end_ :", "? quorum_end_ :"),
+    Bug("acknowledge-low-rate-at-10", "src/journal/commit_state.cc", " && slices.is_complete()", "",
+        test_filter="LowRateBatchTest*"),
     Bug("acknowledge-chunk-at-9", "src/chunk/write/write_attempt.cc",
         "while (count_machines() < kWriteQuorum)", "while (count_machines() < kWriteQuorum - 1)"),
     Bug("skip-slice-sync", "src/node/lanes/lane_store.cc",

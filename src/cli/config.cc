@@ -139,6 +139,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_duration("gateway.merge_age", config.gateway.volume.merge_age),
       bind_size("gateway.merge_bandwidth", config.gateway.volume.merge_bytes_per_second, 0),
       bind_count("gateway.commit_interval_us", config.gateway.volume.journal.commit_interval_us, 0, 10'000),
+      bind_size("gateway.max_low_rate_batch", config.gateway.volume.journal.max_low_rate_data_bytes, 0),
       bind_count("gateway.extra_polls", config.gateway_extra_poll_count, 0, 64),
       bind_count("gateway.copy_threads", config.gateway_copy_thread_count, 0, 64),
       bind_count("gateway.spare_capacity_percent", config.gateway.chunk_client.spare_capacity_percent, 0, 99),

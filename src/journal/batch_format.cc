@@ -21,8 +21,14 @@ bool is_in_header(RecordType type, const BatchHeader& header) {
 }
 
 // ISA-L uses its vector kernels from 64 bytes up.
-size_t get_body_bytes(uint64_t payload_bytes) {
-  return round_up(divide_rounding_up(payload_bytes + (payload_bytes == 0), kDataFragmentCount), 64);
+size_t get_body_bytes(const BatchHeader& header, uint64_t payload_bytes) {
+  return round_up(divide_rounding_up(payload_bytes + (payload_bytes == 0), header.get_data_count()), 64);
+}
+
+void compute_bodies(const BatchHeader& header, const StripePointers& bodies, size_t body_bytes, FragmentSet sources,
+                    FragmentSet targets) {
+  if (header.is_low_rate) return compute_low_rate_fragments(bodies, body_bytes, sources, targets);
+  decode_reed_solomon(bodies, body_bytes, sources, targets);
 }
 
 uint32_t compute_slice_checksum(uint32_t header_checksum, size_t index, Bytes body) {
@@ -47,6 +53,7 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
   message.set_truncation(header.truncation);
   if (header.has_markers()) message.set_quorum_end(header.quorum_end);
   message.set_has_inline_data(header.has_inline_data);
+  message.set_is_low_rate(header.is_low_rate);
   for (const Record& record : records) {
     const std::array<uint64_t, kValuesPerRecord> values{
         std::to_underlying(record.type) | (record.is_rewrite ? kRewriteFlag : 0),
@@ -95,13 +102,14 @@ EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> rec
       std::views::filter(records, [&](const Record& record) { return !is_in_header(record.type, header); });
   uint64_t payload_bytes = 0;
   for (const Record& record : coded_records) payload_bytes += record.payload.size();
-  const size_t body_bytes = get_body_bytes(payload_bytes);
+  const size_t body_bytes = get_body_bytes(header, payload_bytes);
+  const size_t data_bytes = header.get_data_count() * body_bytes;
   const Buffer stripe = Buffer::allocate(kFragmentCount * body_bytes);
   uint8_t* cursor = stripe.data();
   for (const Record& record : coded_records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
-  std::fill(cursor, stripe.data() + kDataFragmentCount * body_bytes, 0);
-  const Buffer encoded_header = encode_header(header, records, stripe.span().first(kDataFragmentCount * body_bytes));
-  encode_reed_solomon(split_into_bodies(stripe), body_bytes);
+  std::fill(cursor, stripe.data() + data_bytes, 0);
+  const Buffer encoded_header = encode_header(header, records, stripe.span().first(data_bytes));
+  compute_bodies(header, split_into_bodies(stripe), body_bytes, header.get_data_indexes(), ~header.get_data_indexes());
 
   const uint32_t header_checksum = compute_checksum(encoded_header.span());
   const Buffer prefixes = Buffer::allocate(kFragmentCount * kPrefixBytes);
@@ -150,7 +158,9 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
                            message.truncation(),
                            message.format_version(),
                            message.quorum_end(),
-                           message.has_inline_data()};
+                           message.has_inline_data(),
+                           message.is_low_rate()};
+  if (parsed.is_low_rate && parsed.format_version < 4) return make_corruption("is coded 3+9 before version 4");
   if (parsed.quorum_end > sequence || (parsed.has_markers() && parsed.quorum_end < parsed.commit)) {
     return make_corruption("has a quorum_end that is not between its commit and its sequence");
   }
@@ -170,12 +180,13 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
     (is_in_header(records.back().type, parsed) ? index_payload_bytes : payload_bytes) += values[5];
   }
   if (!decode_tags(message, records)) return make_corruption("has a malformed write tag");
-  if (body.size() != get_body_bytes(payload_bytes) || index_payload_bytes != message.index_payloads().size()) {
+  if (body.size() != get_body_bytes(parsed, payload_bytes) || index_payload_bytes != message.index_payloads().size()) {
     return make_corruption("has the wrong size");
   }
-  if (indexes_.any() && (payload_sizes != payload_sizes_ || message.format_version() != header_.format_version ||
-                         parsed.has_inline_data != header_.has_inline_data ||
-                         !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
+  if (indexes_.any() &&
+      (payload_sizes != payload_sizes_ || message.format_version() != header_.format_version ||
+       parsed.has_inline_data != header_.has_inline_data || parsed.is_low_rate != header_.is_low_rate ||
+       !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
     return make_corruption("has other records than the earlier slices");
   }
   if (indexes_.none() && index_payload_bytes > 0)
@@ -192,12 +203,13 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
 
 // Version 1 has no checksum, so the result is encoded again and must agree with every parity slice.
 bool BatchSlices::decode_data(FragmentSet sources, const Buffer& data) const {
-  const size_t body_bytes = data.size() / kDataFragmentCount;
+  const size_t body_bytes = data.size() / header_.get_data_count();
+  const FragmentSet data_indexes = header_.get_data_indexes();
   StripePointers pointers;
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    pointers[index] = kDataFragments[index] ? data.data() + index * body_bytes : bodies_[index].data();
+    pointers[index] = data_indexes[index] ? data.data() + index * body_bytes : bodies_[index].data();
   }
-  decode_reed_solomon(pointers, body_bytes, sources, kDataFragments & ~sources);
+  compute_bodies(header_, pointers, body_bytes, sources, data_indexes & ~sources);
   if (header_.format_version > 1) return compute_checksum(data.span()) == data_checksum_;
   const Buffer parity = Buffer::allocate(body_bytes);
   for (size_t index = kDataFragmentCount; index < kFragmentCount; ++index) {
@@ -211,17 +223,19 @@ bool BatchSlices::decode_data(FragmentSet sources, const Buffer& data) const {
 
 // Each choice of parity slices is tried twice, because a fault of this process may be transient.
 FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
+  const size_t data_count = header_.get_data_count();
   const auto copy_bodies = [&] {
-    for (size_t index = 0; index < kDataFragmentCount; ++index) {
-      std::ranges::copy(bodies_[index], data.data() + index * (data.size() / kDataFragmentCount));
+    for (size_t index = 0; index < data_count; ++index) {
+      std::ranges::copy(bodies_[index], data.data() + index * (data.size() / data_count));
     }
   };
   copy_bodies();
-  const FragmentSet missing = kDataFragments & ~indexes_;
-  if (missing.none() || indexes_.count() < kDataFragmentCount) return missing;
-  for (unsigned attempt = 0; attempt < 2U << kParityFragmentCount; ++attempt) {
-    const FragmentSet sources = indexes_ & (kDataFragments | FragmentSet(attempt << kDataFragmentCount));
-    if (sources.count() != kDataFragmentCount) continue;
+  const FragmentSet missing = header_.get_data_indexes() & ~indexes_;
+  if (missing.none() || indexes_.count() < data_count) return missing;
+  for (unsigned attempt = 0; attempt < 2U << (kFragmentCount - data_count); ++attempt) {
+    const FragmentSet parity(attempt << data_count);
+    const FragmentSet sources = (indexes_ & header_.get_data_indexes()) | parity;
+    if (sources.count() != data_count || (parity & ~indexes_).any()) continue;
     if (decode_data(sources, data)) return {};
     copy_bodies();
   }
@@ -233,7 +247,7 @@ FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
 std::vector<Record> BatchSlices::decode_records() const {
   STREW_CHECK(indexes_.any());
   const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
-  const Buffer data = Buffer::allocate(kDataFragmentCount * body_bytes);
+  const Buffer data = Buffer::allocate(header_.get_data_count() * body_bytes);
   const FragmentSet missing = assemble_data(data);
   std::vector<Record> records = records_;
   size_t offset = 0;

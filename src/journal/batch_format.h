@@ -1,18 +1,18 @@
 // Codes a journal batch into 12 slices and back. See docs/formats/volume.md.
 //
 // Only the blocks of data records are erasure-coded. Every slice has a whole copy of the other records, which locate
-// stored chunks. So a batch that falls below 8 slices loses no more than its own blocks.
+// stored chunks. So a batch that cannot be decoded loses no more than its own blocks.
 #pragma once
 
 #include <array>
 #include <vector>
 
-#include "erasure/geometry.h"
+#include "erasure/low_rate_code.h"
 #include "journal/record.h"
 
 namespace strew {
 
-inline constexpr uint32_t kBatchFormatVersion = 3;
+inline constexpr uint32_t kBatchFormatVersion = 4;
 
 struct BatchHeader {
   JournalId journal{};
@@ -23,8 +23,11 @@ struct BatchHeader {
   // Every batch below it has had 10 slices in one lane. This batch is a marker for those.
   uint64_t quorum_end = commit;
   bool has_inline_data = false;  // Every slice has a whole copy of the data records too.
+  bool is_low_rate = false;      // The data is coded 3+9 instead of 8+4, and 12 slices in one lane replace a marker.
 
-  // Whether the writer acknowledges a batch with coded data only after a marker for it has had 10 slices.
+  size_t get_data_count() const { return is_low_rate ? kLowRateDataCount : kDataFragmentCount; }
+  FragmentSet get_data_indexes() const { return {(1U << get_data_count()) - 1}; }
+  // Whether the writer acknowledges a batch that is coded 8+4 only after a marker for it has had 10 slices.
   bool has_markers() const { return format_version >= 3; }
 };
 
@@ -48,7 +51,9 @@ class BatchSlices {
   FragmentSet get_indexes() const { return indexes_; }
   // It has no coded data, so one slice restores it and it needs no marker. Never true before version 3.
   bool is_self_contained() const { return is_self_contained_; }
-  bool is_decodable() const { return is_self_contained_ || indexes_.count() >= kDataFragmentCount; }
+  bool is_decodable() const { return is_self_contained_ || indexes_.count() >= header_.get_data_count(); }
+  // Until then a further slice can help even a decodable batch, because the writer may have computed wrong parity.
+  bool has_all_data() const { return is_self_contained_ || (header_.get_data_indexes() & ~indexes_).none(); }
   // These two need one slice. The records have no payload.
   const BatchHeader& get_header() const { return header_; }
   const std::vector<Record>& get_record_headers() const { return records_; }
@@ -56,7 +61,7 @@ class BatchSlices {
   std::vector<Record> decode_records() const;
 
  private:
-  // Fills in the 8 data bodies, and returns those that are neither stored nor decoded to what the writer sent.
+  // Fills in the data bodies, and returns those that are neither stored nor decoded to what the writer sent.
   FragmentSet assemble_data(const Buffer& data) const;
   bool decode_data(FragmentSet sources, const Buffer& data) const;
 

@@ -32,8 +32,9 @@ class DurableSlices {
 
 // What an acknowledgement needs besides the batch's quorum.
 enum class CommitRule : uint8_t {
-  kQuorum,  // Nothing, because one slice restores the batch.
-  kMarker,  // A marker that has its quorum too.
+  kQuorum,             // Nothing, because one slice restores the batch.
+  kMarker,             // A marker that has its quorum too.
+  kAllSlicesOrMarker,  // For a batch that is coded 3+9. The slices are within one lane on distinct machines.
 };
 
 class CommitState {
@@ -51,6 +52,8 @@ class CommitState {
   SealedBatch seal_batch(CommitRule rule, bool is_deferrable);
   // Requires a sealed batch. Has no effect on an acknowledged one.
   void record_durable_slices(uint64_t sequence, const DurableSlices& slices);
+  // Stops waiting for the last slices of a batch with kAllSlicesOrMarker. Has no effect on an acknowledged one.
+  void request_marker(uint64_t sequence);
   // Acknowledges the batch at get_first_unacknowledged() if its rule holds, and returns whether it did.
   bool acknowledge_next_batch();
 
@@ -67,10 +70,14 @@ class CommitState {
     CommitRule rule = CommitRule::kQuorum;
     bool is_deferrable = true;
     uint64_t quorum_end = 0;  // Of its header.
+    bool is_marker_requested = false;
     bool has_quorum = false;
+    bool needs_marker = false;
   };
 
   Batch& get_batch(uint64_t sequence) { return batches_[sequence - first_unacknowledged_]; }
+  // Requires a batch below quorum_end_.
+  void schedule_marker(uint64_t sequence);
   void check_invariants() const;
 
   std::deque<Batch> batches_;  // Sealed and not acknowledged.

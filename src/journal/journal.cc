@@ -18,6 +18,9 @@ constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kMinResendDelay = 30ms;
 constexpr Duration kMaxResendDelay = 500ms;
 constexpr Duration kStragglerThreshold = 250ms;
+constexpr Duration kMinCompletionDelay = 500us;
+// From this many queued batches on, the next batch is expected to be a marker at no cost.
+constexpr size_t kDenseQueuedBatchCount = 2;
 constexpr Duration kStallThreshold = 1s;
 constexpr Duration kIdleCheckInterval = 100ms;
 // This many unused commit intervals are saved, so that a lightly loaded journal defers nothing.
@@ -73,6 +76,9 @@ uint64_t Journal::append(Record record) {
   batch.records.push_back(std::move(record));
   batch.size_bytes += size_bytes;
   end_offset_ += size_bytes;
+  if (batch.records.size() == 1) {
+    queued_batch_count_ = get_seal_time() > services_.runtime.now() ? queued_batch_count_ + 1 : 0;
+  }
   if (get_seal_time() < previous_seal_time) seal_time_changed_.notify_all();
   return batch.sequence;
 }
@@ -128,33 +134,42 @@ Task<> Journal::store_commit_watermark() {
   }
 }
 
+CommitRule Journal::choose_commit_rule(const Batch& batch) const {
+  if (batch.data_bytes <= settings_.max_inline_data_bytes) return CommitRule::kQuorum;
+  const bool saves_marker = batch.data_bytes <= settings_.max_low_rate_data_bytes &&
+                            queued_batch_count_ < kDenseQueuedBatchCount && is_completion_timely_ &&
+                            lanes_.count_healthy(*lanes_.get_active()) == kFragmentCount;
+  return saves_marker ? CommitRule::kAllSlicesOrMarker : CommitRule::kMarker;
+}
+
 void Journal::seal_batch(Batch& batch) {
   last_batch_has_records_ = !batch.records.empty();
   if (last_batch_has_records_) uncommitted_sequence_ = batch.sequence;
   if (uncommitted_sequence_ < get_first_unacknowledged()) uncommitted_sequence_ = 0;
-  const CommitRule rule =
-      batch.data_bytes > settings_.max_inline_data_bytes ? CommitRule::kMarker : CommitRule::kQuorum;
-  const uint64_t inline_bytes = rule == CommitRule::kQuorum ? batch.data_bytes : 0;
-  const CommitState::SealedBatch sealed = commit_.seal_batch(rule, batch.is_deferrable);
+  batch.rule = choose_commit_rule(batch);
+  const CommitState::SealedBatch sealed = commit_.seal_batch(batch.rule, batch.is_deferrable);
   STREW_CHECK(sealed.sequence == batch.sequence && lanes_.get_truncation() <= sealed.commit);
-  batch.slices = encode_batch({.journal = id_,
-                               .sequence = sealed.sequence,
-                               .commit = sealed.commit,
-                               .truncation = lanes_.get_truncation(),
-                               .quorum_end = sealed.quorum_end,
-                               .has_inline_data = inline_bytes > 0},
-                              batch.records);
+  const BatchHeader header{.journal = id_,
+                           .sequence = sealed.sequence,
+                           .commit = sealed.commit,
+                           .truncation = lanes_.get_truncation(),
+                           .quorum_end = sealed.quorum_end,
+                           .has_inline_data = batch.rule == CommitRule::kQuorum && batch.data_bytes > 0,
+                           .is_low_rate = batch.rule == CommitRule::kAllSlicesOrMarker};
+  batch.slices = encode_batch(header, batch.records);
   batch.seal_time = services_.runtime.now();
   if (last_batch_has_records_) {
     const Duration interval = settings_.get_commit_interval();
     deferred_seal_time_ =
         std::clamp(deferred_seal_time_, batch.seal_time - kBurstBatchCount * interval, batch.seal_time) + interval;
   }
-  const uint64_t padded_bytes =
-      round_up(batch.size_bytes + (kDataFragmentCount - 1) * inline_bytes, kDataFragmentCount * kBlockBytes);
+  const uint64_t slice_data_bytes = batch.data_bytes / (header.has_inline_data ? 1 : header.get_data_count());
+  const uint64_t padded_bytes = round_up(batch.size_bytes - batch.data_bytes + kDataFragmentCount * slice_data_bytes,
+                                         kDataFragmentCount * kBlockBytes);
   end_offset_ += padded_bytes - batch.size_bytes;
   offsets_.push_back(offsets_.back() + padded_bytes);
   services_.runtime.count_event("journal.batch_sealed");
+  if (header.is_low_rate) services_.runtime.count_event("journal.low_rate_batch_sealed");
 }
 
 Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
@@ -178,7 +193,7 @@ Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
     };
     while (!batch->quorum_time && !should_move() && co_await batch->attempt_ended.wait(deadline)) {
     }
-    if (batch->quorum_time) co_return;
+    if (batch->quorum_time) break;
     // When no member has answered, the delay is more likely in this process than in the lane.
     const Attempt& attempt = batch->attempts[attempt_index];
     for (size_t index = 0; index < kFragmentCount && attempt.durable.get_indexes().any(); ++index) {
@@ -187,6 +202,17 @@ Task<> Journal::replicate_batch(std::shared_ptr<Batch> batch) {
     delay = std::min(2 * delay, kMaxResendDelay);
     services_.runtime.count_event("journal.batch_resent");
   }
+  if (batch->rule == CommitRule::kAllSlicesOrMarker) co_await wait_for_last_slices(std::move(batch));
+}
+
+Task<> Journal::wait_for_last_slices(std::shared_ptr<Batch> batch) {
+  while (!batch->is_complete && co_await batch->attempt_ended.wait(batch->completion_deadline)) {
+  }
+  if (batch->is_complete) co_return;
+  services_.runtime.count_event("journal.low_rate_batch_late");
+  is_completion_timely_ = false;
+  commit_.request_marker(batch->sequence);
+  apply_commit_state();
 }
 
 // Sends on the active lane, and returns the index of the batch's attempt on it.
@@ -249,11 +275,21 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
   if (batch.quorum_time) {
     if (now - *batch.quorum_time > kStragglerThreshold)
       lanes_.report_failure(*attempt.lane, index, ErrorCode::kTimeout);
-    return;
+    if (!attempt.durable.is_complete()) return;
+    is_completion_timely_ = now <= batch.completion_deadline;
+    if (batch.rule != CommitRule::kAllSlicesOrMarker) return;
+  } else {
+    batch.quorum_time = now;
+    sample_quorum_latency(batch.seal_time, now);
+    // A marker takes about as long as a quorum.
+    batch.completion_deadline =
+        now + std::max(kMinCompletionDelay, std::min(now - batch.seal_time, mean_quorum_latency_));
   }
-  batch.quorum_time = now;
-  sample_quorum_latency(batch.seal_time, now);
   batch.attempt_ended.notify_all();
+  apply_commit_state();
+}
+
+void Journal::apply_commit_state() {
   // The next batch to be sealed is the marker. It is an empty one if no record arrives before it is due.
   if (commit_.is_marker_due() && count_sealed_batches() == batches_.size()) open_batch();
   seal_time_changed_.notify_all();

@@ -1,4 +1,4 @@
-// The writer of one journal: batches records, codes each batch 8+4, and appends it on a lane.
+// The writer of one journal: batches records, codes each batch into 12 slices, and appends it on a lane.
 //
 // Invariants:
 // - A batch's sequence and content never change, and it is resent until it is acknowledged or the journal is fenced.
@@ -74,6 +74,8 @@ class Journal {
     std::vector<Attempt> attempts;
     TimePoint seal_time;
     std::optional<TimePoint> quorum_time;
+    TimePoint completion_deadline;  // Set with quorum_time. Later, a marker is faster than the last two slices.
+    CommitRule rule = CommitRule::kQuorum;
     bool is_deferrable = true;
     bool is_complete = false;
     Condition attempt_ended;
@@ -92,12 +94,16 @@ class Journal {
   void open_batch();
   Task<> seal_batches();
   Task<> store_commit_watermark();
+  CommitRule choose_commit_rule(const Batch& batch) const;
   void seal_batch(Batch& batch);
   Task<> replicate_batch(std::shared_ptr<Batch> batch);
+  Task<> wait_for_last_slices(std::shared_ptr<Batch> batch);
   size_t send_missing_slices(const std::shared_ptr<Batch>& batch);
   Task<> send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, size_t index);
   void record_durable_slice(Batch& batch, Attempt& attempt, size_t index, uint32_t machine);
   void sample_quorum_latency(TimePoint seal_time, TimePoint quorum_time);
+  // Opens a marker if one is due, and passes the acknowledged batches to the observer.
+  void apply_commit_state();
   void acknowledge_batches();
   size_t count_missing_slices(const IncompleteBatch& batch) const;
   // Follows the last overdue batch that has fewer slices than the active lane has healthy members, or is 0.
@@ -116,6 +122,8 @@ class Journal {
   CommitState commit_;
   std::deque<std::shared_ptr<Batch>> batches_;  // Unacknowledged. The sealed ones come first.
   bool last_batch_has_records_ = false;
+  size_t queued_batch_count_ = 0;      // The consecutive batches whose first record could not be sent at once.
+  bool is_completion_timely_ = false;  // For the latest batch that met or missed its completion_deadline.
   uint64_t uncommitted_sequence_ = 0;  // The last batch with records, or 0 if a sealed commit watermark is above it.
   TimePoint deferred_seal_time_ = TimePoint::min();
   Condition seal_time_changed_;

@@ -13,6 +13,9 @@ struct JournalSettings {
   uint64_t max_batch_bytes = kMiB;
   // Every slice has a copy of up to this much data, which takes no more sectors than coding it and storing a marker.
   uint64_t max_inline_data_bytes = 4 * kKiB;
+  // While batches are sparse, up to this much data is coded 3+9, which saves a marker. See
+  // journal/design/low-rate-batches.md.
+  uint64_t max_low_rate_data_bytes = 64 * kKiB;
   size_t max_batches_in_flight = 4;
   // A smaller batch waits until no other is in flight, because the cost of a batch is mostly fixed.
   uint64_t min_pipelined_batch_bytes = 128 * kKiB;

@@ -248,6 +248,7 @@ def test_weakened_rule_violates_several_properties(rule, configuration, violatio
 @pytest.mark.parametrize("header, constant, value", [
     ("erasure/geometry.h", "kDataFragmentCount", FULL["DATA_COUNT"]),
     ("erasure/geometry.h", "kWriteQuorum", FULL["WRITE_QUORUM"]),
+    ("erasure/low_rate_code.h", "kLowRateDataCount", FULL["LOW_RATE_DATA_COUNT"]),
     ("protocol/journal_quorums.h", "kConfirmationQuorum", FULL["CONFIRMATION_QUORUM"]),
     ("protocol/journal_quorums.h", "kLeaseQuorum", FULL["LEASE_QUORUM"]),
     ("protocol/journal_quorums.h", "kLegacyConfirmationQuorum", use_released_quorums(FULL)["CONFIRMATION_QUORUM"]),

@@ -118,7 +118,7 @@ def store_undecided_roots(cluster):
     snapshot_digest = hashlib.sha256(content).hexdigest()
     cluster.wait_for_health("ok")
     with partition_network(cluster, ["gateway0"], ["node0", "node1", "node2"]):
-        for offset, size_bytes in ((512 * KIB, BLOCK_BYTES), (0, 64 * KIB), (256 * KIB, BLOCK_BYTES)):
+        for offset, size_bytes in ((512 * KIB, BLOCK_BYTES), (0, 128 * KIB), (256 * KIB, BLOCK_BYTES)):
             content[offset:offset + size_bytes] = make_blocks(offset, size_bytes, 2)
             for handle in handles:
                 write_blocks(handle, offset, size_bytes, 2)

@@ -16,8 +16,11 @@ LABEL_BYTES = 24
 # One extent fills one chunk, and each of its fragments holds FRAGMENT_BYTES of consecutive addresses.
 EXTENT_BYTES = 4 * MIB
 FRAGMENT_BYTES = EXTENT_BYTES // 8
-# A journal batch may store a small write in each slice, and a larger one only once.
-JOURNAL_WRITE_SIZES = pytest.mark.parametrize("write_bytes", [4 * KIB, 64 * KIB], ids=["4KiB", "64KiB"])
+# The journal copies the first into each slice, may code the second 3+9, and codes the third 8+4.
+JOURNAL_WRITE_SIZES = pytest.mark.parametrize("write_bytes", [4 * KIB, 64 * KIB, 128 * KIB],
+                                              ids=["4KiB", "64KiB", "128KiB"])
+# For a test whose faults would not endanger a batch that is coded 3+9.
+WITHOUT_LOW_RATE = "gateway.max_low_rate_batch=0"
 
 
 def make_data(label, size_bytes=4 * KIB):

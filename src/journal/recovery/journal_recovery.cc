@@ -127,7 +127,7 @@ Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
       member.sequences.insert(sequence);
     }
     BatchSlices& batch = evidence_.batches[sequence];
-    if (batch.is_decodable()) continue;
+    if (batch.has_all_data()) continue;
     Result<> added = batch.add_slice(JournalId{record_.id()}, sequence, slice_index, slice);
     if (added) continue;
     if (batch.get_indexes().none()) evidence_.batches.erase(sequence);
@@ -201,9 +201,8 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
   request.set_end_sequence(decision.get_max_end());
   request.set_undecided_count(decision.get_max_end() - decision.end_sequence);
   if (decision.lost_batch_count > 0) {
-    request.set_possible_loss(
-        fmt::format("{} batches of journal {} have fewer than 8 slices; their addresses return EIO",
-                    decision.lost_batch_count, record_.id()));
+    request.set_possible_loss(fmt::format("{} batches of journal {} have too few slices; their addresses return EIO",
+                                          decision.lost_batch_count, record_.id()));
   }
   request.set_needs_operator(decision.needs_operator);
   while (true) {

@@ -35,6 +35,11 @@ bool is_decodable(const JournalEvidence& evidence, uint64_t sequence) {
   return batch != evidence.batches.end() && batch->second.is_decodable();
 }
 
+bool is_low_rate(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto batch = evidence.batches.find(sequence);
+  return batch != evidence.batches.end() && batch->second.get_header().is_low_rate;
+}
+
 // True if no known fault has removed a slice from the sequence on. With needs_proof, no undetected rollback has either.
 bool is_intact_from(const MemberEvidence& member, uint64_t sequence, bool needs_proof) {
   return (member.is_complete || sequence >= member.first_uncorrupted_sequence) && !member.is_rolled_back &&
@@ -57,12 +62,15 @@ bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence) {
                      [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
 }
 
-// Counts the members that lack what an acknowledgement has stored on 10: a marker or a self-contained batch, or before
-// version 3 any slice of the batch. Requires that no marker is known. A slice without a known header may be either.
+// Counts the members that lack what an acknowledgement has stored on at least 10: a marker, a self-contained or
+// low-rate batch, or before version 3 any slice of the batch. Requires that no marker is known. A slice without a known
+// header may be any of these.
 size_t count_unconfirming(const JournalEvidence& evidence, const LaneEvidence& lane, uint64_t sequence,
                           bool needs_proof) {
   if (!has_markers(evidence)) return count_absent(lane, sequence, needs_proof);
+  const bool replaces_marker = is_low_rate(evidence, sequence);
   return std::ranges::count_if(lane, [&](const MemberEvidence& member) {
+    if (replaces_marker && member.sequences.contains(sequence)) return false;
     return is_intact_from(member, sequence, needs_proof) &&
            std::all_of(member.sequences.lower_bound(sequence), member.sequences.end(),
                        [&](uint64_t held) { return evidence.batches.contains(held); });
@@ -99,8 +107,9 @@ bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence) {
   const bool may_depend_on_spares =
       sequence < evidence.recorded_kept_end && sequence >= evidence.get_commit_watermark();
   const bool may_be_self_contained = has_markers(evidence) && !evidence.batches.contains(sequence);
+  const size_t data_count = is_low_rate(evidence, sequence) ? kLowRateDataCount : kDataFragmentCount;
   return ((may_depend_on_spares || may_be_self_contained) && unanswered.any()) ||
-         (get_present_indexes(evidence, sequence) | unanswered).count() >= kDataFragmentCount;
+         (get_present_indexes(evidence, sequence) | unanswered).count() >= data_count;
 }
 
 std::optional<uint64_t> find_undecided_end(const JournalEvidence& evidence, uint64_t first_sequence, uint64_t commit) {
@@ -138,9 +147,11 @@ uint64_t JournalEvidence::get_commit_watermark() const {
 bool is_unacknowledged(const JournalEvidence& evidence, uint64_t sequence) {
   if (has_known_marker(evidence, sequence)) return false;
   const FragmentSet present = get_present_indexes(evidence, sequence);
-  const bool is_self_contained = present.any() && evidence.batches.at(sequence).is_self_contained();
+  // No marker is expected for these, and the slices that were found are enough for an acknowledged one.
+  const bool needs_no_marker = is_decodable(evidence, sequence) &&
+                               (evidence.batches.at(sequence).is_self_contained() || is_low_rate(evidence, sequence));
   return std::ranges::all_of(evidence.lanes, [&](const LaneEvidence& lane) {
-    if (is_self_contained) return count_absent(lane, sequence, true) >= kAbsenceQuorum;
+    if (needs_no_marker) return count_absent(lane, sequence, true) >= kAbsenceQuorum;
     const FragmentSet unanswered = get_unanswered_indexes(lane);
     const bool needs_proof = has_markers(evidence) ? unanswered.count() > kParityFragmentCount
                                                    : (present | unanswered).count() >= kDataFragmentCount;

@@ -1,6 +1,8 @@
 #include "journal/recovery/spare_slices.h"
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 namespace strew {
 namespace {
@@ -34,6 +36,24 @@ FragmentSet find_worst_case_indexes(const IndexesByMachine& stored) {
   return worst_case;
 }
 
+// Machines that each hold a different one of the indexes.
+struct SliceMatching {
+  std::set<uint32_t> machines;
+  FragmentSet indexes;
+};
+
+// It need not be maximum. A slice whose machine and index are both unmatched always enlarges it.
+SliceMatching match_slices(const IndexesByMachine& stored) {
+  SliceMatching matching;
+  for (const auto& [machine, indexes] : stored) {
+    const FragmentSet unmatched = indexes & ~matching.indexes;
+    if (unmatched.none()) continue;
+    matching.machines.insert(machine);
+    matching.indexes.set(std::countr_zero(unmatched.to_ulong()));
+  }
+  return matching;
+}
+
 uint64_t get_first_unrecorded(const JournalEvidence& evidence, const RecoveryDecision& decision) {
   return std::max({decision.first_sequence, evidence.get_commit_watermark(), evidence.recorded_kept_end});
 }
@@ -42,14 +62,19 @@ bool needs_spares(const JournalEvidence& evidence, uint64_t sequence) {
   const BatchSlices& batch = evidence.batches.at(sequence);
   const IndexesByMachine stored = find_stored_indexes(evidence, sequence);
   if (batch.is_self_contained()) return stored.size() <= kParityFragmentCount;
-  return batch.is_decodable() && find_worst_case_indexes(stored).count() < kDataFragmentCount;
+  if (!batch.is_decodable()) return false;
+  if (batch.get_header().is_low_rate)
+    return match_slices(stored).machines.size() < kLowRateDataCount + kParityFragmentCount;
+  return find_worst_case_indexes(stored).count() < kDataFragmentCount;
 }
 
 // Prefers a disk that has not failed a write, then the machine with the fewest slices, then the rarest index.
 std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence) {
   IndexesByMachine stored = find_stored_indexes(evidence, sequence);
-  const FragmentSet worst_case = find_worst_case_indexes(stored);
-  const bool is_self_contained = evidence.batches.at(sequence).is_self_contained();
+  const BatchSlices& batch = evidence.batches.at(sequence);
+  const bool is_low_rate = batch.get_header().is_low_rate;
+  const SliceMatching matching = match_slices(stored);
+  const FragmentSet useless_indexes = is_low_rate ? matching.indexes : find_worst_case_indexes(stored);
   std::optional<SpareWrite> best;
   std::tuple<uint32_t, size_t, ptrdiff_t> best_cost;
   for (size_t lane_index = 0; lane_index < evidence.lanes.size(); ++lane_index) {
@@ -57,9 +82,10 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
       const MemberEvidence& member = evidence.lanes[lane_index][member_index];
       if (!member.is_fenced || member.is_full) continue;
       const FragmentSet held = stored[member.machine];
-      if (is_self_contained && (held.any() || member.is_rolled_back)) continue;
+      if (batch.is_self_contained() && (held.any() || member.is_rolled_back)) continue;
+      if (is_low_rate && (matching.machines.contains(member.machine) || member.is_rolled_back)) continue;
       for (size_t index = 0; index < kFragmentCount; ++index) {
-        if (held[index] || worst_case[index]) continue;
+        if (held[index] || useless_indexes[index]) continue;
         const std::tuple cost(
             member.failed_spare_count, held.count(),
             std::ranges::count_if(stored, [&](const auto& entry) { return entry.second.test(index); }));

@@ -3,6 +3,7 @@
 // A takeover has to keep a batch with 8 slices that may have been acknowledged, and every later takeover has to keep
 // it too. Spare slices give it what an acknowledgement at 10 of 12 would have: it survives the loss of any 2 machines.
 // A self-contained batch is copied to 5 machines, because a kept batch without any slice blocks the whole journal.
+// A low-rate batch gets 7 distinct slices on 7 machines, so that it too survives the loss of any 4.
 // A lane stores them under keys of their own, so a disk can hold several, and its "absent" answer remains evidence.
 #pragma once
 
@@ -31,7 +32,7 @@ struct SpareWrite {
   size_t member_index = 0;
 };
 
-// Returns nothing when every kept batch survives the loss of any 2 machines, or when all disks are full.
+// Returns nothing when no kept batch needs spare slices, or when all disks are full.
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision);
 // Ends the journal before the first batch that still lacks spare slices and was never acknowledged, if there is one.
 RecoveryDecision discard_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision);

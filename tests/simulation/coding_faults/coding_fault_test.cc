@@ -139,6 +139,24 @@ TEST_P(EncoderFaultTest, JournalParityOfAFaultyEncoderNeverBecomesData) {
   EXPECT_TRUE(!block || std::ranges::equal(flatten(*block), make_block('b')));
 }
 
+using FlippedOutputTest = CodingFaultTest;
+
+INSTANTIATE_TEST_SUITE_P(Faults, FlippedOutputTest,
+                         testing::Values(std::tuple(Code::kReedSolomon, KernelFault::kFlippedOutput)));
+
+// Only the first parity slice is wrong. Whichever 8 slices arrive first, the takeover finds 8 right ones.
+TEST_P(FlippedOutputTest, OneWrongParitySliceLosesNoJournalWrite) {
+  for (uint64_t block = 0; block < kFragmentCount; ++block) {
+    ASSERT_TRUE(is_success(write_blocks(0, 100, 'a')));
+    kernel_fault = std::get<KernelFault>(GetParam());
+    ASSERT_TRUE(is_success(write_blocks(0, block, 'b')));
+    kernel_fault = KernelFault::kNone;
+    crash_gateway(0);
+    cluster.start_all();
+    ASSERT_EQ(read_block(0, block), 'b');
+  }
+}
+
 TEST_P(EncoderFaultTest, ParityOfAFaultyEncoderNeverBecomesData) {
   kernel_fault = std::get<KernelFault>(GetParam());
   write_volume();

@@ -38,6 +38,7 @@ GatewaySettings make_small_gateway_settings() {
   settings.volume.journal.max_length_bytes = 2 * kMiB;
   settings.volume.journal.max_batch_bytes = 256 * kKiB;
   settings.volume.journal.max_inline_data_bytes = 0;  // Tests damage the coded batches of single blocks.
+  settings.volume.journal.max_low_rate_data_bytes = 0;
   settings.volume.journal.incomplete_batch_timeout = 3s;
   settings.volume.chunk_blocks = 128;
   settings.volume.direct_write_bytes = 128 * kKiB;

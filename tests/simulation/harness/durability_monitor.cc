@@ -12,6 +12,7 @@ namespace {
 
 // Stated here again, so that a change to the product's constant fails the check.
 constexpr size_t kPromisedMachineCount = 10;
+constexpr size_t kMaxUnmarkedDecodingSliceCount = 3;
 // A slice that has not reached a device by then was refused or lost.
 constexpr Duration kSliceTimeout = 120s;
 
@@ -98,7 +99,7 @@ void DurabilityMonitor::observe_device_write(size_t machine_index, const Simulat
 
 void DurabilityMonitor::observe_disk_move(size_t machine_index, const SimulatedDisk& disk) {
   for (auto& [key, stripe] : batches_) {
-    if (!stripe.is_durable && stripe.machines_by_disk.contains(&disk)) {
+    if (stripe.machines_by_disk.contains(&disk)) {
       add_durable_slice(stripe, machine_index, disk);
     }
   }
@@ -110,9 +111,15 @@ void DurabilityMonitor::add_durable_slice(Stripe& stripe, size_t machine_index, 
   const size_t machine_count = count_matched_machines(stripe.machines_by_disk);
   stripe.is_complete = machine_count == kFragmentCount;
   if (stripe.is_complete) stripe.machines_by_disk.clear();
-  if (machine_count < kPromisedMachineCount || std::exchange(stripe.is_durable, true)) return;
-  process_durable_batch(stripe);
+  if (machine_count < kPromisedMachineCount) return;
+  if (!std::exchange(stripe.is_durable, true)) process_durable_batch(stripe);
   stripe.slices.clear();
+  if (!stripe.is_complete || stripe.decoding_slice_count > kMaxUnmarkedDecodingSliceCount) return;
+  std::multimap<uint64_t, Record>& unmarked = unmarked_writes_[stripe.journal];
+  for (auto [entry, end] = unmarked.equal_range(stripe.sequence); entry != end; ++entry) {
+    mark_durable(entry->second.volume, entry->second.blocks, first_send_times_.at({stripe.journal, stripe.sequence}));
+  }
+  unmarked.erase(stripe.sequence);
 }
 
 size_t DurabilityMonitor::count_durable_machines(const std::vector<SentFragment>& fragments) const {
@@ -148,7 +155,7 @@ void DurabilityMonitor::check_durable_chunk(VolumeId volume, const ChunkId& chun
                                 chunk.get_serial(), machine_count));
 }
 
-void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
+void DurabilityMonitor::process_durable_batch(Stripe& stripe) {
   BatchSlices batch;
   for (const Buffer& slice : stripe.slices) {
     // A request does not carry the slice's index. The checksum matches only the right one.
@@ -160,11 +167,12 @@ void DurabilityMonitor::process_durable_batch(const Stripe& stripe) {
     report_violation_(fmt::format("journal={} sequence={} is not decodable", stripe.journal, stripe.sequence));
     return;
   }
+  stripe.decoding_slice_count = batch.get_indexes().count();
   std::multimap<uint64_t, Record>& unmarked = unmarked_writes_[stripe.journal];
   for (const Record& record : batch.decode_records()) {
     if (record.type == RecordType::kData || record.type == RecordType::kMapping)
       committed_batches_[{stripe.journal, stripe.sequence}].insert(record.volume);
-    if (record.type == RecordType::kData && batch.get_indexes().count() > 1) {
+    if (record.type == RecordType::kData && stripe.decoding_slice_count > 1) {
       unmarked.emplace(stripe.sequence, record);
     } else {
       process_durable_record(record, first_send_times_.at({stripe.journal, stripe.sequence}));

@@ -3,8 +3,8 @@
 // It reads the slices and fragments that are sent to nodes, and counts one as durable on a machine only when its bytes
 // appear in a completed device write of that machine. An acknowledged write must have each of its blocks in a journal
 // batch that was first sent after the write started and is durable on 10 machines within one lane, as is a marker for
-// it if it has coded data. Every chunk that such a batch refers to must have had 10 different fragments durable on
-// 10 machines.
+// it if it has coded data. For a batch that 3 slices decode, 12 machines within one lane replace the marker. Every
+// chunk that such a batch refers to must have had 10 different fragments durable on 10 machines.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -64,7 +64,8 @@ class DurabilityMonitor {
     std::map<const SimulatedDisk*, std::set<size_t>> machines_by_disk;
     bool is_durable = false;
     bool is_complete = false;
-    std::vector<Buffer> slices;  // Until the stripe is durable.
+    size_t decoding_slice_count = 0;  // Once it is durable.
+    std::vector<Buffer> slices;       // Until the stripe is durable.
     JournalId journal{};
     uint64_t sequence = 0;
   };
@@ -97,7 +98,7 @@ class DurabilityMonitor {
   size_t count_durable_machines(const std::vector<SentFragment>& fragments) const;
   void check_durable_chunk(VolumeId volume, const ChunkId& chunk);
   void add_durable_slice(Stripe& stripe, size_t machine_index, const SimulatedDisk& disk);
-  void process_durable_batch(const Stripe& stripe);
+  void process_durable_batch(Stripe& stripe);
   void process_durable_record(const Record& record, Duration send_time);
   void mark_durable(VolumeId volume, BlockRange blocks, Duration send_time);
 

@@ -23,6 +23,9 @@ ClusterSettings generate_cluster_settings(SeededRandom& random, bool is_logging_
   settings.volume_bytes = kMiB;
   settings.gateway.read_timeout = 1s;  // Each read of a lost index page takes this long.
   settings.gateway.chunk_client.code = random.generate_bool(0.75) ? Code::kClay : Code::kReedSolomon;
+  if (settings.machine_count % 2 == 0) {
+    settings.gateway.volume.journal.max_low_rate_data_bytes = JournalSettings().max_low_rate_data_bytes;
+  }
   settings.controller.placement.scrub_period = 40s;  // Finds the corruption that no read meets.
   settings.simulator.is_logging_enabled = is_logging_enabled;
   return settings;
@@ -101,7 +104,9 @@ class LossRun {
         continue;
       }
       // One slice remains even of a batch that has only 10, unless it shares a sector with another corrupted slice.
-      if (corruptor_.corrupt_batch(key, choose_indexes(kWriteQuorum - 1))) count_event("fault.batch_destroyed");
+      // A low-rate batch, which is sent only to 12 healthy disks, is destroyed by the loss of 10.
+      const size_t max_count = batch.slices.get_header().is_low_rate ? kFragmentCount - 1 : kWriteQuorum - 1;
+      if (corruptor_.corrupt_batch(key, choose_indexes(max_count))) count_event("fault.batch_destroyed");
       for (const Record& record : batch.slices.decode_records())
         allow_loss_of_blocks(record.payload.span(), kBlockBytes);
     }

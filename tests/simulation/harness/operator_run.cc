@@ -30,6 +30,7 @@ ClusterSettings generate_operator_settings(SeededRandom& random, bool is_logging
   settings.volume_count = 2;
   settings.volume_bytes = kMiB;
   settings.gateway.read_timeout = 1s;  // Each read of a lost index page takes this long.
+  settings.gateway.volume.journal.max_low_rate_data_bytes = JournalSettings().max_low_rate_data_bytes;
   settings.simulator.is_logging_enabled = is_logging_enabled;
   return settings;
 }

@@ -48,6 +48,9 @@ ClusterSettings generate_cluster_settings(SeededRandom& random) {
   if (settings.gateway_count == 2) {
     settings.gateway.volume.journal.max_inline_data_bytes = JournalSettings().max_inline_data_bytes;
   }
+  if (settings.volume_count != 3) {
+    settings.gateway.volume.journal.max_low_rate_data_bytes = JournalSettings().max_low_rate_data_bytes;
+  }
   if (random.generate_bool(0.25)) lower_limits(settings, random);
   if (settings.disks_per_machine == 1 && random.generate_bool(0.15)) settings.disk_bytes = kSmallDiskBytes;
   return settings;

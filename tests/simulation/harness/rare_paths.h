@@ -39,6 +39,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "journal.confirmation_hedged",
         "journal.confirmation_shared",
         "journal.lane_retired",
+        "journal.low_rate_batch_late",
         "lanes.segment_compacted",
         "repair.clay_repaired",
         "repair.move_committed",

@@ -6,7 +6,7 @@ import time
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import poll_until, wait_for_stable_health
-from volume_io import assert_content, make_data, open_uri, write_volume
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data, open_uri, write_volume
 
 MACHINE_COUNT, RACK_COUNT = 30, 6
 # Too large for a batch that each slice restores.
@@ -36,7 +36,7 @@ def write_and_count_lane_disks(cluster, uri, data):
 
 def test_loss_of_one_rack_after_a_rack_outage_loses_no_write(start_cluster):
     cluster = start_cluster(machine_count=MACHINE_COUNT, disk_size_bytes=128 * MIB, gateway_count=2,
-                            settings=(f"local.racks={RACK_COUNT}", "gateway.read_timeout=15s"))
+                            settings=(WITHOUT_LOW_RATE, f"local.racks={RACK_COUNT}", "gateway.read_timeout=15s"))
     uri = cluster.create_volume("db", 16 * MIB, "gateway0")
     other_uri = cluster.get_uri("db", "gateway1")
     write_volume(cluster, "db", make_data("first"), gateway="gateway0")

@@ -7,14 +7,15 @@ from cluster_control import (heal_partition, list_nodes, start_partition, wait_f
                              wait_for_stable_health)
 from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
 from support import connect_nbd
-from volume_io import assert_content, make_data
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data
 
 SCRUB_PERIOD_SECONDS = 4
 
 
 def test_corrupt_slice_behind_a_partition_is_repaired_or_reported(start_cluster):
     cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE,
-                            settings=(f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s", "gateway.read_timeout=10s"))
+                            settings=(WITHOUT_LOW_RATE, f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s",
+                                      "gateway.read_timeout=10s"))
     handle, data = connect_nbd(cluster.create_volume("vm", MIB, "gateway0")), make_data("acknowledged", WRITE_BYTES)
     other_uri = cluster.get_uri("vm", "gateway1")
     handle.pread(BLOCK_BYTES, 0)

@@ -8,7 +8,7 @@ from cluster_control import (heal_partition, list_nodes, poll_until, start_parti
                              wait_for_stable_health)
 from disk_damage import get_disk_path, restore_disk_copies, save_disk_copies
 from support import connect_nbd
-from volume_io import assert_content, make_data
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data
 
 
 def read_generation(cluster, node):
@@ -17,7 +17,8 @@ def read_generation(cluster, node):
 
 
 def test_four_failures_after_a_disk_rollback_behind_a_partition_lose_nothing(start_cluster):
-    cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2, settings=("gateway.read_timeout=15s",))
+    cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2,
+                            settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=15s"))
     handle = connect_nbd(cluster.create_volume("volume", 8 * MIB, "gateway0"))
     other_uri, data = cluster.get_uri("volume", "gateway1"), make_data("acknowledged", 64 * KIB)
     handle.pwrite(make_data("old", len(data)), 0)

@@ -6,14 +6,15 @@ from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, wait_for_stable_health
 from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
 from support import connect_nbd
-from volume_io import assert_content, make_data
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data
 
 SCRUB_PERIOD_SECONDS = 4
 
 
 def test_corrupt_padding_of_a_journal_commit_costs_no_slice(start_cluster):
     cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE,
-                            settings=(f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s", "gateway.read_timeout=10s"))
+                            settings=(WITHOUT_LOW_RATE, f"controller.scrub_period={SCRUB_PERIOD_SECONDS}s",
+                                      "gateway.read_timeout=10s"))
     handle, data = connect_nbd(cluster.create_volume("vm", MIB, "gateway0")), make_data("acknowledged", WRITE_BYTES)
     other_uri = cluster.get_uri("vm", "gateway1")
     handle.pread(BLOCK_BYTES, 0)

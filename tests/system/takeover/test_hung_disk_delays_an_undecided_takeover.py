@@ -9,7 +9,7 @@ from cluster_control import heal_partition, list_nodes, start_partition
 from disk_damage import get_disk_path
 from known_defect import assert_promise
 from support import connect_nbd
-from volume_io import make_data, read_with_retries
+from volume_io import WITHOUT_LOW_RATE, make_data, read_with_retries
 
 # The target is 10 s. The margin is for a loaded host.
 MAX_TAKEOVER_SECONDS = 16
@@ -18,7 +18,7 @@ INTACT_OFFSET = 8 * MIB
 
 @pytest.mark.parametrize("fault", ["pause", "fail"])
 def test_other_blocks_are_served_while_a_disk_of_an_undecided_batch_hangs(start_cluster, fault):
-    cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2)
+    cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2, settings=(WITHOUT_LOW_RATE,))
     handle = connect_nbd(cluster.create_volume("volume", 16 * MIB, "gateway0"))
     uri, expected = cluster.get_uri("volume", "gateway1"), make_data("intact")
     handle.pwrite(expected, INTACT_OFFSET)

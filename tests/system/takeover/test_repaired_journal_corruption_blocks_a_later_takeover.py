@@ -6,11 +6,11 @@ from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, wait_for_stable_health
 from journal_damage import JOURNAL_CLUSTER_SHAPE, WRITE_BYTES, write_and_corrupt_slice
 from support import connect_nbd
-from volume_io import assert_content, make_data, write_volume
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data, write_volume
 
 
 def test_takeover_succeeds_after_6_disks_have_had_a_corrupt_slice(start_cluster):
-    cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE, settings=("gateway.read_timeout=10s",))
+    cluster = start_cluster(**JOURNAL_CLUSTER_SHAPE, settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=10s"))
     handle = connect_nbd(cluster.create_volume("scratch", MIB, "gateway0"))
     other_uri, data = cluster.create_volume("vm", MIB, "gateway1"), make_data("acknowledged", MIB)
     handle.pread(BLOCK_BYTES, 0)

@@ -6,7 +6,7 @@ from bench.local_cluster import GIB, KIB, MIB, wait_until
 from cluster_control import degrade_nodes, list_losses, list_nodes, poll_until
 from support import connect_nbd
 from takeover_steps import count_deleted_journals
-from volume_io import assert_content, make_data
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data
 
 SLOW_NODES = list_nodes(5)
 JOURNALED_DATA = make_data("filler", 256 * KIB)
@@ -30,7 +30,8 @@ def run_slow_takeover(cluster, link_bandwidth):
 
 
 def test_acknowledged_write_survives_two_slow_takeovers(start_cluster):
-    cluster = start_cluster(disk_size_bytes=2 * GIB)  # With these disks, the journal is truncated at 128 MiB.
+    # With these disks, the journal is truncated at 128 MiB.
+    cluster = start_cluster(disk_size_bytes=2 * GIB, settings=(WITHOUT_LOW_RATE,))
     uri = cluster.create_volume("idle", GIB)
     idle, busy = connect_nbd(uri), connect_nbd(cluster.create_volume("busy", GIB))
     idle.pwrite(make_data("first"), 4 * MIB)

@@ -9,7 +9,7 @@ from inspection import find_log_events
 from known_defect import assert_promise
 from support import connect_nbd
 from takeover_steps import CRASHED_NODES, PARTITIONED_NODES
-from volume_io import make_data, read_with_retries
+from volume_io import WITHOUT_LOW_RATE, make_data, read_with_retries
 
 WRITE_BYTES = 256 * KIB  # The largest that goes through the journal.
 DEAD_GATEWAYS = [f"gateway{index}" for index in range(1, 5)]
@@ -26,7 +26,7 @@ def test_volumes_of_4_dead_gateways_are_served_with_10_machines(start_cluster):
         return read_with_retries(cluster.get_uri(name, "gateway0"), len(data), timeout_seconds=0) == data
 
     cluster = start_cluster(machine_count=13, disk_size_bytes=4 * GIB, gateway_count=5,
-                            settings=("gateway.read_timeout=10s",))
+                            settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=10s"))
     data = make_data("12 slices", WRITE_BYTES)
     with ThreadPoolExecutor() as pool:
         handles = list(pool.map(fill_journal, DEAD_GATEWAYS))

@@ -46,6 +46,28 @@ TEST(CommitStateTest, OnlyABatchThatIsSealedAfterTheQuorumIsAMarker) {
   EXPECT_EQ(state.get_first_unacknowledged(), 4);
 }
 
+TEST(CommitStateTest, TwelveMachinesReplaceTheMarkerOfALowRateBatch) {
+  CommitState state;
+  state.seal_batch(CommitRule::kAllSlicesOrMarker, false);
+  state.record_durable_slices(1, make_durable_slices(12, 11));
+  EXPECT_FALSE(state.acknowledge_next_batch());
+  EXPECT_FALSE(state.is_marker_due());
+  state.record_durable_slices(1, make_durable_slices(12));
+  EXPECT_TRUE(state.acknowledge_next_batch());
+}
+
+TEST(CommitStateTest, LateLowRateBatchNeedsNoFurtherMarkerIfOneIsSealed) {
+  CommitState state;
+  for (const uint64_t sequence : {1, 2}) {
+    state.seal_batch(CommitRule::kAllSlicesOrMarker, false);
+    state.record_durable_slices(sequence, make_durable_slices(11));
+  }
+  state.request_marker(1);
+  EXPECT_FALSE(state.is_marker_due());
+  state.request_marker(2);
+  EXPECT_TRUE(state.is_marker_urgent());
+}
+
 // A CommitState and the disks of its two lanes. Member i of each lane is on machine i.
 class RandomJournal {
  public:
@@ -56,10 +78,11 @@ class RandomJournal {
   void run_random_step() {
     const uint64_t unacknowledged_count = state_.get_sealed_end() - state_.get_first_unacknowledged();
     if (unacknowledged_count == 0 || sample_below(state_.count_batches_in_flight() == 0 ? 4 : 60) == 0) {
-      seal_batch(std::array{CommitRule::kQuorum, CommitRule::kMarker}[sample_below(2)]);
+      seal_batch(std::array{CommitRule::kQuorum, CommitRule::kMarker, CommitRule::kAllSlicesOrMarker}[sample_below(3)]);
       return;
     }
     const uint64_t sequence = state_.get_first_unacknowledged() + sample_below(unacknowledged_count);
+    if (sample_below(50) == 0) state_.request_marker(sequence);
     store_slice(sequence, sample_below(8) == 0 ? 1 : 0, sample_below(kFragmentCount));
   }
 
@@ -69,6 +92,7 @@ class RandomJournal {
       if (sequence == state_.get_sealed_end() && state_.is_marker_due()) seal_batch(CommitRule::kQuorum);
       if (sequence == state_.get_sealed_end()) break;
       for (size_t index = 0; index < kWriteQuorum; ++index) store_slice(sequence, 0, index);
+      state_.request_marker(sequence);
     }
   }
 
@@ -103,7 +127,8 @@ class RandomJournal {
                                                      .sequence = sealed.sequence,
                                                      .commit = sealed.commit,
                                                      .quorum_end = sealed.quorum_end,
-                                                     .has_inline_data = rule == CommitRule::kQuorum},
+                                                     .has_inline_data = rule == CommitRule::kQuorum,
+                                                     .is_low_rate = rule == CommitRule::kAllSlicesOrMarker},
                                                     records);
   }
 
@@ -133,7 +158,7 @@ class RandomJournal {
   std::map<uint64_t, Batch> batches_;
 };
 
-constexpr uint64_t kSeedCount = 40;
+constexpr uint64_t kSeedCount = 100;
 constexpr int kStepCount = 300;
 
 TEST(CommitStatePropertyTest, TakeoverDiscardsNoAcknowledgedBatch) {

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <boost/endian/conversion.hpp>
 #include <random>
 
+#include "erasure/checksum.h"
 #include "journal/recovery/spare_slices.h"
 #include "protocol/journal_quorums.h"
 
@@ -18,11 +20,44 @@ std::vector<Record> make_records(uint64_t seed) {
           {RecordType::kRoot, VolumeId{2}, 3, kAllBlocks, data.slice(0, 5)}};
 }
 
-TEST(BatchFormatTest, AnyEightSlicesGiveTheRecords) {
+// The parameter is is_low_rate.
+class BatchCodeTest : public testing::TestWithParam<bool> {
+ protected:
+  const BatchHeader header{.journal = kJournal, .sequence = 5, .is_low_rate = GetParam()};
+  const size_t data_count = GetParam() ? 3 : 8;
   const std::vector<Record> records = make_records(1);
-  const EncodedBatch slices = encode_batch({kJournal, 5, 4, 2}, records);
+  EncodedBatch slices = encode_batch(header, records);
+};
+
+INSTANTIATE_TEST_SUITE_P(IsLowRate, BatchCodeTest, testing::Bool());
+
+TEST_P(BatchCodeTest, WrongParityIsSkippedAndNeverBecomesData) {
+  // The writer has computed the first parity slice wrongly, so its checksum matches.
+  const BufferChain& wrong = slices[data_count];
+  wrong[2].data()[0] ^= 1;
+  boost::endian::store_little_u32(wrong[0].data(),
+                                  compute_checksum(wrong[2].span(), compute_checksum(wrong[1].span()) + data_count));
+  BatchSlices batch;
+  for (size_t index = 1; index <= data_count; ++index) {
+    EXPECT_FALSE(batch.is_decodable());
+    ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
+  }
+  EXPECT_TRUE(batch.decode_records().front().is_lost);
+  ASSERT_FALSE(batch.has_all_data());
+  ASSERT_TRUE(batch.add_slice(kJournal, 5, 11, flatten(slices[11])));
+  EXPECT_TRUE(std::ranges::equal(batch.decode_records().front().payload, records.front().payload));
+}
+
+// The generator matrix is part of the stored format.
+TEST_P(BatchCodeTest, BodiesAreThoseOfTheFormat) {
+  uint32_t checksum = 0;
+  for (const BufferChain& slice : slices) checksum = compute_checksum(slice[2].span(), checksum);
+  EXPECT_EQ(checksum, GetParam() ? 0xdb6efbf1U : 0x127c6d5aU);
+}
+
+TEST_P(BatchCodeTest, AnyDataCountOfSlicesGiveTheRecords) {
   for (uint32_t mask = 0; mask < 1U << kFragmentCount; ++mask) {
-    if (FragmentSet(mask).count() != kDataFragmentCount) continue;
+    if (FragmentSet(mask).count() != data_count) continue;
     BatchSlices batch;
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (FragmentSet(mask)[index]) ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
@@ -422,6 +457,84 @@ TEST_F(MarkerDecisionTest, BatchWithoutSpaceForSparesIsKeptOnlyIfItMayHaveBeenAc
   EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 1);
   store_marker(8);
   EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 3);
+}
+
+class LowRateDecisionTest : public MarkerDecisionTest {
+ public:
+  void store_low_rate_write(size_t slice_count) {
+    store_slices({.journal = kJournal, .sequence = 1, .commit = 1, .is_low_rate = true}, make_records(1), slice_count);
+  }
+};
+
+TEST_F(LowRateDecisionTest, TwelveSlicesAreNotDiscardedAfterFiveRollbacksOrLosses) {
+  for (size_t fault_count = 0; fault_count <= 5; ++fault_count) {
+    for (size_t destroyed_count = 0; destroyed_count <= fault_count; ++destroyed_count) {
+      for (size_t silent_count = 0; silent_count + fault_count <= kFragmentCount; ++silent_count) {
+        SCOPED_TRACE(fmt::format("faults={} destroyed={} silent={}", fault_count, destroyed_count, silent_count));
+        reset_evidence(silent_count, destroyed_count);
+        store_low_rate_write(kFragmentCount - fault_count - silent_count);
+        fill_disks();
+        const RecoveryDecision decision = discard_unprotected_batches(evidence, decide_recovery(evidence));
+        ASSERT_GT(decision.get_max_end(), 1);
+        if (silent_count <= 4) ASSERT_EQ(decision.end_sequence, 2);
+      }
+    }
+  }
+}
+
+TEST_F(LowRateDecisionTest, PartialBatchIsDecidedWithFourSilentDisks) {
+  for (size_t slice_count = 0; slice_count <= 8; ++slice_count) {
+    reset_evidence(4, 0);
+    store_low_rate_write(slice_count);
+    const RecoveryDecision decision = decide_recovery(evidence);
+    ASSERT_TRUE(decision.is_decided);
+    ASSERT_EQ(decision.end_sequence, slice_count >= 3 ? 2 : 1) << "slice_count=" << slice_count;
+  }
+}
+
+TEST_F(LowRateDecisionTest, CorruptSlicesDoNotCountAsAMissingMarker) {
+  store_low_rate_write(2);
+  for (MemberEvidence& member : evidence.lanes[0]) member.sequences.insert(1);
+  EXPECT_TRUE(decide_recovery(evidence).needs_operator);
+}
+
+TEST_F(LowRateDecisionTest, CommittedBatchWaitsForASilentDiskWithItsThirdSlice) {
+  reset_evidence(1, 9);
+  store_low_rate_write(2);
+  store_slices({kJournal, 2, 2, 1}, {}, 2);
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_FALSE(decision.is_decided);
+  EXPECT_EQ(decision.end_sequence, 1);
+  EXPECT_EQ(decision.lost_batch_count, 0);
+}
+
+TEST_F(LowRateDecisionTest, KeptBatchGetsSevenIndexesOnSevenMachines) {
+  store_low_rate_write(3);
+  // The batch was also sent on lane 1, whose members are on other machines.
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    evidence.lanes[0][index].machine = index;
+    evidence.lanes[1][index].machine = kFragmentCount + index;
+    if (index < 3) evidence.lanes[1][index].sequences.insert(1);
+  }
+  std::set<uint32_t> machines{0, 1, 2};
+  FragmentSet indexes(0b111);
+  while (const std::optional<SpareWrite> write = choose_spare_write(evidence, decide_recovery(evidence))) {
+    MemberEvidence& member = evidence.lanes[write->lane_index][write->member_index];
+    member.spare_indexes[1].set(write->slice.index);
+    ASSERT_TRUE(machines.insert(member.machine).second);
+    indexes.set(write->slice.index);
+  }
+  EXPECT_EQ(machines.size(), 7);
+  EXPECT_EQ(indexes.count(), 7);
+}
+
+TEST_F(LowRateDecisionTest, BatchWithoutSpaceForSparesIsDiscardedOnlyWithThreeProofs) {
+  store_low_rate_write(3);
+  fill_disks();
+  EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 1);
+  replace_last_members(0, 7, make_restarted_member());
+  fill_disks();
+  EXPECT_EQ(discard_unprotected_batches(evidence, decide_recovery(evidence)).get_max_end(), 2);
 }
 
 }  // namespace
