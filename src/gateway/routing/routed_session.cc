@@ -402,6 +402,14 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
       co_await forward_query(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
                              runtime_.now() + kTokenTimeout));
   if (route_->waits_without_limit) deadline = runtime_.now() + kUnlimitedTimeout;  // The reply may have changed it.
+  // A write to a replaced owner would have an unknown outcome, which ends the session.
+  if (token.body.has_expired_lease()) {
+    route_->needs_lookup = true;
+    const Result<Destination> destination = co_await router_.find_destination(*route_, deadline);
+    if (destination && destination->remote_address != address) {
+      co_return make_error(ErrorCode::kNotOwner, "{} no longer serves volume {}", address, volume_name_);
+    }
+  }
   if (needs_probe(token.body.foreign_token())) CO_RETURN_IF_ERROR(co_await probe_client(deadline));
   const TimePoint now = runtime_.now();
   if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
