@@ -41,7 +41,10 @@ Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
   for (uint32_t index = 0; index < disks_.size(); ++index) {
     const RingDisk& disk = disks_[index];
     machine_indexes_.push_back(machines.try_emplace(disk.machine, machines.size()).first->second);
-    if (disk.rack != RackId{}) racks_[disk.machine] = disk.rack;
+    if (disk.rack != RackId{}) {
+      racks_.resize(std::max<size_t>(racks_.size(), std::to_underlying(disk.machine) + size_t{1}));
+      racks_[std::to_underlying(disk.machine)] = disk.rack;
+    }
     const auto point_count = std::max(1L, std::lround(kPointsPerDisk * static_cast<double>(disk.weight) / mean_weight));
     for (int64_t point = 0; point < point_count; ++point) {
       points_.push_back({static_cast<RingPosition>(hash_pair(std::to_underlying(disk.id), point)), index});
@@ -56,13 +59,13 @@ Ring::Ring(std::vector<RingDisk> disks) : disks_(std::move(disks)) {
 }
 
 bool Ring::is_within_rack_limit(MachineId machine, std::span<const MachineId> other_machines, size_t limit) const {
-  const auto rack = has_rack_limit_ ? racks_.find(machine) : racks_.end();
-  if (rack == racks_.end()) return true;
-  const auto is_in_rack = [&](MachineId other) {
-    const auto other_rack = racks_.find(other);
-    return other_rack != racks_.end() && other_rack->second == rack->second;
-  };
-  return std::cmp_less(std::ranges::count_if(other_machines, is_in_rack), limit);
+  const RackId rack = get_rack(machine);
+  if (!has_rack_limit_ || rack == RackId{}) return true;
+  return std::cmp_less(std::ranges::count(other_machines, rack, std::bind_front(&Ring::get_rack, this)), limit);
+}
+
+RackId Ring::get_rack(MachineId machine) const {
+  return std::to_underlying(machine) < racks_.size() ? racks_[std::to_underlying(machine)] : RackId{};
 }
 
 uint32_t Ring::probe_disk(uint64_t key, size_t fragment_index, uint32_t attempt) const {

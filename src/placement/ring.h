@@ -68,12 +68,13 @@ class Ring {
     uint32_t disk_index;
   };
 
+  RackId get_rack(MachineId machine) const;
   uint32_t find_successor_disk(RingPosition position) const;
 
   std::vector<RingDisk> disks_;
   std::vector<uint32_t> machine_indexes_;
   size_t machine_count_ = 0;
-  absl::btree_map<MachineId, RackId> racks_;  // Of the machines that have a label.
+  std::vector<RackId> racks_;  // By machine ID, up to the last machine with a label.
   bool has_rack_limit_ = false;
   std::vector<Point> points_;             // Ascending by position.
   std::vector<uint32_t> bucket_offsets_;  // The first point of each of points_.size() equal intervals of the ring.
