@@ -88,6 +88,8 @@ The second stall, from 110 s on, had no refusals. The leader's heap reached 3.8 
 
 ## Next
 
+[The leader's admission](design/leader-admission.md) has since done the first three.
+
 1. One call at a time until the number of journals is known, and a bound on waiting requests that exempts heartbeats. The stand-ins' guests must
    connect before the takeover, as real ones do: they hid this.
 2. Profile the second stall.
