@@ -5,14 +5,15 @@ from cluster_control import list_losses, list_nodes, poll_until, run_until_succe
 from disk_damage import replace_machines
 from known_defect import assert_promise
 from support import connect_nbd
-from volume_io import make_data, open_uri, try_read
+from volume_io import WITHOUT_LOW_RATE, make_data, open_uri, try_read
 
 
 def test_clone_is_listed_with_the_lost_journal_writes_of_its_snapshot(start_cluster):
     def get_lost_bytes(name):
         return sum(loss["lost_bytes"] for loss in list_losses(cluster) if loss["volume"] == name)
 
-    cluster, data = start_cluster(settings=("gateway.read_timeout=2s",)), make_data("lost", 64 * KIB)
+    cluster = start_cluster(settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=2s"))
+    data = make_data("lost", 64 * KIB)
     handle = connect_nbd(cluster.create_volume("image", 16 * MIB))
     handle.pwrite(data, 0)
     handle.pwrite(make_data("commit watermark"), MIB)

@@ -9,13 +9,13 @@ from cluster_control import list_losses, list_nodes, poll_until
 from disk_damage import get_disk_path, list_machine_disks, remove_disks
 from known_defect import assert_promise
 from support import connect_nbd
-from volume_io import make_data, read_with_retries, write_volume
+from volume_io import WITHOUT_LOW_RATE, make_data, read_with_retries, write_volume
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("history", ["deleted_snapshot", "clone", "control"])
 def test_addresses_of_lost_writes_are_listed(start_cluster, history):
-    cluster = start_cluster(disk_size_bytes=64 * MIB, settings=("gateway.read_timeout=2s",))
+    cluster = start_cluster(disk_size_bytes=64 * MIB, settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=2s"))
     data, destroyed_nodes = make_data("lost", 64 * KIB), list_nodes(2, 5)
     first_name = "image" if history == "clone" else "vm"
     cluster.create_volume(first_name, 16 * MIB)

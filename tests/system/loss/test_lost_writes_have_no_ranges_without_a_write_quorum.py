@@ -9,12 +9,12 @@ from cluster_control import list_losses, list_nodes, poll_until
 from disk_damage import get_disk_path, list_machine_disks, remove_disks
 from known_defect import assert_promise
 from support import connect_nbd
-from volume_io import make_data, read_with_retries
+from volume_io import WITHOUT_LOW_RATE, make_data, read_with_retries
 
 
 @pytest.mark.parametrize("has_snapshot", [False, pytest.param(True, marks=pytest.mark.long)])
 def test_addresses_of_lost_writes_are_listed(start_cluster, has_snapshot):
-    cluster = start_cluster(disk_size_bytes=64 * MIB, settings=("gateway.read_timeout=2s",))
+    cluster = start_cluster(disk_size_bytes=64 * MIB, settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=2s"))
     uri, data, destroyed_nodes = cluster.create_volume("vm", 16 * MIB), make_data("lost", 64 * KIB), list_nodes(2, 5)
     handle = connect_nbd(uri)
     if has_snapshot:

@@ -7,12 +7,12 @@ import pytest
 from bench.local_cluster import KIB, MIB
 from cluster_control import CONTROLLERS, heal_partition, list_nodes, start_partition
 from support import connect_nbd
-from volume_io import assert_content, make_data
+from volume_io import WITHOUT_LOW_RATE, assert_content, make_data
 
 
 @pytest.mark.parametrize("write_bytes", [64 * KIB, MIB], ids=["journal", "chunk"])
 def test_tolerated_failures_lose_no_write_of_an_unreported_gateway(start_cluster, write_bytes):
-    cluster = start_cluster(gateway_count=2, settings=("gateway.read_timeout=10s",))
+    cluster = start_cluster(gateway_count=2, settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=10s"))
     uri = cluster.create_volume("volume", 16 * MIB, "gateway0")
     handle, data = connect_nbd(uri), make_data("acknowledged", write_bytes)
     handle.pwrite(data, 8 * MIB)
