@@ -25,5 +25,8 @@ In that scenario, with 14 machines of 192 MiB, 0 of 491 overwrites failed, at 95
 
 ## Limits
 
+- **The headroom does not carry sustained overwrites.** Each new plan takes what GC has freed, so garbage turns into rebuilt fragments until GC has nothing to collect. Overwrites also use
+  half of the headroom at once, which enables the exception. With one client writing 128 KiB at 80% usage, one run got ENOSPC after 458 writes, and another fell to about 11 writes/s.
+  At 82%, ENOSPC came after 815. With the rack down but not rebuilt, 5,000 and 2,700 writes in 60 s had no error. A budget by live bytes instead of free bytes has not been tried.
 - The plan uses the usage of the last heartbeat. Clients that add data while a plan runs can still fill a target, and repair then continues into its reserve.
 - The notice compares sums. It ignores that a stripe needs 12 distinct machines, so it can miss a shortage among machines of unequal size.

@@ -3,11 +3,16 @@
 import os
 import random
 
-from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
+import pytest
+
+from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
 from inspection import wait_for_problem
+from known_defect import assert_promise, mark_known_defect
 from support import connect_nbd
+from volume_io import try_request
 
 NOTICE = "free space does not cover the rebuild of rack"
+OVERWRITE_BYTES = 128 * KIB
 
 
 def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(start_cluster):
@@ -39,3 +44,21 @@ def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(star
         overwrite_block()
     assert not cluster.get_status()["is_full"]
     assert all(handle.pread(MIB, index * MIB) == data for index in range(mib_count))
+
+
+@pytest.mark.long
+@mark_known_defect("the rebuild takes the space that GC needs", depends_on_timing=True)
+def test_sustained_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(start_cluster):
+    cluster = start_cluster(machine_count=14, disk_size_bytes=192 * MIB,
+                            settings=("local.racks=7", "controller.machine_grace_period=10s"))
+    mib_count = int(cluster.get_status()["capacity_bytes"] * 0.8 / 1.5) // MIB
+    handle = connect_nbd(cluster.create_volume("vm", mib_count * MIB))
+    data, generator = os.urandom(MIB), random.Random(1)
+    for index in range(mib_count):
+        handle.pwrite(data, index * MIB)
+
+    cluster.kill_processes(["node0", "node7"])
+    wait_for_problem(cluster, "repair is short of space")
+    for index in range(3000):
+        offset = generator.randrange(mib_count * MIB // OVERWRITE_BYTES) * OVERWRITE_BYTES
+        assert_promise(try_request(handle.pwrite, data[:OVERWRITE_BYTES], offset), f"overwrite {index} failed")
