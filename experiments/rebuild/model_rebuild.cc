@@ -13,6 +13,7 @@
 #include "controller/controller.h"
 #include "gateway/gateway.h"
 #include "node/node.h"
+#include "protocol/api_methods.h"
 #include "protocol/controller_client.h"
 #include "runtime/emulation/emulated_device.h"
 #include "runtime/emulation/emulated_socket.h"
@@ -49,6 +50,7 @@ struct Options {
     override(prefix + "_pieces", settings.pieces_per_window);
     override<size_t>(prefix + "_piece_kib", settings.min_piece_bytes, kKiB);
     override<size_t>(prefix + "_window_kib", settings.min_window_bytes, kKiB);
+    settings.paced_utilization = get(prefix + "_utilization", settings.paced_utilization);
     return settings;
   }
 
@@ -159,18 +161,24 @@ class Model {
     const Duration start_time = simulator_.get_time();
     admin_.spawn(trace_utilization());
     const double early_seconds = wait_for_read_fraction(0.25);
+    const std::array first_indexes{latencies_[0].size(), latencies_[1].size()};
     const double steady_seconds = 2 * (wait_for_read_fraction(0.75) - early_seconds);
+    const auto format_steady_percentiles = [&](size_t kind) {
+      return format_percentiles({latencies_[kind].begin() + first_indexes[kind], latencies_[kind].end()});
+    };
+    const std::string steady_latencies =
+        fmt::format("reads {}, writes {}", format_steady_percentiles(0), format_steady_percentiles(1));
     wait_until_healthy();
     const double seconds = to_seconds(simulator_.get_time() - start_time);
     const auto written_bytes = static_cast<double>(simulator_.get_event_count("repair.written_bytes"));
     const double factor = 8e12 / written_bytes * static_cast<double>(nodes_.size()) / 200 / divisor;
     fmt::print(
         "{}: {:.3f} s, projected {:.0f} s (middle half {:.0f} s), read {:.2f} x, {} hedges; p50 / p99 reads {}, "
-        "writes {}\n",
+        "writes {} (middle half {})\n",
         variant, seconds, seconds * factor, steady_seconds * factor,
         static_cast<double>(simulator_.get_event_count("repair.read_bytes")) / written_bytes,
         simulator_.get_event_count("repair.read_hedged"), format_percentiles(latencies_[0]),
-        format_percentiles(latencies_[1]));
+        format_percentiles(latencies_[1]), steady_latencies);
     if (options_.get("trace_ms", 0) == 0) return;
     fmt::print("{}", trace_);
     for (const auto& [name, count] : simulator_.get_event_counts()) {

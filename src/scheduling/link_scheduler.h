@@ -14,7 +14,8 @@ struct LinkScheduler {
                                                    .pieces_per_window = 6,
                                                    .min_piece_bytes = 32 * kKiB,
                                                    .min_window_bytes = 448 * kKiB,
-                                                   .max_jitter = 25ms};
+                                                   .max_jitter = 25ms,
+                                                   .paced_utilization = 0.93};
 
   explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kDefaultSettings,
                          const WindowSettings& egress_settings = kDefaultSettings)

@@ -57,6 +57,14 @@ Task<TrafficScheduler::Permit> TrafficScheduler::acquire(Transfer transfer, size
     });
     co_await request.granted->wait();
   }
+  if (request.is_delayed) {
+    co_await sleep_until(request.permit.piece_.start_time);
+    // Otherwise the request for the remainder dispatches, and keeps its position in the order.
+    if (request.permit.get_size() == max_bytes) {
+      const std::scoped_lock lock(mutex_);
+      dispatch();
+    }
+  }
   co_return std::move(request.permit);
 }
 
@@ -94,14 +102,15 @@ void TrafficScheduler::enqueue(Request& request) {
 void TrafficScheduler::dispatch() {
   account_client_bytes();
   while (Request* request = select_fairest_request()) {
+    const TimePoint now = executor_.now();
     if (request->transfer.priority <= kClasses.back().last &&
         client_debt_bytes_ > kMaxDebtWindows * static_cast<double>(estimator_.get_window_bytes())) {
-      grant(*request, get_piece_size(*request), false);
+      grant(*request, get_piece_size(*request), now);
       continue;
     }
     if (is_probing_) return;
-    if (estimator_.is_probe_due(executor_.now())) {
-      if (in_flight_bytes_ == 0) grant(*request, std::min(request->max_bytes, estimator_.get_probe_bytes()), true);
+    if (estimator_.is_probe_due(now)) {
+      if (in_flight_bytes_ == 0) grant(*request, std::min(request->max_bytes, estimator_.get_probe_bytes()), now, true);
       return;
     }
     const size_t size = get_piece_size(*request);
@@ -109,7 +118,16 @@ void TrafficScheduler::dispatch() {
       estimator_.record_full_window();
       return;
     }
-    grant(*request, size, false);
+    // Large client transfers are not paced. While one waits, the weights alone divide the window.
+    if (!queues_[std::to_underlying(Priority::kClient)].empty()) {
+      if (request->transfer.priority == Priority::kClient) estimator_.get_pacer().record_client_bytes(size);
+      grant(*request, size, now);
+      continue;
+    }
+    if (paced_start_time_ > now) return;
+    paced_start_time_ = estimator_.get_pacer().reserve_start_time(now, size);
+    request->is_delayed = paced_start_time_ > now;
+    grant(*request, size, paced_start_time_);
   }
 }
 
@@ -156,11 +174,10 @@ size_t TrafficScheduler::get_piece_size(const Request& request) const {
   return std::min(round_up(divide_rounding_up(request.max_bytes, piece_count), kBlockBytes), request.max_bytes);
 }
 
-void TrafficScheduler::grant(Request& request, size_t size, bool is_probe) {
-  const TimePoint now = executor_.now();
+void TrafficScheduler::grant(Request& request, size_t size, TimePoint start_time, bool is_probe) {
   if (is_probe) {
     is_probing_ = true;
-    estimator_.start_probe(now);
+    estimator_.start_probe(start_time);
   }
   charge_class(request.transfer.priority, size);
   was_last_piece_partial_ = size < request.max_bytes;
@@ -172,8 +189,8 @@ void TrafficScheduler::grant(Request& request, size_t size, bool is_probe) {
                            .size = size,
                            .priority = request.transfer.priority,
                            .operation = request.transfer.operation,
-                           .start_time = now,
-                           .deadline = now + estimator_.get_piece_timeout(),
+                           .start_time = start_time,
+                           .deadline = start_time + estimator_.get_piece_timeout(),
                            .is_probe = is_probe};
   request.unlink();
   if (request.granted == nullptr) return;
@@ -204,6 +221,8 @@ void TrafficScheduler::finish_piece(const Permit::Piece& piece, std::optional<Du
     in_flight_bytes_ -= piece.size;
   }
   if (piece.is_probe) is_probing_ = false;
+  // The waiter of a piece that is abandoned before its start time does not dispatch.
+  if (piece.start_time == paced_start_time_) paced_start_time_ = TimePoint::min();
   if (thread_delay) {
     completed_bytes_ += piece.size;
     const TimePoint now = executor_.now();

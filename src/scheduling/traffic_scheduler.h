@@ -9,6 +9,9 @@
 // 2. Within a priority, the flow with the fewest bytes in flight, then the oldest transfer. Serving transfers
 //    round-robin would finish them all at once, and leave the next stage of their pipeline idle until then.
 //
+// On a link, background pieces are also spaced by a RatePacer. Only the next piece is admitted ahead of its start time,
+// so pacing delays more urgent work by one piece at most. A piece's latency and deadline count from its start time.
+//
 // When client work alone fills the queue, the window is exceeded as far as the weights require.
 #pragma once
 
@@ -104,6 +107,7 @@ class TrafficScheduler {
     size_t max_bytes;
     Executor* executor;
     Permit permit;
+    bool is_delayed = false;         // The start time of permit was in the future when it was granted.
     std::shared_ptr<Event> granted;  // Belongs to the thread of executor. Null until the request waits.
   };
 
@@ -113,7 +117,7 @@ class TrafficScheduler {
   Request* select_fairest_request();
   bool is_class_waiting(size_t class_index) const;
   size_t get_piece_size(const Request& request) const;
-  void grant(Request& request, size_t size, bool is_probe);
+  void grant(Request& request, size_t size, TimePoint start_time, bool is_probe = false);
   void charge_class(Priority priority, size_t size);
   // A piece without thread_delay was abandoned.
   void finish_piece(const Permit::Piece& piece, std::optional<Duration> thread_delay);
@@ -132,7 +136,8 @@ class TrafficScheduler {
   std::array<double, kWeightedClassCount> lags_{};
   double client_debt_bytes_ = 0;  // What the waiting classes are owed for the client bytes that were served.
   const Flow* first_flow_ = nullptr;
-  bool has_several_flows_ = false;  // A disk has one flow and long queues, which then need no scan.
+  bool has_several_flows_ = false;                 // A disk has one flow and long queues, which then need no scan.
+  TimePoint paced_start_time_ = TimePoint::min();  // Of the last paced piece, whose waiter then dispatches.
   bool is_probing_ = false;
   bool was_last_piece_partial_ = false;  // Its remainder is about to be requested.
 };

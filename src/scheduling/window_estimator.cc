@@ -104,11 +104,20 @@ bool WindowEstimator::is_sample_complete() const {
 
 size_t WindowEstimator::compute_floor_bytes(double rate, Duration base_latency) const {
   const auto get_served_bytes = [rate](Duration time) { return static_cast<size_t>(rate * to_seconds(time)); };
-  const bool is_slow = get_min_estimate_bytes() > rate * to_seconds(2 * settings_.target_delay);
-  const size_t floor_bytes = is_slow ? std::min(settings_.min_window_bytes, get_served_bytes(settings_.max_delay)) : 0;
+  const size_t floor_bytes =
+      is_slow(rate) ? std::min(settings_.min_window_bytes, get_served_bytes(settings_.max_delay)) : 0;
   const Duration latency = std::min(jitter_.get_latency(), base_latency + settings_.max_jitter);
   if (latency == 0s) return floor_bytes;
   return std::clamp(get_served_bytes(latency), floor_bytes, settings_.max_window_bytes);
+}
+
+RatePacer::Bottleneck WindowEstimator::find_bottleneck(double rate) const {
+  if (is_slow(rate) || jitter_.get_latency() > 0s || get_thread_delay() > 2 * settings_.target_delay) {
+    return RatePacer::Bottleneck::kOther;
+  }
+  // Both links of a piece share the window's queue, so each may hold only a part of it.
+  const bool has_queue = sample_.get_queue_delay() > std::max(settings_.target_delay / 2, get_thread_delay());
+  return has_queue && sample_.was_window_full ? RatePacer::Bottleneck::kLink : RatePacer::Bottleneck::kUnknown;
 }
 
 void WindowEstimator::finish_sample(TimePoint now) {
@@ -124,8 +133,9 @@ void WindowEstimator::finish_sample(TimePoint now) {
   if (sample_.min_latency - base_latency < max_unqueued_delay) {
     target_bytes += std::min(rate * to_seconds(thread_delay), static_cast<double>(settings_.max_thread_delay_bytes));
   }
-  // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity.
-  if (queue_delay < settings_.target_delay / 2) {
+  // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity. A paced
+  // link has no queue with any window.
+  if (queue_delay < settings_.target_delay / 2 && !pacer_.has_delayed_piece()) {
     target_bytes = std::max(target_bytes, kGrowthWithoutQueue * window_bytes_);
   }
   // One piece in flight keeps the resource busy only if its base latency is below the target delay.
@@ -144,6 +154,7 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
     set_window_bytes(std::lerp(window_bytes_, std::min(target_bytes, 2 * window_bytes_), gain));
   }
+  pacer_.record_sample({now, rate, find_bottleneck(rate)});
   confirmation_time_ = now;
   start_sample(now);
 }

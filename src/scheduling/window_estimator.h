@@ -20,6 +20,7 @@
 
 #include "base/units.h"
 #include "scheduling/jitter_allowance.h"
+#include "scheduling/rate_pacer.h"
 
 namespace strew {
 
@@ -41,6 +42,7 @@ struct WindowSettings {
   size_t max_thread_delay_bytes = SIZE_MAX;
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
+  double paced_utilization = 0;  // Of the RatePacer.
 };
 
 class WindowEstimator {
@@ -57,12 +59,17 @@ class WindowEstimator {
   // A piece that takes longer is probably stalled at its peer.
   Duration get_piece_timeout() const { return 4 * mean_latency_ + 10 * settings_.target_delay; }
   bool is_probe_due(TimePoint now) const;
+  // It gets every sample.
+  RatePacer& get_pacer() { return pacer_; }
 
   // Called when scheduled work starts on a resource that had none. A sample covers only busy time, so it can span
   // bursts that are each too short for one.
   void resume_sample(TimePoint now);
   void record_full_window() { sample_.was_window_full = true; }
-  void record_client_bytes(size_t size) { sample_.client_bytes += size; }
+  void record_client_bytes(size_t size) {
+    sample_.client_bytes += size;
+    pacer_.record_client_bytes(size);
+  }
   void start_probe(TimePoint now);
   // The resource may be far slower than the window and the piece timeout assume. Restarts the window from its minimum,
   // doubles the timeout, and makes another probe due. Does nothing once the timeout is long.
@@ -91,6 +98,8 @@ class WindowEstimator {
 
   double get_min_estimate_bytes() const;
   Duration get_thread_delay() const;
+  bool is_slow(double rate) const { return get_min_estimate_bytes() > rate * to_seconds(2 * settings_.target_delay); }
+  RatePacer::Bottleneck find_bottleneck(double rate) const;
   size_t compute_floor_bytes(double rate, Duration base_latency) const;
   void start_sample(TimePoint now) { sample_ = {.start_time = now, .end_time = now}; }
   bool is_sample_complete() const;
@@ -99,6 +108,7 @@ class WindowEstimator {
 
   WindowSettings settings_;
   JitterAllowance jitter_{settings_.target_delay};
+  RatePacer pacer_{settings_.paced_utilization};
   double window_bytes_;
   size_t floor_bytes_ = 0;
   size_t piece_floor_bytes_ = 0;
