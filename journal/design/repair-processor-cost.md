@@ -73,3 +73,31 @@ A helper's blocks wait for their grant, and a target's buffer was last used a wh
 | Both operands in the cache, no prefetch | 0.066 | 0.065 |
 
 The bare loop, whose buffers are warm, gains nothing from it. The prototype gained 0.13 s/GB on a Xeon and nothing on Zen 3. Parts of a record under 6 KiB are not prefetched, so small requests pay nothing.
+
+## Batches, threads and disk pieces
+
+A batch is as many chunks as give each helper one piece of the link. That is up to 4 on a fast link, and one on a node that is short of processor time, which then pays 4 times as many requests.
+
+`bench.single_node` on 2 cores with 2 bulk threads, at 0.3 to 0.46 GB/s, two alternating runs. The figure is the bulk threads' perf samples outside the passes over bytes and the socket calls, divided by those in the passes, which
+removes most of the host's noise. 0.1 is about 0.12 s/GB.
+
+| Variant | General code | Verdict |
+|---|---|---|
+| **Batches by the piece size**, at this rate | 0.44, 0.36 | Kept |
+| Batches of 1 chunk, as with small pieces | 0.51, 0.56 | |
+| Batches of 4 chunks at any piece size | 0.44, 0.43 | Built and withdrawn. It gains about 0.12 s/GB where pieces are small, and nothing where they are large. |
+| And all reads of a task on one bulk thread | 0.39, 0.33 | Not chosen. The gain is within the spread of the first row, and 12 tasks do not divide evenly among 8 threads, nor the last one among any. |
+| And pieces of 132 KiB instead of 36 on disks without a journal | 0.36, 0.38 | Not chosen. A client's read would wait 5 ms for one piece of a disk at 25 MB/s. |
+
+Fixed batches passed the simulations, but `test_first_reported_rate_of_a_rebuild_is_near_its_mean` failed in 2 of 3 runs, and passed both without them. With disks of 2 MiB/s, the first reported rate was
+0.13 of the mean instead of about 0.8. The likely cause is that progress counts only whole replies, which then take 4 times as long. Progress would have to count pieces first. What size the batches of `full-rate` have on an idle host was not measured.
+
+Writing a fragment on the thread that has decoded it was not built. Its extent comes from the main thread and its pieces wait for the disk, so it would be out of the cache anyway.
+
+## The start and the tail
+
+In the quietest run, of 1.52 s, the plan was done 9 ms after the failure and the first read came after 30 ms. The nodes had written 98% of their bytes between 1.36 and 1.44 s, the leader logged the end at 1.44 s, and the
+benchmark saw it at 1.52 s, since it polls every 0.12 s while a status request takes over 10 ms. So there the start and the uneven end cost about 5%, and the polling as much again. An idle Zen 3 VM had shown 15%.
+
+Nothing was changed for it, because a busy host gives every idle core to other work and so cannot show a gain. The candidates for an idle one are a `repair_window_factor` of 8, which starts all of a node's 24 tasks at once instead of
+each after another's commit, and a dispatch spacing of 5 ms instead of 25.
