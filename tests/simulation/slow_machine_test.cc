@@ -178,7 +178,9 @@ uint64_t run_rebuild(uint64_t seed, LimitChecker& limits, SlowPart part, Duratio
     return make_error(ErrorCode::kTimeout, "the rebuild has not ended: {}", repair.dump());
   };
   if (const Result<> rebuilt = test.cluster.wait_until(check_rebuilt, 280s, 250ms); !rebuilt) {
+    // A range may stay degraded by a fragment on the slow machine, but by none of the failed disk.
     fmt::print("{}\n", rebuilt.error().message);
+    EXPECT_EQ(test.list_disks().at(kFailedNode).at("is_needed"), false);
   }
   EXPECT_TRUE(is_success(test.cluster.check_no_violation()));
   limits.check_value("rebuild_seconds", to_seconds(test.simulator.get_time() - start_time),
@@ -188,9 +190,7 @@ uint64_t run_rebuild(uint64_t seed, LimitChecker& limits, SlowPart part, Duratio
              static_cast<double>(test.simulator.get_event_count("repair.read_bytes")) / static_cast<double>(lost_bytes),
              test.simulator.get_event_count("controller.disk_avoided"));
   EXPECT_LE(test.get_repaired_bytes(), lost_bytes * 102 / 100);
-  if (part == SlowPart::kNone) {
-    limits.check_value("avoided_disk_count", test.simulator.get_event_count("controller.disk_avoided"), testing::Eq(0));
-  }
+  if (part == SlowPart::kNone) EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 0);
 
   test.end_fault();
   test.limit_links(0);
