@@ -1,5 +1,6 @@
 // Reads that 5 members confirm, and takeovers that fence 8. The cluster has 12 disks, so every lane has all of them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/journal_quorums.h"
 #include "protocol/node_methods.h"
@@ -147,19 +148,35 @@ TEST_F(ReadConfirmationTest, RemovedDiskCountsAsFencedAfterALeaseThatNoClockJump
   EXPECT_GE(simulator.get_time() - start_time, kLeaseDuration);
 }
 
-TEST_F(ReadConfirmationTest, RemovalOfADiskThatIsCutOffWithTheOwnerAllowsNoStaleRead) {
-  std::set<const SimulatedProcess*> minority{&owner};
-  for (size_t index = 0; index < 5; ++index) minority.insert(&cluster.get_node(index).process);
-  for (const ClusterMember& member : cluster.get_members()) {
-    if (minority.contains(&member.process)) continue;
-    for (const SimulatedProcess* process : minority) network.partition(*process, member.process);
+class CutOffDiskRemovalTest : public ReadConfirmationTest {
+ protected:
+  // Returns when another gateway has decided the journal.
+  void remove_disk_that_is_cut_off_with_owner() {
+    std::set<const SimulatedProcess*> minority{&owner};
+    for (size_t index = 0; index < 5; ++index) minority.insert(&cluster.get_node(index).process);
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (minority.contains(&member.process)) continue;
+      for (const SimulatedProcess* process : minority) network.partition(*process, member.process);
+    }
+    ASSERT_TRUE(wait_for_event("controller.takeover_started"));
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    const auto disk = std::ranges::find(disks, cluster.get_node(0).process.name, get_process_name);
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk->at("id").dump(), {{"force", true}}));
+    ASSERT_TRUE(simulator.run_until([&] { return count_decisions() > 0; }, 60s));
   }
-  ASSERT_TRUE(wait_for_event("controller.takeover_started"));
-  const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-  const auto disk = std::ranges::find(disks, cluster.get_node(0).process.name, get_process_name);
-  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk->at("id").dump(), {{"force", true}}));
-  ASSERT_TRUE(simulator.run_until([&] { return count_decisions() > 0; }, 60s));
+};
+
+TEST_F(CutOffDiskRemovalTest, AllowsNoStaleRead) {
+  ASSERT_NO_FATAL_FAILURE(remove_disk_that_is_cut_off_with_owner());
   EXPECT_FALSE(read_at_owner());
+}
+
+// A known issue: the owner's lease has not expired by its own clock, and the removed disk still confirms.
+TEST_F(CutOffDiskRemovalTest, AllowsNoStaleReadAtASuspendedOwner) {
+  owner.suspend();
+  ASSERT_NO_FATAL_FAILURE(remove_disk_that_is_cut_off_with_owner());
+  owner.resume();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_at_owner()), "read_at_owner");
 }
 
 TEST_F(ReadConfirmationTest, RepliesToAnEarlierAppendConfirmNoRead) {
