@@ -21,6 +21,7 @@ The verdicts come from reading. No old bug was planted to see a replacement fail
 | `check_client_records` allows a flag that outlives its client, and two tests of client records fence or force before their rollback | The flag in the root stays until a fence. The rule allows it only if a connect overlapped a control fault and nothing but the flag is listed. Both conditions have a test. |
 | `test_client_in_a_control_outage_is_admitted_only_when_its_record_is_stored` is gone, and `cut_power_during_write` connects before the nodes stop | A new client needs a controller or 10 machines. Tests with 9 machines assert the refusal. |
 | `DiskRemovalTest` expects a takeover that waits, not one that is undecided | A takeover needs 8 fenced or removed members. The test still requires the decision after the removals, and now the remedy in status too. |
+| The spin model lets the owner's clock run when an operator removes a disk that is only cut off | Removed disks count as fenced. With such a removal, a suspended owner can serve a stale read. The model leaves that combination out, and `AllowsNoStaleReadAtASuspendedOwner` is expected to fail. |
 | A hung disk is expected to fail after 30 s, not 60 | The grace period changed. Both bounds are still asserted, and a new test requires that pauses of 20 s never fail a disk. |
 
 ## As strict or stricter
@@ -36,7 +37,7 @@ The verdicts come from reading. No old bug was planted to see a replacement fail
 | `crash_before_adoption` slows the disks before the gateway starts | The same window, without the lease wait. |
 | `FourFencedDisksInOneLaneAreTooFew` | Replaced by all counts of fenced and removed members, for both quorums. |
 | The durability monitor takes 12 machines in place of a marker | Only within one lane, and for a batch that 3 slices decode. It states these numbers itself. |
-| The spin model has no timed lease | Stricter: in each state after a recoverer serves, no lane may be able to confirm a read, even if the owner's clock stands still. Each deleted weakened rule has a successor, and the released quorums are still checked. |
+| The spin model has no timed lease | Stricter, apart from the wrong removals above: in each state after a recoverer serves, no lane may be able to confirm a read, even if the owner's clock stands still. Each deleted weakened rule has a successor, and the released quorums are still checked. |
 | The loss run destroys up to 11 slices of a 3+9 batch | Without that, it could lose none. |
 | The rack test stops the three racks with the fewest holders, and `VolumeThatIsDeletedDuringItsTakeoverIsForgotten` idles for a further second | Both establish a precondition that the seed used to supply. The assertions are unchanged. |
 | The test of an isolated owner's previous name has no timeout | Stricter: a timeout counted as a refusal. |
