@@ -23,8 +23,9 @@ At 200 nodes and 1,600 gateways, 0.2.0 needed 95 s after a stop of everything, o
 
 ## Details that had alternatives
 
-- **The greeting carries what a build supports, not what is active.** Raising its minimum at the finalization would refuse old processes sooner, but
-  a new hypervisor with an old package could then never tell the leader its name.
+- **Nodes and gateways raise their greeting's minimum to the active version, and controllers do not.** At first nobody did, so that a new hypervisor with an old
+  package could tell the leader its name. But a node that had missed the finalization then started from the old build in a control outage, resumed its cached
+  registration, and became the tenth machine of a write at the new version.
 - **The leader reads the greetings of silent processes.** The server greets first, and 0.2.0 hangs up on an unknown version without a word. So the
   likeliest mistake, a machine that was not restarted, leaves no trace at the leader unless it connects itself.
 - **Tests use a second binary.** The plan was a hidden option and a version 2 that gates nothing. That would have given every operator a finalization

@@ -33,6 +33,14 @@ Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   co_return buffer;
 }
 
+// A node or gateway that may use a version refuses the peers that lack it, even those that no leader can refuse. A
+// controller's gate stays at 0, so that it can still learn their names.
+ClusterVersionInterval get_offered_versions(Runtime& runtime) {
+  const VersionGate& gate = runtime.get_version_gate();
+  const ClusterVersionInterval& supported = gate.get_supported_versions();
+  return {std::clamp(gate.get_active_version(), supported.min, supported.max), supported.max};
+}
+
 Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encryption, Channel channel) {
   Buffer greeting = Buffer::allocate(kGreetingBytes);
   std::ranges::copy(to_bytes(kMagic), greeting.data());
@@ -40,7 +48,7 @@ Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encrypti
   greeting.data()[kTlsFlagOffset] =
       encryption == Encryption::kAlways || (encryption == Encryption::kRemote && !socket.is_local()) ? 1 : 0;
   greeting.data()[kChannelOffset] = std::to_underlying(channel);
-  const ClusterVersionInterval& versions = runtime.get_version_gate().get_supported_versions();
+  const ClusterVersionInterval versions = get_offered_versions(runtime);
   greeting.data()[kMinVersionOffset] = versions.min;
   greeting.data()[kMaxVersionOffset] = versions.max;
   runtime.fill_secure_random(greeting.span().subspan(kNonceOffset));
@@ -67,7 +75,7 @@ Task<Result<Buffer>> receive_greeting(Socket& socket) {
 
 Result<> check_common_version(Runtime& runtime, const Buffer& peer_greeting) {
   ASSIGN_OR_RETURN(const PeerVersions peer, parse_versions(peer_greeting));
-  const ClusterVersionInterval& versions = runtime.get_version_gate().get_supported_versions();
+  const ClusterVersionInterval versions = get_offered_versions(runtime);
   if (versions.overlaps(peer.cluster_versions)) return {};
   return make_error(ErrorCode::kInvalidArgument, "the peer supports {}, and this process supports {}",
                     describe_versions(peer.cluster_versions), describe_versions(versions));

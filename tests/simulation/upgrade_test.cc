@@ -28,7 +28,9 @@ std::vector<Record> list_stored_records(const SimulatedMetadataStore::Snapshot& 
 
 class UpgradeTest : public testing::Test {
  protected:
-  explicit UpgradeTest(uint64_t seed = 1) : cluster(seed, {.has_mixed_builds = true}) {}
+  explicit UpgradeTest(uint64_t seed = 1) : cluster(seed, {.has_mixed_builds = true}) {
+    cluster.get_admin().get_version_gate().reset(kNewBuild);
+  }
 
   void SetUp() override {
     ASSERT_TRUE(is_success(cluster.bring_up([](SimulatedProcess&, SessionProvider&) -> Task<> { co_return; })));

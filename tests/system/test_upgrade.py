@@ -12,7 +12,7 @@ import pytest
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import BLOCK_BYTES, MIB, ClusterShape, run_local_cluster, wait_until
 from history import HistoryRecorder, find_violations
-from inspection import find_disk, wait_for_disk_state
+from inspection import find_disk, wait_for_disk_state, wait_for_problem
 from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load
 from volume_content import open_volume
 
@@ -37,10 +37,6 @@ def restart_in_turn(cluster, names, expected_max_version):
         wait_until(lambda: get_max_versions(cluster).get(name) == expected_max_version, f"{name} has registered")
         if name.startswith("node"):
             cluster.run_command("machine", "resume", name)
-
-
-def wait_for_problem(cluster, text):
-    wait_until(lambda: text in " ".join(cluster.api.get("/v1/status")["problems"]), f"status says {text!r}")
 
 
 def test_cluster_of_one_build_has_nothing_to_finalize(cluster):

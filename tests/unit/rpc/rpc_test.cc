@@ -212,6 +212,21 @@ TEST_F(RpcTest, PeersConnectOnlyWithACommonClusterVersion) {
   EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), 2);
 }
 
+TEST_F(RpcTest, ProcessThatKnowsTheActiveVersionRefusesAPeerThatLacksIt) {
+  start_server();
+  for (const auto& [new_process, old_process] :
+       {std::pair(&client_process, &server_process), {&server_process, &client_process}}) {
+    new_process->get_version_gate().reset({1, 2});
+    old_process->get_version_gate().reset({1, 1});
+    for (const ClusterVersion active_version : {1, 2}) {
+      new_process->get_version_gate().record_active_version(active_version);
+      RpcClient other_client(client_process, kKey);
+      EXPECT_EQ(client_process.run(other_client.call(kEcho, server_address, text_request)).has_value(),
+                active_version == 1);
+    }
+  }
+}
+
 TEST_F(RpcTest, IdleHandshakesDoNotLockOutAClient) {
   start_server({.max_handshakes = 2});
   const auto first = client_process.run(client_process.connect(kAddress));
