@@ -180,6 +180,10 @@ bool JournalOwner::is_writable() {
          lanes.count_healthy(*lanes.get_active()) >= kWriteQuorum;
 }
 
+bool JournalOwner::can_take_volumes() {
+  return is_writable() && engine_.get_journal().get_lanes().get_active()->has_write_quorum() && has_recent_heartbeat();
+}
+
 wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   Journal& journal = engine_.get_journal();
   LaneSet& lanes = journal.get_lanes();

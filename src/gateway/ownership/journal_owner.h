@@ -31,6 +31,8 @@ class JournalOwner {
 
   JournalId get_journal_id() { return engine_.get_journal().get_id(); }
   bool is_writable();
+  // A new journal counts as writable until its probes time out, so this also requires their answers.
+  bool can_take_volumes();
   bool has_recent_heartbeat() const;
   // When a leader last answered a heartbeat, or opened the journal.
   TimePoint get_last_contact_time() const { return std::max(open_time_, last_heartbeat_time_); }

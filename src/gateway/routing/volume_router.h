@@ -78,7 +78,7 @@ class VolumeRouter final : public SessionProvider {
   // on, and requests that are still buffered must not replace newer data.
   void check_for_pause(TimePoint now);
 
-  bool can_own_volumes() const { return owner_ != nullptr && owner_->is_writable() && owner_->has_recent_heartbeat(); }
+  bool can_own_volumes() const { return owner_ != nullptr && owner_->can_take_volumes(); }
   // When a leader was last known to answer. Between two journals, that is not tracked.
   TimePoint get_last_contact_time() const {
     return owner_ != nullptr ? owner_->get_last_contact_time() : services_.runtime.now();
