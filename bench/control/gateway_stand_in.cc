@@ -16,7 +16,7 @@ constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kCatalogInterval = 500ms;
 constexpr Duration kLaneRefreshInterval = 20s;
 constexpr Duration kSnapshotRetryDelay = 500ms;
-// As in a run of real gateways under the cloud load (journal/control-plane-scale.md).
+// As in a run of real gateways under the cloud load (journal/design/control-plane-scale.md).
 constexpr uint32_t kUncheckedChunksPerVolume = 4;
 constexpr Duration kGuestReconnectDelay = 1s;
 

@@ -1,4 +1,4 @@
-# The measurements of journal/cipher.md. From the repository root:
+# The measurements of journal/design/cipher.md. From the repository root:
 #   cmake -S experiments/cipher -B build-cipher -G Ninja -DCMAKE_BUILD_TYPE=Release \
 #         -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 && ninja -C build-cipher
 cmake_minimum_required(VERSION 3.25)

@@ -1,4 +1,4 @@
-# The in-process measurements of journal/codes.md. From the repository root:
+# The in-process measurements of journal/design/codes.md. From the repository root:
 #   cmake -S experiments/codes -B build-codes -G Ninja -DCMAKE_BUILD_TYPE=Release \
 #         -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 && ninja -C build-codes
 cmake_minimum_required(VERSION 3.25)

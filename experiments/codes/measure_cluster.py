@@ -1,4 +1,6 @@
-"""The cluster measurements of journal/codes.md. From the repository root: python3 -m experiments.codes.measure_cluster
+"""The cluster measurements of journal/design/codes.md.
+
+From the repository root: python3 -m experiments.codes.measure_cluster
 
 `clients` compares the codes on write throughput, CPU and degraded reads. `aged` measures what a rebuild reads after a
 cloud load on 200 volumes.

@@ -1,4 +1,4 @@
-# The policy comparison of journal/garbage-collection.md. From the repository root:
+# The policy comparison of journal/design/garbage-collection.md. From the repository root:
 #   cmake -S experiments/garbage_collection -B build-gc -G Ninja -DCMAKE_BUILD_TYPE=Release \
 #         -DCMAKE_CXX_COMPILER=clang++-19 && ninja -C build-gc && build-gc/compare_policies
 cmake_minimum_required(VERSION 3.25)

@@ -1,6 +1,6 @@
 // Replays the cloud load on a model of one gateway that flushes and collects as the product does: by volume, in address
 // order, and with large writes in chunks of their own. It prints the write amplification of each variant, and the
-// fragment requests that a sequential MiB then takes. See journal/garbage-collection.md.
+// fragment requests that a sequential MiB then takes. See journal/design/garbage-collection.md.
 //
 // Usage: compare_layouts VOLUME_MIB [NAME=VALUE ...], with the names of Variant.
 #include <algorithm>

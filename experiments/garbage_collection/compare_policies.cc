@@ -1,7 +1,7 @@
 // Replays the load generator's writes on a model of one gateway, and prints each GC policy's write amplification.
 //
 // The model has per-volume chunks, a memtable that absorbs overwrites, and GC in rounds. It leaves out time, short
-// chunks and the index. See journal/garbage-collection.md.
+// chunks and the index. See journal/design/garbage-collection.md.
 #include <algorithm>
 #include <array>
 #include <cmath>

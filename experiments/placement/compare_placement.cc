@@ -1,4 +1,5 @@
-// Compares ways to choose rebuild targets, and numbers of ranges per disk. Prints the tables of journal/placement.md.
+// Compares ways to choose rebuild targets, and numbers of ranges per disk. Prints the tables of
+// journal/design/placement.md.
 #include <fmt/format.h>
 
 #include <map>

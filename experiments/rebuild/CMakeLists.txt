@@ -1,4 +1,4 @@
-# The model of journal/rebuild-speed.md. From the repository root:
+# The model of journal/design/rebuild-speed.md. From the repository root:
 #   cmake -S experiments/rebuild -B build-rebuild -G Ninja -DCMAKE_BUILD_TYPE=Release \
 #         -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 && ninja -C build-rebuild
 cmake_minimum_required(VERSION 3.25)

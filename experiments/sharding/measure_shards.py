@@ -1,4 +1,4 @@
-"""`full-rate` with each machine sharded by disk instead of divided into threads (journal/bulk-threads.md).
+"""`full-rate` with each machine sharded by disk instead of divided into threads (journal/design/bulk-threads.md).
 
 A shard is a node process with one thread, 4 disks, its own connections and a third of the link. From the repository
 root:

@@ -9,7 +9,7 @@ The verdicts come from reading. No old bug was planted to see a replacement fail
 | Change | Why it was weaker | Outcome |
 |---|---|---|
 | `test_tolerated_failure_count_is_too_high.py` and `test_failed_disks_that_return_lose_acknowledged_writes.py` were not edited, but their 64 KiB writes could now be coded 3+9 | Their faults leave 6 and 7 slices, which then decode, so the bugs that they guard against could have passed | Restored with `WITHOUT_LOW_RATE`. Three tests of lost writes have it too, because they relied on a 64 KiB write happening to be coded 8+4. |
-| `run_rebuild` in `slow_machine_test.cc` only printed that a rebuild had not ended after 280 s | A rebuild that never ends could be outvoted, and [one seed of 7](../simulated-limits-depend-on-the-trace.md) had one | Restored: each seed requires that the failed disk is no longer needed. |
+| `run_rebuild` in `slow_machine_test.cc` only printed that a rebuild had not ended after 280 s | A rebuild that never ends could be outvoted, and [one seed of 7](simulated-limits-depend-on-the-trace.md) had one | Restored: each seed requires that the failed disk is no longer needed. |
 | "No disk is marked slow" joined the vote | It is no measured limit. Only the mark of a busy link is a known issue. | Restored: it must hold for each seed in `NoMachineIsSlow`, and in the overload of disks. |
 
 ## Weaker by an accepted price

@@ -1,6 +1,6 @@
 # Stripes that lacked 2 fragments finished after most that lacked 1
 
-**Found by** `test_stripes_that_lose_more_during_rebuild_are_repaired_first`, in about one run of three ([churn](../churn.md)). The guess there was that a
+**Found by** `test_stripes_that_lose_more_during_rebuild_are_repaired_first`, in about one run of three ([churn](../measurements/churn.md)). The guess there was that a
 slow executor lowers the priority of its task. That was wrong: a slow target is replaced, so with 24 machines no task has a slow executor.
 
 **Reproduction.** Two runs on real processes passed, and had no slow machine. So the simulator ran the same case: 24 machines with links of 0.5 MiB/s, 512 chunks of 2 MiB,

@@ -6,8 +6,8 @@ A rollback or deletion without `--force` must not run under a client, and an att
 answers. So something other than the controller has to remember such a client.
 
 Up to f58c9f2 that was the gateway's state directory and the memory of 5 nodes. The controller then had to prove that no record was still on its way, from the
-nodes' queues, their restarts, and durable marks on gateways. That proof had at least 8 defects ([first](../unrecorded-clients.md),
-[second](../lost-or-queued-client-records.md)), and two were still open: a [starting gateway](../renamed-gateway-lost-its-mark.md) lost its mark before it
+nodes' queues, their restarts, and durable marks on gateways. That proof had at least 8 defects ([first](../bugs/unrecorded-clients.md),
+[second](../bugs/lost-or-queued-client-records.md)), and two were still open: a [starting gateway](../bugs/renamed-gateway-lost-its-mark.md) lost its mark before it
 had reported all clients, and a late record listed a client that had gone. The common cause is that the record and the volume had different fates.
 
 ## Options

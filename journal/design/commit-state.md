@@ -4,7 +4,7 @@
 
 `Journal` kept 8 watermarks and flags of the commit rule in one class with RPCs, three latency estimates and the reporting of redundancy. None of their
 orderings was asserted, and the rule could be tested only by running a cluster. `LaneSet` had 512 lines and four jobs. Four call sites paired the request of a
-read's confirmation with its wait by hand, and a forgotten pair had already been [a bug](../suspended-gateway-listed-old-chunks.md). Two changes of the protocol
+read's confirmation with its wait by hand, and a forgotten pair had already been [a bug](../bugs/suspended-gateway-listed-old-chunks.md). Two changes of the protocol
 were planned on top of that: [read confirmation](read-confirmation.md) and [low-rate batches](low-rate-batches.md).
 
 ## Decision

@@ -9,7 +9,7 @@ and `rename`, `resize` and `limit` returned at once. After `rename vm archive`, 
 | All killed 3 s later | 0 of 12 |
 | Only the leader killed, or paused | 0 of 8, and 0 of 6 |
 
-The wrong guess was that this [needs a partition](../partitioned-owner-keeps-an-outdated-record.md).
+The wrong guess was that this [needs a partition](../bugs/partitioned-owner-keeps-an-outdated-record.md).
 
 ## Options
 

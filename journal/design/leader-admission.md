@@ -2,7 +2,7 @@
 
 ## Problem
 
-After a power loss at 200 machines, 40,000 guests reconnect at once, and the leader made no progress ([the runs on VMs](../control-plane-scale.md)). The benchmark
+After a power loss at 200 machines, 40,000 guests reconnect at once, and the leader made no progress ([the runs on VMs](control-plane-scale.md)). The benchmark
 hid this, because its guests connected only after the takeover and had their own copy of the retry loops. They now connect first, through `VolumeLocator`,
 `ClientRegistry`, `MoveBatcher`, `DamageReporter` and `ControllerClient`.
 

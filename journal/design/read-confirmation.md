@@ -24,7 +24,7 @@ The rates are from prototypes on 8 shared cores, in single runs that drifted by 
 | **5 of 5, 4 rounds in flight, fence 8** | 6 RPCs per read; 165,000 reads per second. Without any confirmation, which is unsafe, 175,000. | Chosen |
 | Members 0 to 4 or any 8; fence any 5 with one among 0 to 4 | Argued only. It keeps nearly all of the earlier availability. But one slow member of the five costs 8 again, and whether a takeover proceeds depends on which machines are down. | Rejected |
 | Confirm by the data read alone, or by one witness | Fewer than 5 members can all be unresponsive in a takeover | Unsafe without a clock on the nodes |
-| A timed lease | A suspended VM's clock stands still, which [gave a stale read](../suspended-gateway-served-a-stale-read.md) | Unsafe |
+| A timed lease | A suspended VM's clock stands still, which [gave a stale read](../bugs/suspended-gateway-served-a-stale-read.md) | Unsafe |
 | Datagrams | Not measured. Renewals are now 14% of a node's small RPCs. | Not built |
 
 ## What each change gains

@@ -10,7 +10,7 @@ namespace strew {
 
 struct ChunkClientSettings {
   // The code of new chunks. Reed-Solomon encodes faster and has cheaper degraded reads, and its rebuild reads 2.9 times
-  // as much (journal/codes.md).
+  // as much (journal/design/codes.md).
   Code code = Code::kClay;
 
   // Timeouts of one fragment request. Except for small reads, they restart whenever its queue at the disk advances.
@@ -29,7 +29,7 @@ struct ChunkClientSettings {
 
   // GC treats this share of each disk's space as taken, so that garbage leaves it free for a rebuild. It is 0 because
   // it raises write amplification, and GC frees space during a rebuild anyway. Set it where a machine holds several
-  // percent of the cluster and its rebuild must not wait for GC (journal/garbage-collection.md).
+  // percent of the cluster and its rebuild must not wait for GC (journal/design/garbage-collection.md).
   uint32_t spare_capacity_percent = 0;
 
   size_t max_write_attempts = 4;
@@ -43,7 +43,8 @@ struct ChunkClientSettings {
   size_t max_queued_deletes = 2'000'000;
 
   // Restricts new chunks to the ranges that contain one of these disk IDs. A benchmark can then fill a disk with 12
-  // times its bytes instead of filling every disk. It ruins the balance of a real cluster (journal/rebuild-speed.md).
+  // times its bytes instead of filling every disk. It ruins the balance of a real cluster
+  // (journal/design/rebuild-speed.md).
   std::vector<uint32_t> benchmark_disks;
 };
 

@@ -60,8 +60,8 @@ void prefault_segment(char* segment) {
 }
 
 // In a virtual machine the first write to a huge page can take 7 ms, and one chunk needs several
-// (journal/stalls.md). The first page of each segment is left to the allocator, and shows that it has reached the
-// segment.
+// (journal/measurements/stalls.md). The first page of each segment is left to the allocator, and shows that it has
+// reached the segment.
 [[noreturn]] void maintain_heap(std::span<char> heap) {
   size_t index = 0;  // Of the next segment to prefault.
   while (true) {

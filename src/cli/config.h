@@ -24,8 +24,8 @@ struct LocalSettings {
   uint32_t rack_count = 0;  // Node N is in rack N modulo this. 0 for no labels.
   uint32_t base_port = 0;   // 0 if the cluster is not local.
   std::string nbd_transport = "unix";
-  // "unix" saves about 15% of the processor time of small requests (journal/client-path.md). It is off because a real
-  // cluster uses TCP, and `local partition` needs ports. Turn it on to measure one machine's throughput.
+  // "unix" saves about 15% of the processor time of small requests (journal/design/client-path.md). It is off because a
+  // real cluster uses TCP, and `local partition` needs ports. Turn it on to measure one machine's throughput.
   std::string node_transport = "tcp";
 };
 
@@ -49,7 +49,7 @@ struct Config {
   uint32_t gateway_copy_thread_count = 2;
   uint32_t gateway_extra_poll_count = 4;
   // Polling lowers the latency of a lone request and raises peak throughput, but takes processor time from guests, so
-  // it is off. Turn it on where cores are spare (journal/client-path.md).
+  // it is off. Turn it on where cores are spare (journal/design/client-path.md).
   uint32_t busy_poll_us = 0;
   NodeSettings node;
   CertificateFiles server_files;  // For NBD and the HTTP API.

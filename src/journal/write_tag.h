@@ -1,4 +1,4 @@
-// Identifies a write that its frontend repeats if the reply is lost (journal/vhost-write-took-effect-twice.md).
+// Identifies a write that its frontend repeats if the reply is lost (journal/bugs/vhost-write-took-effect-twice.md).
 #pragma once
 
 #include <cstdint>

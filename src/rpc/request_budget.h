@@ -1,4 +1,4 @@
-// The one bound on the memory of the requests that a server has in progress (journal/overload.md).
+// The one bound on the memory of the requests that a server has in progress (journal/design/overload.md).
 //
 // Half of the limit is for bytes that arrive without credit: bodies and small payloads. A request that does not fit
 // there is refused. The other half is credit for bytes that do not exist yet: paced payloads and responses. A request

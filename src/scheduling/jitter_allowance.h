@@ -1,4 +1,5 @@
-// Finds delay that is no queue in the resource, so that the window can cover it (journal/jitter.md). It does no I/O.
+// Finds delay that is no queue in the resource, so that the window can cover it (journal/design/jitter.md). It does no
+// I/O.
 //
 // Jitter above the target delay shrinks a delay-based window to its minimum. So does a slow or a shared resource, where
 // a larger window would only lengthen the queue. The allowance therefore:

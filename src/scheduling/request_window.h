@@ -1,4 +1,4 @@
-// Bounds the small requests that one gateway has in flight (journal/overload.md).
+// Bounds the small requests that one gateway has in flight (journal/design/overload.md).
 //
 // They have no credit and bypass the schedulers of disks and links, so their backlog would delay heartbeats and leases
 // and trigger resends. The window is the bytes that complete within the target latency. Every gateway sees the same

@@ -1,5 +1,5 @@
 // Detects a client whose writes wait for its earlier ones, so that any delay lowers its throughput
-// (journal/group-commit.md). It does no I/O and reads no clock.
+// (journal/design/group-commit.md). It does no I/O and reads no clock.
 //
 // A cycle runs from one acknowledged batch with writes of the volume to the next. Independent writes arrive evenly over
 // it, whatever their rate. Those of a closed loop arrive near its start.

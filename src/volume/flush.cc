@@ -9,7 +9,7 @@ namespace strew {
 namespace {
 
 constexpr uint64_t kMaxCarriedRecordBlocks = 64;
-// More do not shorten a snapshot, and delay client requests (journal/snapshots.md).
+// More do not shorten a snapshot, and delay client requests (journal/design/snapshots.md).
 constexpr size_t kMaxConcurrentCopiedChunks = 2;
 
 struct FlushedBlock {

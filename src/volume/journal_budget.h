@@ -1,4 +1,4 @@
-// Divides the free space among the journals of a cluster (journal/space-reclamation.md).
+// Divides the free space among the journals of a cluster (journal/design/space-reclamation.md).
 //
 // A node cannot refuse a slice to protect its reserves, because the records that free space would wait behind that
 // batch for ever. So gateways bound the client data that they submit.

@@ -2,7 +2,7 @@
 //
 // Each block that is written to a chunk adds reclaim_ratio blocks to a backlog, which GC reduces by the space that it
 // frees. So GC runs at an even rate, in proportion to the writes. Client writes are delayed only when the backlog or
-// the journal nears its limit, by an amount that rises continuously (journal/garbage-collection.md).
+// the journal nears its limit, by an amount that rises continuously (journal/design/garbage-collection.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 /* The ownership of one volume: attach, release, adoption and a fence.
- * journal/protocol-model.md justifies the abstractions.
+ * journal/design/protocol-model.md justifies the abstractions.
  *
  * Every action is one atomic step, and is never forced to run. Each gateway has one journal, with the gateway's index.
  * journal.pml shows what this model assumes of a journal: once it is decided, its owner neither acknowledges nor reads,

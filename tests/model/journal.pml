@@ -1,4 +1,4 @@
-/* One journal and its takeover. docs/testing.md lists the configurations; journal/protocol-model.md justifies the
+/* One journal and its takeover. docs/testing.md lists the configurations; journal/design/protocol-model.md justifies the
  * abstractions.
  *
  * Every action is one atomic step, and is never forced to run. So crashes, pauses, partitions, and lost or delayed

@@ -1,4 +1,4 @@
-/* One chunk of one range, whose writer races with the moves of repair. journal/protocol-model.md justifies the
+/* One chunk of one range, whose writer races with the moves of repair. journal/design/protocol-model.md justifies the
  * abstractions.
  *
  * Every action is one atomic step, and is never forced to run. Each fragment index has a sequence of homes, each a disk

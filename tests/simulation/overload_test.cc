@@ -62,7 +62,7 @@ class OverloadCluster : public SessionCluster {
     scenario(*this);
     EXPECT_EQ(failure_count, 0) << last_failure;
     EXPECT_EQ(max_suspect_count, 0);
-    // The mark of a busy link is a known issue (journal/busy-link-marked-slow.md).
+    // The mark of a busy link is a known issue (journal/bugs/busy-link-marked-slow.md).
     const uint64_t avoided_disk_count = simulator.get_event_count("controller.disk_avoided");
     limits.check_value("avoided_disk_count", avoided_disk_count, testing::Eq(0));
     if (bottleneck == Bottleneck::kDisks) EXPECT_EQ(avoided_disk_count, 0);

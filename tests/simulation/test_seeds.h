@@ -1,7 +1,7 @@
 // The seeds of scripted tests, and the judgment of limits over several of them.
 //
 // Any change of a message or a timer gives a seed another trace. So a limit on a measured value is judged by a majority
-// of seeds, while all other assertions must hold for each. See journal/simulated-limits-depend-on-the-trace.md.
+// of seeds, while all other assertions must hold for each. See journal/bugs/simulated-limits-depend-on-the-trace.md.
 #pragma once
 
 #include <gmock/gmock.h>

@@ -6,7 +6,7 @@
 namespace strew {
 
 // Only nodes and gateways set it. In a controller, blocks from other threads would fill each cache over hours, and no
-// request would gain from that (journal/soak.md).
+// request would gain from that (journal/measurements/soak.md).
 inline constinit std::atomic<bool> is_block_cache_enabled = false;
 
 // Empties the cache of the calling thread.

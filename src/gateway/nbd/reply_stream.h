@@ -1,7 +1,8 @@
 // Writes the replies of one NBD connection, and learns from their TCP acknowledgements that the client is still there.
 //
 // A closed socket answers data with a reset, which passes its unsent data. NBD has no message that a server may send
-// unasked, so the probe is the start of the next reply's magic number (journal/abandoned-write-behind-unsent-data.md).
+// unasked, so the probe is the start of the next reply's magic number
+// (journal/bugs/abandoned-write-behind-unsent-data.md).
 //
 // Invariant: a probe is sent only for an unanswered request, so a reply completes it unless the connection closes.
 #pragma once

@@ -1,5 +1,5 @@
 // Bounds the requests that one NBD server has in progress, so that an overload waits in the clients' sockets and the
-// event loop stays responsive to leases and heartbeats (journal/back-pressure.md).
+// event loop stays responsive to leases and heartbeats (journal/design/back-pressure.md).
 //
 // Invariants:
 // - A request takes its permit once its payload has arrived, so no permit waits for a client.

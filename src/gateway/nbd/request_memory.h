@@ -1,5 +1,5 @@
 // Bounds the payloads that the connections of one NBD server hold: those being received, those of requests in progress,
-// and unsent replies (journal/slow-clients.md).
+// and unsent replies (journal/design/slow-clients.md).
 //
 // Invariants:
 // - After a reservation, its connection holds at most a quarter of what was free. Connections that hold much therefore

@@ -1,4 +1,4 @@
-// Orders the takeovers of a cluster that has no space for all of them at once (journal/space-reclamation.md).
+// Orders the takeovers of a cluster that has no space for all of them at once (journal/design/space-reclamation.md).
 //
 // An adoption appends a volume's memtable to the new journal, and the former journal is freed only after its last
 // volume. If all gateways restart on a nearly full cluster, each could take part of the free space and none finish. So

@@ -1,4 +1,4 @@
-// Follows the size of a device's volume, and tells QEMU and its guest (journal/vhost-resize.md).
+// Follows the size of a device's volume, and tells QEMU and its guest (journal/bugs/vhost-resize.md).
 //
 // Invariants:
 // - A size is looked up right before it is announced, because a guest that has migrated here may know a larger one.

@@ -1,5 +1,5 @@
 // A helper process that keeps a vhost-user connection open when its gateway exits, and passes it to the next gateway
-// (journal/vhost-migration-lost-dirty-pages.md).
+// (journal/bugs/vhost-migration-lost-dirty-pages.md).
 //
 // QEMU must not see a close in two states. During a live migration it discards the dirty log that it has not read yet.
 // While the device is stopped, QEMU 7.2 stops handling the socket's events for good.

@@ -1,7 +1,7 @@
 // The device's side of a split virtqueue, whose content is untrusted.
 //
 // A request is pending from when it is taken until it is completed, in any order. The pending ones are recorded in the
-// entries of the used ring that follow its index, which the driver does not read yet (journal/vhost-user.md).
+// entries of the used ring that follow its index, which the driver does not read yet (journal/design/vhost-user.md).
 //
 // Invariant: after each single store, the used ring alone identifies the pending requests, their order of submission,
 // and the next available one. So a successor continues after a crash at any instruction, also if the guest has migrated

@@ -1,7 +1,7 @@
 // Decides, from the answers of fenced disks, which batches belong to a journal. No I/O.
 //
 // A disk may have been rolled back whenever it was opened, and nothing has to show that. So its answer that it lacks a
-// batch is a proof only if the batch cannot have been sent before that time. See journal/disk-rollback.md.
+// batch is a proof only if the batch cannot have been sent before that time. See journal/design/disk-rollback.md.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // Keeps each disk's registration and lane fences outside the disk, for a restart of the node while no controller
-// answers (journal/attached-volumes-in-a-control-outage.md).
+// answers (journal/bugs/attached-volumes-in-a-control-outage.md).
 #pragma once
 
 #include <string>

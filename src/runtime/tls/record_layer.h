@@ -1,5 +1,5 @@
 // The record layer of TLS 1.3 with TLS_AES_128_GCM_SHA256, from the end of the handshake on (RFC 8446, sections 4.6, 5
-// and 6). It does no I/O. The cipher reads and writes the callers' buffers directly. See journal/cipher.md.
+// and 6). It does no I/O. The cipher reads and writes the callers' buffers directly. See journal/design/cipher.md.
 //
 // Invariants:
 // - Plaintext is returned only after its record's tag has been verified. That of a forged record is overwritten.

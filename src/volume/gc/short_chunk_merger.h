@@ -1,4 +1,4 @@
-// Chooses short chunks for GC to rewrite as full ones, which a rebuild reads fewer bytes for (journal/codes.md).
+// Chooses short chunks for GC to rewrite as full ones, which a rebuild reads fewer bytes for (journal/design/codes.md).
 // For the same reason it chooses every chunk of format version 1.
 //
 // This is optional work, so its cost is bounded: it waits until a chunk has outlived the data that is overwritten soon,

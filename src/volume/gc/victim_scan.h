@@ -1,6 +1,6 @@
 // Finds the live blocks of GC's victims with one scan of the index.
 //
-// That reads less than a lookup for each block would (journal/index-segments.md).
+// That reads less than a lookup for each block would (journal/design/index-segments.md).
 #pragma once
 
 #include "volume/index/volume_index.h"

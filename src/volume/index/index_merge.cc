@@ -9,7 +9,7 @@
 namespace strew {
 namespace {
 
-// At 8 bytes per extent, a merge writes a fifth of a block per change (journal/index-segments.md).
+// At 8 bytes per extent, a merge writes a fifth of a block per change (journal/design/index-segments.md).
 constexpr uint64_t kMaxExtentsPerChange = 96;
 constexpr uint64_t kMaxSmallIndexChanges = 1 << 20;
 // In units of the time to copy one extent.

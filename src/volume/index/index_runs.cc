@@ -19,7 +19,7 @@ constexpr size_t kExtentsPerSample = 1024;
 constexpr size_t kSamplesPerSlice = 4;
 
 // A run may span all addresses, and nothing else tells which of them it changes. So each data fragment has a copy,
-// and the run survives the loss of any 7 fragments (journal/loss-containment.md).
+// and the run survives the loss of any 7 fragments (journal/design/loss-containment.md).
 Task<Result<>> write_run(std::span<const Extent> extents, uint32_t chunk_blocks, const IndexChunkWriter& write_chunk,
                          wire::VolumeRoot& root) {
   const Buffer packed = pack_extents(extents);

@@ -54,7 +54,7 @@ def test_rebuild_beside_a_small_machine_is_balanced_optimally(start_cluster):
 
 @mark_known_defect("most stripes leave out the same machine, which is then their only target", depends_on_timing=True)
 def test_no_disk_takes_over_twice_its_share_beside_a_small_machine(start_cluster):
-    """P7 without its exception for unequal weights. No choice of targets meets it: journal/rebuild-balance.md."""
+    """P7 without its exception for unequal weights. No plan meets it: journal/design/rebuild-balance.md."""
     cluster = start_cluster(machine_count=13)
     cluster.run_command("disk", "reweight", find_disk(cluster, "node0")["id"], "--weight", 128 * MIB)
     cluster.run_command("disk", "rebalance", "--wait")
