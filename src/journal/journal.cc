@@ -306,15 +306,33 @@ void Journal::sample_quorum_latency(TimePoint seal_time, TimePoint quorum_time) 
   mean_quorum_latency_ += (std::min(latency, kMaxResendDelay) - mean_quorum_latency_) / 16;
 }
 
+Journal::IncompleteBatch Journal::describe_incomplete_batch(const Batch& batch) const {
+  const auto best = std::ranges::max_element(batch.attempts, {},
+                                             [](const Attempt& attempt) { return attempt.durable.count_machines(); });
+  STREW_CHECK(batch.quorum_time.has_value());
+  const TimePoint min_time =
+      incomplete_batches_.empty() ? TimePoint::min() : incomplete_batches_.rbegin()->second.quorum_time;
+  return {std::max(*batch.quorum_time, min_time), best->lane, best->durable.get_indexes()};
+}
+
+// A takeover keeps such a batch, and on a slow link its acknowledgement can take seconds.
+size_t Journal::count_missing_unacknowledged_slices() const {
+  size_t max_count = 0;
+  const TimePoint max_time = services_.runtime.now() - kStragglerThreshold;
+  for (const std::shared_ptr<Batch>& batch : batches_) {
+    if (batch->is_complete || !batch->quorum_time || *batch->quorum_time >= max_time) continue;
+    max_count = std::max(max_count, count_missing_slices(describe_incomplete_batch(*batch)));
+  }
+  return max_count;
+}
+
 void Journal::acknowledge_batches() {
   while (commit_.acknowledge_next_batch()) {
     const std::shared_ptr<Batch> batch = std::move(batches_.front());
     batches_.pop_front();
     STREW_CHECK(batch->sequence + 1 == get_first_unacknowledged());
     if (!batch->is_complete) {
-      const auto best = std::ranges::max_element(
-          batch->attempts, {}, [](const Attempt& attempt) { return attempt.durable.count_machines(); });
-      incomplete_batches_[batch->sequence] = {services_.runtime.now(), best->lane, best->durable.get_indexes()};
+      incomplete_batches_[batch->sequence] = describe_incomplete_batch(*batch);
     }
     for (const Record& record : std::exchange(batch->records, {})) observer_(record, batch->sequence);
     batch->acknowledged.notify_all();
@@ -335,8 +353,7 @@ uint64_t Journal::get_redundancy_target() const {
   }
   if (has_healthy_lane && !incomplete_batches_.empty()) {
     const TimePoint now = services_.runtime.now();
-    if (target > 0 ||
-        now - incomplete_batches_.begin()->second.acknowledgement_time > settings_.incomplete_batch_timeout) {
+    if (target > 0 || now - incomplete_batches_.begin()->second.quorum_time > settings_.incomplete_batch_timeout) {
       target = std::max(target, incomplete_batches_.rbegin()->first + 1);
     }
   }
@@ -351,7 +368,7 @@ uint64_t Journal::find_improvable_end_sequence() const {
     improvable_end_sequence_ = 0;
     const size_t healthy_count = lanes_.count_healthy(*lanes_.get_active());
     for (const auto& [sequence, batch] : incomplete_batches_) {
-      if (now - batch.acknowledgement_time <= settings_.incomplete_batch_timeout) break;
+      if (now - batch.quorum_time <= settings_.incomplete_batch_timeout) break;
       if (kFragmentCount - count_missing_slices(batch) < healthy_count) improvable_end_sequence_ = sequence + 1;
     }
   }
@@ -368,13 +385,13 @@ void Journal::truncate(uint64_t watermark) {
   if (!was_degraded || is_degraded()) return;
   // The content of the degraded batches may have moved to batches that are incomplete too. They count without a delay.
   const TimePoint overdue_time = services_.runtime.now() - kStragglerThreshold - Duration(1);
-  for (auto& [sequence, batch] : incomplete_batches_) batch.acknowledgement_time = overdue_time;
+  for (auto& [sequence, batch] : incomplete_batches_) batch.quorum_time = overdue_time;
 }
 
 bool Journal::is_degraded() const {
   if (lanes_.get_reopened_end_sequence() > lanes_.get_truncation() || lanes_.has_damaged_lane()) return true;
   return !incomplete_batches_.empty() &&
-         services_.runtime.now() - incomplete_batches_.begin()->second.acknowledgement_time > kStragglerThreshold;
+         services_.runtime.now() - incomplete_batches_.begin()->second.quorum_time > kStragglerThreshold;
 }
 
 size_t Journal::count_missing_slices(const IncompleteBatch& batch) const {
@@ -388,11 +405,11 @@ size_t Journal::count_missing_slices(const IncompleteBatch& batch) const {
 }
 
 size_t Journal::count_max_missing_slices() const {
-  size_t max_count = 0;
+  size_t max_count = count_missing_unacknowledged_slices();
   const TimePoint max_time = services_.runtime.now() - kStragglerThreshold;
   const IncompleteBatch* previous = nullptr;
   for (const auto& [sequence, batch] : incomplete_batches_) {
-    if (batch.acknowledgement_time >= max_time) break;
+    if (batch.quorum_time >= max_time) break;
     if (previous != nullptr && previous->lane == batch.lane && previous->durable == batch.durable) continue;
     previous = &batch;
     max_count = std::max(max_count, count_missing_slices(batch));

@@ -83,7 +83,7 @@ class Journal {
   };
 
   struct IncompleteBatch {
-    TimePoint acknowledgement_time;
+    TimePoint quorum_time;       // Not before that of an earlier batch.
     std::shared_ptr<Lane> lane;  // Has the quorum.
     FragmentSet durable;
   };
@@ -105,7 +105,10 @@ class Journal {
   // Opens a marker if one is due, and passes the acknowledged batches to the observer.
   void apply_commit_state();
   void acknowledge_batches();
+  IncompleteBatch describe_incomplete_batch(const Batch& batch) const;
   size_t count_missing_slices(const IncompleteBatch& batch) const;
+  // Of the batches that have long had their quorum, and still wait for their marker or for earlier batches.
+  size_t count_missing_unacknowledged_slices() const;
   // Follows the last overdue batch that has fewer slices than the active lane has healthy members, or is 0.
   uint64_t find_improvable_end_sequence() const;
 

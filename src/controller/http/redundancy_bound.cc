@@ -66,8 +66,9 @@ LostFragmentCounts count_lost_fragments(const ControlState& state, const Placeme
       max_slice_count = std::max(max_slice_count, slices.max_count);
     }
   }
-  return {reported_count,
-          std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0))};
+  const size_t max_count =
+      std::max(max_slice_count, summary.max_lost_count + (has_unchecked_chunks ? kMaxUnwrittenCount : 0));
+  return {reported_count, max_count + state.detector.count_unverified_machines()};
 }
 
 }  // namespace strew

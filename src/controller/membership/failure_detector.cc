@@ -146,6 +146,13 @@ bool FailureDetector::is_heartbeat_recent(MachineId id) const {
   return machines_.contains(id) && is_recent(machines_.at(id).heartbeat_at);
 }
 
+size_t FailureDetector::count_unverified_machines() const {
+  return std::ranges::count_if(registry_.get_machines(), [&](const auto& entry) {
+    const auto evidence = machines_.find(entry.first);
+    return !entry.second.record.is_silent() && (evidence == machines_.end() || !evidence->second.answered_at);
+  });
+}
+
 bool FailureDetector::is_disk_present(DiskId id) const {
   return disks_.contains(id) && is_recent(disks_.at(id).present_at);
 }

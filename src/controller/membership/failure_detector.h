@@ -53,6 +53,8 @@ class FailureDetector {
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
   bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
+  // The machines that have neither answered in this term nor been marked silent. They may have been down for long.
+  size_t count_unverified_machines() const;
   bool has_reported_since(MachineId id, Duration time) const {
     return machines_.contains(id) && machines_.at(id).heartbeat_at > time;
   }

@@ -197,8 +197,8 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_max_missing_slice_count(journal.count_max_missing_slices());
   request.set_has_unchecked_chunks(services_.chunks.has_overdue_damage() ||
                                    std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
-  request.set_is_degraded(journal.is_degraded() || services_.chunks.has_unreported_damage() ||
-                          request.has_unchecked_chunks());
+  request.set_is_degraded(journal.is_degraded() || request.max_missing_slice_count() > 0 ||
+                          services_.chunks.has_unreported_damage() || request.has_unchecked_chunks());
   for (const auto& [disk, start_id] : lanes.get_needed_disks()) {
     request.add_journal_disks(std::to_underlying(disk));
     request.add_journal_disk_start_ids(start_id);
