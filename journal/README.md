@@ -80,6 +80,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Measurements
 
+- [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md)
+- [Performance of 0.2.0](measurements/performance-0.2.0.md)
 - [A node with full catalogs](measurements/full-catalogs.md)
 - [Churn and priority on real processes](measurements/churn.md)
 - [From the roofline to the result](measurements/rebuild-roofline.md)
@@ -96,6 +98,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Bugs and reviews
 
+- [Status counted what it had not verified](bugs/status-before-a-first-answer.md)
 - [`loss list` omitted a new clone of a damaged snapshot](bugs/clone-of-a-damaged-snapshot-was-not-listed.md)
 - [`loss revert` undid an acknowledged trim](bugs/loss-revert-undid-a-trim.md)
 - [`revoke` succeeded while a gateway still accepted the credentials](bugs/unconfirmed-revocation.md). **Partly superseded** by [confirmed-record-changes](design/confirmed-record-changes.md)
