@@ -43,3 +43,20 @@ c98ff34 adds pacing and the cheaper journal. The host was overloaded, so only th
 
 The model had predicted that [pacing](../design/link-pacing.md) lowers the median read from 1.9 to 0.7 ms at a quarter of the rate. It was 2.9 ms, against 2.7 ms without. So either the pacer does not engage on real
 processes, or the wait is for a core: the nodes take 18 cores here, at 6.7 CPU s/GB.
+
+## One node with pacing, and the cloud load: 141b93b
+
+| | f58c9f2 | 141b93b |
+|---|---|---|
+| Time that the VM waited for its host, s | 56, 37, 182 | 12, 85, 23 |
+| `node`, `--iops 3000`: repair, the lower direction, GB/s | 0.20, 0.32, 0.58 | 0.95, 1.02, 0.99 |
+| Append p50, ms | 313, 248, 55 | 2.3, 1.8, 1.0 |
+| Append p99, ms | 1,073, 743, 149 | 34.6, 11.0, 8.0 |
+| `bench.cloud_load --runs 1`: cores | 30.0, 30.3, 27.9 | 30.7, 30.2, 30.6 |
+| Write p99, s | 10.5, 11.5, 8.9 | 8.9, 10.0, 6.7 |
+| Write amplification | 4.0, 4.0, 4.0 | 4.2, 4.2, 4.3 |
+
+The median append took 3.5 to 3.9 ms without pacing, on another VM, so the pacer probably engages on one node. The p99 did not improve.
+
+The cloud load was stopped after 112 s, before its final verification. Its defaults saturate this VM, and batches then form, so it does not show the cost of a sparse request. A likely cause is that 112 journals and
+collectors share about 14 GB of raw space, since the write amplification is 4. It needs a larger `--open-percent` before it can judge the target.
