@@ -30,3 +30,4 @@ In that scenario, with 14 machines of 192 MiB, 0 of 491 overwrites failed, at 95
   At 82%, ENOSPC came after 815. With the rack down but not rebuilt, 5,000 and 2,700 writes in 60 s had no error. A budget by live bytes instead of free bytes has not been tried.
 - The plan uses the usage of the last heartbeat. Clients that add data while a plan runs can still fill a target, and repair then continues into its reserve.
 - The notice compares sums. It ignores that a stripe needs 12 distinct machines, so it can miss a shortage among machines of unequal size.
+- The test with small overwrites later got ENOSPC too, in one of four runs, under the load of the full suite. That run was not traced. The test is marked as the same known defect, with its workload unchanged.

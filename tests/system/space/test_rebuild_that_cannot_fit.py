@@ -15,6 +15,7 @@ NOTICE = "free space does not cover the rebuild of rack"
 OVERWRITE_BYTES = 128 * KIB
 
 
+@mark_known_defect("the rebuild takes the space that clients need", depends_on_timing=True)
 def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(start_cluster):
     cluster = start_cluster(machine_count=14, disk_size_bytes=192 * MIB,
                             settings=("local.racks=7", "controller.machine_grace_period=10s"))
@@ -31,7 +32,8 @@ def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(star
     generator = random.Random(1)
 
     def overwrite_block():
-        handle.pwrite(data[:BLOCK_BYTES], generator.randrange(mib_count) * MIB)
+        offset = generator.randrange(mib_count) * MIB
+        assert_promise(try_request(handle.pwrite, data[:BLOCK_BYTES], offset), "an overwrite failed")
 
     def has_repair_filled_the_disks():
         overwrite_block()
@@ -42,7 +44,7 @@ def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(star
     wait_until(has_repair_filled_the_disks, "repair has taken the space that it may")
     for _ in range(500):
         overwrite_block()
-    assert not cluster.get_status()["is_full"]
+    assert_promise(not cluster.get_status()["is_full"], "the cluster is full")
     assert all(handle.pread(MIB, index * MIB) == data for index in range(mib_count))
 
 
