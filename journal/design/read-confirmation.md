@@ -76,6 +76,29 @@ No rule without a clock can fix that: the owner sees 5 members that accept, and 
 
 A stale read now needs a wrong removal **and** a stopped clock. The model checks each of the two alone, and has a counterexample for each of the three parts of the rule.
 
+## A second wrong guess: one removal and one clock
+
+That rule was merged with a known stale read, which f58c9f2 did not have: a suspended owner, 5 members cut off with it, and one of them removed.
+
+**The bound.** Without a clock, the members that confirm a read must intersect those that the recoverer reaches. If a takeover proceeds after k removals, a read needs k + 1
+members. So every design trusts either the operator or a clock from some k on. f58c9f2 did from 8 on.
+
+| Option | A stale read needs | Verdict |
+|---|---|---|
+| Removed disks count as fenced | 1 wrong removal, and the owner's clock stopped | Replaced |
+| Confirm with 8 again | 8 wrong removals | 13 RPCs per read instead of 6 |
+| A removed disk counts once its node has acknowledged that | Nothing | 5 destroyed machines acknowledge nothing, and would block their volumes for good |
+| The operator also declares the gateway dead | Both declarations wrong | One who believes that a room is destroyed declares both. It adds a step to the released procedure. |
+| Nodes confirm only while a controller answers them | A deposed leader's clock too | Reads would cost more in every control outage |
+| **A lane is given up only when all its unfenced members are removed** | 5 wrong removals, and the owner's clock stopped | Built. Within the fault bound no removal and no clock matters. It is too weak alone, for the reason two rows up. |
+| **The members time the lease too** | 5 wrong removals and 6 stopped clocks, or 8 wrong removals as in f58c9f2 | Built |
+
+A renewal's reply has the node's clock. When a probe gives a lease, each member's lease starts at its last reading from before that probe was sent. At that time fewer than 5
+members were fenced, so the recoverer's wait began later. A reply counts toward the quorum of 5 only if it is within 3 s of that reading. The node keeps no state, and a reply grows by 9 bytes.
+Appends and probes go to all 12 members, so they simply need 8. A detector of gaps between renewals was rejected on paper: many short suspensions pass it.
+
+The price: with 1 destroyed and 4 silent members of a lane, a takeover waits again, as it does with 5 silent ones. In a journal's first 0.6 s no member has a lease, so a read sends 8 renewals in two steps.
+
 ## What the wait had hidden
 
 A gateway that forwards refreshes its routes in the background, and the 3 s gave that refresh time. Without them, `test_forwarded_requests_reach_the_new_owner` sent a write to the
@@ -91,5 +114,5 @@ forwarder then looks the owner up before it sends the write.
 
 ## The model
 
-In `journal.pml` the lease now never expires, except in the configuration with wrong removals. Every configuration asserts that no lane can confirm a read once a recoverer serves. That removed 13 to 49% of the states
+In `journal.pml` the lease now never expires, except in the configuration with 7 wrong removals. Every configuration asserts that no lane can confirm a read once a recoverer serves. That removed 13 to 49% of the states
 of the configurations for batch formats 1 and 2, which are the cheap ones. The searches of CI rose from 57 to 79, and their CPU time from 164 s on an idle host to 241 s on a busy one. Most of a search's time is its compilation.

@@ -83,9 +83,15 @@ Task<> ConfirmationSender::send_renewal(std::shared_ptr<Round> round) {
     ++member.outstanding_renewal_count;
     const auto reply = co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
     --member.outstanding_renewal_count;
-    if (reply) co_return barrier_.record_acceptances(round->number, round->accepted.set(index).count());
-    lanes_.report_failure(*round->lane, index, reply.error().code);
-    if (barrier_.is_confirmed(round->number)) co_return;
+    if (reply) {
+      round->accepted.set(index);
+      round->leased[index] = member.is_within_lease(MemberTime(reply->body));
+      if (!round->leased[index]) services_.runtime.count_event("journal.renewal_outside_lease");
+      barrier_.record_acceptances(round->number, round->accepted.count(), round->leased.count());
+    } else {
+      lanes_.report_failure(*round->lane, index, reply.error().code);
+    }
+    if (round->leased[index] || barrier_.is_confirmed(round->number)) co_return;
   }
 }
 

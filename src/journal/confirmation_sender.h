@@ -22,12 +22,13 @@ class ConfirmationSender {
     std::array<size_t, kFragmentCount> member_order{};  // Indexes, from the preferred member on.
     size_t sent_count = 0;                              // A prefix of member_order.
     FragmentSet accepted;
+    FragmentSet leased;  // Accepted within the lease.
   };
 
   // Returns when the round or a later one is confirmed. The renewals may outlast it.
   Task<> obtain_confirmation(uint64_t number, TaskScope& renewals);
   std::shared_ptr<Round> start_round();
-  // Sends to the next member, and on to further ones until one accepts.
+  // Sends to the next member, and on to further ones until one accepts within the lease.
   Task<> send_renewal(std::shared_ptr<Round> round);
 
   ClusterServices services_;

@@ -3,7 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/journal_quorums.h"
+
 namespace strew {
+
+bool Lane::Member::is_within_lease(MemberTime time) const {
+  return lease_start && lease_start->open_id == time.open_id &&
+         static_cast<int64_t>(time.clock_ns - lease_start->clock_ns) < kLeaseDuration.count();
+}
 
 bool Lane::has_write_quorum() const {
   return std::cmp_greater_equal(std::ranges::count_if(members, &Member::is_reachable), kWriteQuorum);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <tuple>
 
 #include "chunk/cluster_view.h"
@@ -15,9 +16,19 @@ namespace strew {
 using LaneQuality = std::tuple<size_t, bool, size_t>;
 inline constexpr LaneQuality kBestLaneQuality(kFragmentCount, true, kFragmentCount);
 
+// A reading of a member's clock.
+struct MemberTime {
+  explicit MemberTime(const wire::RenewLeaseResponse& reply) : open_id(reply.open_id()), clock_ns(reply.clock_ns()) {}
+
+  uint64_t open_id;
+  uint64_t clock_ns;
+};
+
 struct Lane {
   struct Member {
     const wire::DiskInfo* find_disk(const ClusterView& view) const { return view.find_disk(DiskId{target.disk()}); }
+    // Whether the owner's lease had not expired by this member's clock at that time.
+    bool is_within_lease(MemberTime time) const;
 
     wire::LaneTarget target;
     TimePoint unhealthy_until;
@@ -28,6 +39,8 @@ struct Lane {
     TimePoint probe_time = TimePoint::min();
     // When it was last the cause of a hedged confirmation.
     TimePoint hedge_time = TimePoint::min();
+    std::optional<MemberTime> latest_time;  // From the latest reply to a probe.
+    std::optional<MemberTime> lease_start;  // Was read before a probe was sent that gave a lease.
     uint64_t open_id = 0;
     bool is_damaged = false;             // As in RenewLeaseResponse.
     uint64_t start_id = 0;               // As last seen in the view.

@@ -23,6 +23,12 @@ Task<> LaneProber::probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstandi
   const TimePoint start_time = services_.runtime.now();
   const uint64_t round = barrier_.start_round();
   size_t success_count = 0;
+  std::array<std::optional<MemberTime>, kFragmentCount> start_times;
+  std::ranges::transform(lane->members, start_times.begin(), &Lane::Member::latest_time);
+  const auto extend_lease = [&] {
+    lanes_.extend_lease(start_time);
+    for (size_t index = 0; index < kFragmentCount; ++index) lane->members[index].lease_start = start_times[index];
+  };
   TaskScope calls(services_.runtime);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (lane->members[index].outstanding_renewal_count >= max_outstanding_count) continue;
@@ -44,7 +50,7 @@ Task<> LaneProber::probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstandi
         record_probe(*lane, index, request, reply);
       }
       if (!reply) co_return lanes_.report_failure(*lane, index, reply.error().code);
-      if (++success_count == kLeaseQuorum) lanes_.extend_lease(start_time);
+      if (++success_count == kLeaseQuorum) extend_lease();
       barrier_.record_acceptances(round, success_count);
     });
   }
@@ -57,6 +63,7 @@ void LaneProber::record_probe(Lane& lane, size_t index, const wire::RenewLeaseRe
   Lane::Member& member = lane.members[index];
   member.is_reachable = reply.has_value();
   if (!reply) return;
+  member.latest_time.emplace(reply->body);
   member.is_damaged = reply->body.is_damaged();
   if (member.open_id == reply->body.open_id()) return;
   // A first reply says nothing about the batches that were sent before its request.

@@ -1,7 +1,7 @@
 // Probes the members of a journal's lanes with renewals, from which it learns of their restarts and damage.
 //
 // Invariants:
-// - The lease is timed from before its renewal was sent, and needs 8 members of one lane.
+// - The lease is timed from before its renewal was sent, on the members' clocks too, and needs 8 members of one lane.
 // - Every member of every lane is probed periodically, whatever the controller says of its disk.
 #pragma once
 

@@ -8,9 +8,9 @@ uint64_t ReadBarrier::request_round() {
   return requested_round_;
 }
 
-void ReadBarrier::record_acceptances(uint64_t round, size_t member_count) {
-  STREW_CHECK(round <= last_started_round_ && member_count <= kFragmentCount);
-  if (is_confirmed(round) || member_count < get_quorum()) return;
+void ReadBarrier::record_acceptances(uint64_t round, size_t member_count, size_t leased_count) {
+  STREW_CHECK(round <= last_started_round_ && leased_count <= member_count && member_count <= kFragmentCount);
+  if (is_confirmed(round) || (member_count < kLeaseQuorum && leased_count < get_quorum())) return;
   confirmed_round_ = round;
   state_changed_.notify_all();
 }

@@ -38,8 +38,9 @@ class ReadBarrier {
 
   // For the senders of rounds.
   uint64_t start_round() { return ++last_started_round_; }
-  // member_count distinct members of the round's lane have accepted it so far.
-  void record_acceptances(uint64_t round, size_t member_count);
+  // member_count distinct members of the round's lane have accepted it so far, and leased_count of them did so within
+  // the lease by their own clocks. Only those count toward a quorum below kLeaseQuorum.
+  void record_acceptances(uint64_t round, size_t member_count, size_t leased_count = 0);
   size_t get_quorum() const { return lanes_.has_unexpired_lease() ? quorum_ : kLeaseQuorum; }
   bool is_started(uint64_t round) const { return round <= last_started_round_; }
   bool is_confirmed(uint64_t round) const { return round <= confirmed_round_; }

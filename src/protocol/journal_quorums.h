@@ -1,7 +1,9 @@
 // How many members of a lane confirm a read, and how many a takeover fences. The two sets always intersect.
 //
-// A removed disk counts as fenced, but it may only be cut off, together with the owner. So an owner without a lease
-// needs kLeaseQuorum members, and a takeover that counts a removed disk first denies that lease and lets it expire.
+// A removed disk may only be cut off, together with the owner, so it is not fenced. A lane that lacks the fence quorum
+// is given up only when all its other members are removed, by which the operator declares the fault bound exceeded.
+// Should all those removals be wrong, the lease remains: the takeover denies it and lets it expire, and without it a
+// read needs kLeaseQuorum members. The owner and each member time it on their own clocks, and one of them suffices.
 #pragma once
 
 #include "erasure/geometry.h"
@@ -24,7 +26,7 @@ inline size_t get_confirmation_quorum(const wire::JournalRecord& record) {
   return record.confirmation_quorum() == 0 ? kLegacyConfirmationQuorum : record.confirmation_quorum();
 }
 
-// A lane with this many fenced or removed members can neither confirm a read nor give a batch its write quorum.
+// A lane with this many fenced members can neither confirm a read nor give a batch its write quorum.
 inline size_t get_fence_quorum(const wire::JournalRecord& record) {
   return kFragmentCount + 1 - get_confirmation_quorum(record);
 }

@@ -27,8 +27,9 @@
  * HAS_LOW_RATE adds the batches of format 4 that LOW_RATE_DATA_COUNT slices decode. They need no marker once
  * LOW_RATE_QUORUM members of one lane have them.
  *
- * CONFIRMATION_QUORUM and FENCE_QUORUM are those of the journal's record. The owner's clock may stand still, so its lease
- * never expires. With HAS_WRONG_REMOVALS the clock runs instead, and an operator removes disks that are only cut off. */
+ * CONFIRMATION_QUORUM and FENCE_QUORUM are those of the journal's record. An operator removes up to
+ * MAX_WRONG_REMOVAL_COUNT disks that are only cut off. The owner's clock stands still, and so do those of
+ * STOPPED_CLOCK_COUNT members, which are whichever accept a renewal. By these clocks the lease never expires. */
 #define GET_DECODING_COUNT(batch) \
   (HAS(self_contained, batch) -> 1 : (HAS(low_rate, batch) -> LOW_RATE_DATA_COUNT : DATA_COUNT))
 
@@ -86,6 +87,7 @@ typedef View { byte readable; byte written }
 
 Column column[MEMBER_COUNT];
 byte fault_count;
+byte wrong_removal_count;
 byte undetected_count;  /* The faults that are undetected rollbacks. */
 
 /* The owner. */
@@ -94,7 +96,7 @@ byte first_unacknowledged;
 byte quorum_end;      /* Every batch below it has had WRITE_QUORUM slices in one lane. */
 byte self_contained;  /* The batches that one slice restores. */
 byte low_rate;
-bool has_lease = true;
+bool has_lease = true;  /* By a clock that runs. */
 byte read_state = NO_READ;
 byte read_lanes;      /* The lanes that were in use when the read arrived. */
 byte sent_before_read[LANE_COUNT];
@@ -132,7 +134,7 @@ hidden byte result, is_decided, needs_operator, slice_count, possible_slice_coun
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
 hidden byte marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
-hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked, needs_lease_wait, denies_lease;
+hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked, needs_lease_wait, is_given_up;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
 hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
@@ -144,7 +146,7 @@ hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without
 #endif
 #define IS_ACCEPTING(member) (HAS_VALID_INCARNATION(member) && !member.is_fenced)
 
-#if defined(WEAKEN_CONFIRMATION_NEEDS_NO_LEASE)
+#if defined(WEAKEN_ONLY_OWNER_TIMES_LEASE) || STOPPED_CLOCK_COUNT >= CONFIRMATION_QUORUM
 #define REQUIRED_CONFIRMATION_COUNT CONFIRMATION_QUORUM
 #else
 #define REQUIRED_CONFIRMATION_COUNT (has_lease -> CONFIRMATION_QUORUM : LEASE_QUORUM)
@@ -218,24 +220,24 @@ c_code { static int compare_columns(const void* left, const void* right) { retur
 
 /* The decision: journal/recovery/recovery_decision.cc */
 
-/* A removed disk is final without a fence. Progress: once the lease is denied, up to MEMBER_COUNT - DATA_COUNT silent
- * members block no takeover. */
+/* A removed disk is final without a fence. Progress: a lane blocks no takeover if DATA_COUNT members have answered, or if
+ * none is silent. */
 inline check_fenced() {
   result = true;
   needs_lease_wait = false;
   is_within_bound = true;
   FOR(each_lane, LANE_COUNT) {
+    COUNT_MEMBERS(!MEMBER(each_lane, each_index).is_final);
+    silent_count = count;
     COUNT_MEMBERS(MEMBER(each_lane, each_index).is_known_fenced);
     needs_lease_wait = needs_lease_wait || (HAS(recovered_lanes, each_lane) && count < FENCE_QUORUM);
-#if defined(WEAKEN_LEASE_FENCE_ONE_FEWER)
-    denies_lease = count >= MEMBER_COUNT - LEASE_QUORUM;
+#if defined(WEAKEN_REMOVED_DISK_COUNTS_AS_FENCED)
+    is_given_up = MEMBER_COUNT - silent_count >= FENCE_QUORUM;
 #else
-    denies_lease = count > MEMBER_COUNT - LEASE_QUORUM;
+    is_given_up = silent_count == 0;
 #endif
-    COUNT_MEMBERS(MEMBER(each_lane, each_index).is_final);
-    denies_lease = denies_lease || count == MEMBER_COUNT;
-    result = result && (!HAS(recovered_lanes, each_lane) || (denies_lease && count >= FENCE_QUORUM));
-    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || (denies_lease && count >= DATA_COUNT))
+    result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM || is_given_up);
+    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || count >= DATA_COUNT || silent_count == 0)
   }
 #if defined(WEAKEN_REMOVED_DISK_IS_NOT_COUNTED)
   result = result && !needs_lease_wait;
@@ -917,9 +919,10 @@ proctype run_member(byte lane; byte index) {
   :: d_step {  /* An operator has removed the disk. */
 #if defined(WEAKEN_SILENT_COUNTS_AS_DESTROYED)
        CAN_ANSWER ->
-#elif HAS_WRONG_REMOVALS
-       CAN_ANSWER && fault_count < LEASE_QUORUM - 1 ->
-       fault_count++;
+#elif MAX_WRONG_REMOVAL_COUNT > 0
+       CAN_ANSWER && (SELF.condition == ERASED || wrong_removal_count < MAX_WRONG_REMOVAL_COUNT) ->
+       wrong_removal_count = wrong_removal_count + (SELF.condition != ERASED);
+       fault_count = fault_count + (SELF.condition != ERASED);
 #else
        CAN_ANSWER && SELF.condition == ERASED ->
 #endif
@@ -996,7 +999,7 @@ proctype run_takeover() {
   :: d_step {
        recoverer_count > 0 && phase == FENCING ->
        check_fenced();
-#if HAS_WRONG_REMOVALS && !defined(WEAKEN_NO_LEASE_WAIT_AFTER_REMOVAL)
+#if MAX_WRONG_REMOVAL_COUNT > 0 && !defined(WEAKEN_NO_LEASE_WAIT_AFTER_REMOVAL)
        has_lease = has_lease && !(result && needs_lease_wait && journal_state != DECIDED);
 #endif
        phase = (result -> DECIDING : FENCING)

@@ -69,8 +69,10 @@ def make_configuration(quorums, lanes=1, batches=1, faults=0, recoverers=1, trun
         "HAS_POWER_LOSS": int(power_loss),
         "DATA_BATCH_COUNT": batches,
         "HAS_HIGH_RATE": 1,
+        "STOPPED_CLOCK_COUNT": quorums["MEMBER_COUNT"],
     } | dict.fromkeys(["HAS_MARKERS", "HAS_SELF_CONTAINED", "CHECKS_AVAILABILITY", "HAS_LOW_RATE",
-                       "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL", "HAS_WRONG_REMOVALS"], 0)
+                       "HAS_READ_CONFIRMATION", "HAS_ONLY_EFFECTIVE_FAULTS", "IS_SEQUENTIAL",
+                       "MAX_WRONG_REMOVAL_COUNT"], 0)
 
 
 def make_marker_configuration(quorums, batches=2, data_batches=1, self_contained=False, effective=False,
@@ -122,7 +124,12 @@ CONFIGURATIONS = {
     "confirming_appends": make_current_configuration(SIX_MEMBERS, reads=True),
     "confirmation_two_lanes": make_current_configuration(FOUR_MEMBERS, data_batches=0, reads=True, lanes=2),
     "removed_disks": make_current_configuration(FULL, data_batches=0, faults=2, detected=True, undetected=True),
-    "wrong_removals": make_current_configuration(FULL, data_batches=0, recoverers=2) | {"HAS_WRONG_REMOVALS": 1},
+    "wrong_removals": make_current_configuration(FULL, data_batches=0, recoverers=2) | {
+        "MAX_WRONG_REMOVAL_COUNT": 7, "STOPPED_CLOCK_COUNT": 4},
+    "wrong_removals_without_clocks": make_current_configuration(FULL, data_batches=0, recoverers=2) | {
+        "MAX_WRONG_REMOVAL_COUNT": 4},
+    "destroyed_disks": make_current_configuration(SIX_MEMBERS, data_batches=0, faults=4, detected=True) | {
+        "MAX_WRONG_REMOVAL_COUNT": 2},
     "low_rate_rollbacks": make_current_configuration(FULL, faults=5, undetected=True, effective=True, sequential=True),
     "low_rate_two_recoverers": make_current_configuration(SIX_MEMBERS, faults=1, detected=True, recoverers=2),
     "low_rate_two_lanes": make_current_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, effective=True,
@@ -177,6 +184,8 @@ WEAKENED_RULES = [
     ("fence_one_fewer", "confirmed_reads", {"FENCE_QUORUM": 7}, STALE_READ),
     ("fence_one_more", "confirmed_reads", {"FENCE_QUORUM": 9}, FENCE_BLOCKED),
     ("released_recoverer_of_new_journal", "confirmed_reads", {"FENCE_QUORUM": 5}, STALE_READ),
+    ("one_stopped_clock_more", "wrong_removals", {"STOPPED_CLOCK_COUNT": 5}, STALE_READ),
+    ("one_wrong_removal_more", "wrong_removals", {"MAX_WRONG_REMOVAL_COUNT": 8}, STALE_READ),
     ("low_rate_one_slice_fewer", "low_rate_rollbacks", {"LOW_RATE_QUORUM": 11}, ACKNOWLEDGED_WRITE_MISSING),
     ("low_rate_one_data_slice_more", "low_rate_rollbacks", {"LOW_RATE_DATA_COUNT": 4}, ACKNOWLEDGED_WRITE_MISSING),
     ("low_rate_one_rollback_more", "low_rate_rollbacks", {"MAX_FAULT_COUNT": 6}, ACKNOWLEDGED_WRITE_MISSING),
@@ -192,10 +201,10 @@ WEAKENED_RULES = [
         ("earlier_append_confirms", "confirming_appends", STALE_READ),
         ("append_passes_fence", "confirming_appends", STALE_READ),
         ("confirmation_across_lanes", "confirmation_two_lanes", STALE_READ),
-        ("removed_disk_is_not_counted", "removed_disks", FENCE_BLOCKED),
-        ("confirmation_needs_no_lease", "wrong_removals", STALE_READ),
+        ("removed_disk_is_not_counted", "destroyed_disks", FENCE_BLOCKED),
+        ("removed_disk_counts_as_fenced", "wrong_removals_without_clocks", STALE_READ),
+        ("only_owner_times_lease", "wrong_removals", STALE_READ),
         ("no_lease_wait_after_removal", "wrong_removals", STALE_READ),
-        ("lease_fence_one_fewer", "wrong_removals", STALE_READ),
         ("low_rate_across_lanes", "low_rate_two_lanes", ACKNOWLEDGED_WRITE_MISSING),
         ("low_rate_has_one_spare_fewer", "low_rate_two_recoverers", INTACT_BLOCK_UNREADABLE),
         ("erased_counts_as_absent", "disk_faults", ACKNOWLEDGED_WRITE_MISSING),

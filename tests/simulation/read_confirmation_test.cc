@@ -1,6 +1,5 @@
 // Reads that 5 members confirm, and takeovers that fence 8. The cluster has 12 disks, so every lane has all of them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/journal_quorums.h"
 #include "protocol/node_methods.h"
@@ -46,6 +45,20 @@ class ReadConfirmationTest : public SessionFixture {
   uint64_t count_decisions() const {
     return simulator.get_event_count("controller.journal_decided") +
            simulator.get_event_count("controller.journal_partly_decided");
+  }
+  void remove_disk_of_node(size_t index) {
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    const auto disk = std::ranges::find(disks, cluster.get_node(index).process.name, get_process_name);
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk->at("id").dump(), {{"force", true}}));
+  }
+  // The clocks of the owner and of the first nodes stop.
+  void suspend_with_owner(size_t node_count) {
+    owner.suspend();
+    for (size_t index = 0; index < node_count; ++index) cluster.get_node(index).process.suspend();
+  }
+  void resume_with_owner(size_t node_count) {
+    owner.resume();
+    for (size_t index = 0; index < node_count; ++index) cluster.get_node(index).process.resume();
   }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
 
@@ -104,7 +117,7 @@ TEST_F(ReadConfirmationTest, OwnerWithoutALeaseNeedsEightMembers) {
 }
 
 TEST_F(ReadConfirmationTest, TakeoverWaitsWhileASuspendedOwnerHasFiveUnfencedMembers) {
-  owner.suspend();
+  suspend_with_owner(5);
   partition_from_controllers(owner);
   network.partition(owner, get_gateway(1));
   for (size_t index = 0; index < kFragmentCount; ++index) {
@@ -112,22 +125,23 @@ TEST_F(ReadConfirmationTest, TakeoverWaitsWhileASuspendedOwnerHasFiveUnfencedMem
   }
   ASSERT_TRUE(wait_for_event("controller.takeover_started"));
   simulator.run_for(20s);
-  owner.resume();
+  resume_with_owner(5);
   EXPECT_EQ(read_at_owner(), 'a');
-  owner.suspend();
+  suspend_with_owner(5);
   EXPECT_EQ(count_decisions(), 0);
 
   // The owner does not learn of the eighth fence.
-  const SimulatedProcess& node = cluster.get_node(0).process;
+  SimulatedProcess& node = cluster.get_node(0).process;
+  node.resume();
   network.partition(owner, node);
   network.unblock_link(get_gateway(1), node);
   network.unblock_link(node, get_gateway(1));
   ASSERT_TRUE(wait_for_event("controller.journal_decided"));
-  owner.resume();
+  resume_with_owner(5);
   EXPECT_FALSE(read_at_owner());
 }
 
-TEST_F(ReadConfirmationTest, RemovedDiskCountsAsFencedAfterALeaseThatNoClockJumpShortens) {
+TEST_F(ReadConfirmationTest, FiveRemovedDisksAreGivenUpAfterALeaseThatNoClockJumpShortens) {
   session.reset();
   crash_gateway(0);
   erase_nodes({0, 1, 2, 3, 4});
@@ -138,9 +152,10 @@ TEST_F(ReadConfirmationTest, RemovedDiskCountsAsFencedAfterALeaseThatNoClockJump
   EXPECT_EQ(count_decisions(), 0);
 
   const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-  const auto failed = std::ranges::find_if(disks, [](const auto& disk) { return disk.at("state") == "failed"; });
-  ASSERT_NE(failed, disks.end());
-  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + failed->at("id").dump(), {{"force", true}}));
+  for (const nlohmann::json& disk : disks) {
+    if (disk.at("state") != "failed") continue;
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk.at("id").dump(), {{"force", true}}));
+  }
   const Duration start_time = simulator.get_time();
   simulator.run_for(1500ms);
   get_gateway(1).jump_clock_forward(kLeaseDuration);
@@ -148,35 +163,56 @@ TEST_F(ReadConfirmationTest, RemovedDiskCountsAsFencedAfterALeaseThatNoClockJump
   EXPECT_GE(simulator.get_time() - start_time, kLeaseDuration);
 }
 
+// The owner and nodes 0 to 4 are cut off from all others.
 class CutOffDiskRemovalTest : public ReadConfirmationTest {
  protected:
-  // Returns when another gateway has decided the journal.
-  void remove_disk_that_is_cut_off_with_owner() {
+  static constexpr size_t kCutOffCount = 5;
+
+  void cut_off_owner() {
     std::set<const SimulatedProcess*> minority{&owner};
-    for (size_t index = 0; index < 5; ++index) minority.insert(&cluster.get_node(index).process);
+    for (size_t index = 0; index < kCutOffCount; ++index) minority.insert(&cluster.get_node(index).process);
     for (const ClusterMember& member : cluster.get_members()) {
       if (minority.contains(&member.process)) continue;
       for (const SimulatedProcess* process : minority) network.partition(*process, member.process);
     }
     ASSERT_TRUE(wait_for_event("controller.takeover_started"));
-    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
-    const auto disk = std::ranges::find(disks, cluster.get_node(0).process.name, get_process_name);
-    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/disks/" + disk->at("id").dump(), {{"force", true}}));
-    ASSERT_TRUE(simulator.run_until([&] { return count_decisions() > 0; }, 60s));
+  }
+  // Returns whether another gateway then decides the journal.
+  bool remove_disks(size_t disk_count) {
+    for (size_t index = 0; index < disk_count; ++index) remove_disk_of_node(index);
+    return simulator.run_until([&] { return count_decisions() > 0; }, 60s);
   }
 };
 
 TEST_F(CutOffDiskRemovalTest, AllowsNoStaleRead) {
-  ASSERT_NO_FATAL_FAILURE(remove_disk_that_is_cut_off_with_owner());
+  ASSERT_NO_FATAL_FAILURE(cut_off_owner());
+  ASSERT_TRUE(remove_disks(kCutOffCount));
   EXPECT_FALSE(read_at_owner());
 }
 
-// A known issue: the owner's lease has not expired by its own clock, and the removed disk still confirms.
 TEST_F(CutOffDiskRemovalTest, AllowsNoStaleReadAtASuspendedOwner) {
   owner.suspend();
-  ASSERT_NO_FATAL_FAILURE(remove_disk_that_is_cut_off_with_owner());
+  ASSERT_NO_FATAL_FAILURE(cut_off_owner());
+  ASSERT_TRUE(remove_disks(kCutOffCount));
   owner.resume();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_at_owner()), "read_at_owner");
+  EXPECT_FALSE(read_at_owner());
+}
+
+TEST_F(CutOffDiskRemovalTest, OneRunningClockEndsTheLease) {
+  suspend_with_owner(kCutOffCount - 1);
+  ASSERT_NO_FATAL_FAILURE(cut_off_owner());
+  ASSERT_TRUE(remove_disks(kCutOffCount));
+  resume_with_owner(kCutOffCount - 1);
+  EXPECT_FALSE(read_at_owner());
+}
+
+TEST_F(CutOffDiskRemovalTest, FourRemovalsNeedNoClock) {
+  suspend_with_owner(kCutOffCount);
+  ASSERT_NO_FATAL_FAILURE(cut_off_owner());
+  EXPECT_FALSE(remove_disks(kCutOffCount - 1));
+  EXPECT_THAT(get_problems(), testing::HasSubstr("must fence 8 disks of each lane, and waits for disk "));
+  resume_with_owner(kCutOffCount);
+  EXPECT_EQ(read_at_owner(), 'a');
 }
 
 TEST_F(ReadConfirmationTest, RepliesToAnEarlierAppendConfirmNoRead) {

@@ -23,8 +23,7 @@ std::set<std::string> list_awaited_disks(const wire::JournalRecord& journal, con
       if (disk.is_removed || (!disk.is_silent && disk.state != wire::DISK_FAILED)) continue;
       lane_disks.insert(fmt::format("disk {} on {}", member.disk(), disks.get_machine(disk.machine).name));
     }
-    const bool blocks_fence =
-        lane_disks.size() >= get_confirmation_quorum(journal) || lane_disks.size() + removed_count >= kLeaseQuorum;
+    const bool blocks_fence = lane_disks.size() + removed_count >= get_confirmation_quorum(journal);
     if (!is_fencing || blocks_fence) awaited_disks.merge(lane_disks);
   }
   return awaited_disks;

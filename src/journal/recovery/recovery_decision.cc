@@ -129,8 +129,7 @@ bool JournalEvidence::is_fenced(size_t fence_quorum) const {
 bool JournalEvidence::is_fenced_after_lease(size_t fence_quorum) const {
   const auto is_fenced_or_removed = [](const MemberEvidence& member) { return member.is_fenced || member.is_final; };
   return std::ranges::all_of(lanes, [&](const LaneEvidence& lane) {
-    const bool denies_lease = count_fenced(lane) >= kLeaseFenceQuorum || get_unanswered_indexes(lane).none();
-    return denies_lease && std::cmp_greater_equal(std::ranges::count_if(lane, is_fenced_or_removed), fence_quorum);
+    return count_fenced(lane) >= fence_quorum || std::ranges::all_of(lane, is_fenced_or_removed);
   });
 }
 

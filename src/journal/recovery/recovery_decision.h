@@ -39,7 +39,7 @@ struct JournalEvidence {
 
   // True if each lane has fence_quorum fenced members.
   bool is_fenced(size_t fence_quorum) const;
-  // The same with removed disks counted, provided that the owner can get no new lease.
+  // The same, but a lane may have fewer if all its other members are removed.
   bool is_fenced_after_lease(size_t fence_quorum) const;
   bool are_all_members_final() const;
   // Every batch below it was acknowledged.

@@ -208,6 +208,7 @@ Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRe
   }
   wire::RenewLeaseResponse response;
   response.set_open_id(open_id_);
+  response.set_clock_ns(lane->renewal_time.time_since_epoch().count());
   response.set_is_damaged(lane->record.is_incomplete || lane->record.lane < damage_end_lane_);
   return response;
 }

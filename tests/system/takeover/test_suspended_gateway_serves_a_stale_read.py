@@ -8,8 +8,8 @@ from pathlib import Path
 import nbd
 
 from bench.fault_injection import kill_and_restart, pause_processes
-from bench.local_cluster import MIB
-from cluster_control import wait_for_stable_health
+from bench.local_cluster import MIB, wait_until
+from cluster_control import call_api, start_partition, wait_for_stable_health
 from known_defect import assert_promise
 from support import connect_nbd, run_tool, wait_for_command
 from volume_io import JOURNAL_WRITE_SIZES, describe_data, make_data, try_request, wait_for_uri, write_volume
@@ -67,3 +67,34 @@ def test_gateway_that_was_suspended_with_its_clock_serves_no_stale_read(start_cl
     if try_request(wait_for_command, handle, cookie):
         result = buffer.to_bytearray()
         assert_promise(result == data, f"a read after the overwrite returned {describe_data(result)}")
+
+
+def test_suspended_gateway_with_five_removed_disks_serves_no_stale_read(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster(machine_count=17, gateway_count=2)
+    cluster.kill_processes(["gateway1"])
+    offset_path = tmp_path / "offset"
+    restart_with_clock_offset(cluster, monkeypatch, offset_path, tmp_path / "clock.so")
+    cluster.create_volume("volume", 8 * MIB)
+    handle = connect_nbd(wait_for_uri(cluster, "volume", "gateway0"))
+    handle.pwrite(make_data("old"), 0)
+    wait_until(lambda: len(cluster.list_lane_disks()) == 12, "only gateway0 has a journal")
+    disks = cluster.list_lane_disks()[:5]
+    cluster.start_processes(["gateway1"])
+    wait_for_stable_health(cluster)
+    minority = ["gateway0", *(disk["machine"] for disk in disks)]
+    majority = [name for name in cluster.get_pids() if name not in minority and not name.startswith("etcd")]
+    data, buffer = make_data("overwrite"), nbd.Buffer(4096)
+
+    with pause_processes(cluster, ["gateway0"]), offset_path.open("r+b") as offset_file:
+        time.sleep(0.02)  # The clock must not step back behind a time that the gateway has read.
+        pause_time_ns = time.monotonic_ns()
+        start_partition(cluster, minority, majority)
+        for disk in disks:
+            wait_until(lambda: call_api(cluster, "DELETE", f"/v1/disks/{disk['id']}", {"force": True})[0] == 200,
+                       f"disk {disk['id']} is removed")
+        wait_until(lambda: try_request(write_volume, cluster, "volume", data, 0, "gateway1"), "gateway1 overwrites")
+        cookie = handle.aio_pread(buffer, 0)
+        os.pwrite(offset_file.fileno(), struct.pack("q", time.monotonic_ns() - pause_time_ns), 0)
+    if try_request(wait_for_command, handle, cookie):
+        result = buffer.to_bytearray()
+        assert result == data, f"a read after the overwrite returned {describe_data(result)}"

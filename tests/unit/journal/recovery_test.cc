@@ -374,9 +374,8 @@ TEST_F(RecoveryDecisionTest, EachLaneNeedsTheFenceQuorumOfItsRecord) {
         replace_last_members(1, fenced_count, {.is_fenced = true, .is_final = true});
         SCOPED_TRACE(fmt::format("fenced_count={} removed_count={}", fenced_count, removed_count));
         ASSERT_EQ(evidence.is_fenced(get_fence_quorum(record)), fenced_count >= expected_count);
-        const size_t count = fenced_count + removed_count;
         ASSERT_EQ(evidence.is_fenced_after_lease(get_fence_quorum(record)),
-                  count >= expected_count && (fenced_count >= 5 || count == kFragmentCount));
+                  fenced_count >= expected_count || fenced_count + removed_count == kFragmentCount);
       }
     }
   }
