@@ -18,13 +18,16 @@ threads, which adds suspensions at exactly those points.
 `VolumeState::add_pending` asserts that no record of a rewrite covers a pending block, and `submit` refuses rewrites and relocations, so there is no second way in.
 The assertion costs one lookup per extent, in a set that the rewrite needed anyway.
 
-With it, `get_state()` became const, and the writers call `get_mutable_state()`. The two locks are private, `commit_relocations` and `commit_runs` assert that theirs is held,
+With it, `get_state()` became const. The two locks are private, `commit_relocations` and `commit_runs` assert that theirs is held,
 and `set_phase` asserts its transition.
 
 ## Result
 
 No behavior changed: seed 5 of the simulator had the trace hash `3b8791fe21735209` before and after.
 
-## Left
+## The last way in
 
-The gateway still calls `get_mutable_state()` to load a snapshot's view, to restore and release write tags, and to request a merge.
+31 calls of `get_mutable_state()` remained, each of which could have assigned an extent or replaced a memtable entry without a record.
+Most only set a flag, so they now get a `VolumeBookkeeping`, whose operations leave the content unchanged. The three that do change it are methods of `Volume`.
+`install_state` asserts that no record was submitted, and `take_state` that the volume is closed. Making each caller a friend of `Volume` was rejected,
+because a friend can change everything.

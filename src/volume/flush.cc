@@ -19,7 +19,7 @@ struct FlushedBlock {
 };
 
 // Returns the block's entry unless it has been replaced or removed since it was selected.
-MemtableEntry* find_unchanged_entry(Memtable& memtable, const FlushedBlock& block) {
+const MemtableEntry* find_unchanged_entry(const Memtable& memtable, const FlushedBlock& block) {
   const auto entry = memtable.find(block.address);
   return entry != memtable.end() && entry->second.data.data() == block.data.data() ? &entry->second : nullptr;
 }
@@ -31,14 +31,14 @@ class FlushSelection {
   FlushSelection(FlushSelection&&) = default;
   ~FlushSelection() {
     for (const FlushedBlock& block : blocks_) {
-      MemtableEntry* entry = find_unchanged_entry(volume_.get_mutable_state().get_memtable(), block);
-      if (entry != nullptr && !block.was_flushing) entry->is_flushing = false;
+      const MemtableEntry* entry = find_unchanged_entry(volume_.get_state().get_memtable(), block);
+      if (entry != nullptr && !block.was_flushing) VolumeBookkeeping::set_flushing(*entry, false);
     }
   }
 
   // entry is null if the memtable no longer has data.
-  void add_block(uint64_t address, const Buffer& data, MemtableEntry* entry) {
-    blocks_.push_back({address, data, entry == nullptr || std::exchange(entry->is_flushing, true)});
+  void add_block(uint64_t address, const Buffer& data, const MemtableEntry* entry) {
+    blocks_.push_back({address, data, entry == nullptr || VolumeBookkeeping::set_flushing(*entry, true)});
   }
   std::vector<FlushedBlock>& get_blocks() { return blocks_; }
 
@@ -61,7 +61,7 @@ Task<Result<>> flush_chunk(Volume& volume, FlushSelection selection, std::option
     std::vector<Extent> all;
     std::vector<Extent> unchanged;
     unchanged.reserve(blocks.size());
-    Memtable& memtable = volume.get_mutable_state().get_memtable();
+    const Memtable& memtable = volume.get_state().get_memtable();
     for (uint32_t offset = 0; offset < blocks.size(); ++offset) {
       const FlushedBlock& block = blocks[offset];
       const Extent extent{{block.address, block.address + 1}, Extent::Kind::kStored, written.chunk, offset};
@@ -115,7 +115,7 @@ Task<> store_first_error(Task<Result<>> flush, Semaphore::Permit /*flush_slot*/,
 Task<Result<>> wait_for_submitted_records(Volume& volume) {
   Journal& journal = volume.get_context().journal;
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
-  volume.get_mutable_state().update_memtable_sequence();
+  volume.get_bookkeeping().update_memtable_sequence();
   co_return {};
 }
 
@@ -123,18 +123,18 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
 
 Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
   VolumeContext& context = volume.get_context();
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   const uint64_t end_position = state.get_next_write_position();
   uint64_t position = 0;
-  const auto is_due = [&](Memtable::iterator entry) {
+  const auto is_due = [&](Memtable::const_iterator entry) {
     return entry != state.get_memtable().end() && position < end_position && entry->second.sequence < target_sequence;
   };
   Result<> result;
   TaskScope flushes(volume.get_runtime());
-  while (result && is_due(state.find_unflushed_block(position))) {
+  while (result && is_due(volume.get_bookkeeping().find_unflushed_block(position))) {
     Semaphore::Permit slot = co_await context.flush_slots.acquire();
     co_await volume.wait_for_step(2 * std::min<size_t>(state.get_memtable().size(), context.settings.chunk_blocks));
-    auto entry = state.find_unflushed_block(position);
+    auto entry = volume.get_bookkeeping().find_unflushed_block(position);
     if (!is_due(entry)) break;
     // Blocks that only fill up a chunk take space that the truncation does not return.
     const bool is_full = has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
@@ -142,24 +142,24 @@ Task<Result<>> flush_memtable(Volume& volume, uint64_t target_sequence) {
     while (selection.get_blocks().size() < context.settings.chunk_blocks &&
            (is_full ? is_due(entry) : entry != state.get_memtable().end())) {
       selection.add_block(entry->first, entry->second.data, &entry->second);
-      entry = state.find_unflushed_block(++position);
+      entry = volume.get_bookkeeping().find_unflushed_block(++position);
     }
     std::ranges::sort(selection.get_blocks(), {}, &FlushedBlock::address);
     flushes.spawn(store_first_error(flush_chunk(volume, std::move(selection), std::nullopt), std::move(slot), result));
   }
   co_await flushes.join();
   co_await volume.wait_for_step(std::min<size_t>(state.get_memtable().size(), kMaxChunkBlocks));
-  state.update_memtable_sequence();
+  volume.get_bookkeeping().update_memtable_sequence();
   co_return result;
 }
 
 Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   const size_t chunk_blocks = volume.get_context().settings.chunk_blocks;
   std::deque<FlushSelection> selections;
   {
-    state.begin_memtable_snapshot();
-    const ScopeExit end_snapshot([&] { state.end_memtable_snapshot(); });
+    volume.get_bookkeeping().begin_memtable_snapshot();
+    const ScopeExit end_snapshot([&] { volume.get_bookkeeping().end_memtable_snapshot(); });
     for (uint64_t cursor = 0;;) {
       FlushSelection selection(volume);
       state.visit_memtable_snapshot(cursor, [&](uint64_t address, const Buffer& data) {
@@ -180,7 +180,7 @@ Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
     co_await flushes.join(kMaxConcurrentCopiedChunks - 1);
   }
   co_await flushes.join();
-  state.update_memtable_sequence();
+  volume.get_bookkeeping().update_memtable_sequence();
   co_return result;
 }
 

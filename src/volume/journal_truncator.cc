@@ -100,12 +100,12 @@ Semaphore::Awaiter JournalTruncator::reserve_carry_slots(uint64_t cost_bytes) {
 
 Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target target) {
   busy_volumes_.insert(volume->get_id());
-  VolumeState& state = volume->get_mutable_state();
+  const VolumeState& state = volume->get_state();
   // A volume that is being adopted or handed off writes no chunks here.
   const auto can_write_chunks = [&] { return volume->get_phase() == Volume::Phase::kServing; };
   const bool is_idle = volume->is_write_idle(context_.services.runtime.now());
   bool has_failed = false;
-  state.update_memtable_sequence();
+  volume->get_bookkeeping().update_memtable_sequence();
   if (state.get_memtable_sequence() < target.sequence) {
     const bool should_flush =
         can_write_chunks() && (is_idle || !reserve_carry(state.get_memtable().size() * kBlockBytes, target.sequence));

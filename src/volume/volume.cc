@@ -39,6 +39,23 @@ void Volume::set_phase(Phase phase) {
   progress_.notify_all();
 }
 
+void Volume::install_state(VolumeState state) {
+  STREW_CHECK(!has_submitted_);
+  state_ = std::move(state);
+}
+
+VolumeState Volume::take_state() {
+  STREW_CHECK(phase_ == Phase::kClosed);
+  return std::exchange(state_, {});
+}
+
+void Volume::remove_undecided_entry(JournalId former_journal) {
+  state_.get_undecided().remove_entry(former_journal);
+  // A replay needs the overwrites of these blocks until a root without the entry is stored.
+  state_.set_index_sequence(std::min(state_.get_index_sequence(), context_->journal.get_first_unacknowledged()));
+  progress_.notify_all();
+}
+
 void Volume::apply_loss_record(const wire::VolumeRecord& record) {
   const uint64_t retained_serial = loss_.get_recorded().retained_serial();
   loss_.apply_record(record);

@@ -18,7 +18,7 @@
 #include "volume/read_ahead.h"
 #include "volume/settings.h"
 #include "volume/snapshot/shared_chunks.h"
-#include "volume/volume_state.h"
+#include "volume/volume_bookkeeping.h"
 #include "volume/write_pacer.h"
 
 namespace strew {
@@ -68,8 +68,13 @@ class Volume {
   VolumeContext& get_context() const { return *context_; }
   Runtime& get_runtime() const { return context_->services.runtime; }
   const VolumeState& get_state() const { return state_; }
-  // For loading and for the bookkeeping of flushes, checkpoints and GC. Content changes only through records.
-  VolumeState& get_mutable_state() { return state_; }
+  VolumeBookkeeping get_bookkeeping() { return VolumeBookkeeping(state_); }
+  // Requires that the volume has submitted no record. Afterwards the content changes only through records.
+  void install_state(VolumeState state);
+  // Requires a closed volume. The caller frees the state gradually.
+  VolumeState take_state();
+  // Ends the wait of reads for the undecided blocks of former_journal. Requires that its kept writes are applied.
+  void remove_undecided_entry(JournalId former_journal);
   ChunkWriteQueue& get_chunk_writes() { return chunk_writes_; }
   SharedChunks& get_shared_chunks() { return shared_chunks_; }
   LossState& get_loss() { return loss_; }

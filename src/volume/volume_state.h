@@ -28,8 +28,8 @@ inline constexpr uint64_t kRecoveredSequence = 0;
 struct MemtableEntry {
   Buffer data;  // One block.
   uint64_t sequence = 0;
-  bool is_flushing = false;
-  bool is_new = false;  // The index was known to store nothing at its address.
+  mutable bool is_flushing = false;  // No part of the content.
+  bool is_new = false;               // The index was known to store nothing at its address.
 };
 using Memtable = absl::btree_map<uint64_t, MemtableEntry>;
 

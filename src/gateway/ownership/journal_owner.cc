@@ -90,7 +90,7 @@ Task<Result<>> JournalOwner::load_root(std::shared_ptr<OwnedVolume> owned, std::
   // Sessions read the tag generation during the load.
   const auto last_root = std::ranges::find(records.rbegin(), records.rend(), RecordType::kRoot, &Record::type);
   if (const auto decoded = decode_root(last_root != records.rend() ? last_root->payload.span() : to_bytes(root))) {
-    owned->get_volume().get_mutable_state().get_applied_writes() = AppliedWrites(*decoded);
+    owned->get_volume().get_bookkeeping().get_applied_writes() = AppliedWrites(*decoded);
   }
   Result<> loaded =
       co_await load_volume(owned->get_volume(), Buffer::copy_from(to_bytes(root)), std::move(records), source);

@@ -87,8 +87,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes) {
   size_t run_bytes = 0;
   for (const wire::VolumeRoot::Run& run : volume.get_state().get_root().runs()) run_bytes += run.ByteSizeLong();
   if (root_bytes <= max_bytes + run_bytes) {
-    VolumeIndex& index = volume.get_mutable_state().get_index();
-    if (!index.is_merging()) index.request_merge();
+    if (!volume.get_state().get_index().is_merging()) volume.get_bookkeeping().request_merge();
     return make_error(ErrorCode::kBusy, "its index root has {} bytes, and is being merged to fit the limit of {}",
                       root_bytes, max_bytes);
   }

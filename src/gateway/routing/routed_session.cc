@@ -234,7 +234,7 @@ Task<Result<>> RoutedSession::write_once(uint64_t offset, uint64_t size_bytes, B
 // At another owner, the tags stay until the slots are reused.
 void RoutedSession::release_write_slots(uint64_t first_slot) {
   if (route_->local != nullptr)
-    route_->local->get_volume().get_mutable_state().get_applied_writes().remove_request(first_slot);
+    route_->local->get_volume().get_bookkeeping().get_applied_writes().remove_request(first_slot);
 }
 
 uint32_t RoutedSession::get_tag_generation() const {

@@ -237,14 +237,15 @@ Task<Result<std::shared_ptr<Volume>>> SnapshotExports::load_view(std::shared_ptr
   const std::shared_ptr<Volume> volume = owner_->make_unattached_volume(VolumeId{record.id()});
   volume->apply_loss_record(record);
   CO_ASSIGN_OR_RETURN(const wire::VolumeRoot root, decode_root(to_bytes(root_bytes)));
-  CO_RETURN_IF_ERROR(
-      co_await load_index(*volume, root, volume->get_mutable_state().get_index(), make_read_error_handler(*volume)));
+  VolumeState state;
+  CO_RETURN_IF_ERROR(co_await load_index(*volume, root, state.get_index(), make_read_error_handler(*volume)));
   // Older releases stored snapshots with undecided blocks. The index has only the earlier content of those.
-  volume->get_mutable_state().set_root(root);
-  const UndecidedBlocks undecided = std::exchange(volume->get_mutable_state().get_undecided(), {});
+  state.set_root(root);
+  const UndecidedBlocks undecided = std::exchange(state.get_undecided(), {});
   for (const UndecidedBlocks::Entry& entry : undecided.get_entries()) {
-    volume->get_mutable_state().get_index().assign(make_lost_extents(entry.blocks));
+    state.get_index().assign(make_lost_extents(entry.blocks));
   }
+  volume->install_state(std::move(state));
   volume->set_phase(Volume::Phase::kRecovered);
   view->volume = volume;
   co_return volume;

@@ -50,7 +50,7 @@ bool GarbageCollector::needs_examination(Volume& volume, double min_score) {
   History& history = histories_[volume.get_id()];
   if (history.epoch != volume.get_epoch()) history = {.epoch = volume.get_epoch()};
   history.timeline.add_sample(volume.get_next_serial(), clock_blocks_);
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   const std::optional<Examination>& last = history.examination;
   const bool is_unchanged = last && last->chunk_change_count == volume.get_chunk_change_count() &&
                             last->live_blocks == index.get_live_blocks() &&
@@ -60,9 +60,9 @@ bool GarbageCollector::needs_examination(Volume& volume, double min_score) {
 
 Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score) {
   History& history = histories_[volume.get_id()];
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   const Examination examination{volume.get_chunk_change_count(), index.get_live_blocks(), min_score};
-  if (!index.has_chunk_table()) index.request_resolution();
+  if (!index.has_chunk_table()) volume.get_bookkeeping().request_resolution();
   const TimePoint now = context_.services.runtime.now();
   absl::erase_if(history.deferrals, [&](const auto& entry) {
     return entry.second.end_time <= now &&
@@ -207,7 +207,7 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
                         1);
     steps.spawn(run_step(co_await pass->take_step()));
   }
-  volume->get_mutable_state().get_index().request_prompt_resolution();
+  volume->get_bookkeeping().request_prompt_resolution();
 }
 
 Task<> GarbageCollector::merge_short_chunks() {

@@ -88,13 +88,13 @@ Task<std::vector<ChunkUsage>> ShortChunkMerger::find_victims(Volume& volume) {
   const TimePoint now = context_.services.runtime.now();
   if (now < next_pass_time_) co_return {};
   Round& round = rounds_[volume.get_id()];
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   const uint64_t pass_blocks = get_pass_blocks(kMinChunksPerMerge, settings.chunk_blocks, index.get_extent_count());
   std::vector<ChunkUsage> victims;
   uint64_t outdated_blocks = 0;
   for (uint64_t serial = round.next_serial; serial < round.end_serial && outdated_blocks < pass_blocks;) {
     if (!index.has_chunk_table()) {
-      index.request_resolution();
+      volume.get_bookkeeping().request_resolution();
       co_return {};
     }
     serial = index.visit_chunks(serial, [&](const ChunkUsage& usage) {

@@ -57,13 +57,14 @@ bool should_rewrite_runs(Volume& volume) {
 // Takes the changes before its first suspension.
 Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
   STREW_CHECK(volume.is_checkpoint_locked());
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
-  VolumeState::IndexChanges changes = std::exchange(state.get_index_changes(), {});
+  VolumeState::IndexChanges& unstored = volume.get_bookkeeping().get_index_changes();
+  VolumeState::IndexChanges changes = std::exchange(unstored, {});
   const ScopeExit restore_changes([&] {
-    std::ranges::copy(changes.ranges, std::back_inserter(state.get_index_changes().ranges));
-    state.get_index_changes().extent_count += changes.extent_count;
+    std::ranges::copy(changes.ranges, std::back_inserter(unstored.ranges));
+    unstored.extent_count += changes.extent_count;
   });
   if (is_rewrite) root.clear_runs();
   BlockSet changed_blocks;
@@ -77,19 +78,20 @@ Task<Result<>> commit_runs(Volume& volume, bool is_rewrite) {
                                           is_rewrite ? nullptr : &changed_blocks, root, pins));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, std::move(pins)));
   changes = {};
-  state.set_index_sequence(root.first_sequence());
+  volume.get_bookkeeping().set_index_sequence(root.first_sequence());
   volume.get_runtime().count_event(is_rewrite ? "checkpoint.runs_rewritten" : "checkpoint.run_written");
   co_return {};
 }
 
 // Returns the records that append the changes since the checkpoint again.
 std::vector<Record> build_carried_relocations(Volume& volume, const BlockSet& pending) {
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
+  VolumeState::IndexChanges& unstored = volume.get_bookkeeping().get_index_changes();
   BlockSet carried;
   // Applying the records counts the extents again.
-  const BlockSet changed_blocks = std::exchange(state.get_index_changes(), {}).merge_ranges();
+  const BlockSet changed_blocks = std::exchange(unstored, {}).merge_ranges();
   for (const auto& [first, end] : changed_blocks.get_intervals()) {
-    state.get_index_changes().ranges.push_back({first, end});
+    unstored.ranges.push_back({first, end});
     pending.visit_gaps({first, end}, [&](BlockRange gap) { carried.add(gap); });
   }
   const std::vector<Extent> extents = state.get_index().get_overlay().list_extents(carried);
@@ -117,7 +119,7 @@ Result<> check_serving(const Volume& volume) {
 
 // After a failure it deletes what it has written, because each attempt may write as much as the whole index.
 Task<Result<MergedBase>> write_base(Volume& volume, ChunkPins& pins) {
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   std::vector<ChunkId> written_ids;
   const auto write_chunk = [&](BufferChain data) -> Task<Result<Chunk>> {
     CO_ASSIGN_OR_RETURN(const Chunk chunk, co_await write_index_chunk(volume, std::move(data), pins));
@@ -127,7 +129,7 @@ Task<Result<MergedBase>> write_base(Volume& volume, ChunkPins& pins) {
   Result<MergedBase> merged =
       co_await merge_index(index.get_base().get(), std::bind_front(&VolumeIndex::visit_merged_changes, &index),
                            volume.get_context().settings, write_chunk, index.is_merge_requested());
-  if (has_error(merged, ErrorCode::kConflict)) index.request_merge();
+  if (has_error(merged, ErrorCode::kConflict)) volume.get_bookkeeping().request_merge();
   if (!merged) co_await delete_gradually(volume, written_ids);
   co_return merged;
 }
@@ -171,24 +173,24 @@ Task<Result<>> rewrite_checkpoint(Volume& volume) {
 
 Task<Result<>> carry_index_forward(Volume& volume) {
   const Semaphore::Permit lock = co_await volume.lock_checkpoint();
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   wire::VolumeRoot root = state.get_root();
   root.set_first_sequence(volume.get_context().journal.get_first_unacknowledged());
   CO_RETURN_IF_ERROR(volume.submit_rewrite(
       VolumeLayer::kIndex, [&](const BlockSet& pending) { return build_carried_relocations(volume, pending); }));
   CO_RETURN_IF_ERROR(co_await commit_root(volume, root, {}));
-  state.set_index_sequence(root.first_sequence());
+  volume.get_bookkeeping().set_index_sequence(root.first_sequence());
   volume.get_runtime().count_event("checkpoint.carried");
   volume.get_runtime().count_event("checkpoint.bytes_carried", root.ByteSizeLong());
   co_return {};
 }
 
 Task<Result<>> merge_overlay(Volume& volume) {
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   Semaphore::Permit lock = co_await volume.lock_checkpoint();
   CO_RETURN_IF_ERROR(check_serving(volume));
-  state.get_index().begin_merge();
-  const ScopeExit end_merge([&] { state.get_index().cancel_merge(); });
+  volume.get_bookkeeping().begin_merge();
+  const ScopeExit end_merge([&] { volume.get_bookkeeping().cancel_merge(); });
   // A checkpoint at the instant of the snapshot separates the runs that the new base replaces from later ones.
   CO_RETURN_IF_ERROR(co_await commit_runs(volume, false));
   const int merged_run_count = state.get_root().runs_size();
@@ -207,7 +209,7 @@ Task<Result<>> merge_overlay(Volume& volume) {
   root.clear_split_end_serial();
   CO_RETURN_IF_ERROR(co_await commit_root(volume, std::move(root), std::move(pins)));
   RetiredIndex retired =
-      state.get_index().replace_base(open_base(volume, merged.description, make_read_error_handler(volume)));
+      volume.get_bookkeeping().finish_merge(open_base(volume, merged.description, make_read_error_handler(volume)));
   lock = {};
   base_lock = {};
   co_await delete_gradually(volume, merged.unreferenced);

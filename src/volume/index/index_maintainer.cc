@@ -17,7 +17,7 @@ constexpr Duration kFailureDelay = 1s;
 constexpr size_t kFreedBlocksPerStep = 1024;
 
 Task<> free_volume(std::shared_ptr<Volume> volume) {
-  VolumeState state = std::exchange(volume->get_mutable_state(), {});
+  VolumeState state = volume->take_state();
   co_await clear_gradually(state.get_memtable(), kFreedBlocksPerStep);
   co_await state.get_index().replace_base(nullptr).free_memory();
   co_await volume->get_shared_chunks().free_memory();
@@ -51,7 +51,8 @@ Task<> IndexMaintainer::run_job(std::shared_ptr<Volume> volume, Job job) {
   Activity& activity = activities_[volume->get_id()];
   activity.is_busy = true;
   activity.is_unloaded = job == Job::kUnload;
-  VolumeIndex& index = volume->get_mutable_state().get_index();
+  const VolumeIndex& index = volume->get_state().get_index();
+  VolumeBookkeeping bookkeeping = volume->get_bookkeeping();
   const auto delete_chunk = [&](const ChunkId& id) { volume->delete_chunks({&id, 1}); };
   Result<> result;
   switch (job) {
@@ -61,20 +62,20 @@ Task<> IndexMaintainer::run_job(std::shared_ptr<Volume> volume, Job job) {
       --merge_count_;
       break;
     case Job::kResolve:
-      result = co_await index.resolve_changes(delete_chunk);
+      result = co_await bookkeeping.resolve_changes(delete_chunk);
       break;
     case Job::kLoadTable:
-      result = co_await index.load_chunk_table();
+      result = co_await bookkeeping.load_chunk_table();
       break;
     case Job::kUnload:
-      co_await index.unload();
+      co_await bookkeeping.unload_index();
       break;
   }
   if (!result) {
     context_.services.runtime.count_event("index.maintenance_failed");
     co_await sleep_for(kFailureDelay);
     // Without free space for a merge, resolving is what frees space.
-    if (job == Job::kMerge && index.needs_resolution()) (void)co_await index.resolve_changes(delete_chunk);
+    if (job == Job::kMerge && index.needs_resolution()) (void)co_await bookkeeping.resolve_changes(delete_chunk);
   }
   activity.is_busy = false;
 }
@@ -99,9 +100,9 @@ Task<> IndexMaintainer::run() {
     context_.index_cache.evict_excess(IndexAccess::kClient);
     const TimePoint now = context_.services.runtime.now();
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
-      VolumeIndex& index = volume->get_mutable_state().get_index();
+      const VolumeIndex& index = volume->get_state().get_index();
       Activity& activity = activities_[volume->get_id()];
-      if (index.take_use_flag()) {
+      if (volume->get_bookkeeping().take_index_use_flag()) {
         activity.last_use_time = now;
         activity.is_unloaded = false;
       }

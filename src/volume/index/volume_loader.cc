@@ -105,7 +105,7 @@ Task<Result<>> load_volume(Volume& volume, Buffer root_bytes, std::vector<Record
     CO_RETURN_IF_ERROR(co_await replay_records(records, state));
     tag_last_undecided_writes(records, state.get_applied_writes());
     state.get_undecided().add_entry(source, undecided_blocks);
-    volume.get_mutable_state() = std::move(state);
+    volume.install_state(std::move(state));
     if (!loaded && !volume.has_unread_runs()) {
       volume.get_runtime().get_logger().warn("index_run_unreadable volume={} cause=\"{}\"", volume.get_id(),
                                              loaded.error().message);

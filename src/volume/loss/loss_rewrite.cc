@@ -113,7 +113,7 @@ bool needs_rewrite(const LossFindings& findings) {
 Task<Result<>> rewrite_lost_chunks(std::shared_ptr<Volume> volume, SnapshotMaintainer& snapshots,
                                    const LossFindings& findings) {
   if (has_replaceable_base(findings)) {
-    volume->get_mutable_state().get_index().request_merge();
+    volume->get_bookkeeping().request_merge();
     volume->get_runtime().count_event("loss.merge_requested");
   }
   if (!findings.run_chunks.empty()) {

@@ -58,7 +58,7 @@ bool may_be_inherited(const RecoveredJournal& decided, VolumeId volume, const Un
 }
 
 void resolve_tentative_tags(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
-  AppliedWrites& applied = volume.get_mutable_state().get_applied_writes();
+  AppliedWrites& applied = volume.get_bookkeeping().get_applied_writes();
   const UndecidedBlocks::Entry* entry = volume.get_state().get_undecided().find_entry(former_journal);
   if (entry == nullptr) return;
   if (const auto recovered = decided.volumes.find(volume.get_id()); recovered != decided.volumes.end()) {
@@ -75,7 +75,7 @@ void resolve_tentative_tags(Volume& volume, JournalId former_journal, const Reco
 
 // Appends the kept writes to the volume's own journal. The other blocks of the entry keep their earlier content.
 Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
-  VolumeState& state = volume.get_mutable_state();
+  const VolumeState& state = volume.get_state();
   const auto list_writes = [&]() -> Result<std::vector<Record>> {
     const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(former_journal);
     if (entry == nullptr) return {};
@@ -92,10 +92,7 @@ Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const Re
       volume.submit_rewrite(VolumeLayer::kMemtable, [&](const BlockSet& /*pending*/) { return std::move(writes); }));
   Journal& journal = volume.get_context().journal;
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
-  state.get_undecided().remove_entry(former_journal);
-  // A replay needs the overwrites of these blocks until a root without the entry is stored.
-  state.set_index_sequence(std::min(state.get_index_sequence(), journal.get_first_unacknowledged()));
-  volume.get_progress().notify_all();
+  volume.remove_undecided_entry(former_journal);
   volume.get_runtime().count_event("volume.undecided_blocks_resolved");
   co_return {};
 }

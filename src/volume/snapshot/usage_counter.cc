@@ -49,11 +49,11 @@ Task<> UsageCounter::update_counts(Volume& volume) {
   const IndexVersion version = get_index_version(volume);
   if (version == counted_version_ || volume.get_runtime().now() < next_update_time_) co_return;
   SharedUsage& usage = volume.get_shared_chunks().get_usage();
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   for (uint64_t serial = 0; serial != kSerialLimit && usage.get_common_blocks() != 0;) {
     if (serial != 0) co_await wait_for_next_step(index.get_base().get());
     // A merge or an unload has dropped the table. A later call finds it loaded.
-    if (!index.has_chunk_table()) co_return index.request_resolution();
+    if (!index.has_chunk_table()) co_return volume.get_bookkeeping().request_resolution();
     serial = index.visit_chunks(serial, [&](const ChunkUsage& chunk) { usage.update_chunk(chunk); });
   }
   publish_counts(volume.get_shared_chunks());

@@ -83,10 +83,10 @@ Task<Result<>> replace_inherited_blocks(Volume& volume, Progress& progress) {
 
 // A merge that is already running may keep parts of the inherited base, so the request follows its end.
 Task<Result<>> replace_inherited_index(Volume& volume) {
-  VolumeIndex& index = volume.get_mutable_state().get_index();
+  const VolumeIndex& index = volume.get_state().get_index();
   for (bool is_requested = false; !is_requested || index.is_merge_requested();) {
     CO_RETURN_IF_ERROR(check_attached(volume));
-    if (!index.is_merging() && !std::exchange(is_requested, true)) index.request_merge();
+    if (!index.is_merging() && !std::exchange(is_requested, true)) volume.get_bookkeeping().request_merge();
     co_await sleep_for(kPollInterval);
   }
   co_return {};
