@@ -138,6 +138,42 @@ TEST_F(RedundancyTest, GatewayWithoutAReportMayHaveWrittenOnlyTenFragments) {
   expect_degraded_for(1s, 1);
 }
 
+TEST_F(RedundancyTest, NewLeaderDoesNotCountMachinesThatStoppedBeforeItsTerm) {
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a', kFullChunkBlockCount)));
+  simulator.run_for(2s);
+  for (ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) cluster.crash(controller);
+  crash_nodes({0, 1, 2});
+  simulator.run_for(10s);
+  for (ClusterMember& controller : cluster.list_members(ClusterMember::Role::kController)) cluster.start(controller);
+  const auto check_leader = [&]() -> Result<> {
+    RETURN_IF_ERROR(cluster.call_api("GET", "/v1/status"));
+    return {};
+  };
+  ASSERT_TRUE(is_success(cluster.wait_until(check_leader, 60s, 10ms)));
+  ASSERT_EQ(cluster.call_api("GET", "/v1/machines/node0")->at("state"), "up");
+  expect_degraded_for(5s, 1);
+  EXPECT_EQ(get_status().at("tolerated_failure_count"), 1);
+}
+
+// A takeover would keep the batch, so its missing slices count although no client has a reply yet.
+TEST_F(RedundancyTest, BatchWithTenSlicesCountsWhileItWaitsForItsMarker) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  const uint64_t initial_batch_count = simulator.get_event_count("journal.batch_sealed");
+  partition_from_nodes(get_gateway(0), {0, 1});
+  bool has_reply = false;
+  TaskScope write(get_gateway(0));
+  write.spawn([&]() -> Task<> { has_reply = (co_await session->write(0, make_block('a'))).has_value(); });
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return simulator.get_event_count("journal.batch_sealed") == initial_batch_count + 2; }, 1s));
+  simulator.get_network().block_link(get_gateway(0), cluster.get_node(2).process);
+  simulator.run_for(1s);
+  expect_degraded_for(1s, 2);
+  ASSERT_FALSE(has_reply);
+  simulator.get_network().heal();
+  ASSERT_TRUE(simulator.run_until([&] { return has_reply; }, 20s));
+  ASSERT_TRUE(is_success(wait_for_first_ok()));
+}
+
 TEST_F(RedundancyTest, RollbacksCountAgainstTheBatchesOfADeadGateway) {
   std::vector<SimulatedDisk::Snapshot> snapshots(3);
   for (size_t index = 0; index < snapshots.size(); ++index) snapshots[index] = get_disk(index).take_snapshot();
