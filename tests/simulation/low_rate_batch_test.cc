@@ -1,13 +1,14 @@
 // Batches that are coded 3+9. The cluster has 12 disks, so every lane has all of them.
 #include <random>
 
+#include "tests/simulation/harness/disk_filler.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
 namespace {
 
-ClusterSettings make_low_rate_settings() {
-  ClusterSettings settings{.machine_count = 12, .disk_bytes = 256 * kMiB, .gateway_count = 3, .volume_count = 1};
+ClusterSettings make_low_rate_settings(uint64_t disk_bytes) {
+  ClusterSettings settings{.machine_count = 12, .disk_bytes = disk_bytes, .gateway_count = 3, .volume_count = 1};
   settings.simulator.disk_latency = {20us, 50us};
   settings.gateway.volume = {};
   return settings;
@@ -17,7 +18,7 @@ class LowRateBatchTest : public SessionFixture {
  protected:
   static constexpr size_t kBlockCount = 4;
 
-  LowRateBatchTest() : SessionFixture(make_low_rate_settings()) {}
+  explicit LowRateBatchTest(uint64_t disk_bytes = 256 * kMiB) : SessionFixture(make_low_rate_settings(disk_bytes)) {}
 
   void SetUp() override {
     SessionFixture::SetUp();
@@ -130,6 +131,60 @@ TEST_F(LowRateBatchTest, KeptBatchWithThreeSlicesSurvivesFourDiskLossesBeforeIts
   cluster.start_all();
   simulator.run_for(90s);
   EXPECT_EQ(read_block(1, kBlockCount - 1), 'b');
+}
+
+// The takeover finds no space for spare slices. No gateway runs while the disks are filled.
+class LowRateBatchOnFullDisksTest : public LowRateBatchTest {
+ protected:
+  LowRateBatchOnFullDisksTest() : LowRateBatchTest(16 * kMiB) {}
+
+  void SetUp() override {
+    LowRateBatchTest::SetUp();
+    crash_gateway(1);
+    crash_gateway(2);
+  }
+
+  // The fragments have serials above the volume's watermark, so sweep keeps them.
+  void fill_disks() {
+    const ChunkId first_id{.volume = cluster.get_volumes()[0].id, .epoch = 1000};
+    for (const ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+      ASSERT_TRUE(is_success(filler.start_filling(node, 1h, first_id)));
+    }
+    simulator.run_for(5s);
+  }
+  void start_gateway(size_t index) { cluster.start(cluster.get_member(ClusterMember::Role::kGateway, index)); }
+
+  DiskFiller filler{cluster};
+};
+
+TEST_F(LowRateBatchOnFullDisksTest, AcknowledgedWriteIsKeptWithThreeKnownSlices) {
+  std::map<size_t, SimulatedDisk::Snapshot> copies;
+  for (size_t index = 0; index < 5; ++index) copies[index] = get_disk(index).take_snapshot();
+  ASSERT_EQ(count_batches_of_write('b'), std::pair(1, 1));
+  crash_owner();
+  crash_nodes({0, 1, 2, 3, 4});
+  for (const auto& [index, copy] : copies) get_disk(index).restore_snapshot(copy);
+  start_nodes({0, 1, 2, 3, 4});
+  simulator.run_for(5s);
+  fill_disks();
+  crash_nodes({8, 9, 10, 11});
+  start_gateway(1);
+  ASSERT_TRUE(wait_for_event("recovery.spare_failed"));
+  EXPECT_EQ(read_block(1, kBlockCount - 1), 'b');
+}
+
+TEST_F(LowRateBatchOnFullDisksTest, UnacknowledgedWriteWithThreeSlicesIsDiscardedByEveryTakeover) {
+  crash_owner_during_write('b', 3);
+  fill_disks();
+  start_gateway(1);
+  ASSERT_TRUE(wait_for_event("recovery.spare_failed"));
+  EXPECT_EQ(read_block(1, 0), 'a');
+
+  crash_gateway(1);
+  crash_nodes({8, 9, 10, 11});
+  start_gateway(2);
+  simulator.run_for(20s);
+  EXPECT_EQ(read_block(2, 0), 'a');
 }
 
 }  // namespace
