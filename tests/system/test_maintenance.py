@@ -27,6 +27,29 @@ pid=$(strew local list "$directory" --json | jq ".[] | select(.name == \\"$1\\")
 exit 255
 """
 
+# The first machine's node crashes and restarts before the remote command runs. Its reboot takes effect 5 s after the
+# command has returned. The loop ends at the second machine.
+CRASH_BEFORE_REBOOT = """
+machine=$1 directory=$(dirname "$STREW_CONFIG")
+hash -p "$(readlink -f "$(command -v strew)")" strew  # The link may be deleted before the reboot.
+echo "reboot $machine" >> reboots.log
+[ "$(wc -l < reboots.log)" = 1 ] || exit 1
+get_pid() { strew local list "$directory" --json | jq ".[] | select(.name == \\"$machine\\") | .pid // 0"; }
+stop_node() {
+  [ "$(get_pid)" = 0 ] || kill "-$1" "$(get_pid)"
+  until [ "$(get_pid)" = 0 ]; do sleep 0.1; done
+}
+start_node() { strew local start "$directory" "$machine"; }
+systemctl() {
+  if [ "$1" = stop ]; then stop_node TERM; return; fi
+  (sleep 5; stop_node TERM; echo "start $machine" >> reboots.log; start_node) > /dev/null 2>&1 &
+}
+stop_node KILL
+start_node
+strew machine check-stop "$machine" --wait
+eval "${*:2}"
+"""
+
 
 def get_machines(cluster):
     return {machine["name"]: machine for machine in cluster.query_list("machine", "list")}
@@ -59,6 +82,15 @@ def test_documented_loop_reboots_one_machine_at_a_time(cluster, data_directory):
     assert not any(machine["is_in_maintenance"] for machine in get_machines(cluster).values())
     assert_fully_redundant(cluster)
     load.verify_volumes()
+
+
+def test_documented_loop_does_not_take_a_crash_for_the_reboot(cluster, data_directory):
+    first, second = list(get_machines(cluster))[:2]
+    loop = read_shell_block("upgrades.md", "Rebooting the storage machines")
+    result = run_shell_block(cluster, loop, data_directory, {"ssh": CRASH_BEFORE_REBOOT})
+    log_path = data_directory / "reboots.log"
+    wait_until(lambda: "start" in log_path.read_text() and first in cluster.get_pids(), f"{first} has rebooted")
+    assert log_path.read_text().splitlines() == [f"reboot {first}", f"start {first}", f"reboot {second}"], result.stderr
 
 
 @pytest.mark.parametrize("command", [("check-stop", "node0", "--wait"), ("wait", "node0", "--restarted")])
