@@ -93,7 +93,7 @@ Result<uint64_t> compute_request_memory(const Config& config) {
   if (config.gateway_memory_bytes == 0) return config.gateway.nbd.admission.memory_bytes;
   const uint64_t fixed_bytes =
       config.gateway.volume.index_memory_bytes + config.gateway_thread_count * kGatewayThreadHeapBytes;
-  const uint64_t min_bytes = fixed_bytes + 2 * nbd::RequestMemory::kMinLimitBytes * config.gateway_thread_count;
+  const uint64_t min_bytes = fixed_bytes + 2 * frontend::RequestMemory::kMinLimitBytes * config.gateway_thread_count;
   if (config.gateway_memory_bytes >= min_bytes) return (config.gateway_memory_bytes - fixed_bytes) / 2;
   return make_error(ErrorCode::kInvalidArgument,
                     "gateway.memory is {} MiB, but gateway.index_memory and gateway.threads need {} MiB",

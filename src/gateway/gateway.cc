@@ -97,7 +97,7 @@ Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWra
   add_gateway_handlers(components_->server, components_->owner, components_->router);
   components_->server.add_handler(kCheckCredentials,
                                   std::bind_front(&VolumeAccess::confirm_revocation, &components_->access));
-  components_->nbd.set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
+  components_->nbd.get_acceptor().set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }
 
 Gateway::~Gateway() = default;
@@ -151,7 +151,7 @@ SessionProvider& Gateway::get_session_provider() { return components_->router; }
 
 VolumeAccess& Gateway::get_access() { return components_->access; }
 
-nbd::RequestAdmission& Gateway::get_admission() { return components_->nbd.get_admission(); }
+frontend::RequestAdmission& Gateway::get_admission() { return components_->nbd.get_admission(); }
 
 Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name, bool may_call_controller) {
   if (may_call_controller) {

@@ -38,7 +38,7 @@ class Gateway {
   // lookup asks the other threads of the process.
   void set_thread_lookup(VolumeLookup lookup);
   // The limits that all frontends share.
-  nbd::RequestAdmission& get_admission();
+  frontend::RequestAdmission& get_admission();
   // With may_call_controller, returns the export's current size, from a controller or else from the volume's owner.
   // Without it, returns the size that this gateway last knew, if it owns the volume.
   Task<std::optional<uint64_t>> find_volume_size(std::string export_name, bool may_call_controller);

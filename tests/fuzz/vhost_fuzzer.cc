@@ -30,7 +30,7 @@ void run_fuzz_input(const FuzzInput& input) {
   MemoryVolume volume(4 * kBlockBytes);
   volume.service_time = 1ms;
   MemorySession session(volume);
-  nbd::RequestAdmission admission(gateway, {});
+  frontend::RequestAdmission admission(gateway, {});
   vhost::DeviceState device;
   const vhost::TestDriver driver(device.memory);
   vhost::DeviceQueue& queue = device.queues[0];

@@ -52,8 +52,9 @@ std::vector<BlockDescriptor> make_descriptors(const Request& request, const std:
 
 }  // namespace
 
-Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
-                       const NbdSettings& settings, std::optional<NbdNegotiation> negotiation, const Socket* transport)
+Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions,
+                       frontend::RequestAdmission& admission, const NbdSettings& settings,
+                       std::optional<NbdNegotiation> negotiation, const Socket* transport)
     : runtime_(runtime),
       sessions_(sessions),
       admission_(admission),
@@ -190,9 +191,9 @@ Task<Result<>> Connection::receive_requests() {
       large_writes_.set_incoming_bytes(0);
     }
     // A rate limit bounds the load already, and the requests that it delays must not hold permits.
-    std::unique_ptr<AdmissionQueue::Grant> grant;
+    std::unique_ptr<frontend::AdmissionQueue::Grant> grant;
     if (!session.is_throttled()) {
-      AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
+      frontend::AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
       grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, transfer_bytes));
     }
     if (is_closing_.is_set() || session.get_end_event().is_set()) {
@@ -250,14 +251,14 @@ Task<> Connection::reserve_capacity(uint64_t size_bytes, bool is_write) {
 }
 
 Task<Result<Buffer>> Connection::receive_payload(size_t size_bytes) {
-  if (size_bytes <= RequestMemory::kSliceBytes) {
-    const RequestMemory::Transfer transfer(memory_);
+  if (size_bytes <= frontend::RequestMemory::kSliceBytes) {
+    const frontend::RequestMemory::Transfer transfer(memory_);
     co_return co_await reader_.read(size_bytes);
   }
   Buffer payload = Buffer::allocate_aligned(size_bytes);
-  for (size_t offset = 0; offset < size_bytes; offset += RequestMemory::kSliceBytes) {
-    const RequestMemory::Transfer transfer(memory_);
-    const size_t slice_bytes = std::min(RequestMemory::kSliceBytes, size_bytes - offset);
+  for (size_t offset = 0; offset < size_bytes; offset += frontend::RequestMemory::kSliceBytes) {
+    const frontend::RequestMemory::Transfer transfer(memory_);
+    const size_t slice_bytes = std::min(frontend::RequestMemory::kSliceBytes, size_bytes - offset);
     CO_RETURN_IF_ERROR(co_await reader_.read_into(payload.slice(offset, slice_bytes)));
   }
   co_return payload;
@@ -273,7 +274,8 @@ Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
   co_return {};
 }
 
-Task<> Connection::execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant) {
+Task<> Connection::execute_request(Request request, Buffer payload,
+                                   std::unique_ptr<frontend::AdmissionQueue::Grant> grant) {
   const Command command = request.get_command();
   const ScopeExit release_bytes([&] { release_request(request); });
   // Every acknowledged write is durable, so there is nothing to flush. Cache is only a hint.
@@ -289,7 +291,8 @@ Task<> Connection::execute_request(Request request, Buffer payload, std::unique_
     co_return data ? send_data(request, std::move(*data)) : handle_failure(request, data.error());
   }
   if (command == Command::kBlockStatus) co_return co_await execute_block_status(request);
-  if (payload.size() >= LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(payload.size());
+  if (payload.size() >= frontend::LargeWriteBatcher::kMinWriteBytes)
+    co_await large_writes_.wait_for_batch(payload.size());
   const Result<> result =
       co_await (command == Command::kWrite ? session.write(request.offset, std::move(payload))
                                            : session.write_zeros(request.offset, request.size_bytes));

@@ -6,7 +6,7 @@
 // - Memory is bounded by the limits of NbdSettings, unsent replies included.
 #pragma once
 
-#include "gateway/nbd/large_write_batcher.h"
+#include "gateway/frontend/large_write_batcher.h"
 #include "gateway/nbd/nbd_handshake.h"
 #include "gateway/nbd/reply_stream.h"
 
@@ -15,7 +15,7 @@ namespace strew::nbd {
 class Connection {
  public:
   // transport is the socket under a TLS socket.
-  Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, RequestAdmission& admission,
+  Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, frontend::RequestAdmission& admission,
              const NbdSettings& settings, std::optional<NbdNegotiation> negotiation = {},
              const Socket* transport = nullptr);
 
@@ -37,7 +37,7 @@ class Connection {
   Task<> reserve_capacity(uint64_t size_bytes, bool is_write);
   Task<Result<Buffer>> receive_payload(size_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
-  Task<> execute_request(Request request, Buffer payload, std::unique_ptr<AdmissionQueue::Grant> grant);
+  Task<> execute_request(Request request, Buffer payload, std::unique_ptr<frontend::AdmissionQueue::Grant> grant);
   void release_request(const Request& request);
 
   void send_success(const Request& request);
@@ -48,16 +48,16 @@ class Connection {
 
   Runtime& runtime_;
   SessionProvider& sessions_;
-  RequestAdmission& admission_;
+  frontend::RequestAdmission& admission_;
   const NbdSettings& settings_;
   std::optional<NbdNegotiation> negotiation_;  // If another server began it.
-  RequestMemory::Account memory_;
-  AccountedSocket reply_socket_;
+  frontend::RequestMemory::Account memory_;
+  frontend::AccountedSocket reply_socket_;
   StreamReader reader_;
   StreamWriter writer_;
   ReplyStream replies_;
   Export export_;
-  LargeWriteBatcher large_writes_;
+  frontend::LargeWriteBatcher large_writes_;
 
   TimePoint wait_time_;  // When the connection last had no buffered input.
   bool is_awaiting_header_ = false;

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "gateway/nbd/connection_slots.h"
-#include "gateway/nbd/request_admission.h"
+#include "gateway/frontend/connection_acceptor.h"
+#include "gateway/frontend/request_admission.h"
 #include "gateway/session.h"
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
@@ -39,7 +39,7 @@ struct NbdSettings {
   size_t max_request_count = 512;
   uint64_t max_request_bytes = 64 * kMiB;  // Payloads in both directions, unsent replies included.
   // A connection also stops reading while all connections together are at these limits.
-  nbd::AdmissionSettings admission;
+  frontend::AdmissionSettings admission;
   size_t max_connection_count = 16384;
   // If set, it is asked before an export is opened, and returns true if another server has taken the connection. The
   // socket has no operation in progress.
@@ -56,33 +56,22 @@ class NbdServer {
   // Serves a connection that was accepted elsewhere.
   void serve_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation = {});
   // Stops listening and reading requests, sends the replies to those in progress, and closes every connection.
-  Task<> shut_down();
+  Task<> shut_down() { return acceptor_.shut_down(); }
 
-  // The observer is called with the cause whenever a connection cannot be accepted.
-  void set_refusal_observer(std::function<void(std::string)> observer) { refusal_observer_ = std::move(observer); }
-  nbd::RequestAdmission& get_admission() { return admission_; }
-  size_t get_connection_count() const { return connections_.get_task_count(); }
+  // Other frontends share both.
+  frontend::ConnectionAcceptor& get_acceptor() { return acceptor_; }
+  frontend::RequestAdmission& get_admission() { return admission_; }
+  size_t get_connection_count() const { return acceptor_.get_connection_count(); }
 
  private:
-  bool try_free_slot();
-  bool is_log_allowed();
-  void log_refusal(std::string_view cause);
-  Task<> accept_connections(std::unique_ptr<Listener> listener);
-  Task<> run_until_evicted(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation);
-  Task<> run_connection(std::unique_ptr<Socket> socket, std::optional<NbdNegotiation> negotiation,
+  Task<> run_connection(std::optional<NbdNegotiation> negotiation, std::unique_ptr<Socket> socket,
                         SessionProvider& sessions);
 
   Runtime& runtime_;
-  SessionProvider& sessions_;
   const NbdSettings settings_;
   VolumeAccess* access_;
-  nbd::RequestAdmission admission_;
-  nbd::ConnectionSlots slots_;
-  TimePoint next_log_time_ = TimePoint::min();
-  Event is_stopping_;
-  std::function<void(std::string)> refusal_observer_;
-  TaskScope connections_;
-  TaskScope listeners_;
+  frontend::RequestAdmission admission_;
+  frontend::ConnectionAcceptor acceptor_;
 };
 
 }  // namespace strew

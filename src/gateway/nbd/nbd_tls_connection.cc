@@ -10,7 +10,7 @@ constexpr Duration kShutdownTimeout = 1s;
 }  // namespace
 
 TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access,
-                             RequestAdmission& admission, NbdSettings settings)
+                             frontend::RequestAdmission& admission, NbdSettings settings)
     : runtime_(runtime), sessions_(sessions), access_(access), admission_(admission), settings_(std::move(settings)) {
   if (!settings_.move_connection) return;
   settings_.move_connection = [this, move_transport = settings_.move_connection](

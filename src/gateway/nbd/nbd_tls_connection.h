@@ -11,8 +11,8 @@ namespace strew::nbd {
 
 class TlsConnection {
  public:
-  TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access, RequestAdmission& admission,
-                NbdSettings settings);
+  TlsConnection(Runtime& runtime, SessionProvider& sessions, VolumeAccess& access,
+                frontend::RequestAdmission& admission, NbdSettings settings);
 
   // Returns when the socket can be closed. negotiation is set if another thread has done the handshake.
   Task<> run(std::unique_ptr<Socket> transport, std::optional<NbdNegotiation> negotiation, Event& is_stopping);
@@ -25,7 +25,7 @@ class TlsConnection {
   Runtime& runtime_;
   SessionProvider& sessions_;
   VolumeAccess& access_;
-  RequestAdmission& admission_;
+  frontend::RequestAdmission& admission_;
   NbdSettings settings_;
   std::optional<TlsSocket> socket_;
   bool has_moved_ = false;

@@ -18,7 +18,7 @@ void DeviceQueue::send_interrupt() const {
 }
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session,
-                                     nbd::RequestAdmission& admission)
+                                     frontend::RequestAdmission& admission)
     : runtime_(runtime),
       device_(device),
       session_(session),
@@ -81,16 +81,16 @@ Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head, bool is_
     }
     co_await requests_.join(requests_.get_task_count() - 1);
   }
-  std::unique_ptr<nbd::AdmissionQueue::Grant> grant;
+  std::unique_ptr<frontend::AdmissionQueue::Grant> grant;
   if (!session_.is_throttled()) {
-    nbd::AdmissionQueue& queue = request->is_read() ? admission_.reads : admission_.writes;
+    frontend::AdmissionQueue& queue = request->is_read() ? admission_.reads : admission_.writes;
     grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, size_bytes));
   }
   requests_.spawn(execute_request(&ring, head, std::move(*request), std::move(grant)));
 }
 
 Task<> RequestDispatcher::execute_request(Virtqueue* ring, uint16_t head, BlockRequest request,
-                                          std::unique_ptr<nbd::AdmissionQueue::Grant> grant) {
+                                          std::unique_ptr<frontend::AdmissionQueue::Grant> grant) {
   Event& has_ended = session_.get_end_event();
   if (has_ended.is_set()) co_return;
   const uint64_t size_bytes = request.get_buffer_bytes();

@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "gateway/nbd/request_admission.h"
+#include "gateway/frontend/request_admission.h"
 #include "gateway/vhost/block_request.h"
 #include "runtime/linux/file_descriptor.h"
 
@@ -46,14 +46,14 @@ struct DeviceState {
 
 class RequestDispatcher {
  public:
-  RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session, nbd::RequestAdmission& admission);
+  RequestDispatcher(Runtime& runtime, DeviceState& device, Session& session, frontend::RequestAdmission& admission);
 
  private:
   Task<> dispatch_requests();
   std::optional<uint16_t> take_request(DeviceQueue& queue) const;
   Task<> start_request(Virtqueue& ring, uint16_t head, bool is_repeat);
   Task<> execute_request(Virtqueue* ring, uint16_t head, BlockRequest request,
-                         std::unique_ptr<nbd::AdmissionQueue::Grant> grant);
+                         std::unique_ptr<frontend::AdmissionQueue::Grant> grant);
   void complete_request(Virtqueue& ring, uint16_t head, uint32_t written_bytes);
   void log_failure(const Error& error);
   Task<> send_interrupts();
@@ -61,8 +61,8 @@ class RequestDispatcher {
   Runtime& runtime_;
   DeviceState& device_;
   Session& session_;
-  nbd::RequestAdmission& admission_;
-  nbd::RequestMemory::Account memory_;
+  frontend::RequestAdmission& admission_;
+  frontend::RequestMemory::Account memory_;
   TimePoint next_log_time_ = TimePoint::min();
   TaskScope requests_;
   TaskScope loops_;

@@ -13,7 +13,7 @@
 //   completed, it closes the connection instead, which drops the running requests and makes QEMU stop the queues.
 #pragma once
 
-#include "gateway/nbd/request_admission.h"
+#include "gateway/frontend/request_admission.h"
 #include "gateway/session.h"
 
 namespace strew::vhost {
@@ -21,7 +21,7 @@ namespace strew::vhost {
 struct GatewayServices {
   Runtime& runtime;  // A LinuxRuntime.
   SessionProvider& sessions;
-  nbd::RequestAdmission& admission;
+  frontend::RequestAdmission& admission;
   std::string socket_path;
   // As Gateway::find_volume_size.
   std::function<Task<std::optional<uint64_t>>(std::string export_name, bool may_call_controller)> find_volume_size;

@@ -1,4 +1,4 @@
-#include "gateway/nbd/large_write_batcher.h"
+#include "gateway/frontend/large_write_batcher.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "runtime/task_scope.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 namespace {
 
 class LargeWriteBatcherTest : public testing::Test, public Executor {
@@ -58,4 +58,4 @@ TEST_F(LargeWriteBatcherTest, StalledPayloadDelaysEarlierWritesOnlyUntilTheLimit
 }
 
 }  // namespace
-}  // namespace strew::nbd
+}  // namespace strew::frontend

@@ -208,7 +208,7 @@ class BlockDeviceTest : public testing::Test {
   SimulatedProcess& gateway = simulator.add_process("gateway");
   MemoryVolume volume{64 * kKiB};
   MemorySession session{volume};
-  nbd::RequestAdmission admission{gateway, {}};
+  frontend::RequestAdmission admission{gateway, {}};
   DeviceState device;
   TestDriver driver{device.memory};
   std::optional<RequestDispatcher> dispatcher;

@@ -1,5 +1,5 @@
-// Bounds the requests that one NBD server has in progress, so that an overload waits in the clients' sockets and the
-// event loop stays responsive to leases and heartbeats (journal/design/back-pressure.md).
+// Bounds the requests that a gateway's frontends have in progress, so that an overload waits in the clients' sockets
+// and the event loop stays responsive to leases and heartbeats (journal/design/back-pressure.md).
 //
 // Invariants:
 // - A request takes its permit once its payload has arrived, so no permit waits for a client.
@@ -13,10 +13,10 @@
 
 #include <memory>
 
-#include "gateway/nbd/request_memory.h"
+#include "gateway/frontend/request_memory.h"
 #include "runtime/task_scope.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 struct AdmissionSettings {
   // Of each of the four budgets.
@@ -71,4 +71,4 @@ struct RequestAdmission {
   RequestMemory memory;
 };
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

@@ -1,10 +1,10 @@
-#include "gateway/nbd/connection_slots.h"
+#include "gateway/frontend/connection_slots.h"
 
 #include <algorithm>
 
 #include "protocol/volume_name.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 ConnectionSlots::Slot::Slot(ConnectionSlots& slots, SessionProvider& sessions, Event& evicted)
     : slots_(slots), sessions_(sessions), evicted_(evicted), sequence_(slots.next_sequence_++) {
@@ -13,12 +13,15 @@ ConnectionSlots::Slot::Slot(ConnectionSlots& slots, SessionProvider& sessions, E
 
 Task<Result<std::unique_ptr<Session>>> ConnectionSlots::Slot::open_session(std::string export_name) {
   Result<std::unique_ptr<Session>> session = co_await sessions_.open_session(export_name);
-  if (session && !evicted_.is_set()) {
-    leave_group();
-    volume_name_ = strip_export_suffix(strip_snapshot_name(export_name));
-    slots_.groups_[volume_name_][sequence_] = this;
-  }
+  if (session) join_group(export_name);
   co_return session;
+}
+
+void ConnectionSlots::Slot::join_group(const std::string& export_name) {
+  if (evicted_.is_set()) return;
+  leave_group();
+  volume_name_ = strip_export_suffix(strip_snapshot_name(export_name));
+  slots_.groups_[volume_name_][sequence_] = this;
 }
 
 void ConnectionSlots::Slot::leave_group() {
@@ -37,4 +40,4 @@ std::optional<std::string> ConnectionSlots::evict_connection() {
   return slot.volume_name_;
 }
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

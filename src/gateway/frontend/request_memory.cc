@@ -1,8 +1,8 @@
-#include "gateway/nbd/request_memory.h"
+#include "gateway/frontend/request_memory.h"
 
 #include "base/scope_exit.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 namespace {
 
 constexpr uint64_t kFreeBytesPerHeldByte = 4;
@@ -162,4 +162,4 @@ Task<Result<>> AccountedSocket::send(BufferChain data) {
   co_return {};
 }
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

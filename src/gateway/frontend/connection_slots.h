@@ -1,4 +1,4 @@
-// Shares an NBD server's connections among volumes, so that the idle connections of one client exclude no other.
+// Shares a gateway's connections among volumes, so that the idle connections of one client exclude no other.
 #pragma once
 
 #include <map>
@@ -6,7 +6,7 @@
 
 #include "gateway/session.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 class ConnectionSlots {
  public:
@@ -23,6 +23,8 @@ class ConnectionSlots {
     ~Slot() override { leave_group(); }
 
     Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
+    // For a connection that opens its session elsewhere.
+    void join_group(const std::string& export_name);
 
    private:
     friend class ConnectionSlots;
@@ -44,4 +46,4 @@ class ConnectionSlots {
   uint64_t next_sequence_ = 0;
 };
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

@@ -1,6 +1,6 @@
-#include "gateway/nbd/request_admission.h"
+#include "gateway/frontend/request_admission.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 AdmissionQueue::AdmissionQueue(Executor& executor, AdmissionSettings settings)
     : settings_(std::move(settings)), tasks_(executor) {
@@ -34,4 +34,4 @@ Task<> AdmissionQueue::expire_grants() {
   }
 }
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

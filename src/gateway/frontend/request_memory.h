@@ -1,5 +1,5 @@
-// Bounds the payloads that the connections of one NBD server hold: those being received, those of requests in progress,
-// and unsent replies (journal/design/slow-clients.md).
+// Bounds the payloads that the connections of a gateway's frontends hold: those being received, those of requests in
+// progress, and unsent replies (journal/design/slow-clients.md).
 //
 // Invariants:
 // - After a reservation, its connection holds at most a quarter of what was free. Connections that hold much therefore
@@ -20,7 +20,7 @@
 #include "runtime/runtime.h"
 #include "runtime/task_scope.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 class RequestMemory {
   struct Waiter;
@@ -135,4 +135,4 @@ class AccountedSocket final : public Socket {
   RequestMemory::Account& account_;
 };
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

@@ -1,6 +1,6 @@
-#include "gateway/nbd/large_write_batcher.h"
+#include "gateway/frontend/large_write_batcher.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 Task<> LargeWriteBatcher::wait_for_batch(uint64_t size_bytes) {
   constexpr uint64_t kChunkBytes = kMaxChunkBlocks * kBlockBytes;
@@ -19,4 +19,4 @@ Task<> LargeWriteBatcher::wait_for_batch(uint64_t size_bytes) {
   released_.notify_all();
 }
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend

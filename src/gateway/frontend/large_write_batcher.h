@@ -1,4 +1,4 @@
-// Starts the large writes that are queued in one NBD connection together, so that they share a chunk.
+// Starts the large writes that are queued in one connection together, so that they share a chunk.
 //
 // When the gateway is the bottleneck, a client's writes wait in the socket and arrive one by one. Each would get a
 // short chunk of its own, which costs four times the messages to write and to read.
@@ -10,7 +10,7 @@
 #include "erasure/geometry.h"
 #include "runtime/sync.h"
 
-namespace strew::nbd {
+namespace strew::frontend {
 
 class LargeWriteBatcher {
  public:
@@ -29,4 +29,4 @@ class LargeWriteBatcher {
   Condition released_;
 };
 
-}  // namespace strew::nbd
+}  // namespace strew::frontend
