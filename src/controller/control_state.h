@@ -42,6 +42,7 @@ struct ControlState {
       losses.add_suspect(id, is_last_report);
       return !catalog.is_absence_unproven(id.volume);
     });
+    placement.set_garbage_estimator([this] { return catalog.compute_garbage_fraction(); });
   }
 
   bool is_disk_needed(DiskId disk) const {

@@ -32,8 +32,8 @@ inline uint64_t get_reserved_bytes(uint64_t capacity_bytes, wire::TrafficClass t
   }
 }
 
-// The space above the clients' reserve that repair leaves to the writes in flight. The planner assigns it only to
-// stripes that have lost 3 or more fragments. If clients take it after the plan, the repair of a stripe with one lost
+// The space above the clients' reserve that repair leaves to the writes in flight. The planner leaves at least this
+// (controller/repair/repair_space.h). If clients take it after the plan, the repair of a stripe with one lost
 // fragment waits for as long as GC frees more (FragmentStore::wait_for_collection).
 inline uint64_t get_write_headroom_bytes(uint64_t capacity_bytes) {
   return std::clamp(capacity_bytes / 80, 6 * kFragmentSpaceBytes, 64 * kMiB);

@@ -9,6 +9,7 @@ struct VolumeUsage {
   uint64_t live_bytes = 0;      // What reads can return, inherited blocks included.
   uint64_t stored_bytes = 0;    // Its own chunks, with garbage and snapshots.
   uint64_t snapshot_bytes = 0;  // The blocks in stored_bytes that only snapshots refer to.
+  uint64_t garbage_bytes = 0;   // The blocks in stored_bytes that nothing refers to.
 
   bool operator==(const VolumeUsage&) const = default;
 };
@@ -28,8 +29,11 @@ inline std::optional<VolumeUsage> find_usage(Volume& volume) {
   const uint64_t unindexed_blocks =
       subtract(volume.get_shared_chunks().get_retained().get_stored_blocks(), shared.get_retained_chunk_blocks());
   const uint64_t stored_blocks = indexed_blocks + unindexed_blocks + volume.get_state().get_memtable().size();
-  return VolumeUsage{get_live_bytes(volume), stored_blocks * kBlockBytes,
-                     std::min(*snapshot_only_blocks, stored_blocks) * kBlockBytes};
+  const uint64_t live_bytes = get_live_bytes(volume);
+  const uint64_t own_live_blocks = subtract(live_bytes / kBlockBytes, shared.get_inherited_live_blocks());
+  return VolumeUsage{live_bytes, stored_blocks * kBlockBytes,
+                     std::min(*snapshot_only_blocks, stored_blocks) * kBlockBytes,
+                     subtract(stored_blocks, own_live_blocks + *snapshot_only_blocks) * kBlockBytes};
 }
 
 }  // namespace strew

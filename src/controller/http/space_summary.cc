@@ -5,7 +5,7 @@
 #include <set>
 
 #include "controller/repair/repair_assessment.h"
-#include "controller/repair/repair_planning.h"
+#include "controller/repair/repair_space.h"
 #include "protocol/space_reserve.h"
 
 namespace strew {
@@ -69,7 +69,7 @@ std::vector<std::string> list_rack_notices(const ControlState& state) {
     for (RackSpace* space : {&racks[disk.rack], &total}) {
       space->machines.insert(disk.machine);
       space->used_bytes += disk.used_bytes;
-      space->free_bytes += free_bytes - std::min(free_bytes, get_write_headroom_bytes(disk.capacity_bytes));
+      space->free_bytes += free_bytes - std::min(free_bytes, get_overwrite_slack_bytes(disk));
     }
   }
   racks.erase(RackId{});

@@ -27,6 +27,7 @@ struct PlacementContext {
   std::function<bool(const ChunkId&, bool is_last_report)> observe_unrecoverable_chunk = [](const ChunkId&, bool) {
     return true;
   };
+  std::function<double()> estimate_garbage_fraction = [] { return 0.0; };
 };
 
 struct Interval {

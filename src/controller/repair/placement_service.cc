@@ -82,6 +82,10 @@ void PlacementService::set_unrecoverable_chunk_observer(
   state_->context.observe_unrecoverable_chunk = std::move(observer);
 }
 
+void PlacementService::set_garbage_estimator(std::function<double()> estimator) {
+  state_->context.estimate_garbage_fraction = std::move(estimator);
+}
+
 void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
 
 bool PlacementService::has_map() const { return state_->placement.has_map(); }

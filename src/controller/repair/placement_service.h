@@ -47,6 +47,8 @@ class PlacementService {
   // The observer is called for the chunks that have fewer than 8 fragments although at most 2 disks have not answered.
   // It returns whether the chunk may still be needed, in which case its range keeps the former homes.
   void set_unrecoverable_chunk_observer(std::function<bool(const ChunkId&, bool is_last_report)> observer);
+  // The estimator returns the part of the stored bytes that GC can free.
+  void set_garbage_estimator(std::function<double()> estimator);
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
 

@@ -5,7 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "protocol/space_reserve.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -44,39 +43,7 @@ std::optional<DiskId> choose_measured_disk(const Range& range, const RepairItem*
   return best;
 }
 
-// Clients have then used most of the headroom themselves, and the reserve exists for such a rebuild.
-bool fits_in_reserve_of_full_cluster(const DiskTable& disks, uint64_t rebuild_bytes) {
-  uint64_t headroom_bytes = 0;
-  uint64_t client_free_bytes = 0;
-  uint64_t repair_free_bytes = 0;
-  for (const auto& [id, disk] : disks.get_disks()) {
-    if (disk.state != wire::DISK_UP) continue;
-    const uint64_t disk_headroom_bytes = get_write_headroom_bytes(disk.capacity_bytes);
-    headroom_bytes += disk_headroom_bytes;
-    client_free_bytes += std::min(get_free_bytes(disk, wire::TRAFFIC_CLIENT), disk_headroom_bytes);
-    repair_free_bytes += get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST);
-  }
-  return client_free_bytes < headroom_bytes / 2 && rebuild_bytes <= repair_free_bytes;
-}
-
 }  // namespace
-
-uint64_t get_free_bytes(const DiskEntry& disk, wire::TrafficClass traffic_class) {
-  const uint64_t unavailable_bytes = disk.used_bytes + get_reserved_bytes(disk.capacity_bytes, traffic_class);
-  return disk.capacity_bytes - std::min(disk.capacity_bytes, unavailable_bytes);
-}
-
-double get_write_margin(const DiskTable& disks) {
-  constexpr double kMaxWriteMargin = 0.1;
-  uint64_t free_bytes = 0;
-  uint64_t capacity_bytes = 1;
-  for (const auto& [id, disk] : disks.get_disks()) {
-    if (disk.state != wire::DISK_UP) continue;
-    free_bytes += get_free_bytes(disk, wire::TRAFFIC_CLIENT);
-    capacity_bytes += disk.capacity_bytes;
-  }
-  return std::min(kMaxWriteMargin, static_cast<double>(free_bytes) / static_cast<double>(capacity_bytes) / 2);
-}
 
 void RepairPlanning::update_ring() {
   std::vector<RingDisk> disks;
@@ -106,12 +73,13 @@ Task<> RepairPlanning::plan_batch() {
   }
   if (requests.empty()) co_return;
 
-  if (fits_in_reserve_of_full_cluster(context_.disk_table, total_bytes)) {
+  const RebuildHeadroom headroom(context_.estimate_garbage_fraction(), queue_.get_rebuilt_bytes());
+  if (headroom.fits_in_reserve_of_full_cluster(context_.disk_table, total_bytes)) {
     for (MoveRequest& request : requests) request.may_take_headroom = true;
   }
   update_ring();
   for (const PieceSize piece_size : {PieceSize::kNormal, PieceSize::kFine}) {
-    RepairPlanner planner(ring_, get_target_states(requests, accepts_slow_targets), total_bytes,
+    RepairPlanner planner(ring_, get_target_states(requests, headroom, accepts_slow_targets), total_bytes,
                           get_min_piece_bytes(requests), piece_size);
     co_await add_chunk_lists(requests, planner.get_max_piece_bytes());
     for (size_t index = 0; index < requests.size(); ++index) {
@@ -265,6 +233,7 @@ uint64_t RepairPlanning::get_min_piece_bytes(const std::vector<MoveRequest>& req
 }
 
 std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<MoveRequest>& requests,
+                                                           const RebuildHeadroom& headroom,
                                                            bool accepts_slow_targets) const {
   std::vector<uint64_t> assigned_bytes(context_.disks.get_id_limit());
   absl::btree_set<RingPosition> replanned;
@@ -290,9 +259,7 @@ std::vector<TargetState> RepairPlanning::get_target_states(const std::vector<Mov
          .repair_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REPAIR_1_LOST),
          .rebalance_free_bytes = get_free_bytes(disk, wire::TRAFFIC_REBALANCE),
          .write_margin_bytes = static_cast<uint64_t>(write_margin * static_cast<double>(disk.capacity_bytes)),
-         .headroom_bytes = get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) -
-                           get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_REPAIR_1_LOST) +
-                           get_write_headroom_bytes(disk.capacity_bytes)});
+         .headroom_bytes = headroom.get_headroom_bytes(disk)});
   }
   return states;
 }

@@ -4,12 +4,9 @@
 #include <vector>
 
 #include "controller/repair/repair_queue.h"
+#include "controller/repair/repair_space.h"
 
 namespace strew {
-
-uint64_t get_free_bytes(const DiskEntry& disk, wire::TrafficClass traffic_class);
-// The share of each disk that an optional move leaves free, because a full disk stops the writes to all of its ranges.
-double get_write_margin(const DiskTable& disks);
 
 class RepairPlanning {
  public:
@@ -32,7 +29,8 @@ class RepairPlanning {
   Task<> add_chunk_lists(std::vector<MoveRequest>& requests, uint64_t max_piece_bytes);
   std::optional<MoveRequest> make_request(RingPosition first) const;
   uint64_t get_min_piece_bytes(const std::vector<MoveRequest>& requests) const;
-  std::vector<TargetState> get_target_states(const std::vector<MoveRequest>& requests, bool accepts_slow_targets) const;
+  std::vector<TargetState> get_target_states(const std::vector<MoveRequest>& requests, const RebuildHeadroom& headroom,
+                                             bool accepts_slow_targets) const;
 
   const PlacementContext& context_;
   RepairQueue& queue_;

@@ -10,6 +10,8 @@ constexpr std::string_view kRebuiltBytesKey = "placement/rebuilt";
 constexpr Duration kFlushIntervalPerDisk = 100us;
 // A disk takes at most 19 bytes of the stored page.
 constexpr int kMaxStoredDiskCount = ChangeGroup::kMaxBytes / 20;
+// Longer than suspect_timeout, after which a disk without a report is no target.
+constexpr Duration kMaxUsageReportDelay = 3s;
 
 }  // namespace
 
@@ -26,9 +28,20 @@ uint64_t RebuiltBytes::get_bytes(DiskId disk) const {
   return found == bytes_by_disk_.end() ? 0 : found->second;
 }
 
+uint64_t RebuiltBytes::get_recent_bytes(DiskId disk) const {
+  const auto found = recent_additions_.find(disk);
+  if (found == recent_additions_.end()) return 0;
+  uint64_t total_bytes = 0;
+  for (const auto& [expiry_time, bytes] : found->second) total_bytes += expiry_time > runtime_.now() ? bytes : 0;
+  return total_bytes;
+}
+
 void RebuiltBytes::add_bytes(DiskId disk, uint64_t bytes) {
   if (bytes == 0) return;
   bytes_by_disk_[disk] += bytes;
+  auto& additions = recent_additions_[disk];
+  additions.emplace_back(runtime_.now() + kMaxUsageReportDelay, bytes);
+  while (additions.front().first <= runtime_.now()) additions.pop_front();
   has_unstaged_bytes_ = true;
 }
 

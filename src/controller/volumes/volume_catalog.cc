@@ -403,6 +403,16 @@ void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbea
       .set_live_bytes(std::min(usage.live_bytes(), found->second.get_record().size_bytes()));
 }
 
+double VolumeCatalog::compute_garbage_fraction() const {
+  uint64_t stored_bytes = 1;
+  uint64_t garbage_bytes = 0;
+  for (const auto& [id, volume] : volumes_) {
+    stored_bytes += volume.durable.usage().stored_bytes();
+    if (volume.get_record().journal() != 0) garbage_bytes += volume.durable.usage().garbage_bytes();
+  }
+  return static_cast<double>(garbage_bytes) / static_cast<double>(stored_bytes);
+}
+
 void VolumeCatalog::add_traffic(const wire::VolumeTraffic& traffic) {
   const auto found = volumes_.find(VolumeId{traffic.volume()});
   if (found == volumes_.end()) return;

@@ -103,6 +103,8 @@ class VolumeCatalog {
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
+  // The part of all stored bytes that GC can free. A volume without an owner has no GC.
+  double compute_garbage_fraction() const;
   void add_traffic(const wire::VolumeTraffic& traffic);
 
   bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
@@ -137,7 +139,7 @@ class VolumeCatalog {
   SweepRecordTable& sweep_records_;
   std::string export_suffix_;
   stored::VolumeCounter counter_;
-  absl::node_hash_map<VolumeId, Volume> volumes_;  // Never iterated, because its order is not deterministic.
+  absl::node_hash_map<VolumeId, Volume> volumes_;  // Its order is not deterministic.
   AttachmentLog attachments_{store_, std::bind_front(&VolumeCatalog::find_record, this)};
   std::map<std::string, VolumeId> ids_by_name_;
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.

@@ -238,6 +238,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     entry.set_live_bytes(usage->live_bytes);
     entry.set_stored_bytes(usage->stored_bytes);
     entry.set_snapshot_bytes(usage->snapshot_bytes);
+    entry.set_garbage_bytes(usage->garbage_bytes);
   }
   return request;
 }

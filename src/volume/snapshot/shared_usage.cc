@@ -19,6 +19,7 @@ void SharedUsage::Counts::release_chunk(const ChunkId& id) {
   }
   get_chunk_blocks(*entry) -= entry->chunk_blocks;
   common_blocks -= entry->common_blocks;
+  if (entry->is_inherited) inherited_live_blocks -= entry->live_blocks;
   entries.erase(id.get_serial());
 }
 
@@ -36,7 +37,8 @@ void SharedUsage::add_retained_extent(const Extent& extent, uint32_t retained_co
 }
 
 void SharedUsage::add_inherited_extent(const Extent& extent) {
-  scanned_counts_.find_or_insert(extent.chunk, /*is_inherited=*/true);
+  scanned_counts_.find_or_insert(extent.chunk, /*is_inherited=*/true).live_blocks += extent.blocks.get_count();
+  scanned_counts_.inherited_live_blocks += extent.blocks.get_count();
 }
 
 Task<> SharedUsage::end_scan() {
@@ -52,6 +54,10 @@ void SharedUsage::release_chunk(const ChunkId& id) {
 void SharedUsage::update_chunk(const ChunkUsage& usage) {
   Entry* entry = counts_.entries.find(usage.chunk.id.get_serial());
   if (entry == nullptr || usage.live_blocks >= entry->live_blocks) return;
+  if (entry->is_inherited) {
+    counts_.inherited_live_blocks -= std::exchange(entry->live_blocks, usage.live_blocks) - usage.live_blocks;
+    return;
+  }
   if (entry->common_blocks != entry->live_blocks) {
     counts_.needs_scan = true;
     return;

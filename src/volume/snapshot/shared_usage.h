@@ -30,6 +30,8 @@ class SharedUsage {
   // The whole size of the retained chunks that the index refers to, and of the inherited ones.
   uint64_t get_retained_chunk_blocks() const { return counts_.retained_chunk_blocks; }
   uint64_t get_inherited_chunk_blocks() const { return counts_.inherited_chunk_blocks; }
+  // An upper bound on the blocks of inherited chunks that the index refers to.
+  uint64_t get_inherited_live_blocks() const { return counts_.inherited_live_blocks; }
   // The blocks that both the index and a snapshot refer to.
   uint64_t get_common_blocks() const { return counts_.common_blocks; }
 
@@ -58,6 +60,7 @@ class SharedUsage {
     SerialMap<Entry> entries;
     uint64_t retained_chunk_blocks = 0;
     uint64_t inherited_chunk_blocks = 0;
+    uint64_t inherited_live_blocks = 0;
     uint64_t common_blocks = 0;
     bool needs_scan = false;
   };

@@ -7,7 +7,7 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
 from inspection import wait_for_problem
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import try_request
 
@@ -15,7 +15,6 @@ NOTICE = "free space does not cover the rebuild of rack"
 OVERWRITE_BYTES = 128 * KIB
 
 
-@mark_known_defect("the rebuild takes the space that clients need", depends_on_timing=True)
 def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(start_cluster):
     cluster = start_cluster(machine_count=14, disk_size_bytes=192 * MIB,
                             settings=("local.racks=7", "controller.machine_grace_period=10s"))
@@ -49,7 +48,6 @@ def test_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(star
 
 
 @pytest.mark.long
-@mark_known_defect("the rebuild takes the space that GC needs", depends_on_timing=True)
 def test_sustained_overwrites_succeed_after_the_loss_of_a_rack_that_cannot_be_rebuilt(start_cluster):
     cluster = start_cluster(machine_count=14, disk_size_bytes=192 * MIB,
                             settings=("local.racks=7", "controller.machine_grace_period=10s"))

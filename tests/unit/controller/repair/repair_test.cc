@@ -428,6 +428,54 @@ TEST(RepairTest, RebuildTakesTheClientsHeadroomOnlyAfterTheyHaveFilledTheCluster
   expect_full_recovery(cluster);
 }
 
+TEST(RepairTest, ClusterThatIsFullOfGarbageKeepsItsReserve) {
+  RepairCluster cluster(14, 2, kSmallMap);
+  cluster.get_service().set_garbage_estimator([] { return 0.1; });
+  cluster.write_chunks(20);
+  set_client_free_bytes(cluster, 28, false);
+  cluster.fail_disk(1);
+  EXPECT_FALSE(cluster.run_until_redundant(20s));
+  EXPECT_EQ(cluster.count_written_fragments(), 0);
+}
+
+// Returns the most bytes that a disk receives in a rebuild that cannot fit. Disks report their usage every 1.9 s, and
+// GC keeps free_bytes free on each for as long as it has garbage.
+uint64_t rebuild_beyond_free_space(uint64_t free_bytes, uint64_t garbage_bytes) {
+  constexpr uint64_t kCapacityBytes = 256 * kMiB;
+  PlacementSettings settings = kSmallMap;
+  settings.replan_interval = 250ms;
+  RepairCluster cluster(14, 1, settings);
+  const uint64_t used_bytes = kCapacityBytes - get_reserved_bytes(kCapacityBytes, wire::TRAFFIC_CLIENT) - free_bytes;
+  double garbage_fraction = 0;
+  uint64_t max_rebuilt_bytes = 0;
+  cluster.get_service().set_garbage_estimator([&] { return garbage_fraction; });
+  cluster.write_chunks(1000);
+  for (int report_index = 0; report_index < 30; ++report_index) {
+    const uint64_t mean_rebuilt_bytes = cluster.count_written_fragments() * RepairCluster::kFragmentBytes / 13;
+    const uint64_t collected_bytes = std::min(garbage_bytes, mean_rebuilt_bytes);
+    garbage_fraction = static_cast<double>(garbage_bytes - collected_bytes) / static_cast<double>(used_bytes);
+    for (uint32_t id = 1; id <= 14; ++id) {
+      const uint64_t rebuilt_bytes = cluster.get_disk(id).written_count * RepairCluster::kFragmentBytes;
+      max_rebuilt_bytes = std::max(max_rebuilt_bytes, rebuilt_bytes);
+      cluster.update_disk(id, [&](DiskEntry& disk) {
+        disk.capacity_bytes = kCapacityBytes;
+        disk.used_bytes = used_bytes + rebuilt_bytes - collected_bytes;
+      });
+    }
+    if (report_index == 0) cluster.fail_disk(1);
+    cluster.get_simulator().run_for(1900ms);
+  }
+  EXPECT_TRUE(cluster.get_service().get_summary().is_short_of_space);
+  return max_rebuilt_bytes;
+}
+
+TEST(RepairTest, RebuildThatCannotFitLeavesSlackForOverwrites) {
+  // Of 256 MiB, 6.25% are 16 MiB. With less than 24 MiB of slack, a third of it is available.
+  EXPECT_NEAR(rebuild_beyond_free_space(30 * kMiB, 0), 14 * kMiB, kMiB);
+  EXPECT_NEAR(rebuild_beyond_free_space(8 * kMiB, 22 * kMiB), 14 * kMiB, kMiB);
+  EXPECT_NEAR(rebuild_beyond_free_space(12 * kMiB, 0), 4 * kMiB, kMiB);
+}
+
 TEST(RepairTest, StripeThatLacks3FragmentsTakesTheClientsHeadroom) {
   RepairCluster cluster(12, 2, kSmallMap);
   cluster.write_chunks(1);
