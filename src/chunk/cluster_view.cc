@@ -16,7 +16,9 @@ constexpr size_t kMaxPagesInFlight = 8;
 }  // namespace
 
 ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller)
-    : runtime_(runtime), rpc_(rpc), controller_(controller) {}
+    : runtime_(runtime), rpc_(rpc), controller_(controller) {
+  (void)data_keys_.set_current_key(DataKey(Secret{1}));
+}
 
 Task<> ClusterView::run() {
   bool was_current = true;

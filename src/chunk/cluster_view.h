@@ -5,6 +5,7 @@
 
 #include "chunk/view_feed.h"
 #include "placement/placement_map.h"
+#include "protocol/data_key.h"
 #include "runtime/sync.h"
 
 namespace strew {
@@ -29,6 +30,8 @@ class ClusterView {
   const PlacementMap& get_map() const { return map_; }
   // The mean number of journals that append to a disk.
   double get_journals_per_disk() const { return journals_per_disk_; }
+  // Any thread may read the ring.
+  DataKeyRing& get_data_keys() { return data_keys_; }
 
   // Adopts a range that a node returned with a refusal, if it is newer than the map.
   void apply_range(const Range& range);
@@ -43,6 +46,7 @@ class ClusterView {
   ControllerClient& controller_;
   std::map<DiskId, wire::DiskInfo> disks_;
   PlacementMap map_;
+  DataKeyRing data_keys_;
   double journals_per_disk_ = 0;
   size_t up_disk_count_ = 0;
   // Its position is not the map's version, which apply_range can raise past changes that are still to be fetched.

@@ -8,6 +8,7 @@
 #include "node/heartbeat_sender.h"
 #include "node/repair/repair_worker.h"
 #include "node/sweeper.h"
+#include "protocol/data_key.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/node_methods.h"
 #include "protocol/view_methods.h"
@@ -28,6 +29,7 @@ struct Node::State {
   NodeSettings settings;
   RpcClient rpc{runtime, settings.cluster_key, settings.rpc};
   ControllerClient controller{rpc, settings.controller_addresses};
+  DataKeyRing data_keys{};
   DiskSet disks{runtime, settings};
   ChunkClientSettings reporter_settings{};
   DamageReporter damage_reporter{runtime, controller, reporter_settings};
@@ -77,6 +79,7 @@ const DiskSet& Node::get_disks() const { return state_->disks; }
 
 Task<Result<>> Node::run() {
   State& state = *state_;
+  (void)state.data_keys.set_current_key(DataKey(Secret{1}));
   state.disk_service.add_handlers(state.server);
   add_control_log_handlers(state.server, state.disks);
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));
