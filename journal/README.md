@@ -26,6 +26,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Device errors that do not fail a disk](design/device-errors.md)
 - [Disks that return with old content](design/disk-rollback.md)
 - [Encryption and access per volume](design/security.md)
+- [The data key outlives the cluster key](design/data-key.md)
 - [Erasure coding kernels and the fragment format](design/erasure_coding.md)
 - [Failure detection](design/failure-detection.md)
 - [Faults on real processes](design/fault-testing.md)

@@ -50,10 +50,11 @@ class NodeDriver {
  public:
   NodeDriver(Runtime& runtime, const json& options)
       : options_(options),
-        context_{runtime,
-                 {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())), Encryption::kNever},
-                 options.at("node_address"),
-                 options.at("code") == "clay" ? Code::kClay : Code::kReedSolomon} {}
+        context_{
+            runtime,
+            {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).front(), Encryption::kNever},
+            options.at("node_address"),
+            options.at("code") == "clay" ? Code::kClay : Code::kReedSolomon} {}
 
   Task<> run_measurements() {
     controller_.add_handler(kNodeHeartbeat, std::bind_front(&NodeDriver::handle_heartbeat, this));

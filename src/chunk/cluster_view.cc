@@ -15,10 +15,9 @@ constexpr size_t kMaxPagesInFlight = 8;
 
 }  // namespace
 
-ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller)
-    : runtime_(runtime), rpc_(rpc), controller_(controller) {
-  (void)data_keys_.set_current_key(DataKey(Secret{1}));
-}
+ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller,
+                         std::shared_ptr<DataKeyStore> data_key_store)
+    : runtime_(runtime), rpc_(rpc), controller_(controller), data_keys_(rpc, controller, std::move(data_key_store)) {}
 
 Task<> ClusterView::run() {
   bool was_current = true;
@@ -76,7 +75,12 @@ Task<Result<>> ClusterView::fetch_changes() {
                          static_cast<double>(std::max(up_disk_count_, kFragmentCount));
     if (reply.is_deferred()) co_return make_error(ErrorCode::kBusy, "the leader is sending the view to other gateways");
     if (!reply.relay_routes().empty()) CO_RETURN_IF_ERROR(co_await fetch_relayed_pages(reply));
-    if (!reply.has_more()) break;
+    if (reply.has_more()) continue;
+    if (reply.has_data_key_digest() && is_loaded()) data_keys_.start_sync(reply.data_key_digest());
+    if (reply.has_data_key_digest() && !is_loaded()) {
+      CO_RETURN_IF_ERROR(co_await data_keys_.sync_keys(reply.data_key_digest()));
+    }
+    break;
   }
   if (map_.is_complete()) is_loaded_.set();
   co_return direct_result;

@@ -5,18 +5,19 @@
 
 #include "chunk/view_feed.h"
 #include "placement/placement_map.h"
-#include "protocol/data_key.h"
+#include "protocol/data_key_client.h"
 #include "runtime/sync.h"
 
 namespace strew {
 
 class ClusterView {
  public:
-  ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller);
+  ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller,
+              std::shared_ptr<DataKeyStore> data_key_store = nullptr);
 
   // Polls the controller until it is cancelled.
   Task<> run();
-  // Waits until the map covers the whole ring.
+  // Waits until the map covers the whole ring, and the data keys are there. Without them no journal is opened.
   Task<> wait_until_loaded();
   bool is_loaded() const { return is_loaded_.is_set(); }
   // Fetches every change that was committed before the call. Concurrent calls share their requests.
@@ -31,7 +32,7 @@ class ClusterView {
   // The mean number of journals that append to a disk.
   double get_journals_per_disk() const { return journals_per_disk_; }
   // Any thread may read the ring.
-  DataKeyRing& get_data_keys() { return data_keys_; }
+  DataKeyRing& get_data_keys() { return data_keys_.get_ring(); }
 
   // Adopts a range that a node returned with a refusal, if it is newer than the map.
   void apply_range(const Range& range);
@@ -46,7 +47,7 @@ class ClusterView {
   ControllerClient& controller_;
   std::map<DiskId, wire::DiskInfo> disks_;
   PlacementMap map_;
-  DataKeyRing data_keys_;
+  DataKeyClient data_keys_;
   double journals_per_disk_ = 0;
   size_t up_disk_count_ = 0;
   // Its position is not the map's version, which apply_range can raise past changes that are still to be fetched.

@@ -247,11 +247,17 @@ Result<Config> parse_config(std::string_view text, std::string_view source_name)
   return config;
 }
 
+Result<> load_cluster_keys(Config& config) {
+  ASSIGN_OR_RETURN(config.cluster_keys, read_key_file(config.directory / config.key_file));
+  config.cluster_key.bytes = config.cluster_keys.front();
+  return {};
+}
+
 Result<Config> load_config(const Path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   ASSIGN_OR_RETURN(Config config, parse_config(text, path.native()));
   config.directory = path.parent_path();
-  ASSIGN_OR_RETURN(config.cluster_key.bytes, read_key_file(config.directory / config.key_file));
+  RETURN_IF_ERROR(load_cluster_keys(config));
   return config;
 }
 

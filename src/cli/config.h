@@ -56,14 +56,16 @@ struct Config {
   CertificateFiles etcd_files;
   LocalSettings local;
 
-  Path directory;          // Of the config file. Relative paths start there.
-  ClusterKey cluster_key;  // Its bytes are read from key_file by load_config.
+  Path directory;                    // Of the config file. Relative paths start there.
+  ClusterKey cluster_key;            // Its bytes are the first of cluster_keys.
+  std::vector<Secret> cluster_keys;  // The lines of key_file.
 };
 
 // source_name is for error messages.
 Result<Config> parse_config(std::string_view text, std::string_view source_name);
 // Reads the config file and its key file.
 Result<Config> load_config(const Path& path);
+Result<> load_cluster_keys(Config& config);
 // Settings that have their default value appear as comments.
 std::string format_config(Config config);
 

@@ -36,6 +36,10 @@ Result<> initialize_cluster(const InitOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(create_key_file(directory / config.key_file));
   RETURN_IF_ERROR(write_text_file(config_path, format_config(config)));
   print_object(format, {{"config", config_path}, {"key_file", directory / config.key_file}});
+  fmt::print(stderr,
+             "Back up {}. The disks are encrypted, and their data is lost if this file and the data-keys files of all\n"
+             "machines are lost. Whoever takes a whole machine has these files too.\n",
+             (directory / config.key_file).native());
   return {};
 }
 

@@ -1,7 +1,8 @@
-// The cluster key on disk, as 64 hexadecimal digits, and the HTTP API's token. No error message quotes either.
+// The key files, and the HTTP API's token. No error message quotes a key or a token.
 #pragma once
 
 #include "cli/files.h"
+#include "protocol/data_key_store.h"
 #include "rpc/message.h"
 
 namespace strew {
@@ -10,7 +11,10 @@ namespace strew {
 Result<> create_key_file(const Path& path);
 // Both refuse a file to which users outside its owner and group have access.
 Result<std::string> read_private_file(const Path& path);
-Result<Secret> read_key_file(const Path& path);
+// Returns at least one key, the active one first.
+Result<std::vector<Secret>> read_key_file(const Path& path);
+// Opens the file of the data keys, and adds the wrapping keys of cluster_keys.
+Result<std::shared_ptr<DataKeyStore>> open_data_key_file(const Path& path, const std::vector<Secret>& cluster_keys);
 
 std::string encode_secret(const Secret& secret);
 

@@ -487,6 +487,9 @@ class CommandLine {
       command.add_option("--name", role_.name, "Unique among the processes of this role [default: the host name]");
       add_address(command, "--listen", role_.listen_address, "HOST:PORT for the cluster's own traffic")->required();
       add_address(command, "--advertise", role_.advertised_address, "Where others connect [default: --listen]");
+      command
+          .add_option("--state-directory", role_.state_directory, "For its copy of the data key, and a gateway's ID")
+          ->type_name("DIR");
       command.add_option("--emulation-file", role_.emulation_file, "For tests: apply the faults in this file")
           ->type_name("FILE");
       return command;
@@ -507,8 +510,6 @@ class CommandLine {
                   "Listen beyond loopback without TLS, which lets every client open every volume")
         ->excludes("--nbd-tls");
     gateway.add_option("--vhost-directory", role_.vhost_directory, "Also serve vhost-user-blk, on sockets there")
-        ->type_name("DIR");
-    gateway.add_option("--state-directory", role_.state_directory, "For its ID, which outlives its name and address")
         ->type_name("DIR");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
     gateway

@@ -1,5 +1,6 @@
 #include "cli/roles.h"
 
+#include <absl/strings/str_replace.h>
 #include <systemd/sd-daemon.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include "cli/gateway_state.h"
 #include "cli/gateway_threads.h"
 #include "cli/iteration_profile.h"
+#include "cli/key_file.h"
 #include "cli/node_state.h"
 #include "controller/controller.h"
 #include "erasure/self_test.h"
@@ -65,6 +67,10 @@ Result<Settings> complete_settings(Settings settings, const Config& config, cons
                    choose_advertised_address(options.listen_address, options.advertised_address, "--advertise"));
   settings.cluster_key = config.cluster_key;
   settings.controller_addresses = config.controller_addresses;
+  if (!options.state_directory.empty()) {
+    ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.state_directory));
+    ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(directory / "data-keys", config.cluster_keys));
+  }
   return settings;
 }
 
@@ -321,6 +327,11 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   if (config.etcd_endpoints.empty())
     return make_error(ErrorCode::kInvalidArgument, "cluster.etcd_endpoints is not set");
   ASSIGN_OR_RETURN(ControllerSettings settings, complete_settings(config.controller, config, options));
+  // Without this file, cluster.key would be the only way to the data key.
+  if (settings.data_key_store == nullptr) {
+    const Path path = config.directory / ("data-keys-" + absl::StrReplaceAll(settings.name, {{"/", "-"}}));
+    ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(path, config.cluster_keys));
+  }
   ASSIGN_OR_RETURN(const auto api_credentials, load_api_credentials(config, options.api_listen_address));
   ASSIGN_OR_RETURN(const TlsCredentials etcd_credentials, load_etcd_client_credentials(config));
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));

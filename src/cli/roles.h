@@ -13,6 +13,7 @@ struct RoleOptions {
   std::string listen_address;
   std::string advertised_address;  // listen_address if empty.
   std::string emulation_file;
+  std::string state_directory;  // For the data keys, and a gateway's ID. Empty for none.
 
   // Node.
   std::vector<std::string> disk_paths;
@@ -27,7 +28,6 @@ struct RoleOptions {
   bool requires_nbd_tls = false;
   bool allows_nbd_plaintext = false;  // Beyond loopback.
   std::string vhost_directory;        // Empty for no vhost-user sockets.
-  std::string state_directory;        // Empty for no ID.
   std::vector<uint32_t> benchmark_disks;
 
   // Controller.

@@ -6,6 +6,7 @@
 #include "controller/http/command_order.h"
 #include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
+#include "controller/keys/data_key_table.h"
 #include "controller/membership/slowness_detector.h"
 #include "controller/membership/version_monitor.h"
 #include "controller/repair/placement_service.h"
@@ -59,6 +60,7 @@ struct ControlState {
   LogReplicator replicator{runtime, rpc, store, registry, nodes};
   StateVerifier verifier{runtime, store, replicator};
   HolderManager holders{runtime, store, registry, disks, nodes, replicator};
+  DataKeyTable data_keys{runtime, settings, store, registry};
   FailureDetector detector;
   SlownessDetector slowness{runtime, registry};
   SweepRecordTable sweep_records;

@@ -9,6 +9,7 @@
 #include "protocol/api_methods.h"
 #include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
+#include "protocol/key_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
@@ -38,6 +39,7 @@ class Controller::State {
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
                  kApi, kSyncSnapshots, kCheckCredentials, kReportClients, kReportLoss, kLocateSnapshots, kGetMapPage);
+    add_handlers(kSyncDataKeys);
   }
 
   Task<Result<>> run() {

@@ -187,6 +187,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.store.open(std::move(decoded.stored)));
   if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
+  CO_RETURN_IF_ERROR(co_await state_.data_keys.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
@@ -249,6 +250,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   }
   CO_RETURN_IF_ERROR(co_await state_.store.sync(kHolderQuorumTimeout));
   response.set_control_version(state_.store.get_copied_version());
+  if (has_map()) response.set_data_key_digest(state_.data_keys.get_digest());
   co_return response;
 }
 
@@ -340,6 +342,10 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
   co_return {};
 }
 
+Task<Result<wire::SyncDataKeysResponse>> LeaderTerm::handle(const wire::SyncDataKeysRequest& request) {
+  return state_.data_keys.sync_keys(request);
+}
+
 Task<Result<wire::GetSweepRecordsResponse>> LeaderTerm::handle(const wire::GetSweepRecordsRequest& request) {
   const uint64_t cursor = request.term() == state_.store.get_term() ? request.cursor() : 0;
   auto response = request.first_volume() != 0 ? state_.sweep_records.get_rotation_page(request.first_volume())
@@ -358,6 +364,7 @@ Task<Result<wire::Empty>> LeaderTerm::handle(const wire::PublishSweepRecordsRequ
 Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClusterViewRequest& request) {
   wire::GetClusterViewResponse response = state_.view.get_changes(request, state_.journals.get_journals().size());
   response.set_active_cluster_version(state_.registry.get_active_version());
+  response.set_data_key_digest(state_.data_keys.get_digest());
   co_return response;
 }
 

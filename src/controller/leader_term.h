@@ -111,6 +111,7 @@ class LeaderTerm {
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
 
   Task<Result<wire::NodeHeartbeatResponse>> handle(wire::NodeHeartbeatRequest& request);
+  Task<Result<wire::SyncDataKeysResponse>> handle(const wire::SyncDataKeysRequest& request);
   Task<Result<wire::GetSweepRecordsResponse>> handle(const wire::GetSweepRecordsRequest& request);
   Task<Result<wire::Empty>> handle(const wire::PublishSweepRecordsRequest& request);
   Task<Result<wire::GetClusterViewResponse>> handle(const wire::GetClusterViewRequest& request);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,14 @@
 
 namespace strew {
 
+class DataKeyStore;
+
 struct ControllerSettings {
   std::string name;
   std::string listen_address;
   std::string advertised_address;
   ClusterKey cluster_key;
+  std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
   std::vector<std::string> controller_addresses;
 
   // The first map is built once this many machines have registered, and none has for registration_quiet_period.

@@ -12,6 +12,8 @@
 
 namespace strew {
 
+class DataKeyStore;
+
 struct GatewaySettings {
   std::string name;
   uint64_t id = 0;  // Outlives restarts and names, and is shared by the threads. With 0, the name identifies it.
@@ -22,6 +24,7 @@ struct GatewaySettings {
   std::string nbd_listen_address;  // Empty for no NBD listener.
   std::string nbd_advertised_address;
   ClusterKey cluster_key;
+  std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
   std::vector<std::string> controller_addresses;
   // How long a write is retried before it fails with a retryable error.
   Duration write_timeout = 20s;

@@ -56,6 +56,7 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
   }
   cluster_id_ = reply->cluster_id();
   runtime_.get_version_gate().record_active_version(reply->active_cluster_version());
+  if (reply->has_data_key_digest()) data_keys_.start_sync(reply->data_key_digest());
   disks_.apply_membership(*reply);
   peers_.apply_heartbeat_reply(*reply);
   refuse_disks_of_other_clusters();

@@ -6,18 +6,20 @@
 #include "node/disk_set.h"
 #include "node/peer_monitor.h"
 #include "protocol/controller_client.h"
+#include "protocol/data_key_client.h"
 
 namespace strew {
 
 class HeartbeatSender {
  public:
   HeartbeatSender(Runtime& runtime, const NodeSettings& settings, DiskSet& disks, ControllerClient& controller,
-                  PeerMonitor& peers)
+                  PeerMonitor& peers, DataKeyClient& data_keys)
       : runtime_(runtime),
         settings_(settings),
         disks_(disks),
         controller_(controller),
         peers_(peers),
+        data_keys_(data_keys),
         start_id_(runtime.generate_random()) {}
 
   Task<> run();
@@ -35,6 +37,7 @@ class HeartbeatSender {
   DiskSet& disks_;
   ControllerClient& controller_;
   PeerMonitor& peers_;
+  DataKeyClient& data_keys_;
   uint64_t start_id_;
   std::string cluster_id_;  // From the first reply.
   size_t refusal_count_ = 0;

@@ -8,7 +8,6 @@
 #include "node/heartbeat_sender.h"
 #include "node/repair/repair_worker.h"
 #include "node/sweeper.h"
-#include "protocol/data_key.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/node_methods.h"
 #include "protocol/view_methods.h"
@@ -29,14 +28,15 @@ struct Node::State {
   NodeSettings settings;
   RpcClient rpc{runtime, settings.cluster_key, settings.rpc};
   ControllerClient controller{rpc, settings.controller_addresses};
-  DataKeyRing data_keys{};
+  // A node decrypts nothing. It keeps a copy of the keys for a leader that has lost them.
+  DataKeyClient data_key_client{rpc, controller, settings.data_key_store};
   DiskSet disks{runtime, settings};
   ChunkClientSettings reporter_settings{};
   DamageReporter damage_reporter{runtime, controller, reporter_settings};
   DiskService disk_service{runtime, disks, damage_reporter};
   RepairWorker repair_worker{runtime, rpc, disk_service, settings.repair};
   PeerMonitor peer_monitor{runtime, settings, rpc, repair_worker};
-  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor};
+  HeartbeatSender heartbeat_sender{runtime, settings, disks, controller, peer_monitor, data_key_client};
   Sweeper sweeper{runtime, settings, disks, controller};
   MapRelay map_relay{runtime, rpc, controller};
   RpcServer server{runtime, settings.cluster_key, settings.rpc};
@@ -79,7 +79,6 @@ const DiskSet& Node::get_disks() const { return state_->disks; }
 
 Task<Result<>> Node::run() {
   State& state = *state_;
-  (void)state.data_keys.set_current_key(DataKey(Secret{1}));
   state.disk_service.add_handlers(state.server);
   add_control_log_handlers(state.server, state.disks);
   state.server.add_handler(kReconcile, std::bind_front(&RepairWorker::reconcile, &state.repair_worker));

@@ -13,11 +13,14 @@
 
 namespace strew {
 
+class DataKeyStore;
+
 struct NodeSettings {
   std::string name;
   std::string listen_address;
   std::string advertised_address;
   ClusterKey cluster_key;
+  std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
   std::vector<std::string> controller_addresses;
   std::vector<std::string> disk_paths;
   std::string rack;  // Empty for none.

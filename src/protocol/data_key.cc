@@ -6,8 +6,8 @@ namespace strew {
 
 DataKey::DataKey(const Secret& key_secret)
     : secret(key_secret),
-      id(DataKeyId{std::max(boost::endian::load_little_u32(derive_secret(secret, "strew data key id v1").data()), 1U)}) {
-}
+      id(DataKeyId{
+          std::max(boost::endian::load_little_u32(derive_secret(secret, "strew data key id v1").data()), 1U)}) {}
 
 Result<const DataKey*> DataKeyRing::get_current_key() const {
   if (const DataKey* key = current_key_) return key;

@@ -2,6 +2,7 @@
 
 #include "protocol/api_methods.h"
 #include "protocol/journal_methods.h"
+#include "protocol/key_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
@@ -39,6 +40,7 @@ RequestPolicy get_request_policy(uint16_t method_number) {
       return {.request_class = kGatewayLiveness, .consistency = kConfirmedIfRefused};
     case kCheckCredentials.number:  // The gateway repeats the check in each new term.
       return {.request_class = kPoll, .consistency = kConfirmedIfRefused};
+    case kSyncDataKeys.number:    // A committed key stays valid, and the digest shows later ones.
     case kGetClusterView.number:  // Nodes refuse a request that is based on an outdated map.
     case kGetMapPage.number:
       return {.request_class = kPoll, .consistency = kCommitted};

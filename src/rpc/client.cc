@@ -295,6 +295,8 @@ TimePoint RpcClient::get_handshake_end_time(const std::string& address, Channel 
 
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }
 
+const ClusterKey& RpcClient::get_cluster_key() const { return state_->key; }
+
 Runtime& RpcClient::get_runtime() const { return state_->runtime; }
 
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,

@@ -52,6 +52,7 @@ class RpcClient {
   TimePoint get_handshake_end_time(const std::string& address, Channel channel) const;
   const LinkScheduler& get_link() const;
   Runtime& get_runtime() const;
+  const ClusterKey& get_cluster_key() const;
 
  private:
   struct State;

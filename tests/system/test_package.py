@@ -23,6 +23,7 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
     for role in ("node", "gateway", "controller"):
         unit = (root / f"lib/systemd/system/strew-{role}.service").read_text()
         assert f"ExecStart=/usr/bin/strew {role} " in unit and f"EnvironmentFile=/etc/default/strew-{role}" in unit
+        assert f"--state-directory /var/lib/strew-{role} " in unit and f"StateDirectory=strew-{role}" in unit
         assert f"/etc/default/strew-{role}" in (root / "DEBIAN/conffiles").read_text().split()
         sample_options = set(re.findall(r"--[\w-]+", (root / f"etc/default/strew-{role}").read_text()))
         assert sample_options and sample_options <= set(run_tool(binary, "complete", role).split())

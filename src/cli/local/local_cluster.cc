@@ -66,7 +66,8 @@ Result<> create_config(const Path& directory, const LocalCluster::Overrides& ove
   RETURN_IF_ERROR(assign_ports(directory, config));
   RETURN_IF_ERROR(create_key_file(directory / config.key_file));
   if (const LocalLayout layout(directory, config); layout.has_etcd_tls()) {
-    ASSIGN_OR_RETURN(config.cluster_key.bytes, read_key_file(directory / config.key_file));
+    config.directory = directory;
+    RETURN_IF_ERROR(load_cluster_keys(config));
     RETURN_IF_ERROR(create_etcd_certificate(config, layout.get_etcd_certificate_directory()));
   }
   return write_text_file(directory / kConfigFileName, format_config(config));

@@ -67,7 +67,8 @@ ProcessPlan LocalLayout::plan_process(const Path& program, Role role, uint32_t i
           .role = role,
           .address = address,
           .arguments = {program, std::string(get_role_name(role)), "--config", get_config_path(), "--name", name,
-                        "--listen", address, "--emulation-file", get_emulation_path()},
+                        "--listen", address, "--emulation-file", get_emulation_path(), "--state-directory",
+                        directory_ / name},
           .log_path = directory_ / "logs" / (name + ".log"),
           .pid_path = directory_ / "run" / (name + ".pid")};
 }
@@ -132,7 +133,6 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
                      {"--nbd-listen", settings_.nbd_transport == "unix" ? get_unix_address(plan.name)
                                                                         : get_address(nbd_offset + index)});
     append_arguments(plan.arguments, {"--vhost-directory", get_vhost_directory(directory_, plan.name)});
-    append_arguments(plan.arguments, {"--state-directory", directory_ / plan.name});
     if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }
   return plans;

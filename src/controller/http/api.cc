@@ -44,6 +44,7 @@ Json describe_status(const ControlState& state) {
           {"is_writable", report.is_writable},
           {"is_full", report.is_full},
           {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
+          {"data_key_ids", state.data_keys.list_key_ids()},
           {"leader", state.settings.name},
           {"version", get_version()},
           {"term", state.store.get_term()},

@@ -43,6 +43,9 @@ class HealthAssessment {
       if (volume->get_record().loss().retained_serial() != 0) continue;
       add_problem(Health::kDegraded, "{}", describe_pending_rewrite(*volume));
     }
+    if (const Result<> unwrapped = state_.data_keys.check_unwrapped(); !unwrapped) {
+      add_problem(Health::kUnavailable, "{}", unwrapped.error().message);
+    }
     check_machine_counts();
     check_tolerated_failures();
     check_unchecked_volumes();

@@ -225,6 +225,7 @@ RoleSettings SimulatedCluster::complete_settings(RoleSettings settings, const Cl
   settings.name = member.process.name;
   settings.listen_address = settings.advertised_address = settings.name + ":1";
   settings.cluster_key = kSimulatedClusterKey;
+  settings.data_key_store = member.data_key_store;
   settings.controller_addresses = list_controller_addresses(settings_);
   return settings;
 }

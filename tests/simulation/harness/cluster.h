@@ -13,6 +13,7 @@
 #include "gateway/gateway.h"
 #include "node/node.h"
 #include "protocol/controller_client.h"
+#include "protocol/data_key_store.h"
 #include "runtime/simulator/metadata_store.h"
 #include "runtime/simulator/simulator.h"
 #include "tests/simulation/harness/durability_monitor.h"
@@ -56,6 +57,7 @@ struct ClusterMember {
   Gateway* gateway = nullptr;               // While a gateway runs.
   ClusterVersionInterval cluster_versions;  // Those of the build that its next start uses.
   std::optional<Error> exit_error;          // Of a controller that has stopped because of its cluster versions.
+  std::shared_ptr<DataKeyStore> data_key_store = std::make_shared<DataKeyStore>();  // Outlives restarts, as its file.
 };
 
 // Tests that drive sessions themselves listen on the advertised port.

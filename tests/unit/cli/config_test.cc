@@ -100,7 +100,7 @@ TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
   const std::string path = directory.get_path("key");
   ASSERT_TRUE(create_key_file(path));
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
-  const Secret key = get_value(read_key_file(path));
+  const std::vector<Secret> key = get_value(read_key_file(path));
   ASSERT_TRUE(create_key_file(path));
   EXPECT_EQ(get_value(read_key_file(path)), key);
   std::filesystem::permissions(path, std::filesystem::perms{0644});
@@ -110,7 +110,7 @@ TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
 TEST(KeyFileTest, ErrorDoesNotQuoteAMalformedKey) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(write_text_file(directory.get_path("key"), std::string(63, '7')));
-  const Result<Secret> key = read_key_file(directory.get_path("key"));
+  const auto key = read_key_file(directory.get_path("key"));
   ASSERT_FALSE(key);
   EXPECT_THAT(key.error().message, testing::Not(HasSubstr("7777777")));
 }

@@ -1,0 +1,54 @@
+#include "protocol/data_key_client.h"
+
+#include "protocol/key_methods.h"
+
+namespace strew {
+
+DataKeyClient::DataKeyClient(RpcClient& rpc, ControllerClient& controller, std::shared_ptr<DataKeyStore> store)
+    : rpc_(rpc),
+      controller_(controller),
+      store_(store ? std::move(store) : std::make_shared<DataKeyStore>()),
+      background_syncs_(rpc.get_runtime()) {
+  const std::vector<DataKeyCopy> copies = store_->list_copies();
+  for (const DataKeyCopy& copy : copies) {
+    if (copy.cluster_id == copies.back().cluster_id) (void)ring_.add_key(copy.key);
+  }
+}
+
+Task<Result<>> DataKeyClient::sync_keys(uint64_t leader_digest) {
+  if (digest_ == leader_digest) co_return {};
+  Result<> result = co_await exchange_keys();
+  if (!result && !is_unanswered(result) && std::exchange(logged_failure_, result.error().message) != logged_failure_) {
+    rpc_.get_runtime().get_logger().error("data_key_unavailable cause={:?}", logged_failure_);
+  }
+  co_return result;
+}
+
+void DataKeyClient::start_sync(uint64_t leader_digest) {
+  if (digest_ == leader_digest || background_syncs_.get_task_count() > 0) return;
+  background_syncs_.spawn(sync_keys(leader_digest));
+}
+
+Task<Result<>> DataKeyClient::exchange_keys() {
+  const WrappingKey wrapping_key = WrappingKey::derive_from(rpc_.get_cluster_key().bytes);
+  CO_RETURN_IF_ERROR(store_->add_wrapping_key(wrapping_key));
+  wire::SyncDataKeysRequest request;
+  request.set_wrapping_key_id(wrapping_key.id);
+  for (const DataKeyCopy& copy : store_->list_copies()) {
+    *request.add_copies() = wrapping_key.wrap_key(copy.key, copy.cluster_id);
+  }
+  CO_ASSIGN_OR_RETURN(const wire::SyncDataKeysResponse reply, co_await controller_.call(kSyncDataKeys, request));
+  for (const wire::WrappedDataKey& wrapped : reply.keys()) {
+    CO_ASSIGN_OR_RETURN(const DataKey key, store_->unwrap_key(wrapped));
+    // The key is durable in the control state, so a full root file system does not stop this process.
+    if (const Result<> stored = store_->add_copy(wrapped); !stored) {
+      rpc_.get_runtime().get_logger().warn("data_key_not_stored cause={:?}", stored.error().message);
+    }
+    CO_RETURN_IF_ERROR(wrapped.key_id() == reply.keys(0).key_id() ? ring_.set_current_key(key) : ring_.add_key(key));
+  }
+  digest_ = reply.digest();
+  logged_failure_.clear();
+  co_return {};
+}
+
+}  // namespace strew

@@ -1,0 +1,35 @@
+// Keeps a node's or a gateway's DataKeyRing equal to the leader's keys, and returns the keys that a leader lacks.
+#pragma once
+
+#include <memory>
+
+#include "protocol/controller_client.h"
+#include "protocol/data_key_store.h"
+#include "runtime/sync.h"
+
+namespace strew {
+
+class DataKeyClient {
+ public:
+  // The ring starts with the store's copies, of which none is current. store may be null.
+  DataKeyClient(RpcClient& rpc, ControllerClient& controller, std::shared_ptr<DataKeyStore> store);
+
+  DataKeyRing& get_ring() { return ring_; }
+  // Calls the leader unless leader_digest is that of its last reply.
+  Task<Result<>> sync_keys(uint64_t leader_digest);
+  // As sync_keys(), in the background. A failure is retried by a later call.
+  void start_sync(uint64_t leader_digest);
+
+ private:
+  Task<Result<>> exchange_keys();
+
+  RpcClient& rpc_;
+  ControllerClient& controller_;
+  std::shared_ptr<DataKeyStore> store_;
+  DataKeyRing ring_;
+  std::optional<uint64_t> digest_;
+  std::string logged_failure_;
+  TaskScope background_syncs_;
+};
+
+}  // namespace strew
