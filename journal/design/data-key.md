@@ -23,6 +23,7 @@ says that no stored data depends on that key. An operator who follows it minutes
 - **A gateway's view is not loaded without the keys.** No journal opens before that, so one condition keeps takeovers, GC and sweep records away from data that they cannot read.
 - **No process polls.** Views and heartbeat replies carry an 8-byte digest, and a process makes one call per start.
 - **Nodes keep a copy although they decrypt nothing.** The three control machines can be lost together. Nodes have the cluster key anyway, so the copy exposes nothing new.
+- **Standbys fetch a copy too.** At first they kept only wrapping keys. If a standby's file was the last one, the leader could not use it, and health stayed `unavailable`.
 - **AES key wrap** has no nonce, so wrapping again is idempotent, and it detects a wrong key. XTS does not.
 
 ## Limits

@@ -8,6 +8,7 @@
 #include "controller/store/election.h"
 #include "protocol/api_methods.h"
 #include "protocol/conversions.h"
+#include "protocol/data_key_client.h"
 #include "protocol/journal_methods.h"
 #include "protocol/key_methods.h"
 #include "protocol/membership_methods.h"
@@ -44,6 +45,10 @@ class Controller::State {
 
   Task<Result<>> run() {
     CO_RETURN_IF_ERROR(server_.listen(settings_.listen_address));
+    ControllerClient leader(rpc_, settings_.controller_addresses);
+    DataKeyClient data_keys(rpc_, leader, settings_.data_key_store);
+    TaskScope key_fetch(runtime_);
+    key_fetch.spawn(data_keys.fetch_controller_copy());
     for (;;) {
       Standby standby(runtime_, metadata_);
       TaskScope following(runtime_);

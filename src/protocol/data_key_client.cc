@@ -29,11 +29,17 @@ void DataKeyClient::start_sync(uint64_t leader_digest) {
   background_syncs_.spawn(sync_keys(leader_digest));
 }
 
-Task<Result<>> DataKeyClient::exchange_keys() {
+Task<> DataKeyClient::fetch_controller_copy() {
+  constexpr Duration kRetryDelay = 500ms;
+  while (!co_await exchange_keys(/*is_from_controller=*/true)) co_await sleep_for(kRetryDelay);
+}
+
+Task<Result<>> DataKeyClient::exchange_keys(bool is_from_controller) {
   const WrappingKey wrapping_key = WrappingKey::derive_from(rpc_.get_cluster_key().bytes);
   CO_RETURN_IF_ERROR(store_->add_wrapping_key(wrapping_key));
   wire::SyncDataKeysRequest request;
   request.set_wrapping_key_id(wrapping_key.id);
+  request.set_is_from_controller(is_from_controller);
   for (const DataKeyCopy& copy : store_->list_copies()) {
     *request.add_copies() = wrapping_key.wrap_key(copy.key, copy.cluster_id);
   }

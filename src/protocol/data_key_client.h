@@ -1,4 +1,4 @@
-// Keeps a node's or a gateway's DataKeyRing equal to the leader's keys, and returns the keys that a leader lacks.
+// Keeps a process's DataKeyRing equal to the leader's keys, and returns the keys that a leader lacks.
 #pragma once
 
 #include <memory>
@@ -19,9 +19,11 @@ class DataKeyClient {
   Task<Result<>> sync_keys(uint64_t leader_digest);
   // As sync_keys(), in the background. A failure is retried by a later call.
   void start_sync(uint64_t leader_digest);
+  // For a controller, which sees no digest. It returns once the leader has a key, and has confirmed it.
+  Task<> fetch_controller_copy();
 
  private:
-  Task<Result<>> exchange_keys();
+  Task<Result<>> exchange_keys(bool is_from_controller = false);
 
   RpcClient& rpc_;
   ControllerClient& controller_;

@@ -11,8 +11,8 @@ from key_steps import get_data_key_ids, list_key_files, overwrite_cluster_key, r
 from support import assert_fully_redundant, create_filled_load
 
 
-def remove_key_files(cluster, role=""):
-    for path in list_key_files(cluster, role):
+def remove_key_files(cluster):
+    for path in list_key_files(cluster):
         path.unlink()
 
 
@@ -28,17 +28,19 @@ def fill_and_crash(cluster):
         run.stop()
     key_ids = get_data_key_ids(cluster)
     assert len(key_ids) == 1
-    wait_until(lambda: [read_stored_key_ids(path) for role in ("node", "gateway")
-                        for path in list_key_files(cluster, role)] == [key_ids] * 13, "all processes have a copy")
+    wait_until(lambda: [read_stored_key_ids(path) for path in list_key_files(cluster)] == [key_ids] * 16,
+               "all processes have a copy")
     cluster.kill_processes(cluster.get_pids())
     return load, key_ids
 
 
 @pytest.mark.parametrize("kept_role", ["controller", "node"])
-def test_overwritten_cluster_key_keeps_the_data_if_one_role_has_its_files(cluster, kept_role):
+def test_overwritten_cluster_key_keeps_the_data_if_one_process_has_its_file(cluster, kept_role):
+    kept_name = min(cluster.get_pids(kept_role).keys() - {cluster.get_status()["leader"]})
     load, key_ids = fill_and_crash(cluster)
-    for role in {"controller", "node", "gateway"} - {kept_role}:
-        remove_key_files(cluster, role)
+    for path in list_key_files(cluster):
+        if path.parent.name != kept_name:
+            path.unlink()
     cluster = overwrite_cluster_key(cluster)
     cluster.start()
     load.verify_volumes()

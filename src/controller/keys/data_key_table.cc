@@ -82,9 +82,6 @@ Task<Result<>> DataKeyTable::store_keys() {
     is_changed |= replaced != wrappings.end();
     wrappings.erase(replaced, wrappings.end());
     STREW_CHECK(!wrappings.empty());
-    if (const Result<> stored = key_store_->add_copy(wrappings[0]); !stored) {
-      runtime_.get_logger().warn("data_key_not_stored cause={:?}", stored.error().message);
-    }
   }
   if (is_changed) store_.stage_put(kDataKeysKey, record_);
   co_return {};
@@ -110,6 +107,7 @@ Task<Result<wire::SyncDataKeysResponse>> DataKeyTable::sync_keys(const wire::Syn
     adopt_key(*key);
   }
   if (record_.keys().empty()) {
+    if (request.is_from_controller()) co_return make_error(ErrorCode::kNotFound, "the cluster has no data key yet");
     Secret secret{};
     runtime_.fill_secure_random(secret);
     runtime_.count_event("controller.data_key_created");
