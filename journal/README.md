@@ -99,6 +99,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Bugs and reviews
 
+- [The hedge budget never refilled](bugs/hedge-budget-never-refilled.md)
 - [Status counted what it had not verified](bugs/status-before-a-first-answer.md)
 - [`loss list` omitted a new clone of a damaged snapshot](bugs/clone-of-a-damaged-snapshot-was-not-listed.md)
 - [`loss revert` undid an acknowledged trim](bugs/loss-revert-undid-a-trim.md)

@@ -42,11 +42,13 @@ Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_bl
 
 Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index, BlockRun run,
                                                 wire::TrafficClass traffic_class) {
+  HedgePolicy& policy = get_policy(run.block_count, traffic_class);
+  policy.record_request();
   if (!context_.view.is_loaded()) (void)co_await refresh_range(chunk.id.position, 0);
   for (size_t version_count = 1;; ++version_count) {
     const std::optional<Range> range = context_.view.get_map().find_range(chunk.id.position);
     if (!range) co_return make_error(ErrorCode::kUnavailable, "the placement map is not loaded yet");
-    FragmentRead read(context_, get_policy(run.block_count, traffic_class), chunk, *range, index, run, traffic_class);
+    FragmentRead read(context_, policy, chunk, *range, index, run, traffic_class);
     co_await read.obtain_targets();
     Result<Buffer> stored = read.take_result();
     if (stored) {

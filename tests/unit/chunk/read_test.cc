@@ -184,6 +184,18 @@ TEST_F(ChunkRead, PausedNodeStallsNoReadWithoutAController) {
   EXPECT_LT(latencies.back(), 100ms);
 }
 
+// The initial budget covers 32 hedges, and 100 reads earn another.
+TEST_F(ChunkRead, TimelyReadsRefillTheHedgeBudget) {
+  FakeNode& node = cluster.nodes[2];
+  for (size_t round = 0; round < 64; ++round) {
+    run_load(100, 1ms);
+    const Duration service_time = std::exchange(node.service_time, 20ms);
+    ASSERT_LT(expect_read(8), 10ms) << round;
+    node.service_time = service_time;
+    cluster.simulator.run_for(20ms);
+  }
+}
+
 TEST_F(ChunkRead, HandshakeThatOutlastsTheHedgeDelayCausesNoHedge) {
   run_load(1000, 1ms);
   cluster.simulator.get_network().reset_connections(cluster.nodes[2].process);
