@@ -4,14 +4,14 @@ set -euo pipefail
 
 build_packages=(
   ccache clang-19 cmake lld-19 ninja-build pkg-config protobuf-compiler
-  libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libgmock-dev
+  libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libgcrypt20-dev libgmock-dev
   libgtest-dev libipsec-mb-dev libisal-dev libmimalloc-dev libnbd-dev libprotobuf-dev librapidcheck-dev libspdlog-dev
   libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev prometheus-cpp-dev
   dpkg-dev etcd-server file libnbd-bin python3
 )
 test_packages=(
   clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy shellcheck spin gcc
-  python3-libnbd python3-libvirt python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist
+  python3-cryptography python3-libnbd python3-libvirt python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist
   busybox-static chromium cpio curl e2fsprogs etcd-client fio iproute2 jq libvirt-daemon openssl prometheus
   qemu-system-x86 qemu-utils
 )

@@ -40,7 +40,8 @@ Buffer TargetLoad::get_fragment(uint32_t range_index, uint32_t sequence, uint32_
   CachedChunk& cached = cached_chunks_.at(range_index)[sequence % kCachedChunksPerRange];
   const std::scoped_lock lock(cached.mutex);
   if (std::exchange(cached.sequence, sequence) != sequence) {
-    cached.fragments = get_codec(context_.code).encode_chunk(get_chunk(range_index, sequence), {cached.data});
+    cached.fragments =
+        get_codec(context_.code).encode_chunk(get_chunk(range_index, sequence), {cached.data}, DataKey(Secret{}));
   }
   return cached.fragments.at(fragment_index);
 }
@@ -69,7 +70,7 @@ Task<Result<Message<wire::FenceRangeResponse>>> TargetLoad::list_range(Message<w
 
 Task<Result<Message<wire::Empty>>> TargetLoad::read_fragments(Message<wire::ReadFragmentRequest> request) {
   const wire::ReadFragmentRequest& body = request.body;
-  Message<wire::Empty> response;
+  Message<wire::Empty> response{.is_payload_ciphertext = true};
   const auto append_runs = [&](const wire::ChunkId& id) {
     const Buffer fragment = get_fragment(id.position(), id.sequence(), body.fragment_index());
     for (int index = 0; index < body.block_runs_size(); index += 2) {

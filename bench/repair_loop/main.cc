@@ -1,5 +1,5 @@
-// Measures the passes over the bytes of a Clay repair without RPCs, schedulers or clients: read, encrypt, send over
-// loopback TCP, receive, decrypt, decode, check and write. That is the lower bound of a rebuild's processor cost.
+// Measures the passes over the bytes of a Clay repair without RPCs, schedulers or clients: read, authenticate, send
+// over loopback TCP, receive, verify, decode, check and write. That is the lower bound of a rebuild's processor cost.
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -18,6 +18,8 @@ struct Options {
   size_t thread_count = 4;
   size_t file_mib = 192;
   double seconds = 4;
+  Protection protection = Protection::kGmac;
+  bool is_direct = false;
 };
 
 struct Connection {
@@ -68,9 +70,9 @@ Result<> run_benchmark(const Options& options) {
   }
   std::deque<RepairLoop> loops;
   for (size_t index = 0; index < connections.size(); ++index) {
-    loops.emplace_back(stream, std::move(connections[index].input),
+    loops.emplace_back(stream, options.protection, std::move(connections[index].input),
                        std::move(connections[(index + 1) % connections.size()].output));
-    RETURN_IF_ERROR(loops.back().create_file(options.data_directory, options.file_mib * kMiB));
+    RETURN_IF_ERROR(loops.back().create_file(options.data_directory, options.file_mib * kMiB, options.is_direct));
   }
   RETURN_IF_ERROR(run_loops(loops, options.seconds / 4));  // The warm-up.
   const std::clock_t start_clock = std::clock();
@@ -93,6 +95,11 @@ int main(int argument_count, char** arguments) {
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 256));
   app.add_option("--file-mib", options.file_mib, "for each thread")->check(CLI::Range(4, 65536));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.1, 3600.0));
+  const std::map<std::string, strew::Protection> protections{{"encryption", strew::Protection::kEncryption},
+                                                             {"gmac", strew::Protection::kGmac},
+                                                             {"target-mac", strew::Protection::kTargetMac}};
+  app.add_option("--protection", options.protection)->transform(CLI::CheckedTransformer(protections));
+  app.add_flag("--direct", options.is_direct, "opens the files with O_DIRECT");
   CLI11_PARSE(app, argument_count, arguments);
   const strew::Result<> result = strew::run_benchmark(options);
   if (!result) fmt::print(stderr, "{}\n", result.error().message);

@@ -50,7 +50,7 @@ class Comparison {
     const double start_seconds = get_cpu_seconds();
     for (size_t index = 0; index < chunk_count; ++index) {
       fragments_ = {};
-      fragments_ = codec_.encode_chunk(chunk_, {input_.slice(index * chunk_bytes, chunk_bytes)});
+      fragments_ = codec_.encode_chunk(chunk_, {input_.slice(index * chunk_bytes, chunk_bytes)}, DataKey(Secret{}));
     }
     const double seconds = get_cpu_seconds() - start_seconds;
     fmt::print("  encode {:.2f} GB/s\n", static_cast<double>(chunk_count * chunk_bytes) / seconds / 1e9);

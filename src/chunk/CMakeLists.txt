@@ -1,1 +1,1 @@
-strew_add_library(chunk strew_protocol)
+strew_add_library(chunk strew_protocol gcrypt)

@@ -102,6 +102,15 @@ Setting bind_encryption(std::string_view name, Encryption& field) {
   });
 }
 
+Setting bind_ciphertext_transport(std::string_view name, bool& has_double_encryption) {
+  const auto parse = [](const std::string& text) -> Result<bool> {
+    if (text == "authenticated" || text == "encrypted") return text == "encrypted";
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of authenticated, encrypted", text);
+  };
+  return bind_scalar(name, has_double_encryption, parse,
+                     [](bool is_encrypted) { return quote_string(is_encrypted ? "encrypted" : "authenticated"); });
+}
+
 Setting bind_addresses(std::string_view name, Texts& field,
                        Result<Address> (*parse)(std::string_view) = parse_address) {
   const auto assign = [&field, parse](const Texts& texts) -> Result<> {
@@ -125,6 +134,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_addresses("cluster.api_addresses", config.api_addresses),
       bind_addresses("cluster.etcd_endpoints", config.etcd_endpoints, parse_http_endpoint),
       bind_encryption("cluster.encryption", config.cluster_key.encryption),
+      bind_ciphertext_transport("cluster.ciphertext_transport", config.cluster_key.has_double_encryption),
       bind_text("cluster.log_level", config.log_level, {"debug", "info", "warning", "error"}),
       bind_count("cluster.busy_poll_us", config.busy_poll_us, 0, 10'000),
       bind_count("controller.initial_machine_count", config.controller.initial_machine_count, kMinMachineCount,

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/scope_exit.h"
+#include "chunk/codec/block_cipher.h"
 #include "cli/allocation/block_cache.h"
 #include "cli/allocator.h"
 #include "cli/api_server.h"
@@ -144,6 +145,7 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
   block_role_signals();
   block_signals({SIGPIPE});
   RETURN_IF_ERROR(run_coding_self_test());
+  RETURN_IF_ERROR(run_cipher_self_test());
   ASSIGN_OR_RETURN(std::unique_ptr<LinuxRuntime> runtime, options.emulation_file.empty()
                                                               ? LinuxRuntime::create(name)
                                                               : create_emulation<Emulation>(name, options));

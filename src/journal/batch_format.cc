@@ -1,8 +1,8 @@
 #include "journal/batch_format.h"
 
 #include <boost/endian/conversion.hpp>
-#include <ranges>
 
+#include "chunk/codec/block_cipher.h"
 #include "erasure/checksum.h"
 #include "erasure/reed_solomon.h"
 #include "erasure/self_test.h"
@@ -43,7 +43,39 @@ StripePointers split_into_bodies(const Buffer& stripe) {
   return pointers;
 }
 
-Buffer encode_header(const BatchHeader& header, std::span<const Record> records, Bytes data_bodies) {
+// The blocks of a batch's data records are numbered in the order of the records.
+BlockTweak make_batch_tweak(const BatchHeader& header, uint32_t block_index) {
+  return {header.sequence, static_cast<uint32_t>(std::to_underlying(header.journal)), block_index};
+}
+
+// Writes the payloads of either the records that are in the header, or the others. Returns their end.
+uint8_t* write_payloads(const BatchHeader& header, std::span<const Record> records, const DataKey* key,
+                        bool is_for_header, uint8_t* output) {
+  uint32_t block_index = 0;
+  for (const Record& record : records) {
+    if (is_in_header(record.type, header) != is_for_header) continue;
+    if (key != nullptr && record.type == RecordType::kData) {
+      BlockCipher(*key, CipherDomain::kJournal)
+          .encrypt_blocks(make_batch_tweak(header, block_index), record.payload.span(), output);
+      block_index += record.payload.size() / kBlockBytes;
+    } else {
+      std::ranges::copy(record.payload, output);
+    }
+    output += record.payload.size();
+  }
+  return output;
+}
+
+uint64_t count_payload_bytes(const BatchHeader& header, std::span<const Record> records, bool is_for_header) {
+  uint64_t size_bytes = 0;
+  for (const Record& record : records) {
+    if (is_in_header(record.type, header) == is_for_header) size_bytes += record.payload.size();
+  }
+  return size_bytes;
+}
+
+Buffer encode_header(const BatchHeader& header, std::span<const Record> records, const DataKey* key,
+                     Bytes data_bodies) {
   wire::BatchHeader message;
   if (header.format_version > 1) message.set_data_checksum(compute_checksum(data_bodies));
   message.set_format_version(header.format_version);
@@ -54,6 +86,7 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
   if (header.has_markers()) message.set_quorum_end(header.quorum_end);
   message.set_has_inline_data(header.has_inline_data);
   message.set_is_low_rate(header.is_low_rate);
+  message.set_key_id(std::to_underlying(header.key_id));
   for (const Record& record : records) {
     const std::array<uint64_t, kValuesPerRecord> values{
         std::to_underlying(record.type) | (record.is_rewrite ? kRewriteFlag : 0),
@@ -68,10 +101,10 @@ Buffer encode_header(const BatchHeader& header, std::span<const Record> records,
       message.add_write_tags(tag.id);
     }
     message.mutable_records()->Add(values.begin(), values.end());
-    if (is_in_header(record.type, header)) {
-      *message.mutable_index_payloads() += to_string_view(record.payload.span());
-    }
   }
+  std::string& payloads = *message.mutable_index_payloads();
+  payloads.resize(count_payload_bytes(header, records, true));
+  write_payloads(header, records, key, true, reinterpret_cast<uint8_t*>(payloads.data()));
   return serialize_message(message);
 }
 
@@ -95,20 +128,12 @@ bool decode_tags(const wire::BatchHeader& message, std::span<Record> records) {
   return true;
 }
 
-}  // namespace
-
-EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records) {
-  auto coded_records =
-      std::views::filter(records, [&](const Record& record) { return !is_in_header(record.type, header); });
-  uint64_t payload_bytes = 0;
-  for (const Record& record : coded_records) payload_bytes += record.payload.size();
-  const size_t body_bytes = get_body_bytes(header, payload_bytes);
+EncodedBatch encode_slices(const BatchHeader& header, std::span<const Record> records, const DataKey* key) {
+  const size_t body_bytes = get_body_bytes(header, count_payload_bytes(header, records, false));
   const size_t data_bytes = header.get_data_count() * body_bytes;
   const Buffer stripe = Buffer::allocate(kFragmentCount * body_bytes);
-  uint8_t* cursor = stripe.data();
-  for (const Record& record : coded_records) cursor = std::copy_n(record.payload.data(), record.payload.size(), cursor);
-  std::fill(cursor, stripe.data() + data_bytes, 0);
-  const Buffer encoded_header = encode_header(header, records, stripe.span().first(data_bytes));
+  std::fill(write_payloads(header, records, key, false, stripe.data()), stripe.data() + data_bytes, 0);
+  const Buffer encoded_header = encode_header(header, records, key, stripe.span().first(data_bytes));
   compute_bodies(header, split_into_bodies(stripe), body_bytes, header.get_data_indexes(), ~header.get_data_indexes());
 
   const uint32_t header_checksum = compute_checksum(encoded_header.span());
@@ -122,6 +147,18 @@ EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> rec
     slices[index] = {prefix, encoded_header, body};
   }
   return slices;
+}
+
+}  // namespace
+
+EncodedBatch encode_batch(BatchHeader header, std::span<const Record> records, const DataKey& key) {
+  STREW_CHECK(header.format_version >= 4);
+  header.key_id = key.id;
+  return encode_slices(header, records, &key);
+}
+
+EncodedBatch encode_stored_batch(const BatchHeader& header, std::span<const Record> stored_records) {
+  return encode_slices(header, stored_records, nullptr);
 }
 
 Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice) {
@@ -159,7 +196,8 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
                            message.format_version(),
                            message.quorum_end(),
                            message.has_inline_data(),
-                           message.is_low_rate()};
+                           message.is_low_rate(),
+                           DataKeyId{message.key_id()}};
   if (parsed.is_low_rate && parsed.format_version < 4) return make_corruption("is coded 3+9 before version 4");
   if (parsed.quorum_end > sequence || (parsed.has_markers() && parsed.quorum_end < parsed.commit)) {
     return make_corruption("has a quorum_end that is not between its commit and its sequence");
@@ -186,7 +224,7 @@ Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t ind
   if (indexes_.any() &&
       (payload_sizes != payload_sizes_ || message.format_version() != header_.format_version ||
        parsed.has_inline_data != header_.has_inline_data || parsed.is_low_rate != header_.is_low_rate ||
-       !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
+       parsed.key_id != header_.key_id || !std::ranges::equal(records, records_, {}, &Record::type, &Record::type))) {
     return make_corruption("has other records than the earlier slices");
   }
   if (indexes_.none() && index_payload_bytes > 0)
@@ -244,7 +282,7 @@ FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
   return missing;
 }
 
-std::vector<Record> BatchSlices::decode_records() const {
+std::vector<Record> BatchSlices::decode_stored_records() const {
   STREW_CHECK(indexes_.any());
   const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
   const Buffer data = Buffer::allocate(header_.get_data_count() * body_bytes);
@@ -266,6 +304,22 @@ std::vector<Record> BatchSlices::decode_records() const {
     }
     if (!record.is_lost) record.payload = data.slice(offset, size_bytes);
     offset += size_bytes;
+  }
+  return records;
+}
+
+Result<std::vector<Record>> BatchSlices::decode_records(const DataKeyRing& keys) const {
+  if (header_.key_id == DataKeyId{}) return decode_stored_records();
+  ASSIGN_OR_RETURN(const DataKey* key, keys.get_key(header_.key_id));
+  std::vector<Record> records = decode_stored_records();
+  const BlockCipher cipher(*key, CipherDomain::kJournal);
+  uint32_t block_index = 0;
+  for (Record& record : records) {
+    if (record.type != RecordType::kData) continue;
+    // A coded payload is in a buffer of this call, and an inline one in that of the slices.
+    if (header_.has_inline_data) record.payload = Buffer::copy_from(record.payload.span());
+    cipher.decrypt_blocks(make_batch_tweak(header_, block_index), record.payload.span(), record.payload.data());
+    block_index += record.blocks.get_count();
   }
   return records;
 }

@@ -2,6 +2,9 @@
 //
 // Only the blocks of data records are erasure-coded. Every slice has a whole copy of the other records, which locate
 // stored chunks. So a batch that cannot be decoded loses no more than its own blocks.
+//
+// The blocks are encrypted before they are coded or copied, so slices are verified, decoded and made again without a
+// key.
 #pragma once
 
 #include <array>
@@ -9,6 +12,7 @@
 
 #include "erasure/low_rate_code.h"
 #include "journal/record.h"
+#include "protocol/data_key.h"
 
 namespace strew {
 
@@ -24,6 +28,7 @@ struct BatchHeader {
   uint64_t quorum_end = commit;
   bool has_inline_data = false;  // Every slice has a whole copy of the data records too.
   bool is_low_rate = false;      // The data is coded 3+9 instead of 8+4, and 12 slices in one lane replace a marker.
+  DataKeyId key_id{};            // It is 0 if the data records are in plaintext, as they are before version 4.
 
   size_t get_data_count() const { return is_low_rate ? kLowRateDataCount : kDataFragmentCount; }
   FragmentSet get_data_indexes() const { return {(1U << get_data_count()) - 1}; }
@@ -39,7 +44,10 @@ inline uint64_t get_coded_bytes(const Record& record) {
          record.tags.size() * sizeof(WriteTag) * kDataFragmentCount;
 }
 
-EncodedBatch encode_batch(const BatchHeader& header, std::span<const Record> records);
+// Encrypts the data records, and sets the stored header's key_id.
+EncodedBatch encode_batch(BatchHeader header, std::span<const Record> records, const DataKey& key);
+// For the header and the records that BatchSlices has returned. The result equals the writer's slices.
+EncodedBatch encode_stored_batch(const BatchHeader& header, std::span<const Record> stored_records);
 
 // The valid slices of one batch that have been found so far.
 class BatchSlices {
@@ -57,8 +65,11 @@ class BatchSlices {
   // These two need one slice. The records have no payload.
   const BatchHeader& get_header() const { return header_; }
   const std::vector<Record>& get_record_headers() const { return records_; }
-  // Needs one slice. Unless the batch is decodable, a record is lost if a part of it is in a missing slice.
-  std::vector<Record> decode_records() const;
+  // Needs one slice. Unless the batch is decodable, a record is lost if a part of it is in a missing slice. The
+  // payloads are as they are stored.
+  std::vector<Record> decode_stored_records() const;
+  // The same, with the data records decrypted. Returns kUnavailable if keys lacks the batch's key.
+  Result<std::vector<Record>> decode_records(const DataKeyRing& keys) const;
 
  private:
   // Fills in the data bodies, and returns those that are neither stored nor decoded to what the writer sent.

@@ -156,7 +156,9 @@ void Journal::seal_batch(Batch& batch) {
                            .quorum_end = sealed.quorum_end,
                            .has_inline_data = batch.rule == CommitRule::kQuorum && batch.data_bytes > 0,
                            .is_low_rate = batch.rule == CommitRule::kAllSlicesOrMarker};
-  batch.slices = encode_batch(header, batch.records);
+  const Result<const DataKey*> key = services_.view.get_data_keys().get_current_key();
+  STREW_CHECK(key.has_value());  // A journal opens only with a loaded view.
+  batch.slices = encode_batch(header, batch.records, **key);
   batch.seal_time = services_.runtime.now();
   if (last_batch_has_records_) {
     const Duration interval = settings_.get_commit_interval();

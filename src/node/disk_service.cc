@@ -85,29 +85,34 @@ Task<Result<Disk*>> DiskService::find_readable_disk(DiskId id) {
 Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::ReadFragmentRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
   CO_RETURN_IF_ERROR(check_traffic_class(request.body.traffic_class()));
-  Message<wire::Empty> response;
+  Message<wire::Empty> response{.is_payload_ciphertext = true};
+  const auto append_blocks = [&](StoredBlocks& stored) {
+    std::ranges::move(stored.pieces, std::back_inserter(response.payload));
+    response.is_payload_ciphertext &= stored.is_encrypted;
+  };
   const int further_count = request.body.further_chunks_size();
   if (further_count == 0) {
-    CO_ASSIGN_OR_RETURN(response.payload, co_await read_runs(*disk, request, request.body.chunk()));
+    CO_ASSIGN_OR_RETURN(StoredBlocks stored, co_await read_runs(*disk, request, request.body.chunk()));
+    append_blocks(stored);
     co_return response;
   }
   if (further_count >= kMaxChunksPerRead) {
     co_return make_error(ErrorCode::kInvalidArgument, "further_chunks has {} entries, and the limit is {}",
                          further_count, kMaxChunksPerRead - 1);
   }
-  std::vector<Task<Result<BufferChain>>> reads;
+  std::vector<Task<Result<StoredBlocks>>> reads;
   reads.push_back(read_runs(*disk, request, request.body.chunk()));
   for (const wire::ChunkId& chunk : request.body.further_chunks()) reads.push_back(read_runs(*disk, request, chunk));
-  for (Result<BufferChain>& stored : co_await await_all(std::move(reads))) {
+  for (Result<StoredBlocks>& stored : co_await await_all(std::move(reads))) {
     if (!stored) co_return std::unexpected(std::move(stored.error()));
-    std::ranges::move(*stored, std::back_inserter(response.payload));
+    append_blocks(*stored);
   }
   co_return response;
 }
 
-Task<Result<BufferChain>> DiskService::read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
-                                                 const wire::ChunkId& chunk) {
-  Result<BufferChain> stored = co_await disk.get_fragments().read(request.body, chunk, request.is_cancelled);
+Task<Result<StoredBlocks>> DiskService::read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
+                                                  const wire::ChunkId& chunk) {
+  Result<StoredBlocks> stored = co_await disk.get_fragments().read(request.body, chunk, request.is_cancelled);
   // A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
   if (has_error(stored, ErrorCode::kCorrupt)) {
     co_await runtime_.get_main_thread().run(

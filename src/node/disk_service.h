@@ -37,8 +37,8 @@ class DiskService : public LocalFragmentService {
   Task<Result<Message<wire::RenewLeaseResponse>>> renew_lease(Message<wire::RenewLeaseRequest> request);
   Task<Result<Message<wire::RecoverLaneResponse>>> recover_lane(Message<wire::RecoverLaneRequest> request);
   Task<Result<Disk*>> find_readable_disk(DiskId id);
-  Task<Result<BufferChain>> read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
-                                      const wire::ChunkId& chunk);
+  Task<Result<StoredBlocks>> read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
+                                       const wire::ChunkId& chunk);
   Task<Result<Disk*>> find_lane_member(const wire::LaneTarget& target);
   Result<Disk*> check_lane_member(const wire::LaneTarget& target) const;
 

@@ -314,7 +314,8 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
                              .code = method_number,
                              .call_id = state_->next_call_id++};
     BufferChain payload = options.is_idempotent ? options.payload : std::exchange(options.payload, {});
-    CO_RETURN_IF_ERROR(connection->stream.append_message(header, request, std::move(payload), {options.flow}));
+    CO_RETURN_IF_ERROR(connection->stream.append_message(
+        header, request, std::move(payload), {.flow = options.flow, .is_ciphertext = options.is_payload_ciphertext}));
     PendingCall call(*connection, header, response);
     call.flow = options.flow;
     if (header.is_bulk && options.response_bytes > 0) {

@@ -28,6 +28,7 @@ struct CallOptions {
   bool is_idempotent = false;
   // If not null, it is set whenever the timeout restarts. Not for Channel::kBackground, whose calls change threads.
   TimePoint* progress_time = nullptr;
+  bool is_payload_ciphertext = false;  // As in Message.
 };
 
 // Any thread of the runtime may call, and each has its own connections.

@@ -55,6 +55,9 @@ class FrameStream : private Socket {
  private:
   Task<Result<size_t>> receive(Buffer destination) override;
   Task<Result<>> send(BufferChain data) override { return socket_->send(std::move(data)); }
+  Task<Result<>> send_with_ciphertext(BufferChain data, CiphertextRanges ranges) override {
+    return socket_->send_with_ciphertext(std::move(data), std::move(ranges));
+  }
 
   Task<Result<>> read_frames(FrameHandler handle_frame, size_t max_unsent_bytes);
   // Handles a frame whose content has been read.

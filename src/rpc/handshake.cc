@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::string_view kMagic = "STREWRPC";
 constexpr size_t kTlsFlagOffset = kMagic.size() + sizeof(kRpcVersion);
+constexpr uint8_t kRequiresTls = 1;
+constexpr uint8_t kRequiresDoubleEncryption = 2;
 constexpr size_t kChannelOffset = kTlsFlagOffset + 1;
 constexpr size_t kMinVersionOffset = kChannelOffset + 1;
 constexpr size_t kMaxVersionOffset = kMinVersionOffset + 1;
@@ -41,12 +43,16 @@ ClusterVersionInterval get_offered_versions(Runtime& runtime) {
   return {std::clamp(gate.get_active_version(), supported.min, supported.max), supported.max};
 }
 
-Buffer make_greeting(Runtime& runtime, const Socket& socket, Encryption encryption, Channel channel) {
+Buffer make_greeting(Runtime& runtime, const Socket& socket, const ClusterKey& key, Channel channel) {
   Buffer greeting = Buffer::allocate(kGreetingBytes);
   std::ranges::copy(to_bytes(kMagic), greeting.data());
   boost::endian::store_little_u32(greeting.data() + kMagic.size(), kRpcVersion);
+  const bool requires_tls =
+      key.encryption == Encryption::kAlways || (key.encryption == Encryption::kRemote && !socket.is_local());
+  // OpenSSL's record layer, which a processor without AES-NI uses, has no integrity-only records.
+  const bool requires_double_encryption = key.has_double_encryption || !TrafficKey::is_supported();
   greeting.data()[kTlsFlagOffset] =
-      encryption == Encryption::kAlways || (encryption == Encryption::kRemote && !socket.is_local()) ? 1 : 0;
+      (requires_tls ? kRequiresTls : 0) | (requires_double_encryption ? kRequiresDoubleEncryption : 0);
   greeting.data()[kChannelOffset] = std::to_underlying(channel);
   const ClusterVersionInterval versions = get_offered_versions(runtime);
   greeting.data()[kMinVersionOffset] = versions.min;
@@ -82,7 +88,9 @@ Result<> check_common_version(Runtime& runtime, const Buffer& peer_greeting) {
 }
 
 struct Greetings {
-  bool requires_tls() const { return server.data()[kTlsFlagOffset] != 0 || client.data()[kTlsFlagOffset] != 0; }
+  bool has_flag(uint8_t flag) const {
+    return ((server.data()[kTlsFlagOffset] | client.data()[kTlsFlagOffset]) & flag) != 0;
+  }
   Secret derive_value(const ClusterKey& key, std::string_view purpose) const {
     return derive_secret(key.bytes,
                          fmt::format("{}{}{}", purpose, to_string_view(server.span()), to_string_view(client.span())));
@@ -97,18 +105,20 @@ Result<> check_proof(const Buffer& actual, const Secret& expected) {
   return make_error(ErrorCode::kUnauthenticated, "authentication failed: the peer has a different cluster key");
 }
 
-TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket) {
+TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket, const Greetings& greetings) {
   static const TlsContext context = TlsContext::create_without_certificate();
   runtime.count_event("rpc.tls_started");
   socket = std::make_unique<TlsSocket>(std::move(socket), context);
-  return static_cast<TlsSocket&>(*socket);
+  auto& tls_socket = static_cast<TlsSocket&>(*socket);
+  if (!greetings.has_flag(kRequiresDoubleEncryption)) tls_socket.allow_integrity_only_records();
+  return tls_socket;
 }
 
 Task<Result<Greetings>> exchange_proofs_as_client(Runtime& runtime, Socket* socket, const ClusterKey& key,
                                                   Channel channel) {
   Greetings greetings;
   CO_ASSIGN_OR_RETURN(greetings.server, co_await receive_greeting(*socket));
-  greetings.client = make_greeting(runtime, *socket, key.encryption, channel);
+  greetings.client = make_greeting(runtime, *socket, key, channel);
   CO_RETURN_IF_ERROR(
       co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value(key, "client"))}));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
@@ -118,7 +128,7 @@ Task<Result<Greetings>> exchange_proofs_as_client(Runtime& runtime, Socket* sock
 }
 
 Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* socket, const ClusterKey& key) {
-  Greetings greetings{.server = make_greeting(runtime, *socket, key.encryption, Channel::kForeground)};
+  Greetings greetings{.server = make_greeting(runtime, *socket, key, Channel::kForeground)};
   CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
   CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
@@ -146,12 +156,13 @@ Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>&
   CO_ASSIGN_OR_RETURN(const Greetings greetings,
                       co_await await_with_deadline(exchange_proofs_as_client(runtime, socket.get(), key, channel),
                                                    limits.proof_deadline));
-  if (!greetings.requires_tls()) co_return {};
+  if (!greetings.has_flag(kRequiresTls)) co_return {};
   TaskScope slot(co_await get_executor());
   if (limits.tls_slots != nullptr) slot.spawn(hold_tls_slot(co_await limits.tls_slots->acquire()));
   const Secret tls_key = greetings.derive_value(key, "tls");
-  co_return co_await await_with_deadline(wrap_in_tls(runtime, socket).handshake_as_client(kTlsIdentity, tls_key),
-                                         runtime.now() + limits.tls_timeout);
+  co_return co_await await_with_deadline(
+      wrap_in_tls(runtime, socket, greetings).handshake_as_client(kTlsIdentity, tls_key),
+      runtime.now() + limits.tls_timeout);
 }
 
 Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
@@ -160,11 +171,11 @@ Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<S
       const Greetings greetings,
       co_await await_with_deadline(exchange_proofs_as_server(runtime, socket.get(), key), limits.proof_deadline));
   const auto channel = static_cast<Channel>(greetings.client.data()[kChannelOffset]);
-  if (!greetings.requires_tls()) co_return channel;
+  if (!greetings.has_flag(kRequiresTls)) co_return channel;
   const auto find_key = [tls_key = greetings.derive_value(key, "tls")](std::string_view /*identity*/) {
     return tls_key;
   };
-  CO_RETURN_IF_ERROR(co_await await_with_deadline(wrap_in_tls(runtime, socket).handshake_as_server(find_key),
+  CO_RETURN_IF_ERROR(co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_server(find_key),
                                                   runtime.now() + limits.tls_timeout));
   co_return channel;
 }

@@ -19,6 +19,9 @@ enum class Encryption : uint8_t { kRemote, kAlways, kNever };
 struct ClusterKey {
   Secret bytes{};
   Encryption encryption = Encryption::kRemote;
+  // TLS also encrypts payloads that are ciphertext. That gives recorded traffic forward secrecy against a later theft
+  // of the data key. It is off because it makes a repair about 15% costlier (journal/design/encryption-at-rest.md).
+  bool has_double_encryption = false;
 };
 
 // Ties a method number to its protobuf request and response types.
@@ -38,6 +41,9 @@ struct Message {
   BufferChain payload;
   // In a request, for a handler on the connection's thread: becomes true when the caller stops waiting.
   const bool* is_cancelled = nullptr;
+  // A data key has encrypted all client data in the payload, so TLS need only authenticate it. A
+  // receiver does not learn it.
+  bool is_payload_ciphertext = false;
 };
 
 }  // namespace strew

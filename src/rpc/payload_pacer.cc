@@ -13,6 +13,9 @@ constexpr size_t kMaxExpectedBytes = 2 * kGiB;
 // Above the sequence of any request's payload. A write completes work whose reads are done, so it goes first.
 constexpr uint64_t kFirstResponseSequence = uint64_t{1} << 63;
 
+// An integrity-only record costs its receiver one more system call, which takes as long as encrypting this much.
+constexpr size_t kMinCiphertextPieceBytes = 16 * kKiB;
+
 // A piece waits for about three loop iterations at each end, and a loop delay is half of one.
 constexpr int kLoopDelaysPerEnd = 6;
 
@@ -50,6 +53,7 @@ Result<> PayloadPacer::offer_payload(const FrameHeader& header, BufferChain payl
   OutgoingTransfer& transfer = outgoing_[header.call_id];
   transfer.payload = std::move(payload);
   transfer.on_sent = std::move(options.on_sent);
+  transfer.is_ciphertext = options.is_ciphertext;
   transfer.size = header.payload_bytes;
   transfer.schedule.start_transfer(egress_, header, options.flow);
   return {};
@@ -86,7 +90,12 @@ Task<> PayloadPacer::send_granted_bytes(uint32_t call_id, TrafficScheduler::Tran
     const size_t piece_size = permit.get_size();
     OutgoingTransfer& transfer = outgoing_.at(call_id);
     append_header(FrameType::kPiece, call_id, piece_size);
-    for (Buffer& part : slice_chain(transfer.payload, transfer.sent_bytes, piece_size)) writer_.append(std::move(part));
+    BufferChain piece = slice_chain(transfer.payload, transfer.sent_bytes, piece_size);
+    if (transfer.is_ciphertext && piece_size >= kMinCiphertextPieceBytes) {
+      writer_.append_ciphertext(std::move(piece));
+    } else {
+      for (Buffer& part : piece) writer_.append(std::move(part));
+    }
     transfer.sent_bytes += piece_size;
     size -= piece_size;
     if (transfer.schedule.ticket) transfer.schedule.ticket->record_service(transfer.size - transfer.sent_bytes);

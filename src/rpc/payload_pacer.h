@@ -26,6 +26,7 @@ namespace strew {
 struct OfferOptions {
   FlowId flow = 0;
   std::function<void()> on_sent;  // Called after the last piece.
+  bool is_ciphertext = false;     // As Message::is_payload_ciphertext.
 };
 
 class PayloadPacer {
@@ -93,6 +94,7 @@ class PayloadPacer {
     Schedule schedule;
     BufferChain payload;  // Empty once withdrawn.
     std::function<void()> on_sent;
+    bool is_ciphertext = false;
     size_t size = 0;
     size_t granted_bytes = 0;
     size_t sent_bytes = 0;

@@ -94,7 +94,9 @@ class RpcServer {
     request.is_cancelled = call.get_cancellation_flag();
     Result<Message<Response>> response = co_await handler(std::move(request));
     if (!response) co_return call.send_error(response.error());
-    if (!call.send_response(response->body, std::move(response->payload))) co_await call.wait_until_sent();
+    if (!call.send_response(response->body, std::move(response->payload), response->is_payload_ciphertext)) {
+      co_await call.wait_until_sent();
+    }
   }
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);

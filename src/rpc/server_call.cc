@@ -67,7 +67,7 @@ Task<bool> ServerCall::wait_until_ready(BufferChain& payload) {
   co_return !is_cancelled_;
 }
 
-bool ServerCall::send_response(const google::protobuf::MessageLite& body, BufferChain payload) {
+bool ServerCall::send_response(const google::protobuf::MessageLite& body, BufferChain payload, bool is_ciphertext) {
   has_succeeded_ = true;
   if (is_cancelled_) {
     send_cancellation();
@@ -81,7 +81,8 @@ bool ServerCall::send_response(const google::protobuf::MessageLite& body, Buffer
   const auto notify_call = [connection = connection_.get(), call_id = request_.call_id] {
     if (ServerCall* call = connection->find_bulk_call(call_id)) call->changed_.notify_all();
   };
-  const Result<> appended = stream.append_message(header, body, std::move(payload), {demand_.flow, notify_call});
+  const Result<> appended =
+      stream.append_message(header, body, std::move(payload), {demand_.flow, notify_call, is_ciphertext});
   if (!appended) send_error(appended.error());
   // The bodies of a controller's responses have no bound that a demand could state.
   const size_t body_bytes = body.GetCachedSize();

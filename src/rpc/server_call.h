@@ -35,7 +35,7 @@ class ServerCall : public ListHook {
   // Waits for credit and for a paced payload. Returns false if the call was cancelled, and has then answered it.
   Task<bool> wait_until_ready(BufferChain& payload);
   // Returns whether the call may end without wait_until_sent.
-  bool send_response(const google::protobuf::MessageLite& body, BufferChain payload);
+  bool send_response(const google::protobuf::MessageLite& body, BufferChain payload, bool is_ciphertext);
   void send_error(const Error& error);
   Task<> wait_until_sent();
 

@@ -21,6 +21,12 @@ namespace strew {
 
 enum class PeerState : uint8_t { kConnected, kClosed, kUnreachable };
 
+struct CiphertextRange {
+  size_t offset = 0;
+  size_t size_bytes = 0;
+};
+using CiphertextRanges = absl::InlinedVector<CiphertextRange, 1>;
+
 // A byte stream. At most one receive and one send are outstanding. A cancelled one ends the use of its direction.
 class Socket {
  public:
@@ -34,6 +40,10 @@ class Socket {
   virtual void interrupt_receive() {}
   // Sends all of data.
   virtual Task<Result<>> send(BufferChain data) = 0;
+  // As send. The ranges of data are ascending and are ciphertext, so a socket that encrypts may only authenticate them.
+  virtual Task<Result<>> send_with_ciphertext(BufferChain data, CiphertextRanges /*ranges*/) {
+    return send(std::move(data));
+  }
   // Afterwards any one thread of the runtime may use the socket. Requires that no operation is outstanding.
   virtual Task<> release_thread() { co_return; }
   // For moving the connection to another runtime. It is -1 unless this is a plain socket of the operating system.

@@ -78,6 +78,11 @@ void StreamWriter::append(Buffer data) {
   appended_.notify_all();
 }
 
+void StreamWriter::append_ciphertext(BufferChain data) {
+  ciphertext_ranges_.push_back({unsent_bytes_ - sending_bytes_, get_total_size(data)});
+  for (Buffer& part : data) append(std::move(part));
+}
+
 void StreamWriter::queue_scratch() {
   if (scratch_used_ == 0) return;
   queue_.push_back(scratch_.slice(0, scratch_used_));
@@ -90,9 +95,10 @@ Task<Result<>> StreamWriter::run() {
     while (unsent_bytes_ == 0) co_await appended_.wait();
     co_await defer_until_idle();
     queue_scratch();
-    const size_t size = unsent_bytes_;
-    CO_RETURN_IF_ERROR(co_await socket_.send(std::exchange(queue_, {})));
-    unsent_bytes_ -= size;
+    sending_bytes_ = unsent_bytes_;
+    CO_RETURN_IF_ERROR(
+        co_await socket_.send_with_ciphertext(std::exchange(queue_, {}), std::exchange(ciphertext_ranges_, {})));
+    unsent_bytes_ -= std::exchange(sending_bytes_, 0);
     sent_.notify_all();
   }
 }

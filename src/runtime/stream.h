@@ -49,6 +49,8 @@ class StreamWriter {
   // Appends size bytes, which the caller fills before it next suspends.
   MutableBytes append_uninitialized(size_t size);
   void append(Buffer data);
+  // For bytes that may travel without further encryption.
+  void append_ciphertext(BufferChain data);
 
   // Sends until the socket fails.
   Task<Result<>> run();
@@ -64,6 +66,8 @@ class StreamWriter {
   Buffer scratch_;  // Collects small items. The first scratch_used_ bytes are not in queue_ yet.
   size_t scratch_used_ = 0;
   size_t unsent_bytes_ = 0;
+  size_t sending_bytes_ = 0;            // The part of unsent_bytes_ that has left queue_.
+  CiphertextRanges ciphertext_ranges_;  // Of queue_.
   Condition appended_;
   Condition sent_;
 };

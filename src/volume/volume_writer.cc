@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/deadline.h"
+#include "chunk/codec/block_cipher.h"
 #include "volume/loss/tentative_tags.h"
 #include "volume/volume_reader.h"
 
@@ -293,6 +294,21 @@ Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadli
                           deadline);
 }
 
+// A frontend's ID has a checksum of the plaintext in it, so a keyed hash is added before it is stored. That keeps the
+// meaning of WriteTag::kStableIdMask. Release 0.2.0 stored IDs as they are, and its guests repeat writes after an
+// upgrade.
+void mask_write_tag(Volume& volume, WriteRequest& request) {
+  if (!request.attempt) return;
+  const WriteTag unmasked = make_tags(request).front();
+  const auto is_stored = [&](uint64_t id) {
+    return volume.get_state().has_submitted_write(id, WriteTag::kStableIdMask);
+  };
+  if (request.attempt->is_repeat && (is_stored(unmasked.id) || is_stored(make_tentative_id(unmasked)))) return;
+  const DataKey& key = *volume.get_context().services.view.get_data_keys().get_current_key().value();
+  uint64_t& id = request.attempt->tag.id;
+  id += BlockCipher(key, CipherDomain::kWriteTag).compute_keyed_hash(id & WriteTag::kStableIdMask);
+}
+
 uint64_t get_first_part_bytes(const VolumeSettings& settings, uint64_t offset, uint64_t size_bytes, bool has_data) {
   if (offset % kBlockBytes != 0 || size_bytes < kBlockBytes)
     return std::min(size_bytes, kBlockBytes - offset % kBlockBytes);
@@ -326,11 +342,15 @@ Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint dead
     const uint64_t offset = request.offset + done_bytes;
     const uint64_t size_bytes =
         get_first_part_bytes(volume.get_context().settings, offset, request.size_bytes - done_bytes, has_data);
-    if (size_bytes == request.size_bytes) co_return co_await write_part(volume, std::move(request), deadline);
+    if (size_bytes == request.size_bytes) {
+      mask_write_tag(volume, request);
+      co_return co_await write_part(volume, std::move(request), deadline);
+    }
     const Buffer data = has_data ? request.data.slice(done_bytes, size_bytes) : Buffer();
     WriteRequest part{offset, size_bytes, data};
     part.attempt = request.attempt;
     if (part.attempt) part.attempt->tag = part.attempt->tag.get_part_tag(done_bytes);
+    mask_write_tag(volume, part);
     parts.push_back(write_part(volume, std::move(part), deadline));
     done_bytes += size_bytes;
   }

@@ -48,7 +48,7 @@ void check_slice(const InputSection& section, BatchSlices& batch, VolumeState& s
     if (section.kind % kKindCount == kSlice) repair_checksum(slice, index);
     if (!batch.add_slice(kJournal, kSequence, index, slice)) return;
   }
-  for (const Record& record : batch.decode_records()) (void)state.replay(record);
+  for (const Record& record : batch.decode_stored_records()) (void)state.replay(record);
 }
 
 void check_sources_cover_volume(const VolumeState& state) {
@@ -71,7 +71,8 @@ std::vector<FuzzInput> make_seed_inputs() {
   const Record mapping = make_extent_record(RecordType::kMapping, extents);
   const Record data{.blocks = {3, 4}, .payload = Buffer::allocate_zeroed(kBlockBytes)};
   const auto make_slice = [](const std::vector<Record>& records) {
-    return InputSection{kSlice, copy_to_string(flatten(encode_batch({kJournal, kSequence, 4, 2}, records)[0]).span())};
+    return InputSection{kSlice,
+                        copy_to_string(flatten(encode_stored_batch({kJournal, kSequence, 4, 2}, records)[0]).span())};
   };
   const InputSection extent_list{kExtentList, copy_to_string(mapping.payload.span())};
   wire::VolumeRoot root;

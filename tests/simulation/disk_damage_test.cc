@@ -2,6 +2,7 @@
 // damage.
 #include "chunk/read/verifier.h"
 #include "node/disk/superblock.h"
+#include "tests/simulation/harness/stripe_corruptor.h"
 #include "tests/simulation/session_fixture.h"
 
 namespace strew {
@@ -37,9 +38,16 @@ class DiskDamageTest : public SessionFixture {
   SimulatedDisk& get_disk(size_t node_index) { return SimulatedCluster::get_disk(cluster.get_node(node_index), 0); }
   // Returns the offset of the disk's first sector with data of the chunk.
   std::optional<uint64_t> find_data_sector(size_t node_index, size_t chunk_index) {
-    const std::string content(kBlockBytes / 2, static_cast<char>('a' + chunk_index));
+    const auto content = static_cast<uint8_t>('a' + chunk_index);
+    std::set<std::string_view> first_sectors;
+    for (const auto& [id, fragments] : observer_.get_chunks()) {
+      for (size_t index = 0; index < kDataFragmentCount; ++index) {
+        if (fragments[index].empty() || observer_.decrypt_fragment(id, index).data()[0] != content) continue;
+        first_sectors.insert(to_string_view(fragments[index].span().first(kBlockBytes)));
+      }
+    }
     for (const auto& [index, block] : get_disk(node_index).take_snapshot()) {
-      if (to_string_view(block).contains(content)) return index * kBlockBytes;
+      if (first_sectors.contains(to_string_view(block))) return index * kBlockBytes;
     }
     return std::nullopt;
   }
@@ -66,6 +74,9 @@ class DiskDamageTest : public SessionFixture {
     get_disk(0).restore_snapshot(std::move(snapshot));
     start_nodes({0});
   }
+
+ private:
+  StripeCorruptor observer_{cluster};
 };
 
 TEST_F(DiskDamageTest, ChunksLostInAnUndetectedRollbackAreRepairedBeforeHealthIsOk) {

@@ -51,7 +51,7 @@ class LossAcceptanceTest : public LossTest {
   std::vector<ChunkId> list_written_chunks(bool has_data) const {
     std::vector<ChunkId> ids;
     for (const auto& [id, fragments] : corruptor.get_chunks()) {
-      if ((fragments[0].data()[0] >= 'a') == has_data) ids.push_back(id);
+      if ((corruptor.decrypt_fragment(id, 0).data()[0] >= 'a') == has_data) ids.push_back(id);
     }
     return ids;
   }

@@ -42,7 +42,8 @@ class LossTest : public SessionFixture {
   void corrupt_chunks(bool has_data, FragmentSet indexes = kFirstFive) {
     size_t corrupted_count = 0;
     for (const auto& [id, fragments] : corruptor.get_chunks()) {
-      if ((fragments[0].data()[0] >= 'a') == has_data) corrupted_count += corruptor.corrupt_chunk(id, indexes);
+      if ((corruptor.decrypt_fragment(id, 0).data()[0] >= 'a') == has_data)
+        corrupted_count += corruptor.corrupt_chunk(id, indexes);
     }
     ASSERT_GT(corrupted_count, 0);
   }

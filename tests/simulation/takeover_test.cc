@@ -9,6 +9,7 @@
 #include "protocol/gateway_methods.h"
 #include "protocol/journal_methods.h"
 #include "protocol/node_methods.h"
+#include "tests/simulation/harness/stripe_corruptor.h"
 #include "tests/simulation/session_fixture.h"
 #include "volume/applied_writes.h"
 
@@ -259,6 +260,22 @@ TEST_F(TakeoverTest, BatchOfANewerFormatLeavesTheJournalUndecided) {
   EXPECT_FALSE(read_block(1, 0));
   EXPECT_EQ(simulator.get_event_count("recovery.newer_format"), kFragmentCount);
   EXPECT_EQ(simulator.get_event_count("controller.journal_decided"), 0);
+}
+
+TEST_F(TakeoverTest, BatchWithAnUnknownKeyKeepsItsJournalAndIsNeitherServedNorLost) {
+  const wire::VolumeRecord volume = locate_volume(0);
+  const uint64_t sequence = simulator.get_event_count("journal.batch_sealed") + 1;
+  const Record record{RecordType::kData, VolumeId{volume.id()}, volume.epoch(), {0, 1}, make_block('b')};
+  const EncodedBatch slices = encode_batch(
+      {.journal = JournalId{volume.journal()}, .sequence = sequence, .commit = sequence, .has_inline_data = true},
+      {&record, 1}, DataKey(Secret{1}));
+  append_after_crash(kFragmentCount, [&](size_t index) { return flatten(slices[index]); });
+  EXPECT_FALSE(read_block(1, 0));
+  simulator.run_for(10min);
+  EXPECT_GT(simulator.get_event_count("recovery.data_key_missing"), 0);
+  EXPECT_EQ(simulator.get_event_count("recovery.batch_lost"), 0);
+  EXPECT_EQ(locate_volume(0).journal(), volume.journal());
+  EXPECT_NE(cluster.call_api("GET", "/v1/status").value().at("health"), "ok");
 }
 
 TEST_F(TakeoverTest, BatchIsNotSentOnALaneWithoutAWriteQuorum) {
@@ -559,6 +576,34 @@ class RepeatedWriteTest : public TakeoverTest {
 
   uint64_t tag_count_ = 0;
 };
+
+TEST_F(RepeatedWriteTest, JournalDoesNotShowTheIdOfAWrite) {
+  const StripeCorruptor observer(cluster);
+  const ClientWriteAttempt attempt = make_attempt();
+  ASSERT_TRUE(write_block(0, 'b', attempt));
+  const WriteTag stored = observer.decrypt_records(observer.get_batches().begin()->first).at(0).tags.at(0);
+  EXPECT_EQ(stored.slot, attempt.tag.slot);
+  EXPECT_FALSE(stored.matches_id(attempt.tag.id, UINT32_MAX));
+}
+
+TEST_F(RepeatedWriteTest, RepeatOfAWriteWhoseIdAnEarlierReleaseStoredIsSkipped) {
+  const ClientWriteAttempt attempt = make_attempt();
+  const wire::VolumeRecord volume = locate_volume(0);
+  const uint64_t sequence = simulator.get_event_count("journal.batch_sealed") + 1;
+  Record record{RecordType::kData, VolumeId{volume.id()}, volume.epoch(), {0, 1}, make_block('b')};
+  record.tags = {{attempt.tag.slot, attempt.tag.id + (kBlockBytes << 32)}};
+  const EncodedBatch slices = encode_stored_batch(
+      {JournalId{volume.journal()}, sequence, sequence, 0, /*format_version=*/3, sequence, /*has_inline_data=*/true},
+      {&record, 1});
+  append_after_crash(kFragmentCount, [&](size_t index) { return flatten(slices[index]); });
+  ASSERT_EQ(read_block(1, 0).value_or(0), 'b');
+  ASSERT_TRUE(wait_for_event("volume.adopted"));
+  ASSERT_TRUE(write_blocks(1, 0, 'c'));
+  const std::unique_ptr<Session> session = open_session(get_gateway(1), 0).value();
+  ASSERT_TRUE(
+      get_gateway(1).run(session->write_once(0, kBlockBytes, make_block('b'), {attempt.tag, /*is_repeat=*/true})));
+  EXPECT_EQ(read_block(1, 0), 'c');
+}
 
 TEST_F(RepeatedWriteTest, RepeatWhoseTagWasDroppedChangesNothing) {
   const ClientWriteAttempt overwritten = make_attempt();

@@ -3,12 +3,13 @@
 Checksums are not verified. A commit counts once all of its units have the region's nonce and the same tag.
 """
 
+import collections
 import io
 import os
 import struct
 
 SECTOR_BYTES = 4096
-STORED_BLOCK_BYTES = 4120
+STORED_BLOCK_BYTES = {1: 4100, 2: 4120, 3: 4128}  # By chunk format.
 SUPERBLOCK_SECTORS = (0, 4)
 FIRST_LOG_SECTOR = 8
 # Update count, sector count, checkpoint slot, is_other_log_in_use, the checkpoint's nonce and length, the logs' nonces.
@@ -18,8 +19,11 @@ SECTOR_PAYLOAD_BYTES = 8 * 494
 
 FRAGMENT_RECORD, DELETED_FRAGMENT_RECORD = 0, 1
 # By record type: the fixed fields, of which the last is the length of a list, and the size of a list item.
-RECORD_FORMATS = {0: ("<16sHxB4xH", 8), 1: ("<16sB", 0), 2: ("<72xB", 5), 3: ("<9xH", 8), 4: ("<17xB", 0),
+RECORD_FORMATS = {0: ("<16sHBB4xH", 8), 1: ("<16sB", 0), 2: ("<72xB", 5), 3: ("<9xH", 8), 4: ("<17xB", 0),
                   5: ("<8xH", 8), 6: ("<Q", 0), 7: ("<16xH", 8)}
+
+# extents has pairs of a first sector and a sector count.
+Fragment = collections.namedtuple("Fragment", "block_count format_version extents")
 
 
 def read_superblock(descriptor):
@@ -61,10 +65,11 @@ def replay_records(records):
     while type_byte := stream.read(1):
         field_format, item_bytes = RECORD_FORMATS[type_byte[0]]
         fields = struct.unpack(field_format, stream.read(struct.calcsize(field_format)))
-        stream.seek(fields[-1] * item_bytes, io.SEEK_CUR)
+        items = stream.read(fields[-1] * item_bytes)
         if type_byte[0] == FRAGMENT_RECORD:
-            chunk_id, block_count, fragment_index, _ = fields
-            fragments[chunk_id, fragment_index] = -(-block_count // 8) * STORED_BLOCK_BYTES
+            chunk_id, block_count, encoding, fragment_index, _ = fields
+            extents = [divmod(value, 1 << 16) for (value,) in struct.iter_unpack("<Q", items)]
+            fragments[chunk_id, fragment_index] = Fragment(-(-block_count // 8), encoding // 2 + 1, extents)
         elif type_byte[0] == DELETED_FRAGMENT_RECORD:
             fragments.pop(fields, None)
     return fragments
@@ -72,6 +77,12 @@ def replay_records(records):
 
 def list_fragments(path):
     """Maps (chunk ID, fragment index) to the fragment's stored bytes."""
+    return {key: fragment.block_count * STORED_BLOCK_BYTES[fragment.format_version]
+            for key, fragment in read_fragment_records(path).items()}
+
+
+def read_fragment_records(path):
+    """Maps (chunk ID, fragment index) to a Fragment."""
     with open(path, "rb") as file:
         while True:
             superblock = read_superblock(file.fileno())

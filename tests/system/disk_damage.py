@@ -4,6 +4,7 @@ import os
 
 from bench.fault_injection import pause_processes
 from cluster_control import run_until_success
+from disk_decryption import read_decrypted_disk
 from support import run_tool
 
 
@@ -28,11 +29,11 @@ def restore_disk_copies(cluster, nodes):
 
 
 def corrupt_data(disk_path, data):
-    """Flips a bit of each occurrence of `data` in the file, and returns their number."""
-    content, match_count, offset = disk_path.read_bytes(), 0, -1
+    """Flips a bit of the ciphertext of each occurrence of `data` in the file's chunks, and returns their number."""
+    content, match_count, offset = read_decrypted_disk(disk_path), 0, -1
     with disk_path.open("r+b") as disk:
         while (offset := content.find(data, offset + 1)) >= 0:
-            os.pwrite(disk.fileno(), bytes([data[0] ^ 1]), offset)
+            os.pwrite(disk.fileno(), bytes([os.pread(disk.fileno(), 1, offset)[0] ^ 1]), offset)
             match_count += 1
     return match_count
 

@@ -11,6 +11,7 @@ import pytest
 
 from bench.fault_injection import kill_and_restart, pause_processes
 from bench.local_cluster import KIB, MIB, wait_until
+from disk_decryption import read_decrypted_disk
 from inspection import find_disk, find_log_events, wait_for_disk_state, wait_for_problem
 from support import assert_fully_redundant, assert_refused, connect_nbd, run_in_background, run_tool
 
@@ -34,7 +35,7 @@ def assert_no_disk_has_failed(cluster):
 def test_unreadable_sectors_on_five_disks_are_repaired_and_fail_no_disk(cluster):
     handle, data = write_random_data(cluster, 20 * MIB)
     assert_fully_redundant(cluster)
-    images = {disk["path"]: Path(disk["path"]).read_bytes() for disk in cluster.get_disks().values()}
+    images = {disk["path"]: read_decrypted_disk(disk["path"]) for disk in cluster.get_disks().values()}
     for chunk_offset in range(0, len(data), 4 * MIB):
         prefixes = [data[offset:offset + 64] for offset in range(chunk_offset, chunk_offset + 4 * MIB, 512 * KIB)]
         path, prefix = next((path, prefix) for path in images for prefix in prefixes if prefix in images[path])

@@ -11,6 +11,7 @@ from bench.fault_injection import inject_disk_fault, kill_and_restart, pause_pro
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import KIB, MIB, wait_until
 from bench.process_metrics import read_peak_memory_bytes
+from disk_damage import corrupt_data
 from inspection import find_disk, find_log_events, get_repair_written_bytes, wait_for_disk_state, wait_for_problem
 from support import assert_fully_redundant, connect_nbd, create_filled_load, verify_without_four_machines
 
@@ -146,12 +147,7 @@ def test_disks_that_swap_machines_keep_their_ids_and_stripes_regain_twelve_machi
 
 def flip_stored_bit(cluster, block):
     """Finds the disk that stores `block`, and flips one of its bits there."""
-    for disk in cluster.get_disks().values():
-        with open(disk["path"], "r+b") as file:
-            if (offset := file.read().find(block[:64])) >= 0:
-                os.pwrite(file.fileno(), bytes([block[7] ^ 1]), offset + 7)
-                return
-    pytest.fail("no disk stores the block")
+    assert any(corrupt_data(Path(disk["path"]), block[7:64]) for disk in cluster.get_disks().values())
 
 
 @pytest.mark.parametrize("detector", ["read", "scrub"])

@@ -16,7 +16,7 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
     run_tool("dpkg-deb", "--raw-extract", package_path, root)
     binary = root / "usr/bin/strew"
     dependencies = run_tool("dpkg-deb", "--field", package_path, "Depends")
-    for name in ("adduser", "liburing", "libipsec-mb", "libisal", "libprotobuf", "libmimalloc"):
+    for name in ("adduser", "liburing", "libgcrypt", "libipsec-mb", "libisal", "libprotobuf", "libmimalloc"):
         assert name in dependencies
     assert str(REPOSITORY_ROOT) not in run_tool("ldd", binary)
 

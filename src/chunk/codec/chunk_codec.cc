@@ -10,6 +10,13 @@ namespace {
 
 using Indexes = absl::InlinedVector<uint8_t, kFragmentCount>;
 
+StoredFragments complete_fragments(const ChunkCodec& codec, const Chunk& chunk, StoredFragments fragments,
+                                   DataKeyId key_id) {
+  codec.compute_parity(chunk, fragments);
+  seal_encoded_fragments(chunk, fragments, key_id);
+  return fragments;
+}
+
 // Whole fragments are aligned, so that a disk takes them without a copy.
 StoredFragments compute_outputs(const ChunkCodec& codec, const DecodePlan& plan, const StoredFragments& inputs) {
   StoredFragments outputs;
@@ -87,11 +94,13 @@ size_t DecodePlan::choose_excluded_source(uint64_t random) const {
   return indexes[random % indexes.size()];
 }
 
-StoredFragments ChunkCodec::encode_chunk(const Chunk& chunk, const BufferChain& data) const {
-  StoredFragments fragments = fill_data_fragments(chunk, data);
-  compute_parity(chunk, fragments);
-  seal_encoded_fragments(chunk, fragments);
-  return fragments;
+StoredFragments ChunkCodec::encode_chunk(const Chunk& chunk, const BufferChain& data, const DataKey& key) const {
+  if (!chunk.is_encrypted()) return encode_stored_data(chunk, data, {});
+  return complete_fragments(*this, chunk, fill_data_fragments(chunk, data, &key), key.id);
+}
+
+StoredFragments ChunkCodec::encode_stored_data(const Chunk& chunk, const BufferChain& data, DataKeyId key_id) const {
+  return complete_fragments(*this, chunk, fill_data_fragments(chunk, data, nullptr), key_id);
 }
 
 Result<DecodePlan> ChunkCodec::plan_decode(const Chunk& chunk, std::span<const uint8_t> candidates, FragmentSet targets,

@@ -4,7 +4,7 @@
 // Every code is systematic: data fragment i holds blocks [i * n, (i + 1) * n) of the chunk, padded with zero blocks,
 // where n is Chunk::get_fragment_blocks().
 //
-// Invariant: no decoded block is returned unchecked. The current format has the writer's checksum of each. In format 1,
+// Invariant: no decoded block is returned unchecked. Formats 2 and 3 have the writer's checksum of each. In format 1,
 // one stored fragment is computed again from the decoded ones, and must match.
 #pragma once
 
@@ -43,8 +43,10 @@ class ChunkCodec {
   virtual ~ChunkCodec() = default;
 
   // Returns the 12 stored fragments, each in its own allocation. data has chunk.block_count blocks, and each piece
-  // holds whole blocks.
-  StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data) const;
+  // holds whole blocks. key is unused if the chunk's format is not encrypted.
+  StoredFragments encode_chunk(const Chunk& chunk, const BufferChain& data, const DataKey& key) const;
+  // As encode_chunk, for the result of append_block_data and get_key_id.
+  StoredFragments encode_stored_data(const Chunk& chunk, const BufferChain& data, DataKeyId key_id) const;
 
   // Chooses what to read. candidates are the distinct indexes of the readable fragments, the most preferred first;
   // targets among them are ignored. Returns kUnavailable if they do not suffice. A code may use all of them to read

@@ -1,18 +1,38 @@
 #include "chunk/codec/fragment_format.h"
 
 #include <array>
+#include <bit>
 #include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "chunk/codec/block_cipher.h"
 #include "erasure/checksum.h"
 
 namespace strew {
 namespace {
 
-constexpr size_t kDigestsOffset = kBlockBytes + kChecksumBytes;
+// What every stored block of a chunk repeats after its coded bytes. Format 2 has only the digests, and format 1
+// nothing.
+struct SharedFields {
+  std::array<boost::endian::little_uint32_t, kParityFragmentCount> digests{};
+  boost::endian::little_uint64_t key_id = 0;
+};
+constexpr size_t kSharedFieldsOffset = kBlockBytes + kChecksumBytes;
+static_assert(kSharedFieldsOffset + sizeof(SharedFields) + kChecksumBytes == kStoredBlockBytes);
 
-using Digests = std::array<boost::endian::little_uint32_t, kParityFragmentCount>;
+size_t get_shared_field_bytes(const Chunk& chunk) {
+  return get_stored_block_bytes(chunk) - get_coded_block_bytes(chunk) - kChecksumBytes;
+}
+
+void store_shared_fields(const Chunk& chunk, const SharedFields& fields, uint8_t* block) {
+  std::memcpy(block + kSharedFieldsOffset, &fields, get_shared_field_bytes(chunk));
+}
+
+BlockTweak make_tweak(const Chunk& chunk, size_t fragment_index, uint32_t block_index) {
+  return {chunk.id.get_serial(), std::to_underlying(chunk.id.volume),
+          static_cast<uint32_t>(fragment_index * chunk.get_fragment_blocks() + block_index)};
+}
 
 // The one pass over a block's data. All of its checksums derive from the result.
 uint32_t hash_block_data(const Chunk& chunk, size_t fragment_index, uint32_t block_index, const uint8_t* block) {
@@ -44,18 +64,17 @@ uint32_t extend_digest(uint32_t digest, uint32_t data_hash, const uint8_t* block
 }
 
 // Takes the bitwise majority of three sources, so that a bit that flips in one of their buffers is not stored.
-Digests load_digests(const StoredFragments& sources) {
-  absl::InlinedVector<Digests, 3> copies;
+SharedFields load_shared_fields(const Chunk& chunk, const StoredFragments& sources) {
+  absl::InlinedVector<const uint8_t*, 3> copies;
   for (const Buffer& source : sources) {
-    if (source.empty() || copies.size() == 3) continue;
-    std::memcpy(&copies.emplace_back(), source.data() + kDigestsOffset, sizeof(Digests));
+    if (!source.empty() && copies.size() < 3) copies.push_back(source.data() + kSharedFieldsOffset);
   }
   STREW_CHECK(copies.size() == 3);
-  Digests digests;
-  for (size_t index = 0; index < digests.size(); ++index) {
-    digests[index] = (copies[0][index] & copies[1][index]) | ((copies[0][index] | copies[1][index]) & copies[2][index]);
+  std::array<uint8_t, sizeof(SharedFields)> bytes{};
+  for (size_t index = 0; index < get_shared_field_bytes(chunk); ++index) {
+    bytes[index] = (copies[0][index] & copies[1][index]) | ((copies[0][index] | copies[1][index]) & copies[2][index]);
   }
-  return digests;
+  return std::bit_cast<SharedFields>(bytes);
 }
 
 }  // namespace
@@ -83,19 +102,26 @@ BlockRuns to_block_runs(BlockMask mask) {
   return runs;
 }
 
-// The data hash is taken from the caller's buffer, so that it covers the copy. Until the fragments are sealed, it is
-// kept where the block's checksum belongs.
-StoredFragments fill_data_fragments(const Chunk& chunk, const BufferChain& data) {
+// Each block is hashed while the cipher's output is in the cache. Until the fragments are sealed, the hash is kept
+// where the block's checksum belongs.
+StoredFragments fill_data_fragments(const Chunk& chunk, const BufferChain& data, const DataKey* key) {
   static constexpr std::array<uint8_t, kBlockBytes> kZeros{};
   StoredFragments fragments;
   for (Buffer& fragment : fragments) fragment = Buffer::allocate(get_stored_fragment_bytes(chunk));
   const uint32_t fragment_blocks = chunk.get_fragment_blocks();
   const size_t stride = get_stored_block_bytes(chunk);
   uint32_t count = 0;
+  std::optional<BlockCipher> cipher;
+  if (key != nullptr) cipher.emplace(*key, CipherDomain::kChunk);
   const auto append_block = [&](const uint8_t* source) {
-    uint8_t* block = fragments[count / fragment_blocks].data() + count % fragment_blocks * stride;
-    std::memcpy(block, source, kBlockBytes);
-    const uint32_t data_hash = hash_block_data(chunk, count / fragment_blocks, count % fragment_blocks, source);
+    const auto [fragment_index, block_index] = std::pair(count / fragment_blocks, count % fragment_blocks);
+    uint8_t* block = fragments[fragment_index].data() + block_index * stride;
+    if (cipher && count < chunk.block_count) {
+      cipher->encrypt_blocks(make_tweak(chunk, fragment_index, block_index), {source, kBlockBytes}, block);
+    } else {
+      std::memcpy(block, source, kBlockBytes);
+    }
+    const uint32_t data_hash = hash_block_data(chunk, fragment_index, block_index, block);
     boost::endian::store_little_u32(block + kBlockBytes, to_content_checksum(data_hash));
     boost::endian::store_little_u32(block + stride - kChecksumBytes, data_hash);
     ++count;
@@ -109,20 +135,21 @@ StoredFragments fill_data_fragments(const Chunk& chunk, const BufferChain& data)
   return fragments;
 }
 
-void seal_encoded_fragments(const Chunk& chunk, const StoredFragments& fragments) {
+void seal_encoded_fragments(const Chunk& chunk, const StoredFragments& fragments, DataKeyId key_id) {
+  STREW_CHECK(chunk.is_encrypted() == (key_id != DataKeyId{}));
   const size_t stride = get_stored_block_bytes(chunk);
-  Digests digests{};
+  SharedFields fields{.key_id = std::to_underlying(key_id)};
   for (size_t parity = 0; parity < kParityFragmentCount; ++parity) {
     uint8_t* block = fragments[kDataFragmentCount + parity].data();
     for (uint32_t block_index = 0; block_index < chunk.get_fragment_blocks(); ++block_index, block += stride) {
       const uint32_t data_hash = hash_block_data(chunk, kDataFragmentCount + parity, block_index, block);
       boost::endian::store_little_u32(block + stride - kChecksumBytes, data_hash);
-      digests[parity] = extend_digest(digests[parity], data_hash, block);
+      fields.digests[parity] = extend_digest(fields.digests[parity], data_hash, block);
     }
   }
   for (const Buffer& fragment : fragments) {
     for (uint8_t* block = fragment.begin(); block != fragment.end(); block += stride) {
-      if (chunk.format != ChunkFormat::kVersion1) std::memcpy(block + kDigestsOffset, &digests, sizeof(digests));
+      store_shared_fields(chunk, fields, block);
       store_block_checksum(chunk, boost::endian::load_little_u32(block + stride - kChecksumBytes), block);
     }
   }
@@ -133,21 +160,21 @@ Result<> seal_decoded_blocks(const Chunk& chunk, size_t fragment_index, uint32_t
                              const StoredFragments& sources) {
   const bool is_data = kDataFragments[fragment_index];
   STREW_CHECK(is_data || stored.size() == get_stored_fragment_bytes(chunk));
-  const Digests digests = load_digests(sources);
+  const SharedFields fields = load_shared_fields(chunk, sources);
   uint32_t digest = 0;
   uint32_t block_index = first_block;
   for (uint8_t* block = stored.data(); block != stored.data() + stored.size();
-       block += kStoredBlockBytes, ++block_index) {
+       block += get_stored_block_bytes(chunk), ++block_index) {
     const uint32_t data_hash = hash_block_data(chunk, fragment_index, block_index, block);
     if (is_data && boost::endian::load_little_u32(block + kBlockBytes) != to_content_checksum(data_hash)) {
       return make_error(ErrorCode::kCorrupt, "decoded block {} of fragment {} fails its writer's checksum", block_index,
                         fragment_index);
     }
     if (!is_data) digest = extend_digest(digest, data_hash, block);
-    std::memcpy(block + kDigestsOffset, &digests, sizeof(digests));
+    store_shared_fields(chunk, fields, block);
     store_block_checksum(chunk, data_hash, block);
   }
-  if (is_data || digest == digests[fragment_index - kDataFragmentCount]) return {};
+  if (is_data || digest == fields.digests[fragment_index - kDataFragmentCount]) return {};
   return make_error(ErrorCode::kCorrupt, "decoded fragment {} fails its writer's digest", fragment_index);
 }
 
@@ -181,6 +208,33 @@ Result<> verify_stored_blocks(const Chunk& chunk, size_t fragment_index, std::sp
 
 Result<> verify_stored_fragment(const Chunk& chunk, size_t fragment_index, Bytes stored) {
   return verify_stored_blocks(chunk, fragment_index, std::array{get_whole_fragment_run(chunk)}, stored);
+}
+
+DataKeyId get_key_id(const Chunk& chunk, Bytes stored) {
+  if (!chunk.is_encrypted()) return {};
+  STREW_CHECK(stored.size() >= kStoredBlockBytes);
+  return DataKeyId{
+      boost::endian::load_little_u32(stored.data() + kSharedFieldsOffset + offsetof(SharedFields, key_id))};
+}
+
+Result<> append_plaintext(const Chunk& chunk, size_t fragment_index, uint32_t first_block, const Buffer& stored,
+                          const DataKeyRing& keys, BufferChain& blocks) {
+  STREW_CHECK(kDataFragments[fragment_index]);
+  if (!chunk.is_encrypted()) {
+    append_block_data(chunk, stored, blocks);
+    return {};
+  }
+  const uint32_t block_count = stored.size() / kStoredBlockBytes;
+  Buffer plaintext = Buffer::allocate(block_count * kBlockBytes);
+  for (uint32_t index = 0; index < block_count; ++index) {
+    const Bytes block = stored.span().subspan(index * kStoredBlockBytes, kStoredBlockBytes);
+    ASSIGN_OR_RETURN(const DataKey* key, keys.get_key(get_key_id(chunk, block)));
+    BlockCipher(*key, CipherDomain::kChunk)
+        .decrypt_blocks(make_tweak(chunk, fragment_index, first_block + index), block.first(kBlockBytes),
+                        plaintext.data() + index * kBlockBytes);
+  }
+  blocks.push_back(std::move(plaintext));
+  return {};
 }
 
 void append_block_data(const Chunk& chunk, const Buffer& stored, BufferChain& blocks) {

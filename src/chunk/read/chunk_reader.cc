@@ -23,19 +23,23 @@ Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_bl
   };
 
   BufferChain blocks;
-  blocks.reserve(block_count);
+  const auto append_from = [&](uint32_t block, const Buffer& stored) {
+    return append_plaintext(chunk, block / fragment_blocks, block % fragment_blocks, stored,
+                            context_.view.get_data_keys(), blocks);
+  };
   if (first_block % fragment_blocks + block_count <= fragment_blocks) {
     CO_ASSIGN_OR_RETURN(const Buffer stored, co_await read_from(first_block));
-    append_block_data(chunk, stored, blocks);
+    CO_RETURN_IF_ERROR(append_from(first_block, stored));
     co_return blocks;
   }
   std::vector<Task<Result<Buffer>>> reads;
   for (uint32_t block = first_block; block < end_block; block = round_up(block + 1, fragment_blocks)) {
     reads.push_back(read_from(block));
   }
-  for (Result<Buffer>& stored : co_await await_all(std::move(reads))) {
+  for (uint32_t block = first_block; Result<Buffer> & stored : co_await await_all(std::move(reads))) {
     if (!stored) co_return std::unexpected(std::move(stored.error()));
-    append_block_data(chunk, *stored, blocks);
+    CO_RETURN_IF_ERROR(append_from(block, *stored));
+    block = round_up(block + 1, fragment_blocks);
   }
   co_return blocks;
 }

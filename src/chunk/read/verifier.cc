@@ -27,7 +27,8 @@ Result<> check_consistency(const Chunk& chunk, const StoredFragments& fragments)
   BufferChain blocks;
   for (size_t index = 0; index < kDataFragmentCount; ++index) append_block_data(chunk, fragments[index], blocks);
   blocks.resize(chunk.block_count);
-  const StoredFragments expected = get_codec(chunk.code).encode_chunk(chunk, blocks);
+  const StoredFragments expected =
+      get_codec(chunk.code).encode_stored_data(chunk, blocks, get_key_id(chunk, fragments[0].span()));
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (!std::ranges::equal(expected[index], fragments[index])) {
       return make_error(ErrorCode::kCorrupt, "fragment {} is inconsistent with the data fragments", index);

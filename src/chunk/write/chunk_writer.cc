@@ -14,8 +14,8 @@ constexpr size_t kMaxInlineEncodedBlocks = 32;
 
 // Parity that was computed from changed bytes could never rebuild that data fragment. Its node would refuse it, but
 // possibly after the other 11 have formed a quorum.
-Result<StoredFragments> encode_and_verify(const Chunk& chunk, const BufferChain& data) {
-  StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, data);
+Result<StoredFragments> encode_and_verify(const Chunk& chunk, const BufferChain& data, const DataKey& key) {
+  StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, data, key);
   for (size_t index = 0; index < kDataFragmentCount; ++index) {
     if (!verify_stored_fragment(chunk, index, fragments[index].span())) {
       return make_error(ErrorCode::kTooFewHomes, "data fragment {} changed in memory while it was encoded", index);
@@ -38,12 +38,15 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
     // The next choice of a target must see this chunk's pending bytes.
     Semaphore::Permit lock = co_await encoding_mutexes_[traffic_class == wire::TRAFFIC_CLIENT].acquire();
     CO_ASSIGN_OR_RETURN(WriteTarget target, chooser_.choose_target(traffic_class, get_stored_fragment_bytes(chunk)));
+    CO_ASSIGN_OR_RETURN(const DataKey* key, context_.view.get_data_keys().get_current_key());
     chunk.id = allocate_id();
     chunk.id.position = target.position;
     Runtime& runtime = context_.runtime;
     Thread& thread = block_count > kMaxInlineEncodedBlocks ? runtime.choose_bulk_thread() : runtime.get_main_thread();
-    Result<StoredFragments> fragments = co_await thread.run(
-        [chunk, data]() -> Task<Result<StoredFragments>> { co_return encode_and_verify(chunk, data); });
+    Result<StoredFragments> fragments =
+        co_await thread.run([chunk, data, key = *key]() -> Task<Result<StoredFragments>> {
+          co_return encode_and_verify(chunk, data, key);
+        });
     if (!fragments) {
       runtime.count_event("chunk.encode_check_failed");
       runtime.get_logger().error("encode_check_failed volume={} error={:?}", chunk.id.volume,

@@ -126,7 +126,8 @@ Task<Result<wire::WriteFragmentResponse>> WriteAttempt::send_fragment(size_t ind
       .priority = to_priority(traffic_class_),
       .flow = std::to_underlying(chunk_.id.volume),
       .is_idempotent = true,
-      .progress_time = is_client ? &progress_time_ : nullptr};
+      .progress_time = is_client ? &progress_time_ : nullptr,
+      .is_payload_ciphertext = chunk_.is_encrypted()};
   const std::string& address = context_.view.find_disk(disk)->address();
   CO_ASSIGN_OR_RETURN(auto reply, co_await context_.rpc.call(kWriteFragment, address, request, std::move(options)));
   co_return std::move(reply.body);

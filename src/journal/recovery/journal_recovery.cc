@@ -221,13 +221,13 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
 
 Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
   const BatchSlices& batch = evidence_.batches.at(write.slice.sequence);
-  const std::vector<Record> records = batch.decode_records();
+  const std::vector<Record> records = batch.decode_stored_records();
   if (std::ranges::any_of(records, &Record::is_lost)) {
     // The writer stored wrong parity, so no further slice can be computed.
     evidence_.lanes[write.lane_index][write.member_index].spare_indexes[write.slice.sequence].set(write.slice.index);
     co_return co_await yield_to_io();
   }
-  BufferChain slice = encode_batch(batch.get_header(), records)[write.slice.index];
+  BufferChain slice = encode_stored_batch(batch.get_header(), records)[write.slice.index];
   wire::AppendSliceRequest request;
   *request.mutable_target() =
       make_lane_target(record_.id(), record_.lanes(static_cast<int>(write.lane_index)), write.member_index);
@@ -248,6 +248,20 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
   if (++member.failed_spare_count > 1) co_await sleep_for(kRetryDelay);
 }
 
+// Without its key a batch is neither lost nor undecided, so the journal's volumes stay unavailable.
+Task<std::vector<Record>> JournalRecovery::decode_when_key_is_available(const BatchSlices& batch) {
+  for (bool is_logged = false;; is_logged = true) {
+    Result<std::vector<Record>> records = batch.decode_records(services_.view.get_data_keys());
+    if (records) co_return std::move(*records);
+    if (!is_logged) {
+      services_.runtime.count_event("recovery.data_key_missing");
+      services_.runtime.get_logger().error("data_key_missing journal={} cause={:?}", record_.id(),
+                                           records.error().message);
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
 Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
   RecoveredJournal journal{.decision = decision};
   if (journal.is_all_undecided()) co_return journal;
@@ -260,7 +274,7 @@ Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decisio
       continue;
     }
     // Records have no conditions, so none depends on an earlier one that is undecided.
-    for (Record& record : batch->second.decode_records()) {
+    for (Record& record : co_await decode_when_key_is_available(batch->second)) {
       if (record.is_lost && decision.reverted_sequences.contains(sequence)) continue;
       RecoveredVolume& volume = journal.volumes[record.volume];
       if (sequence >= decision.end_sequence) {

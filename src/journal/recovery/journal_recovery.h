@@ -54,6 +54,7 @@ class JournalRecovery {
   Task<Result<>> record_decision(const RecoveryDecision& decision);
   void adopt_recorded_end(const wire::JournalRecord& record);
   Task<> store_spare_slice(SpareWrite write);
+  Task<std::vector<Record>> decode_when_key_is_available(const BatchSlices& batch);
   Task<RecoveredJournal> collect_records(RecoveryDecision decision);
 
   ClusterServices services_;

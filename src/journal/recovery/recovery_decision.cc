@@ -188,7 +188,8 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
         sequence >= acknowledged_end && !has_lost_acknowledged_batch && !is_beyond_fault_bound(evidence, sequence);
     if (sequence >= commit) {
       // Its acknowledgement may have led to the deletion of the chunks and batches that its records replace.
-      if (indexes.any() && std::ranges::none_of(evidence.batches.at(sequence).decode_records(), &Record::is_lost))
+      if (indexes.any() &&
+          std::ranges::none_of(evidence.batches.at(sequence).decode_stored_records(), &Record::is_lost))
         continue;
       if (can_become_discardable(evidence, sequence)) return make_undecided(false);
       if ((indexes.none() || is_possible_loss) && !evidence.allows_old_data) return make_undecided(true);

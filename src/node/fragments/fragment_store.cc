@@ -214,17 +214,18 @@ Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::T
   return extents;
 }
 
-Task<Result<BufferChain>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
-                                              const bool* is_cancelled) {
+Task<Result<StoredBlocks>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
+                                               const bool* is_cancelled) {
   CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, request.fragment_index()));
   std::optional<FragmentRecord> record = get_index().find(key);
   while (record) {
     CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
     CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, request.traffic_class(), is_cancelled));
     // The sectors may have been reused if the fragment was deleted or replaced meanwhile.
+    const bool is_encrypted = record->chunk.is_encrypted();
     const DiskExtents read_extents = std::move(record->extents);
     record = get_index().find(key);
-    if (record && record->extents == read_extents) co_return stored;
+    if (record && record->extents == read_extents) co_return StoredBlocks{std::move(stored), is_encrypted};
     io_.get_runtime().count_event("fragments.changed_during_read");
   }
   co_return make_not_found_error(key);

@@ -17,6 +17,11 @@
 
 namespace strew {
 
+struct StoredBlocks {
+  BufferChain pieces;
+  bool is_encrypted = false;
+};
+
 class FragmentStore {
  public:
   FragmentStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
@@ -30,8 +35,8 @@ class FragmentStore {
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
   // Bulk threads may call only read and verify_fragment.
-  Task<Result<BufferChain>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
-                                 const bool* is_cancelled = nullptr);
+  Task<Result<StoredBlocks>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
+                                  const bool* is_cancelled = nullptr);
   // Returns kCorrupt or kNotFound unless the fragment is intact.
   Task<Result<>> verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index);
   Task<Result<>> delete_chunks(const wire::DeleteChunksRequest& request);

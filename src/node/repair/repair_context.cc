@@ -55,8 +55,9 @@ Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment
     co_return co_await await_with_deadline(local_disks_.write_fragment(std::move(request)),
                                            runtime_.now() + settings_.transfer_timeout);
   }
-  co_return co_await rpc_.call(kWriteFragment, disk.address(), request.body,
-                               make_options(request.body.traffic_class(), request.payload));
+  CallOptions options = make_options(request.body.traffic_class(), request.payload);
+  options.is_payload_ciphertext = request.is_payload_ciphertext;
+  co_return co_await rpc_.call(kWriteFragment, disk.address(), request.body, std::move(options));
 }
 
 size_t RepairContext::get_load(const wire::DiskInfo& disk) {

@@ -253,6 +253,7 @@ Task<bool> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment
           ? std::clamp(scope_->traffic_class.load(), wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
           : scope_->traffic_class.load();
   Message<wire::WriteFragmentRequest> request{make_write_request(range_, chunk, index, traffic_class), {fragment}};
+  request.is_payload_ciphertext = chunk.is_encrypted();
   request.body.set_replaces_corrupt_fragment(is_replacement);
   const auto reply = co_await context_.write_fragment(scope_->disks.at(disk), std::move(request));
   Runtime& runtime = context_.get_runtime();

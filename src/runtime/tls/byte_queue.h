@@ -54,6 +54,13 @@ class ByteQueue {
     return prefix;
   }
 
+  // Never copies.
+  BufferChain take_pieces(size_t size) {
+    BufferChain pieces;
+    consume(size, [&](Bytes part) { pieces.push_back(pieces_[index_].slice(offset_, part.size())); });
+    return pieces;
+  }
+
   void copy_prefix(MutableBytes destination) const {
     STREW_CHECK(destination.size() <= size_);
     for (size_t index = index_, offset = offset_; !destination.empty(); ++index, offset = 0) {

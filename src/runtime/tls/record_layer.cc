@@ -13,6 +13,8 @@ using RecordHeader = std::array<uint8_t, RecordLayer::kHeaderBytes>;
 
 // Every protected record claims to be application data of TLS 1.2.
 constexpr std::array<uint8_t, 3> kHeaderPrefix{SSL3_RT_APPLICATION_DATA, 3, 3};
+// No TLS version assigns this type. The other 4 bytes of the header are the size of the content.
+constexpr uint8_t kIntegrityOnlyType = 0xe0;
 constexpr size_t kMessageHeaderBytes = 4;
 constexpr std::array<uint8_t, 5> kKeyUpdate{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
 constexpr std::array<uint8_t, 2> kCloseNotify{SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY};
@@ -66,14 +68,60 @@ Buffer RecordLayer::encrypt(ByteQueue& plaintext, size_t size, TlsContentType ty
       Buffer::allocate(size + record_count * kOverheadBytes + max_update_count * (kKeyUpdate.size() + kOverheadBytes));
   uint8_t* cursor = output.data();
   for (size_t offset = 0; offset < size; offset += kMaxContentBytes) {
-    if (std::exchange(is_key_update_requested_, false) || send_key_.get_record_count() >= records_per_key_) {
-      ByteQueue message({Buffer::copy_from(kKeyUpdate)});
-      cursor = encrypt_record(message, message.size(), TlsContentType::kHandshake, cursor);
-      send_key_.update_secret();
-    }
+    cursor = update_send_key(cursor);
     cursor = encrypt_record(plaintext, std::min(kMaxContentBytes, size - offset), type, cursor);
   }
   return output.slice(0, cursor - output.data());
+}
+
+uint8_t* RecordLayer::update_send_key(uint8_t* destination) {
+  if (!std::exchange(is_key_update_requested_, false) && send_key_.get_record_count() < records_per_key_) {
+    return destination;
+  }
+  ByteQueue message({Buffer::copy_from(kKeyUpdate)});
+  uint8_t* end = encrypt_record(message, message.size(), TlsContentType::kHandshake, destination);
+  send_key_.update_secret();
+  return end;
+}
+
+// The tag covers only the content: GCM authenticates its size, and that nothing was encrypted, which no other record
+// can claim because it encrypts at least its content type.
+Buffer RecordLayer::authenticate(const BufferChain& content) {
+  const size_t size = get_total_size(content);
+  STREW_CHECK(size > 0 && size <= kMaxUnencryptedBytes);
+  const Buffer output = Buffer::allocate(kKeyUpdate.size() + kOverheadBytes + sizeof(IntegrityPrefix));
+  uint8_t* header = update_send_key(output.data());
+  header[0] = kIntegrityOnlyType;
+  boost::endian::store_big_u32(header + 1, size);
+  send_key_.start_gmac();
+  for (const Buffer& part : content) send_key_.extend_gmac(part.span());
+  const uint8_t* end = std::ranges::copy(send_key_.finish_gmac(), header + kHeaderBytes).out;
+  return output.slice(0, end - output.data());
+}
+
+std::optional<size_t> RecordLayer::take_integrity_prefix(ByteQueue& input) {
+  if (!allows_integrity_only_records_ || failure_ || !unread_plaintext_.empty() ||
+      input.size() < sizeof(IntegrityPrefix)) {
+    return std::nullopt;
+  }
+  input.copy_prefix(integrity_prefix_);
+  if (integrity_prefix_[0] != kIntegrityOnlyType) return std::nullopt;
+  const size_t size = boost::endian::load_big_u32(&integrity_prefix_[1]);
+  if (size == 0 || size > kMaxUnencryptedBytes || !message_header_.empty()) {
+    failure_ = make_protocol_error("an integrity-only record of {} bytes is unexpected", size).error();
+    return std::nullopt;
+  }
+  input.consume(sizeof(IntegrityPrefix), [](Bytes) {});
+  receive_key_.start_gmac();
+  return size;
+}
+
+bool RecordLayer::verify_content(MutableBytes content) {
+  const TrafficKey::Tag expected = receive_key_.finish_gmac();
+  if (CRYPTO_memcmp(expected.data(), &integrity_prefix_[kHeaderBytes], expected.size()) == 0) return true;
+  std::ranges::fill(content, uint8_t{0});
+  failure_ = make_protocol_error("a record of {} bytes has a wrong authentication tag", content.size()).error();
+  return false;
 }
 
 Buffer RecordLayer::encrypt_close_notify() {
@@ -112,10 +160,11 @@ size_t RecordLayer::decrypt(ByteQueue& input, MutableBytes destination) {
   return offset;
 }
 
-Result<size_t> RecordLayer::get_record_size(const ByteQueue& input) {
+Result<size_t> RecordLayer::get_record_size(const ByteQueue& input) const {
   if (input.size() < kHeaderBytes) return 0;
   RecordHeader header{};
   input.copy_prefix(header);
+  if (header[0] == kIntegrityOnlyType && allows_integrity_only_records_) return 0;
   const size_t size = kHeaderBytes + boost::endian::load_big_u16(header.data() + kHeaderPrefix.size());
   if (header[0] != kHeaderPrefix[0]) return make_protocol_error("a record of type {} is not encrypted", header[0]);
   if (size < kOverheadBytes || size > kMaxRecordBytes) {

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kSendStepBytes = 16 * RecordLayer::kMaxContentBytes;
 // The last step may have one more record, so that the headers and checksums of a payload need no step of their own.
 constexpr size_t kMaxSendStepBytes = kSendStepBytes + RecordLayer::kMaxContentBytes;
+static_assert(kMaxSendStepBytes <= RecordLayer::kMaxUnencryptedBytes);
 // More than the headers and tags of the records of one step.
 constexpr size_t kInputOverheadBytes = kKiB;
 constexpr size_t kMinInputBytes = kBlockBytes + kInputOverheadBytes;
@@ -157,6 +158,7 @@ void TlsSocket::start_record_layer(const TrafficSecrets& secrets) {
   if (!is_aes_gcm || !secrets.client || !secrets.server || !TrafficKey::is_supported()) return;
   const TlsRole role = SSL_is_server(ssl_.get()) == 1 ? TlsRole::kServer : TlsRole::kClient;
   record_layer_ = std::make_shared<RecordLayer>(role, *secrets.client, *secrets.server, records_per_key_);
+  if (allows_integrity_only_records_) record_layer_->allow_integrity_only_records();
   ssl_.reset();
 }
 
@@ -182,16 +184,47 @@ void TlsSocket::record_key_usage(uint64_t& usage_bytes, size_t size) {
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
   while (true) {
     if (const size_t size = decrypt_input(destination.span()); size > 0) co_return size;
+    if (record_layer_) {
+      if (const std::optional<size_t> size = record_layer_->take_integrity_prefix(input_)) {
+        co_return co_await receive_unencrypted(*size, std::move(destination));
+      }
+      if (!failure_) failure_ = record_layer_->get_failure();
+    }
     if (failure_) co_return std::unexpected(*failure_);
     const size_t max_bytes = choose_input_bytes(destination.size());
     CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(max_bytes));
     has_backlog_ = received.size() == max_bytes;
+    expects_unencrypted_ = false;
     input_.append(std::move(received));
   }
 }
 
-// A receive that may wait for long holds little more memory than its caller does.
+// The transport writes the content straight into destination, if it fits. Each part is hashed while it is in the cache.
+Task<Result<size_t>> TlsSocket::receive_unencrypted(size_t size, Buffer destination) {
+  const Buffer content = size <= destination.size() ? destination.slice(0, size) : Buffer::allocate(size);
+  size_t offset = std::min(size, input_.size());
+  input_.consume_into(content.span().first(offset));
+  record_layer_->add_content(content.span().first(offset));
+  while (offset < size) {
+    const Result<size_t> received = co_await transport_->receive(content.slice(offset, size - offset));
+    if (has_error(received, ErrorCode::kTimeout)) continue;  // interrupt_receive is only a hint.
+    if (!received) co_return std::unexpected(failure_.emplace(received.error()));
+    record_layer_->add_content(content.span().subspan(offset, *received));
+    offset += *received;
+  }
+  if (!record_layer_->verify_content(content.span())) {
+    co_return std::unexpected(failure_.emplace(*record_layer_->get_failure()));
+  }
+  expects_unencrypted_ = true;
+  if (size <= destination.size()) co_return size;
+  record_layer_->set_unread_plaintext(content);
+  co_return decrypt_input(destination.span());
+}
+
+// A receive that may wait for long holds little more memory than its caller does. The part of an integrity-only record
+// that arrives with its prefix is copied.
 size_t TlsSocket::choose_input_bytes(size_t destination_bytes) const {
+  if (expects_unencrypted_) return kInputOverheadBytes;
   if (input_.empty()) return std::clamp(destination_bytes + kInputOverheadBytes, kMinInputBytes, kMaxInputBytes);
   return has_backlog_ ? kMaxInputBytes : std::min(destination_bytes + RecordLayer::kMaxRecordBytes, kMaxInputBytes);
 }
@@ -199,7 +232,7 @@ size_t TlsSocket::choose_input_bytes(size_t destination_bytes) const {
 size_t TlsSocket::decrypt_input(MutableBytes destination) {
   if (!record_layer_) return decrypt_with_openssl(destination);
   const size_t size = record_layer_->decrypt(input_, destination);
-  failure_ = record_layer_->get_failure();
+  if (!failure_) failure_ = record_layer_->get_failure();
   return size;
 }
 
@@ -222,20 +255,38 @@ size_t TlsSocket::decrypt_with_openssl(MutableBytes destination) {
   return offset;
 }
 
-Task<Result<>> TlsSocket::send(BufferChain data) {
+Task<Result<>> TlsSocket::send_with_ciphertext(BufferChain data, CiphertextRanges ranges) {
+  if (!record_layer_ || !record_layer_->allows_integrity_only_records()) ranges.clear();
   is_sending_ = true;
-  for (ByteQueue plaintext(std::move(data)); !plaintext.empty();) {
+  ByteQueue input(std::move(data));
+  const size_t total_bytes = input.size();
+  auto* range = ranges.begin();
+  for (size_t offset = 0, sent_bytes = 0; offset < total_bytes;) {
     if (failure_ && failure_->code != ErrorCode::kClosed) co_return std::unexpected(*failure_);
-    const size_t size = plaintext.size() <= kMaxSendStepBytes ? plaintext.size() : kSendStepBytes;
-    if (record_layer_) {
-      output_.push_back(record_layer_->encrypt(plaintext, size));
-    } else {
-      CO_RETURN_IF_ERROR(encrypt_with_openssl(plaintext, size));
-    }
+    const bool is_ciphertext = range != ranges.end() && offset >= range->offset;
+    const size_t end = range == ranges.end() ? total_bytes : range->offset + (is_ciphertext ? range->size_bytes : 0);
+    const size_t size = end - offset <= kMaxSendStepBytes ? end - offset : kSendStepBytes;
+    CO_RETURN_IF_ERROR(append_records(input, size, is_ciphertext));
+    offset += size;
+    if (is_ciphertext && offset == end) ++range;
+    if (offset - sent_bytes < kSendStepBytes && offset < total_bytes) continue;
     CO_RETURN_IF_ERROR(co_await transport_->send(std::exchange(output_, {})));
+    sent_bytes = offset;
   }
   is_sending_ = false;
   co_return {};
+}
+
+Result<> TlsSocket::append_records(ByteQueue& input, size_t size, bool is_ciphertext) {
+  if (!record_layer_) return encrypt_with_openssl(input, size);
+  if (is_ciphertext) {
+    BufferChain content = input.take_pieces(size);
+    output_.push_back(record_layer_->authenticate(content));
+    std::ranges::move(content, std::back_inserter(output_));
+  } else {
+    output_.push_back(record_layer_->encrypt(input, size));
+  }
+  return {};
 }
 
 Result<> TlsSocket::encrypt_with_openssl(ByteQueue& plaintext, size_t size) {

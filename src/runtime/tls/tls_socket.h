@@ -37,13 +37,17 @@ class TlsSocket final : public Socket {
   TlsSocket(const TlsSocket&) = delete;
   TlsSocket& operator=(const TlsSocket&) = delete;
 
+  // Before the handshake. Requires that the peer is a TlsSocket that does the same, on a processor with AES-NI.
+  void allow_integrity_only_records() { allows_integrity_only_records_ = true; }
+
   // One of these must succeed before any other call. They return kUnauthenticated if TLS fails.
   Task<Result<>> handshake_as_client(std::string identity, Secret key);
   Task<Result<>> handshake_as_server(KeyLookup find_key);
 
   Task<Result<size_t>> receive(Buffer destination) override;
   void interrupt_receive() override { transport_->interrupt_receive(); }
-  Task<Result<>> send(BufferChain data) override;
+  Task<Result<>> send(BufferChain data) override { return send_with_ciphertext(std::move(data), {}); }
+  Task<Result<>> send_with_ciphertext(BufferChain data, CiphertextRanges ranges) override;
   PeerState get_peer_state() const override { return transport_->get_peer_state(); }
   std::string get_peer_identity() const override { return transport_->get_peer_identity(); }
   Task<> release_thread() override { return transport_->release_thread(); }
@@ -62,9 +66,11 @@ class TlsSocket final : public Socket {
   void attach_callbacks();
   Task<Result<>> run_handshake();
   void start_record_layer(const TrafficSecrets& secrets);
+  Task<Result<size_t>> receive_unencrypted(size_t size, Buffer destination);
   size_t choose_input_bytes(size_t destination_bytes) const;
   size_t decrypt_input(MutableBytes destination);
   size_t decrypt_with_openssl(MutableBytes destination);
+  Result<> append_records(ByteQueue& input, size_t size, bool is_ciphertext);
   Result<> encrypt_with_openssl(ByteQueue& plaintext, size_t size);
   // Adds size to usage_bytes, and fails the connection if its key has reached its limit and cannot be replaced.
   void record_key_usage(uint64_t& usage_bytes, size_t size);
@@ -83,8 +89,10 @@ class TlsSocket final : public Socket {
   uint64_t record_count_ = 0;  // Sent by OpenSSL under the current key.
   uint64_t encrypted_bytes_ = 0;
   uint64_t decrypted_bytes_ = 0;
-  bool has_backlog_ = false;  // The last receive from the transport filled its buffer.
-  bool is_sending_ = false;   // It stays set after a failed or cancelled send.
+  bool allows_integrity_only_records_ = false;
+  bool expects_unencrypted_ = false;  // No input has arrived since the content of an integrity-only record.
+  bool has_backlog_ = false;          // The last receive from the transport filled its buffer.
+  bool is_sending_ = false;           // It stays set after a failed or cancelled send.
 };
 
 }  // namespace strew

@@ -10,7 +10,6 @@ namespace strew {
 namespace {
 
 constexpr size_t kKeyBytes = 16;
-using Nonce = std::array<uint8_t, 12>;
 
 // Only its table of functions is used, so threads can share it. It is null on an unsupported processor.
 const IMB_MGR* get_manager() {
@@ -87,10 +86,15 @@ void TrafficKey::update_secret() {
 
 uint64_t TrafficKey::get_record_count() const { return state_->record_count; }
 
-void TrafficKey::start_record(Bytes header) {
+TrafficKey::Nonce TrafficKey::take_nonce() {
   Nonce nonce = state_->base_nonce;
   uint8_t* suffix = nonce.data() + nonce.size() - sizeof(uint64_t);
   boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ state_->record_count++);
+  return nonce;
+}
+
+void TrafficKey::start_record(Bytes header) {
+  const Nonce nonce = take_nonce();
   IMB_AES128_GCM_INIT(get_manager(), &state_->key, &state_->record, nonce.data(), header.data(), header.size());
 }
 
@@ -114,6 +118,21 @@ bool TrafficKey::finish_decryption(const Tag& tag) {
   Tag expected{};
   IMB_AES128_GCM_DEC_FINALIZE(get_manager(), &state_->key, &state_->record, expected.data(), kTagBytes);
   return CRYPTO_memcmp(tag.data(), expected.data(), kTagBytes) == 0;
+}
+
+void TrafficKey::start_gmac() {
+  const Nonce nonce = take_nonce();
+  IMB_AES128_GMAC_INIT(get_manager(), &state_->key, &state_->record, nonce.data(), nonce.size());
+}
+
+void TrafficKey::extend_gmac(Bytes bytes) {
+  IMB_AES128_GMAC_UPDATE(get_manager(), &state_->key, &state_->record, bytes.data(), bytes.size());
+}
+
+TrafficKey::Tag TrafficKey::finish_gmac() {
+  Tag tag{};
+  IMB_AES128_GMAC_FINALIZE(get_manager(), &state_->key, &state_->record, tag.data(), kTagBytes);
+  return tag;
 }
 
 }  // namespace strew

@@ -35,10 +35,19 @@ class TrafficKey {
   // Returns whether the record is authentic.
   [[nodiscard]] bool finish_decryption(const Tag& tag);
 
+  // An integrity-only record is start_gmac, any number of calls to extend_gmac, and finish_gmac. Its tag is that of
+  // AES-GCM with all bytes as associated data. It takes the next nonce like any other record.
+  void start_gmac();
+  void extend_gmac(Bytes bytes);
+  Tag finish_gmac();
+
  private:
   struct State;
 
+  using Nonce = std::array<uint8_t, 12>;
+
   void derive_key();
+  Nonce take_nonce();
 
   std::unique_ptr<State> state_;
 };

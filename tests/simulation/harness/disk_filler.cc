@@ -75,7 +75,7 @@ Task<std::vector<ChunkId>> DiskFiller::write_fragments(uint32_t disk, std::strin
   const uint64_t max_count = cluster_.get_settings().disk_bytes / (data.size() / kDataFragmentCount);
   for (; chunks.size() < max_count; ++chunk.id.sequence) {
     *request.mutable_chunk() = to_wire(chunk);
-    CallOptions options{.payload = {get_codec(chunk.code).encode_chunk(chunk, {data}).front()}};
+    CallOptions options{.payload = {get_codec(chunk.code).encode_chunk(chunk, {data}, DataKey(Secret{})).front()}};
     if (!co_await cluster_.get_admin_rpc().call(kWriteFragment, address, request, std::move(options))) break;
     chunks.push_back(chunk.id);
   }

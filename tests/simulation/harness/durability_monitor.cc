@@ -169,7 +169,7 @@ void DurabilityMonitor::process_durable_batch(Stripe& stripe) {
   }
   stripe.decoding_slice_count = batch.get_indexes().count();
   std::multimap<uint64_t, Record>& unmarked = unmarked_writes_[stripe.journal];
-  for (const Record& record : batch.decode_records()) {
+  for (const Record& record : batch.decode_stored_records()) {
     if (record.type == RecordType::kData || record.type == RecordType::kMapping)
       committed_batches_[{stripe.journal, stripe.sequence}].insert(record.volume);
     if (record.type == RecordType::kData && stripe.decoding_slice_count > 1) {

@@ -89,9 +89,9 @@ class LossRun {
     }
   }
 
-  void allow_loss_of_blocks(Bytes data, size_t stride_bytes) {
+  void allow_loss_of_blocks(Bytes data) {
     std::set<uint32_t> tags;
-    for (size_t offset = 0; offset < data.size(); offset += stride_bytes)
+    for (size_t offset = 0; offset < data.size(); offset += kBlockBytes)
       tags.insert(get_block_tag(data.subspan(offset)));
     tags.erase(0);
     allow_loss([&](VolumeId /*volume*/, uint32_t tag) { return tags.contains(tag); });
@@ -107,21 +107,20 @@ class LossRun {
       // A low-rate batch, which is sent only to 12 healthy disks, is destroyed by the loss of 10.
       const size_t max_count = batch.slices.get_header().is_low_rate ? kFragmentCount - 1 : kWriteQuorum - 1;
       if (corruptor_.corrupt_batch(key, choose_indexes(max_count))) count_event("fault.batch_destroyed");
-      for (const Record& record : batch.slices.decode_records())
-        allow_loss_of_blocks(record.payload.span(), kBlockBytes);
+      for (const Record& record : corruptor_.decrypt_records(key)) allow_loss_of_blocks(record.payload.span());
     }
   }
 
   void corrupt_chunks(double data_probability, double index_probability) {
     for (const auto& [id, fragments] : corruptor_.get_chunks()) {
-      const bool is_index = get_block_tag(fragments[0].span()) == 0;
+      const bool is_index = get_block_tag(corruptor_.decrypt_fragment(id, 0).span()) == 0;
       if (!random_.generate_bool(is_index ? index_probability : data_probability)) continue;
       const FragmentSet indexes = choose_indexes(kFragmentCount);
       if (!corruptor_.corrupt_chunk(id, indexes)) continue;
       count_event(is_index ? "fault.index_chunk_destroyed" : "fault.data_chunk_destroyed");
       if (is_index) allow_loss([&](VolumeId volume, uint32_t /*tag*/) { return volume == id.volume; });
       for (size_t index = 0; index < kDataFragmentCount; ++index) {
-        if (indexes[index]) allow_loss_of_blocks(fragments[index].span(), kStoredBlockBytes);
+        if (indexes[index]) allow_loss_of_blocks(corruptor_.decrypt_fragment(id, index).span());
       }
     }
   }

@@ -169,7 +169,7 @@ class OperatorRun {
     const double data_probability = std::array{0.0, 0.3, 1.0}[random_.generate_below(3)];
     const double index_probability = std::array{0.0, 0.3, 1.0}[random_.generate_below(3)];
     for (const ChunkId& id : ids) {
-      const bool is_index = get_block_tag(corruptor_.get_chunks().at(id)[0].span()) == 0;
+      const bool is_index = get_block_tag(corruptor_.decrypt_fragment(id, 0).span()) == 0;
       if (!random_.generate_bool(is_index ? index_probability : data_probability)) continue;
       const size_t count =
           is_index ? kFragmentCount : random_.generate_between(kParityFragmentCount + 1, kDataFragmentCount);

@@ -1,5 +1,6 @@
 #include "tests/simulation/harness/stripe_corruptor.h"
 
+#include "chunk/codec/fragment_format.h"
 #include "journal/serialization.h"
 #include "protocol/conversions.h"
 #include "protocol/node_methods.h"
@@ -17,6 +18,10 @@ StripeCorruptor::StripeCorruptor(SimulatedCluster& cluster) : cluster_(cluster) 
 }
 
 void StripeCorruptor::observe_request(uint16_t method_number, Bytes body, const Buffer& payload) {
+  for (const ClusterMember& gateway : cluster_.list_members(ClusterMember::Role::kGateway)) {
+    for (const DataKeyCopy& copy : gateway.data_key_store->list_copies())
+      STREW_CHECK(keys_.add_key(copy.key).has_value());
+  }
   if (method_number == kAppendSlice.number) {
     wire::AppendSliceRequest request;
     STREW_CHECK(parse_message(body, request));
@@ -33,7 +38,19 @@ void StripeCorruptor::observe_request(uint16_t method_number, Bytes body, const 
     wire::WriteFragmentRequest request;
     STREW_CHECK(parse_message(body, request));
     chunks_[from_wire(request.chunk().id())].at(request.fragment_index()) = payload;
+    descriptions_[from_wire(request.chunk().id())] = from_wire(request.chunk()).value();
   }
+}
+
+std::vector<Record> StripeCorruptor::decrypt_records(const BatchKey& key) const {
+  return batches_.at(key).slices.decode_records(keys_).value();
+}
+
+Buffer StripeCorruptor::decrypt_fragment(const ChunkId& id, size_t fragment_index) const {
+  BufferChain blocks;
+  STREW_CHECK(append_plaintext(descriptions_.at(id), fragment_index, 0, chunks_.at(id)[fragment_index], keys_, blocks)
+                  .has_value());
+  return flatten(blocks);
 }
 
 bool StripeCorruptor::corrupt_disk_blocks(absl::FunctionRef<size_t(std::string_view block)> find_offset) {

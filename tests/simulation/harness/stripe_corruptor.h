@@ -23,6 +23,10 @@ class StripeCorruptor {
   // The stored form of each fragment.
   const std::map<ChunkId, std::array<Buffer, kFragmentCount>>& get_chunks() const { return chunks_; }
 
+  // What the gateway has encrypted: the records of a batch, and the blocks of a data fragment if it was sent.
+  std::vector<Record> decrypt_records(const BatchKey& key) const;
+  Buffer decrypt_fragment(const ChunkId& id, size_t fragment_index) const;
+
   // Both corrupt every stored copy of the indexes, and return false if no disk has one.
   bool corrupt_batch(const BatchKey& key, FragmentSet indexes);
   // disk_blocks are counted from the start of each fragment.
@@ -44,6 +48,8 @@ class StripeCorruptor {
   SimulatedCluster& cluster_;
   std::map<BatchKey, SentBatch> batches_;
   std::map<ChunkId, std::array<Buffer, kFragmentCount>> chunks_;
+  std::map<ChunkId, Chunk> descriptions_;
+  DataKeyRing keys_;  // Those that gateways had when they sent a stripe.
   std::vector<OriginalByte> original_bytes_;
 };
 

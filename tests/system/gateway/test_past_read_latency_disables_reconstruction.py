@@ -9,6 +9,7 @@ from bench.fault_injection import inject_disk_fault, pause_processes
 from bench.local_cluster import BLOCK_BYTES, KIB
 from cluster_control import list_nodes, wait_for_stable_health
 from disk_damage import get_disk_path
+from disk_decryption import read_decrypted_disk
 from known_defect import assert_promise
 from support import connect_nbd, wait_for_command
 from volume_io import EXTENT_BYTES, FRAGMENT_BYTES, make_data, write_extents
@@ -19,7 +20,7 @@ MAX_LATENCY_SECONDS = 1.5
 
 
 def find_node_with_data(cluster, data):
-    (node,) = [node for node in list_nodes(12) if data in get_disk_path(cluster, node).read_bytes()]
+    (node,) = [node for node in list_nodes(12) if data in read_decrypted_disk(get_disk_path(cluster, node))]
     return node
 
 

@@ -3,6 +3,7 @@
 from bench.local_cluster import BLOCK_BYTES, MIB
 from cluster_control import list_nodes, poll_for_stable_health, run_until_success, wait_for_stable_health
 from disk_damage import corrupt_data, get_disk_path
+from disk_decryption import read_decrypted_disk
 from volume_io import EXTENT_BYTES, LABEL_BYTES, assert_content, make_data, write_volume
 
 DATA = b"".join(make_data("block of the chunk")[:LABEL_BYTES] + make_data(f"block{index}")[LABEL_BYTES:]
@@ -16,7 +17,7 @@ def test_health_is_not_ok_while_a_rebuilt_range_has_an_undecodable_chunk(start_c
     uri = cluster.create_volume("volume", EXTENT_BYTES)
     write_volume(cluster, "volume", DATA)
     wait_for_stable_health(cluster)
-    holders = [node for node in list_nodes(14) if MARKER in get_disk_path(cluster, node).read_bytes()]
+    holders = [node for node in list_nodes(14) if MARKER in read_decrypted_disk(get_disk_path(cluster, node))]
     assert len(holders) >= 5, holders
 
     cluster.kill_processes(holders[:2])

@@ -22,8 +22,8 @@ class CodecTest : public testing::TestWithParam<std::tuple<Code, ChunkFormat>> {
   void encode(uint16_t block_count) {
     chunk = make_chunk(block_count);
     data = make_random_blocks(block_count, block_count);
-    fragments =
-        codec.encode_chunk(chunk, {data.slice(0, kBlockBytes), data.slice(kBlockBytes, data.size() - kBlockBytes)});
+    fragments = codec.encode_chunk(
+        chunk, {data.slice(0, kBlockBytes), data.slice(kBlockBytes, data.size() - kBlockBytes)}, key);
   }
 
   // Parity is only ever rebuilt whole.
@@ -67,21 +67,29 @@ class CodecTest : public testing::TestWithParam<std::tuple<Code, ChunkFormat>> {
   }
 
   const ChunkCodec& codec = get_codec(std::get<Code>(GetParam()));
+  const DataKey key{Secret{1}};
   Chunk chunk;
   Buffer data;
   StoredFragments fragments;
 };
 
 TEST_P(CodecTest, DataFragmentsHoldTheBlocksAndZeroPadding) {
+  DataKeyRing keys;
+  ASSERT_TRUE(keys.add_key(key));
   for (const uint16_t block_count : {1, 7, 8, 9, 1023, 1024}) {
     encode(block_count);
     BufferChain blocks;
+    BufferChain plaintext;
     for (size_t index = 0; index < kFragmentCount; ++index) {
       ASSERT_TRUE(verify_stored_fragment(chunk, index, fragments[index].span()));
-      if (index < kDataFragmentCount) append_block_data(chunk, fragments[index], blocks);
+      if (index >= kDataFragmentCount) continue;
+      append_block_data(chunk, fragments[index], blocks);
+      ASSERT_TRUE(append_plaintext(chunk, index, 0, fragments[index], keys, plaintext));
     }
+    EXPECT_TRUE(std::ranges::equal(flatten(plaintext).span().first(data.size()), data)) << block_count;
     const Buffer padding = Buffer::allocate_zeroed((blocks.size() - block_count) * kBlockBytes);
-    EXPECT_TRUE(std::ranges::equal(flatten(blocks), flatten({data, padding}))) << block_count;
+    EXPECT_TRUE(std::ranges::equal(flatten(slice_chain(blocks, data.size(), padding.size())), padding)) << block_count;
+    EXPECT_NE(std::ranges::equal(flatten(blocks).span().first(data.size()), data), chunk.is_encrypted());
   }
 }
 
@@ -199,7 +207,8 @@ TEST_P(CodecTest, FlippedBitInASourceNeverGivesAWrongResult) {
 
 INSTANTIATE_TEST_SUITE_P(Codes, CodecTest,
                          testing::Combine(testing::Values(Code::kReedSolomon, Code::kClay),
-                                          testing::Values(ChunkFormat::kVersion1, ChunkFormat::kVersion2)));
+                                          testing::Values(ChunkFormat::kVersion1, ChunkFormat::kVersion2,
+                                                          ChunkFormat::kVersion3)));
 
 TEST(FetchedBlocks, GathersRunsFromSeveralReplies) {
   const Buffer stored = make_random_blocks(7, 1);

@@ -116,6 +116,7 @@ FakeCluster::FakeCluster(size_t node_count, uint32_t range_count, ChunkClientSet
   location.mutable_volume()->set_journal(1);
   location.set_serving_address("controller:1");
   start_controller();
+  STREW_CHECK(view.get_data_keys().set_current_key(DataKey(Secret{1})).has_value());
   process.spawn(view.run());
   process.run(view.wait_until_loaded());
 }

@@ -123,13 +123,13 @@ class RandomJournal {
     const CommitState::SealedBatch sealed = state_.seal_batch(rule, sample_below(2) == 0);
     const Buffer block = Buffer::copy_from(to_bytes(std::string(kBlockBytes, static_cast<char>(sealed.sequence))));
     const std::vector<Record> records{{RecordType::kData, VolumeId{1}, 1, {0, 1}, block}};
-    batches_[sealed.sequence].slices = encode_batch({.journal = kRandomJournalId,
-                                                     .sequence = sealed.sequence,
-                                                     .commit = sealed.commit,
-                                                     .quorum_end = sealed.quorum_end,
-                                                     .has_inline_data = rule == CommitRule::kQuorum,
-                                                     .is_low_rate = rule == CommitRule::kAllSlicesOrMarker},
-                                                    records);
+    batches_[sealed.sequence].slices = encode_stored_batch({.journal = kRandomJournalId,
+                                                            .sequence = sealed.sequence,
+                                                            .commit = sealed.commit,
+                                                            .quorum_end = sealed.quorum_end,
+                                                            .has_inline_data = rule == CommitRule::kQuorum,
+                                                            .is_low_rate = rule == CommitRule::kAllSlicesOrMarker},
+                                                           records);
   }
 
   void store_slice(uint64_t sequence, size_t lane_index, size_t index) {

@@ -26,7 +26,7 @@ class BatchCodeTest : public testing::TestWithParam<bool> {
   const BatchHeader header{.journal = kJournal, .sequence = 5, .is_low_rate = GetParam()};
   const size_t data_count = GetParam() ? 3 : 8;
   const std::vector<Record> records = make_records(1);
-  EncodedBatch slices = encode_batch(header, records);
+  EncodedBatch slices = encode_stored_batch(header, records);
 };
 
 INSTANTIATE_TEST_SUITE_P(IsLowRate, BatchCodeTest, testing::Bool());
@@ -42,10 +42,10 @@ TEST_P(BatchCodeTest, WrongParityIsSkippedAndNeverBecomesData) {
     EXPECT_FALSE(batch.is_decodable());
     ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
   }
-  EXPECT_TRUE(batch.decode_records().front().is_lost);
+  EXPECT_TRUE(batch.decode_stored_records().front().is_lost);
   ASSERT_FALSE(batch.has_all_data());
   ASSERT_TRUE(batch.add_slice(kJournal, 5, 11, flatten(slices[11])));
-  EXPECT_TRUE(std::ranges::equal(batch.decode_records().front().payload, records.front().payload));
+  EXPECT_TRUE(std::ranges::equal(batch.decode_stored_records().front().payload, records.front().payload));
 }
 
 // The generator matrix is part of the stored format.
@@ -62,7 +62,7 @@ TEST_P(BatchCodeTest, AnyDataCountOfSlicesGiveTheRecords) {
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (FragmentSet(mask)[index]) ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
     }
-    const std::vector<Record> decoded = batch.decode_records();
+    const std::vector<Record> decoded = batch.decode_stored_records();
     ASSERT_EQ(decoded.size(), records.size());
     for (size_t index = 0; index < records.size(); ++index) {
       ASSERT_EQ(decoded[index].blocks, records[index].blocks);
@@ -74,18 +74,98 @@ TEST_P(BatchCodeTest, AnyDataCountOfSlicesGiveTheRecords) {
 
 TEST(BatchFormatTest, AnySliceGivesInlineData) {
   const std::vector<Record> records = make_records(1);
-  const EncodedBatch slices = encode_batch({.journal = kJournal, .sequence = 5, .has_inline_data = true}, records);
+  const EncodedBatch slices =
+      encode_stored_batch({.journal = kJournal, .sequence = 5, .has_inline_data = true}, records);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     BatchSlices batch;
     ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
     ASSERT_TRUE(batch.is_decodable());
-    EXPECT_TRUE(
-        std::ranges::equal(batch.decode_records(), records, std::ranges::equal, &Record::payload, &Record::payload));
+    EXPECT_TRUE(std::ranges::equal(batch.decode_stored_records(), records, std::ranges::equal, &Record::payload,
+                                   &Record::payload));
   }
 }
 
+// The parameters are has_inline_data and is_low_rate.
+class BatchEncryptionTest : public testing::TestWithParam<std::pair<bool, bool>> {
+ protected:
+  BatchEncryptionTest() {
+    records.push_back(records.front());
+    slices = encode_batch(header, records, key);
+    STREW_CHECK(keys.add_key(key).has_value());
+  }
+
+  BatchSlices collect_slices(FragmentSet indexes) const {
+    BatchSlices batch;
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (indexes[index]) EXPECT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
+    }
+    return batch;
+  }
+
+  const DataKey key{Secret{1}};
+  DataKeyRing keys;
+  BatchHeader header{
+      .journal = kJournal, .sequence = 5, .has_inline_data = GetParam().first, .is_low_rate = GetParam().second};
+  std::vector<Record> records = make_records(1);
+  EncodedBatch slices;
+};
+
+INSTANTIATE_TEST_SUITE_P(Codings, BatchEncryptionTest,
+                         testing::Values(std::pair(false, false), std::pair(true, false), std::pair(false, true)));
+
+TEST_P(BatchEncryptionTest, EqualRecordsHaveOtherCiphertextInEachRecordBatchAndJournal) {
+  std::set<std::string> units;
+  const auto expect_new_units = [&](const Buffer& payload) {
+    for (size_t offset = 0; offset < payload.size(); offset += 16) {
+      ASSERT_TRUE(units.emplace(to_string_view(payload.span().subspan(offset, 16))).second);
+    }
+  };
+  expect_new_units(records.front().payload);
+  for (const auto& [journal, sequence] :
+       {std::pair(kJournal, 5), std::pair(kJournal, 6), std::pair(JournalId{99}, 5)}) {
+    header.journal = journal;
+    header.sequence = sequence;
+    BatchSlices batch;
+    for (size_t index = 0; const BufferChain& slice : encode_batch(header, records, key)) {
+      ASSERT_TRUE(batch.add_slice(journal, sequence, index++, flatten(slice)));
+    }
+    for (const Record& record : batch.decode_stored_records()) {
+      if (record.type == RecordType::kData) expect_new_units(record.payload);
+    }
+  }
+}
+
+TEST_P(BatchEncryptionTest, OnlyTheWritersKeyGivesTheRecordsAndSparesNeedNoKey) {
+  const BatchSlices batch = collect_slices(0xff0);
+  DataKeyRing other_keys;
+  ASSERT_TRUE(other_keys.set_current_key(DataKey(Secret{2})));
+  EXPECT_TRUE(has_error(batch.decode_records(other_keys), ErrorCode::kUnavailable));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(std::ranges::equal(batch.decode_records(keys).value(), records, std::ranges::equal, &Record::payload,
+                                   &Record::payload));
+  }
+  const EncodedBatch spares = encode_stored_batch(batch.get_header(), batch.decode_stored_records());
+  EXPECT_TRUE(std::ranges::equal(spares, slices, std::ranges::equal, flatten, flatten));
+}
+
+TEST(BatchFormatTest, RecordAfterALostOneIsDecrypted) {
+  std::vector<Record> records = make_records(1);
+  records.push_back(make_records(2).front());
+  const DataKey key(Secret{1});
+  DataKeyRing keys;
+  ASSERT_TRUE(keys.add_key(key));
+  const EncodedBatch slices = encode_batch({.journal = kJournal, .sequence = 5}, records, key);
+  BatchSlices batch;
+  for (size_t index = 4; index < kDataFragmentCount; ++index) {
+    ASSERT_TRUE(batch.add_slice(kJournal, 5, index, flatten(slices[index])));
+  }
+  const std::vector<Record> decoded = batch.decode_records(keys).value();
+  EXPECT_TRUE(decoded.front().is_lost);
+  EXPECT_TRUE(std::ranges::equal(decoded.back().payload, records.back().payload));
+}
+
 TEST(BatchFormatTest, FlippedOrMisplacedSliceIsRejected) {
-  const Buffer slice = flatten(encode_batch({kJournal, 5, 4, 2}, make_records(1))[3]);
+  const Buffer slice = flatten(encode_stored_batch({kJournal, 5, 4, 2}, make_records(1))[3]);
   EXPECT_FALSE(BatchSlices().add_slice(kJournal, 5, 4, slice));
   EXPECT_FALSE(BatchSlices().add_slice(kJournal, 6, 3, slice));
   EXPECT_FALSE(BatchSlices().add_slice(JournalId{8}, 5, 3, slice));
@@ -110,7 +190,7 @@ class RecoveryDecisionTest : public testing::Test {
   }
   void store_slices(const BatchHeader& header, std::span<const Record> records, size_t slice_count) {
     const uint64_t sequence = header.sequence;
-    const EncodedBatch slices = encode_batch(header, records);
+    const EncodedBatch slices = encode_stored_batch(header, records);
     for (size_t index = 0; index < slice_count; ++index) {
       evidence.lanes[0][index].sequences.insert(sequence);
       ASSERT_TRUE(evidence.batches[sequence].add_slice(kJournal, sequence, index, flatten(slices[index])));

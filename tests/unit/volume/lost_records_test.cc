@@ -21,12 +21,12 @@ Record make_zero_record(RecordType type, const std::vector<Extent>& extents) {
 }
 
 std::vector<Record> decode_slices(const std::vector<Record>& records, uint32_t format_version, FragmentSet indexes) {
-  const EncodedBatch encoded = encode_batch({JournalId{1}, 5, 4, 2, format_version}, records);
+  const EncodedBatch encoded = encode_stored_batch({JournalId{1}, 5, 4, 2, format_version}, records);
   BatchSlices batch;
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (indexes[index]) EXPECT_TRUE(batch.add_slice(JournalId{1}, 5, index, flatten(encoded[index])));
   }
-  return batch.decode_records();
+  return batch.decode_stored_records();
 }
 
 TEST(LostRecordsTest, LaterWritesAndMappingsReplaceLostBlocksButRelocationsDoNot) {

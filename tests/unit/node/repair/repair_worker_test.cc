@@ -127,7 +127,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     const Chunk chunk{{position, VolumeId{1}, 1, static_cast<uint32_t>(chunks.size())}, block_count, code};
     const Buffer data = Buffer::allocate(block_count * kBlockBytes);
     process.fill_secure_random(data.span());
-    const StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, {data});
+    const StoredFragments fragments = get_codec(chunk.code).encode_chunk(chunk, {data}, DataKey(Secret{}));
     chunks[chunk.id] = {chunk, fragments};
     for (size_t index = 0; index < kFragmentCount; ++index)
       get_member(index).fragments[chunk.id][index] = fragments[index];

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <random>
 
 #include "protocol/volume_credential.h"
@@ -22,7 +23,8 @@ constexpr size_t kTlsFlagOffset = 12;
 // One direction of a connection.
 struct Wire {
   std::string bytes;
-  std::optional<size_t> inverted_offset;  // The lowest bit of this byte is inverted in transit.
+  std::optional<size_t> inverted_offset;                // The lowest bit of this byte is inverted in transit.
+  std::function<void(std::string& sent_bytes)> tamper;  // Changes each send in transit.
   bool is_local = false;
   size_t receive_bytes = 0;  // The size of the buffer of the sending end's last receive.
 };
@@ -36,7 +38,9 @@ class RecordingSocket final : public Socket {
     return inner_->receive(std::move(destination));
   }
   Task<Result<>> send(BufferChain data) override {
-    const Buffer copy = Buffer::copy_from(flatten(data).span());
+    std::string text(to_string_view(flatten(data).span()));
+    if (wire_.tamper) wire_.tamper(text);
+    const Buffer copy = Buffer::copy_from(to_bytes(text));
     const size_t index = wire_.inverted_offset.value_or(SIZE_MAX) - wire_.bytes.size();
     if (index < copy.size()) copy.data()[index] ^= 1;
     wire_.bytes += to_string_view(copy.span());
@@ -71,9 +75,10 @@ class TlsTest : public testing::Test {
   }
 
   bool authenticate_rpc(Encryption client_encryption, Encryption server_encryption) {
+    return authenticate_rpc({kTlsKey, client_encryption}, {kTlsKey, server_encryption});
+  }
+  bool authenticate_rpc(const ClusterKey& client_key, const ClusterKey& server_key) {
     connect();
-    const ClusterKey client_key{kTlsKey, client_encryption};
-    const ClusterKey server_key{kTlsKey, server_encryption};
     const auto run_server = [&]() -> Task<Result<>> {
       CO_RETURN_IF_ERROR(co_await authenticate_as_server(process, server, server_key));
       co_return {};
@@ -87,6 +92,8 @@ class TlsTest : public testing::Test {
     connect();
     client = std::make_unique<TlsSocket>(std::move(client), context, 3);
     server = std::make_unique<TlsSocket>(std::move(server), server_context, 3);
+    if (client_allows_integrity_only) get_tls(client).allow_integrity_only_records();
+    if (server_allows_integrity_only) get_tls(server).allow_integrity_only_records();
     return run_both(get_tls(client).handshake_as_client("name", kTlsKey),
                     get_tls(server).handshake_as_server(find_key));
   }
@@ -94,10 +101,11 @@ class TlsTest : public testing::Test {
     ASSERT_TRUE(start_tls(context, [](std::string_view) { return kTlsKey; })[1]);
   }
 
-  Result<std::string> transfer(Socket& sender, Socket& receiver, const BufferChain& data, size_t receive_bytes = kKiB) {
+  Result<std::string> transfer(Socket& sender, Socket& receiver, const BufferChain& data, size_t receive_bytes = kKiB,
+                               const CiphertextRanges& ranges = {}) {
     return process.run([&]() -> Task<Result<std::string>> {
       TaskScope scope(process);
-      scope.spawn(sender.send(data));
+      scope.spawn(sender.send_with_ciphertext(data, ranges));
       std::string received;
       for (const Buffer buffer = Buffer::allocate(receive_bytes); received.size() < get_total_size(data);) {
         CO_ASSIGN_OR_RETURN(const size_t size, co_await receiver.receive(buffer));
@@ -115,6 +123,8 @@ class TlsTest : public testing::Test {
   std::unique_ptr<Listener> listener = process.listen(kAddress).value();
   TlsContext context = TlsContext::create_without_certificate();
   BufferChain message{Buffer::copy_from(to_bytes(kMessage))};
+  bool client_allows_integrity_only = false;
+  bool server_allows_integrity_only = false;
   Wire client_wire;
   Wire server_wire;
   std::unique_ptr<Socket> client;
@@ -131,6 +141,102 @@ TEST_F(TlsTest, ChainsOfAnyShapeArriveIntactAcrossKeyUpdates) {
     }
     const auto [sender, receiver] = round % 2 == 0 ? std::tie(*client, *server) : std::tie(*server, *client);
     ASSERT_TRUE(transfer(sender, receiver, data, 1 + random() % 40'000) == to_string_view(flatten(data).span()));
+  }
+}
+
+class IntegrityOnlyTest : public TlsTest {
+ protected:
+  static constexpr size_t kContentBytes = 100;
+  static constexpr size_t kRecordBytes = sizeof(RecordLayer::IntegrityPrefix) + kContentBytes;
+
+  IntegrityOnlyTest() { client_allows_integrity_only = server_allows_integrity_only = true; }
+
+  // Sends two records in one send. Returns the bytes that were delivered before the connection failed.
+  std::string receive_tampered(const std::function<void(std::string&)>& tamper, size_t receive_bytes = kKiB) {
+    client_wire.tamper = nullptr;
+    start_tls();
+    client_wire.tamper = tamper;
+    const CiphertextRanges ranges{{0, kContentBytes}, {kContentBytes, kContentBytes}};
+    EXPECT_TRUE(process.run(client->send_with_ciphertext({Buffer::copy_from(to_bytes(first + second))}, ranges)));
+    client.reset();
+    std::string received;
+    const Buffer buffer = Buffer::allocate(receive_bytes);
+    while (const Result<size_t> size = process.run(server->receive(buffer))) {
+      received += to_string_view(buffer.span().first(*size));
+    }
+    EXPECT_FALSE(process.run(server->receive(buffer)));
+    return received;
+  }
+
+  const std::string first = std::string(kContentBytes, 'a');
+  const std::string second = std::string(kContentBytes, 'b');
+};
+
+TEST_F(IntegrityOnlyTest, OnlyTheMarkedRangesAreVisibleAndAllArriveIntactAcrossKeyUpdates) {
+  start_tls();
+  std::mt19937 random(1);
+  for (int round = 0; round < 40; ++round) {
+    BufferChain data;
+    CiphertextRanges ranges;
+    std::map<std::string, bool> visibility_by_prefix;
+    for (size_t count = random() % 8; count > 0; --count) {
+      const Buffer piece = Buffer::allocate(16 + random() % (1 << random() % 21));
+      std::ranges::generate(piece, std::ref(random));
+      const bool is_ciphertext = random() % 2 == 0;
+      if (is_ciphertext) ranges.push_back({get_total_size(data), piece.size()});
+      visibility_by_prefix.emplace(to_string_view(piece.span().first(16)), is_ciphertext);
+      const size_t split_offset = random() % piece.size();
+      data.insert(data.end(), {piece.slice(0, split_offset), piece.slice(split_offset, piece.size() - split_offset)});
+    }
+    client_wire.bytes.clear();
+    const size_t receive_bytes = round % 2 == 0 ? kMiB : 1 + random() % 40'000;
+    ASSERT_TRUE(transfer(*client, *server, data, receive_bytes, ranges) == to_string_view(flatten(data).span()));
+    for (const auto& [prefix, is_visible] : visibility_by_prefix) {
+      ASSERT_EQ(client_wire.bytes.contains(prefix), is_visible);
+    }
+  }
+}
+
+TEST_F(IntegrityOnlyTest, NoByteOfAFlippedRecordIsDelivered) {
+  for (const size_t receive_bytes : {kKiB, kContentBytes / 3}) {
+    ASSERT_EQ(receive_tampered([](std::string& bytes) { ASSERT_EQ(bytes.size(), 2 * kRecordBytes); }, receive_bytes),
+              first + second);
+    for (size_t offset = 0; offset < kRecordBytes; ++offset) {
+      const auto flip_bit = [&](std::string& bytes) { bytes[kRecordBytes + offset] ^= 1 << offset % 8; };
+      ASSERT_EQ(receive_tampered(flip_bit, receive_bytes), first) << offset;
+    }
+  }
+}
+
+TEST_F(IntegrityOnlyTest, ReplayedSwappedDroppedAndTruncatedRecordsAreNotDelivered) {
+  const auto get_record = [](const std::string& bytes, size_t index) {
+    return bytes.substr(index * kRecordBytes, kRecordBytes);
+  };
+  EXPECT_EQ(receive_tampered([&](std::string& bytes) { bytes = get_record(bytes, 0) + bytes; }), first);
+  EXPECT_EQ(receive_tampered([&](std::string& bytes) { bytes = get_record(bytes, 1) + get_record(bytes, 0); }), "");
+  EXPECT_EQ(receive_tampered([&](std::string& bytes) { bytes = get_record(bytes, 1); }), "");
+  EXPECT_EQ(receive_tampered([&](std::string& bytes) { bytes.replace(bytes.find(first), kContentBytes, second); }), "");
+  EXPECT_EQ(receive_tampered([](std::string& bytes) { bytes.pop_back(); }), first);
+
+  std::string earlier_connection;
+  ASSERT_EQ(receive_tampered([&](std::string& bytes) { earlier_connection = bytes; }), first + second);
+  EXPECT_EQ(receive_tampered([&](std::string& bytes) { bytes = earlier_connection; }), "");
+}
+
+TEST_F(IntegrityOnlyTest, PeerThatHasNotAllowedThemRefusesThem) {
+  server_allows_integrity_only = false;
+  EXPECT_EQ(receive_tampered(nullptr), "");
+}
+
+TEST_F(IntegrityOnlyTest, RpcUsesThemUnlessAnEndRequiresDoubleEncryption) {
+  for (const bool client_requires : {false, true}) {
+    for (const bool server_requires : {false, true}) {
+      client_wire = {};
+      ASSERT_TRUE(authenticate_rpc({kTlsKey, Encryption::kAlways, client_requires},
+                                   {kTlsKey, Encryption::kNever, server_requires}));
+      ASSERT_EQ(transfer(*client, *server, message, kKiB, {{0, kMessage.size()}}), kMessage);
+      EXPECT_EQ(client_wire.bytes.contains(kMessage), !client_requires && !server_requires);
+    }
   }
 }
 
