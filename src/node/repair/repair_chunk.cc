@@ -61,10 +61,13 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
         traffic_class_ == wire::TRAFFIC_REBALANCE && source.copies.front()->state() == wire::DISK_DRAINING;
     source.is_avoided = !must_copy && context.try_avoid_disk(*source.copies.front(), extra_decode_bytes_);
     if (source.is_avoided) extra_decode_bytes_ = 0;
-    const uint64_t load =
-        context.get_load(*source.copies.front()) + (scope.avoided_sources[index] ? kAvoidedSourceLoad : 0);
-    // The random low bits break ties, so that equal loads do not favor low indexes.
-    source.load = load << 16 | (context.get_runtime().generate_random() & 0xffff);
+    source.load = context.get_load(*source.copies.front()) + (scope.avoided_sources[index] ? kAvoidedSourceLoad : 0);
+  }
+  // The chunks of a batch see the same loads. So ties go round-robin: each chunk starts after the last one's 8 sources.
+  const size_t source_count = kFragmentCount - count_sources(State::kFailed);
+  size_t rank = context.take_chunk_serial() * kDataFragmentCount;
+  for (Source& source : sources_) {
+    if (!source.copies.empty()) source.load = source.load * kFragmentCount + rank++ % source_count;
   }
 }
 

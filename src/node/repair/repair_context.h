@@ -28,6 +28,8 @@ class RepairContext {
 
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk);
+  // Numbers the chunks that this node rebuilds.
+  size_t take_chunk_serial() { return chunk_count_++; }
   // Records the controller's latest view, which then also applies to the tasks that have started with an older one.
   void update_disk(const wire::DiskInfo& disk);
   // True if the controller reports the disk as slow, suspect or failed.
@@ -64,6 +66,7 @@ class RepairContext {
   RepairBudget budget_ ABSL_GUARDED_BY(kMainThread){settings_.memory_bytes};
   std::atomic<TimePoint> idle_start_time_ = TimePoint::min();  // A later read is logged as the start of a repair.
   std::atomic<uint64_t> unreported_received_bytes_ = 0;
+  std::atomic<size_t> chunk_count_ = 0;
   Mutex mutex_;
   absl::flat_hash_map<uint32_t, size_t> reads_by_machine_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint32_t, size_t> reads_by_disk_ ABSL_GUARDED_BY(mutex_);
