@@ -6,6 +6,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 - [A change of a volume's record waits for its owner](design/confirmed-record-changes.md)
 - [A fast cipher under TLS 1.3](design/cipher.md)
+- [Encryption at rest, and payloads that skip the TLS cipher](design/encryption-at-rest.md)
 - [A flag in the root replaces the relay of client records](design/client-flag.md)
 - [A gateway whose clock stops](design/suspended-clocks.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)
 - [A rebuild at the real rate](design/bulk-threads.md). **Partly superseded** by [latency-threads](design/latency-threads.md)
