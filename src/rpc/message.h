@@ -20,7 +20,7 @@ struct ClusterKey {
   Secret bytes{};
   Encryption encryption = Encryption::kRemote;
   // TLS also encrypts payloads that are ciphertext. That gives recorded traffic forward secrecy against a later theft
-  // of the data key. It is off because it makes a repair about 15% costlier (journal/design/encryption-at-rest.md).
+  // of the data key. It is off because it makes a repair 5 to 15% costlier (journal/design/encryption-at-rest.md).
   bool has_double_encryption = false;
 };
 

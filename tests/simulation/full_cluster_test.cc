@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "protocol/node_methods.h"
 #include "tests/simulation/session_fixture.h"
 #include "volume/gc/victim_selection.h"
 
@@ -159,6 +160,21 @@ class RandomFullClusterTest : public FullClusterTest, public testing::WithParamI
     return write_sectors(first, count, is_trim ? '\0' : static_cast<char>('b' + generator() % 20));
   }
 
+  uint64_t measure_fragment_bytes() {
+    uint64_t size_bytes = 0;
+    const nlohmann::json disks = cluster.call_api("GET", "/v1/disks").value();
+    for (const nlohmann::json& disk : disks) {
+      wire::MeasureRangesRequest request;
+      request.set_disk(disk.at("id"));
+      request.add_intervals(0);
+      request.add_intervals(UINT32_MAX);
+      const std::string address = disk.at("address");
+      const auto reply = cluster.get_admin().run(cluster.get_admin_rpc().call(kMeasureRanges, address, request));
+      size_bytes += reply.value().body.usages().at(0).stored_bytes();
+    }
+    return size_bytes;
+  }
+
   void restart_gateway_sometimes() {
     if (generator() % 2 == 0) return;
     crash_gateway(0);
@@ -200,11 +216,17 @@ TEST_P(RandomFullClusterTest, TrimsAndDeletionsLetWritesResume) {
     const uint64_t used_bytes = get_settled_used_bytes();
     const uint64_t stored_bytes = get_stored_bytes();
     const uint64_t flushed_count = simulator.get_event_count("flush.blocks_written");
+    const uint64_t batch_count = simulator.get_event_count("journal.batch_sealed");
+    const uint64_t fragment_bytes = measure_fragment_bytes();
     ASSERT_TRUE(cluster.call_api("DELETE", fmt::format("/v1/snapshots/volume0/daily{}", index)));
     const uint64_t new_used_bytes = get_settled_used_bytes();
     // Earlier writes stay in the journal while the cluster is full, so the deletion may let their flush run.
-    EXPECT_LE(new_used_bytes - get_flush_bytes(simulator.get_event_count("flush.blocks_written") - flushed_count),
-              used_bytes);
+    const uint64_t flush_bytes = get_flush_bytes(simulator.get_event_count("flush.blocks_written") - flushed_count);
+    EXPECT_LE(measure_fragment_bytes() - flush_bytes, fragment_bytes);
+    // Merges of short chunks go on meanwhile, and each of their batches takes a sector on 12 disks.
+    const uint64_t appended_bytes =
+        (simulator.get_event_count("journal.batch_sealed") - batch_count) * kFragmentCount * kBlockBytes;
+    EXPECT_LE(new_used_bytes - flush_bytes - appended_bytes, used_bytes);
     EXPECT_LE(get_stored_bytes(), stored_bytes);
   }
   const auto session = open_session(get_gateway(0), 0).value();
