@@ -10,6 +10,8 @@ include_directories(${root})
 
 add_executable(compare_placement compare_placement.cc)
 target_link_libraries(compare_placement strew_placement)
+add_executable(compare_machine_sets compare_machine_sets.cc)
+target_link_libraries(compare_machine_sets strew_placement)
 add_executable(measure_small_clusters measure_small_clusters.cc)
 target_link_libraries(measure_small_clusters strew_placement)
 add_executable(measure_controller measure_controller.cc ${root}/tests/unit/controller/repair/repair_cluster.cc)

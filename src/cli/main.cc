@@ -62,6 +62,7 @@ class CommandLine {
     add_snapshot_commands();
     add_disk_commands();
     add_machine_commands();
+    add_placement_commands();
     add_upgrade_commands();
     add_inspection_commands();
     add_setup_commands();
@@ -383,6 +384,15 @@ class CommandLine {
         ->required();
     add_command(disk, "rebalance", "Bring all disks to their weights, and all ranges within the rack limit",
                 bind_config(rebalance_disks, membership_, format_))
+        .add_flag("--wait", membership_.wait, "Return when it is finished");
+  }
+
+  void add_placement_commands() {
+    CLI::App& placement = *add_command(app_, "placement", "Manage the placement map").require_subcommand(0, 1);
+    add_command(placement, "show", "Show the machine sets, and the chance that 5 lost machines hit a stripe",
+                bind_config(show_placement, format_));
+    add_command(placement, "rebalance", "Move all ranges into machine sets; without any so far, that moves most data",
+                bind_config(rebalance_placement, membership_, format_))
         .add_flag("--wait", membership_.wait, "Return when it is finished");
   }
 

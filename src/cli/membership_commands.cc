@@ -71,6 +71,20 @@ std::string describe_stop_objection(const Json& machine) {
                      objections.is_array() && !objections.empty() ? serialize_json(objections.front()) : "");
 }
 
+Result<> run_rebalance(const Config& config, const std::string& path, const MembershipOptions& options,
+                       OutputFormat format) {
+  ApiClient api(config);
+  const Result<Json> reply = api.call("POST", path, Json::object());
+  if (!reply || !options.wait) return print_reply(reply, format);
+  const auto describe_wait = [](const Json& repair) -> Result<std::string> {
+    const std::string state = get_text(repair, "rebalance_state");
+    if (state == "idle") return "";
+    return fmt::format("The rebalance is {}: {} planned", state,
+                       format_size(get_count(repair, "rebalance_remaining_bytes")));
+  };
+  return print_reply(poll_resource(api, "/v1/repair", describe_wait), format);
+}
+
 }  // namespace
 
 Result<> list_disks(const Config& config, OutputFormat format) {
@@ -145,16 +159,15 @@ Result<> reweight_disk(const Config& config, const MembershipOptions& options, O
 }
 
 Result<> rebalance_disks(const Config& config, const MembershipOptions& options, OutputFormat format) {
-  ApiClient api(config);
-  const Result<Json> reply = api.call("POST", "/v1/rebalance", Json::object());
-  if (!reply || !options.wait) return print_reply(reply, format);
-  const auto describe_wait = [](const Json& repair) -> Result<std::string> {
-    const std::string state = get_text(repair, "rebalance_state");
-    if (state == "idle") return "";
-    return fmt::format("The rebalance is {}: {} planned", state,
-                       format_size(get_count(repair, "rebalance_remaining_bytes")));
-  };
-  return print_reply(poll_resource(api, "/v1/repair", describe_wait), format);
+  return run_rebalance(config, "/v1/rebalance", options, format);
+}
+
+Result<> rebalance_placement(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  return run_rebalance(config, "/v1/placement/rebalance", options, format);
+}
+
+Result<> show_placement(const Config& config, OutputFormat format) {
+  return print_reply(ApiClient(config).get("/v1/placement"), format);
 }
 
 Result<> list_machines(const Config& config, OutputFormat format) {

@@ -26,6 +26,8 @@ Result<> drain_disk(const Config& config, const MembershipOptions& options, Outp
 Result<> remove_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> reweight_disk(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> rebalance_disks(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> rebalance_placement(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> show_placement(const Config& config, OutputFormat format);
 
 Result<> list_machines(const Config& config, OutputFormat format);
 // With options.wait, a machine in maintenance must also have restarted, because its shutdown may not have begun yet.

@@ -26,6 +26,7 @@ std::string format_value(std::string_view name, const Json& value) {
   if (value.is_number_unsigned() && name.ends_with(kSizeSuffix)) return format_size(value.get<uint64_t>());
   if (value.is_number_float()) {
     const double number = value.get<double>();
+    if (name.ends_with("_probability")) return fmt::format("{:.3g}%", 100 * number);
     const bool is_small = number > 0 && number < 0.1;  // Such as a latency in seconds.
     return fmt::format("{:.{}f}", number, is_small ? 5 : 2);
   }

@@ -9,7 +9,7 @@ namespace strew {
 namespace {
 
 // With 24 ranges per machine on each disk, a failed disk shares about 260 ranges with each other machine, which evens
-// out the reads of a rebuild. More layouts would only add combinations of failures that lose data.
+// out the reads of a rebuild.
 constexpr uint64_t kRangesPerDiskPerMachine = 24;
 constexpr uint64_t kMinBytesPerRange = kMiB / 2;
 constexpr uint64_t kMinRangesPerDisk = 16;
@@ -30,8 +30,9 @@ uint32_t choose_range_count(const Ring& ring, uint32_t max_ranges_per_disk) {
   return static_cast<uint32_t>(std::max<uint64_t>(1, divide_rounding_up(ranges_per_disk * disk_count, kFragmentCount)));
 }
 
-InitialMapBuilder::InitialMapBuilder(const Ring& ring, uint32_t range_count)
+InitialMapBuilder::InitialMapBuilder(const Ring& ring, uint32_t range_count, uint32_t set_count)
     : ring_(ring), range_count_(range_count), last_range_indexes_(ring.get_machine_count(), UINT32_MAX) {
+  if (set_count != 0) set_layouts_.emplace(ring, set_count);
   const std::vector<double> shares = compute_disk_shares(ring);
   for (uint32_t index = 0; index < shares.size(); ++index) {
     loads_.push_back({.share = static_cast<float>(shares[index]), .machine_index = ring.get_machine_index(index)});
@@ -42,20 +43,26 @@ Range InitialMapBuilder::build_next_range() {
   const uint64_t end_index = uint64_t{next_index_} + 1;
   Range range{.first = static_cast<RingPosition>(next_index_ * kRingPositionCount / range_count_),
               .last = static_cast<RingPosition>(end_index * kRingPositionCount / range_count_ - 1),
-              .version = end_index};
+              .version = end_index,
+              .layout = set_layouts_ ? set_layouts_->build_next_layout() : draw_layout()};
+  ++next_index_;
+  return range;
+}
+
+Layout InitialMapBuilder::draw_layout() {
+  Layout layout;
   machines_.fill(MachineId{});
   const Ring::ProbeBatch candidates = ring_.probe_disks(next_index_);
   for (size_t step = 0; step < kFragmentCount; ++step) {
     // The last choices are the most constrained. The rotation spreads them over data and parity fragments.
     const size_t fragment_index = (step + next_index_) % kFragmentCount;
     const uint32_t disk_index = choose_disk(fragment_index, candidates[fragment_index]);
-    range.layout[fragment_index] = ring_.get_disks()[disk_index].id;
+    layout[fragment_index] = ring_.get_disks()[disk_index].id;
     machines_[fragment_index] = ring_.get_disks()[disk_index].machine;
     ++loads_[disk_index].range_count;
     last_range_indexes_[loads_[disk_index].machine_index] = next_index_;
   }
-  ++next_index_;
-  return range;
+  return layout;
 }
 
 // The bound grows with the map, so that every prefix is balanced and the last ranges still have many candidates.

@@ -27,6 +27,16 @@ struct MeasuredRange {
   bool is_movable = true;
 };
 
+struct RebalancePlan {
+  struct Move {
+    size_t range_index = 0;
+    Layout targets{};  // DiskId{} where a fragment index stays.
+  };
+
+  std::vector<Move> moves;           // In the order of execution.
+  size_t postponed_range_count = 0;  // Their targets lack space, which the moves may free.
+};
+
 // The work comes in small steps, so that the caller can interleave other work.
 class RebalancePlanner {
  public:

@@ -4,6 +4,7 @@
 #include <bit>
 #include <limits>
 
+#include "placement/machine_sets.h"
 #include "placement/shares.h"
 
 namespace strew {
@@ -182,8 +183,7 @@ bool RepairPlanner::assign_next_piece() {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (!request.fragments[index] || machines_by_load_.empty()) continue;
     Demand demand = make_demand(piece, index, machines);
-    std::optional<uint32_t> target = probe_target(demand);
-    if (!target) target = find_least_loaded_target(demand);
+    std::optional<uint32_t> target = choose_target(demand);
     // Redundancy matters more than the rack limit.
     if (!target && std::exchange(demand.rack_ring, nullptr) != nullptr) target = find_least_loaded_target(demand);
     // A second fragment on the machine of a copy's source counts once that copy is complete.
@@ -258,6 +258,42 @@ bool RepairPlanner::has_free_space(uint32_t disk_index, const Demand& demand, ui
   }
   const uint64_t bytes = demand.piece.stored_bytes;
   return bytes == 0 || static_cast<uint64_t>(disk.assigned_bytes) - released_bytes + bytes <= free_bytes;
+}
+
+std::optional<uint32_t> RepairPlanner::choose_target(Demand& demand) {
+  if (!demand.request.is_rebalance || ring_.get_machine_count() < kMinMachineCountForSets) {
+    return probe_target(demand).or_else([&] { return find_least_loaded_target(demand); });
+  }
+  std::array<MachineId, kFragmentCount> key = demand.other_machines;
+  std::ranges::sort(key);
+  const auto found = drain_machines_.find(key);
+  std::optional<uint32_t> target;
+  if (found != drain_machines_.end()) target = find_target_of_set(demand, found->second);
+  // Empty pieces add no load, so only a probe spreads them.
+  if (!target && demand.piece.stored_bytes == 0) target = probe_target(demand);
+  if (!target) target = find_least_loaded_target(demand);
+  if (target) drain_machines_[key] = ring_.get_machine_index(*target);
+  return target;
+}
+
+std::optional<uint32_t> RepairPlanner::find_target_of_set(const Demand& demand, uint32_t machine_index) const {
+  const Machine& machine = machines_[machine_index];
+  if (!demand.allows_machine(ring_.get_disks()[machine.disk_indexes.front()].machine) ||
+      !machine.is_within_share(get_link_bytes(demand), kTargetShareRatio)) {
+    return std::nullopt;
+  }
+  const auto get_load = [&](uint32_t index) {
+    const auto bytes = static_cast<double>(demand.piece.stored_bytes);
+    return bytes == 0 ? 0 : (disks_[index].assigned_bytes + bytes / 2) / disks_[index].share_bytes;
+  };
+  std::optional<uint32_t> best;
+  const size_t offset = hash_pair(demand.piece.first, 0) % machine.disk_indexes.size();
+  for (size_t count = 0; count < machine.disk_indexes.size(); ++count) {
+    const uint32_t index = machine.disk_indexes[(offset + count) % machine.disk_indexes.size()];
+    if (!demand.allows_disk(ring_.get_disks()[index].id) || !has_free_space(index, demand)) continue;
+    if (!best || get_load(index) < get_load(*best)) best = index;
+  }
+  return best;
 }
 
 std::optional<uint32_t> RepairPlanner::probe_target(const Demand& demand) const {

@@ -8,9 +8,13 @@
 // machines are outside each range. So while a disk exceeds 1.5 times its fair share, pieces are then reassigned along
 // augmenting paths. With pieces of equal size, that minimizes the highest load. If it ends just above twice the fair
 // share, the caller plans again with finer pieces.
+//
+// A drain gives the ranges of one machine set to one machine, so that it adds few sets. A rebuild does not: a target
+// that read from only 11 machines would be as slow as the slowest of them.
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <optional>
@@ -126,6 +130,9 @@ class RepairPlanner {
                      std::array<MachineId, kFragmentCount> machines);
   Demand make_movable_demand(const PieceReference& piece);
   bool has_free_space(uint32_t disk_index, const Demand& demand, uint64_t released_bytes = 0) const;
+  std::optional<uint32_t> choose_target(Demand& demand);
+  // Returns the least loaded disk of the machine, if that may take the piece for the sake of its set.
+  std::optional<uint32_t> find_target_of_set(const Demand& demand, uint32_t machine_index) const;
   std::optional<uint32_t> probe_target(const Demand& demand) const;
   std::optional<uint32_t> find_least_loaded_target(Demand& demand) const;
   void set_target(const PieceReference& piece, const Demand& demand, uint32_t disk_index);
@@ -155,6 +162,8 @@ class RepairPlanner {
   double requested_bytes_ = 0;
   double requested_read_bytes_ = 0;
   std::vector<Plan> plans_;
+  // By the sorted machines that stay in a drained range: the machine that took the last such piece. Never iterated.
+  absl::flat_hash_map<std::array<MachineId, kFragmentCount>, uint32_t> drain_machines_;
   std::vector<PieceReference> unassigned_;  // A max-heap.
 };
 

@@ -38,11 +38,17 @@ bool can_meet_rack_limit(std::span<const RingDisk> disks);
 
 class Ring {
  public:
+  struct Point {
+    RingPosition position;
+    uint32_t disk_index;
+  };
+
   Ring() = default;
   // Takes about 30 ms for 12,000 disks, so callers keep the ring until the set of disks changes.
   explicit Ring(std::vector<RingDisk> disks);
 
   const std::vector<RingDisk>& get_disks() const { return disks_; }
+  const std::vector<Point>& get_points() const { return points_; }
   size_t get_machine_count() const { return machine_count_; }
   // Numbers the machines from 0. disk_index is an index into get_disks().
   uint32_t get_machine_index(uint32_t disk_index) const { return machine_indexes_[disk_index]; }
@@ -63,11 +69,6 @@ class Ring {
   std::optional<Layout> draw_layout(uint64_t key, const std::function<bool(DiskId)>& is_preferred) const;
 
  private:
-  struct Point {
-    RingPosition position;
-    uint32_t disk_index;
-  };
-
   RackId get_rack(MachineId machine) const;
   uint32_t find_successor_disk(RingPosition position) const;
 

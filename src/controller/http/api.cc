@@ -82,6 +82,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   const std::string& path = request.path();
   if (path == "/v1/status") co_return describe_status(state);
   if (path == "/v1/repair") co_return state.placement.describe_repair();
+  if (path == "/v1/placement") co_return co_await state.placement.describe_machine_sets();
   if (path == "/v1/gateways") co_return describe_gateways(state);
   if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
   if (path == "/v1/upgrade") co_return co_await handle_upgrade_query(state);

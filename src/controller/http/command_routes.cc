@@ -91,6 +91,7 @@ const std::vector<CommandRoute>& get_command_routes() {
        kMembership,
        handle_machine_change},
       {"POST", "/v1/rebalance", {}, kMembership, handle_rebalance_request},
+      {"POST", "/v1/placement/rebalance", {}, kMembership, handle_placement_rebalance_request},
       {"POST", "/v1/upgrade/finalize", {}, kNone, handle_upgrade_finalization},
       {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
   };

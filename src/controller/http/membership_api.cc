@@ -399,6 +399,11 @@ Task<Result<Json>> handle_rebalance_request(ControlState& state, Command& comman
   co_return state.placement.describe_repair();
 }
 
+Task<Result<Json>> handle_placement_rebalance_request(ControlState& state, Command& command) {
+  CO_RETURN_IF_ERROR(command.apply([&] { return state.placement.request_machine_sets(); }));
+  co_return state.placement.describe_repair();
+}
+
 Task<Result<Json>> handle_gateway_removal(ControlState& state, Command& command) {
   CO_RETURN_IF_ERROR(
       command.apply([&] { return state.unreported_gateways.remove_gateway(command.get_parameters().name); }));

@@ -18,6 +18,7 @@ Task<Result<Json>> handle_device_command(ControlState& state, Command& command);
 
 Task<Result<Json>> handle_machine_change(ControlState& state, Command& command);
 Task<Result<Json>> handle_rebalance_request(ControlState& state, Command& command);
+Task<Result<Json>> handle_placement_rebalance_request(ControlState& state, Command& command);
 Task<Result<Json>> handle_gateway_removal(ControlState& state, Command& command);
 
 }  // namespace strew::api

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "controller/repair/placement_report.h"
 #include "controller/repair/repair_coordinator.h"
 
 namespace strew {
@@ -38,6 +39,7 @@ struct PlacementService::State {
   PlacementStore placement;
   PlacementContext context;
   RepairCoordinator coordinator;
+  PlacementReport report{context};
 };
 
 PlacementService::PlacementService(Runtime& runtime, LeaderStore& store, DiskTable& disks, RpcClient& client,
@@ -88,6 +90,17 @@ void PlacementService::set_garbage_estimator(std::function<double()> estimator) 
 
 void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
 
+Result<> PlacementService::request_machine_sets() {
+  const size_t machine_count = count_data_machines(state_->context.disk_table);
+  if (!has_map()) return make_error(ErrorCode::kConflict, "the cluster has no placement map yet");
+  if (machine_count < kMinMachineCountForSets) {
+    return make_error(ErrorCode::kConflict, "machine sets need at least {} machines, and {} have a usable disk",
+                      kMinMachineCountForSets, machine_count);
+  }
+  state_->coordinator.request_machine_sets();
+  return {};
+}
+
 bool PlacementService::has_map() const { return state_->placement.has_map(); }
 
 PlacementSummary PlacementService::get_summary() const {
@@ -99,5 +112,12 @@ PlacementSummary PlacementService::get_summary() const {
 bool PlacementService::holds_data(DiskId disk) const { return state_->placement.is_disk_referenced(disk); }
 
 nlohmann::json PlacementService::describe_repair() const { return state_->coordinator.describe_progress(); }
+
+Task<Result<nlohmann::json>> PlacementService::describe_machine_sets() {
+  if (!has_map()) co_return make_error(ErrorCode::kConflict, "the cluster has no placement map yet");
+  nlohmann::json report = co_await state_->report.describe_map();
+  state_->placement.flush();
+  co_return report;
+}
 
 }  // namespace strew

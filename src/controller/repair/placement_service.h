@@ -51,6 +51,8 @@ class PlacementService {
   void set_garbage_estimator(std::function<double()> estimator);
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
+  // The same, and gives machine sets to a map without them. Fails if the cluster has too few machines for sets.
+  Result<> request_machine_sets();
 
   bool has_map() const;
   // Its cost grows with the number of disks. Any reply from it must follow a sync().
@@ -59,6 +61,8 @@ class PlacementService {
   bool holds_data(DiskId disk) const;
   // The body of GET /v1/repair (docs/repair.md). The reply must follow a sync().
   nlohmann::json describe_repair() const;
+  // The body of GET /v1/placement (docs/placement.md), from a pass over the map. The reply must follow a sync().
+  Task<Result<nlohmann::json>> describe_machine_sets();
 
  private:
   struct State;

@@ -81,6 +81,7 @@ Task<Result<>> PlacementStore::load(PlacementMap map) {
 Task<Result<>> PlacementStore::create_map(const Ring& ring) {
   const TimePoint start_time = runtime_.now();
   InitialMapBuilder builder(ring, choose_range_count(ring, settings_.ranges_per_disk));
+  while (builder.run_preparation_step()) co_await yield_to_io();
   CO_RETURN_IF_ERROR(co_await write_checkpoint(&builder));
   runtime_.get_logger().info("placement_map_created range_count={} disk_count={} seconds={:.2f}",
                              map_.get_range_count(), ring.get_disks().size(), to_seconds(runtime_.now() - start_time));

@@ -10,7 +10,6 @@ constexpr Duration kPollInterval = 100ms;
 // A range stays over the rack limit while the other racks lack space.
 constexpr Duration kRackRetryInterval = 60s;
 constexpr size_t kRangesPerMeasurement = 8192;
-constexpr size_t kStepsPerYield = 256;
 // Enough to keep every node's task slots full between two polls.
 constexpr size_t kMaxQueuedRangeCount = 4096;
 
@@ -18,10 +17,6 @@ constexpr size_t kMaxQueuedRangeCount = 4096;
 // break P7. So a disk that returns in the middle of its rebuild is filled again.
 constexpr size_t kMinMachinesForUnevenFill = 16;
 constexpr uint64_t kFullDiskFreeBytes = 2 * kBlockBytes * kMaxFragmentBlocks;
-
-bool accepts_data(const DiskEntry& disk) {
-  return disk.state != wire::DISK_FAILED && !disk.is_draining && disk.get_weight_bytes() != 0;
-}
 
 uint64_t count_moved_bytes(const MeasuredRange& range, const Layout& targets) {
   return range.stored_bytes * (kFragmentCount - std::ranges::count(targets, DiskId{}));
@@ -36,7 +31,13 @@ Rebalancer::Rebalancer(const PlacementContext& context, RepairQueue& queue, Repa
       planning_(planning),
       get_summary_(std::move(get_summary)),
       unsettled_disks_(context.store, "placement/unsettled/"),
+      set_request_(context.store, "placement/set-request/"),
       changed_at_(context.runtime.now()) {}
+
+Task<Result<>> Rebalancer::load() {
+  CO_RETURN_IF_ERROR(co_await set_request_.load());
+  co_return co_await unsettled_disks_.load();
+}
 
 void Rebalancer::observe_disk(const DiskEntry* previous, const DiskEntry& current) {
   if (!context_.placement.has_map()) return;
@@ -58,6 +59,11 @@ void Rebalancer::mark_all_disks() {
   }
 }
 
+void Rebalancer::request_machine_sets() {
+  mark_all_disks();
+  set_request_.insert(DiskId{});
+}
+
 void Rebalancer::mark_disk(DiskId disk) {
   unsettled_disks_.insert(disk);
   note_change();
@@ -66,6 +72,7 @@ void Rebalancer::mark_disk(DiskId disk) {
 void Rebalancer::note_change() {
   changed_at_ = context_.runtime.now();
   may_have_unused_disk_ = is_plan_outdated_ = true;
+  postponed_range_count_ = SIZE_MAX;
   has_finished_partial_round_ = false;
 }
 
@@ -126,6 +133,7 @@ Task<> Rebalancer::run() {
       changed_at_ = context_.runtime.now();
       continue;
     }
+    set_request_.erase(DiskId{});
     for (const DiskId disk : std::set(unsettled_disks_.get_disks())) unsettled_disks_.erase(disk);
     context_.runtime.get_logger().info("rebalance_finished");
   }
@@ -151,28 +159,48 @@ Task<bool> Rebalancer::run_round() {
   if (ring.get_machine_count() < kFragmentCount || std::ranges::any_of(context_.disk_table.get_disks(), is_unready)) {
     co_return false;
   }
-  RebalancePlanner planner(ring, unsettled_disks_.get_disks(), context_.runtime.generate_random());
-  if (!co_await measure_map(planner)) co_return false;
-  const double write_margin = ring.has_rack_limit() ? get_write_margin(context_.disk_table) : 0;
+  std::vector<MeasuredRange> ranges;
+  if (!co_await measure_map(ranges)) co_return false;
+  RebalancePlan plan;
+  {
+    MapRebalancePlanner planner(ring, ranges, make_request(ring));
+    while (planner.run_step()) {
+      co_await yield_to_io();
+      if (is_plan_outdated_) co_return false;
+    }
+    plan = planner.take_plan();
+  }
+  for (const auto& [index, targets] : plan.moves) remaining_bytes_ += count_moved_bytes(ranges[index], targets);
+  context_.runtime.get_logger().info("rebalance_planned range_count={} total_bytes={} postponed_range_count={}",
+                                     plan.moves.size(), remaining_bytes_, plan.postponed_range_count);
+  is_moving_ = true;
+  if (!co_await execute_plan(ranges, plan)) co_return false;
+  if (is_round_partial_ || is_plan_outdated_) co_return true;
+  const size_t previous_count = std::exchange(postponed_range_count_, plan.postponed_range_count);
+  co_return plan.postponed_range_count == 0 || plan.postponed_range_count >= previous_count;
+}
+
+MapRebalancePlanner::Request Rebalancer::make_request(const Ring& ring) const {
+  MapRebalancePlanner::Request request{.unsettled_disks = unsettled_disks_.get_disks(),
+                                       .creates_sets = !set_request_.get_disks().empty() && !is_round_partial_,
+                                       .seed = context_.runtime.generate_random()};
+  // A change to sets would otherwise fill every disk, because its moves free their space only afterwards.
+  const double write_margin = ring.has_rack_limit() || ring.get_machine_count() >= kMinMachineCountForSets
+                                  ? get_write_margin(context_.disk_table)
+                                  : 0;
   for (const RingDisk& disk : ring.get_disks()) {
     const DiskEntry& entry = *context_.disk_table.find_disk(disk.id);
     const uint64_t free_bytes = entry.is_silent ? 0 : get_free_bytes(entry, wire::TRAFFIC_REBALANCE);
     const auto margin_bytes = static_cast<uint64_t>(write_margin * static_cast<double>(entry.capacity_bytes));
-    planner.set_free_bytes(disk.id, free_bytes - std::min(free_bytes, margin_bytes));
+    request.free_bytes.push_back(free_bytes - std::min(free_bytes, margin_bytes));
+    // A disk that was failed at the time of the request has no marker.
+    if (request.creates_sets) request.unsettled_disks.insert(disk.id);
   }
-  for (size_t count = 1; planner.run_step(); ++count) {
-    if (count % kStepsPerYield == 0) co_await yield_to_io();
-  }
-  for (const auto& [index, targets] : planner.get_targets()) {
-    remaining_bytes_ += count_moved_bytes(planner.get_range(index), targets);
-  }
-  context_.runtime.get_logger().info("rebalance_planned range_count={} total_bytes={}", planner.get_targets().size(),
-                                     remaining_bytes_);
-  is_moving_ = true;
-  co_return co_await execute_plan(planner);
+  return request;
 }
 
-Task<bool> Rebalancer::measure_map(RebalancePlanner& planner) {
+Task<bool> Rebalancer::measure_map(std::vector<MeasuredRange>& measured_ranges) {
+  measured_ranges.reserve(context_.placement.get_map().get_range_count());
   for (uint64_t position = 0; position < kRingPositionCount;) {
     const std::vector<Range> ranges =
         context_.placement.get_map().list_ranges(static_cast<RingPosition>(position), kRangesPerMeasurement);
@@ -184,38 +212,39 @@ Task<bool> Rebalancer::measure_map(RebalancePlanner& planner) {
       if (!usage || is_plan_outdated_) co_return false;
       const bool is_movable =
           range.former_homes.empty() && (!is_round_partial_ || assess_range(range, context_.disks).reachable.all());
-      planner.add_range({range.first, range.last, range.version, range.layout, usage->stored_bytes, is_movable});
+      measured_ranges.push_back(
+          {range.first, range.last, range.version, range.layout, usage->stored_bytes, is_movable});
     }
   }
   co_return true;
 }
 
-Task<bool> Rebalancer::execute_plan(const RebalancePlanner& planner) {
+Task<bool> Rebalancer::execute_plan(const std::vector<MeasuredRange>& ranges, const RebalancePlan& plan) {
   bool is_complete = true;
-  std::deque<size_t> queued_indexes;
-  auto next = planner.get_targets().begin();
-  while (next != planner.get_targets().end() || !queued_indexes.empty()) {
+  std::deque<RebalancePlan::Move> queued_moves;
+  auto next = plan.moves.begin();
+  while (next != plan.moves.end() || !queued_moves.empty()) {
     if (is_plan_outdated_) co_return false;
     const bool may_queue = is_round_partial_ || is_fully_redundant();
-    for (; may_queue && next != planner.get_targets().end() && queued_indexes.size() < kMaxQueuedRangeCount; ++next) {
-      const MeasuredRange& measured = planner.get_range(next->first);
+    for (; may_queue && next != plan.moves.end() && queued_moves.size() < kMaxQueuedRangeCount; ++next) {
+      const MeasuredRange& measured = ranges[next->range_index];
       const std::optional<Range> range = context_.placement.get_map().find_range(measured.first);
-      if (range && range->version == measured.version) queue_.add_copies(*range, next->second, measured.stored_bytes);
-      queued_indexes.push_back(next->first);
+      if (range && range->version == measured.version) queue_.add_copies(*range, next->targets, measured.stored_bytes);
+      queued_moves.push_back(*next);
     }
     co_await sleep_for(kPollInterval);
-    is_complete &= collect_moves(planner, queued_indexes);
+    is_complete &= collect_moves(ranges, queued_moves);
   }
   co_return is_complete;
 }
 
-bool Rebalancer::collect_moves(const RebalancePlanner& planner, std::deque<size_t>& range_indexes) {
+bool Rebalancer::collect_moves(const std::vector<MeasuredRange>& ranges, std::deque<RebalancePlan::Move>& moves) {
   bool has_all_moves = true;
-  std::erase_if(range_indexes, [&](size_t range_index) {
-    const MeasuredRange& measured = planner.get_range(range_index);
+  std::erase_if(moves, [&](const RebalancePlan::Move& move) {
+    const MeasuredRange& measured = ranges[move.range_index];
     const RepairItem* item = queue_.find_item(measured.first);
     if (item != nullptr && !item->is_held && (item->planned_copies | item->incoming).any()) return false;
-    const Layout& targets = planner.get_targets().at(range_index);
+    const Layout& targets = move.targets;
     const std::optional<Range> range = context_.placement.get_map().find_range(measured.first);
     for (size_t index = 0; range && index < kFragmentCount; ++index) {
       has_all_moves &= targets[index] == DiskId{} || targets[index] == range->layout[index];

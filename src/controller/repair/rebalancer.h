@@ -14,7 +14,7 @@
 #include "controller/repair/placement_service.h"
 #include "controller/repair/repair_disk_markers.h"
 #include "controller/repair/repair_planning.h"
-#include "placement/rebalance_planner.h"
+#include "placement/map_rebalance_planner.h"
 
 namespace strew {
 
@@ -23,11 +23,13 @@ class Rebalancer {
   Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
              std::function<PlacementSummary()> get_summary);
 
-  Task<Result<>> load() { return unsettled_disks_.load(); }
+  Task<Result<>> load();
   Task<> run();
 
   void observe_disk(const DiskEntry* previous, const DiskEntry& current);
   void mark_all_disks();
+  // Also gives machine sets to a map that has none, which moves most of the data.
+  void request_machine_sets();
 
   // "idle", "waiting" or "moving".
   std::string_view get_state_name() const;
@@ -43,16 +45,20 @@ class Rebalancer {
   Ring make_ring() const;
   // Each returns false if it was interrupted, and has to be repeated.
   Task<bool> run_round();
-  Task<bool> measure_map(RebalancePlanner& planner);
-  Task<bool> execute_plan(const RebalancePlanner& planner);
+  Task<bool> measure_map(std::vector<MeasuredRange>& measured_ranges);
+  Task<bool> execute_plan(const std::vector<MeasuredRange>& ranges, const RebalancePlan& plan);
+  MapRebalancePlanner::Request make_request(const Ring& ring) const;
   // Removes the moves that the queue has finished or dropped. Returns whether all of those took effect.
-  bool collect_moves(const RebalancePlanner& planner, std::deque<size_t>& range_indexes);
+  bool collect_moves(const std::vector<MeasuredRange>& ranges, std::deque<RebalancePlan::Move>& moves);
 
   const PlacementContext& context_;
   RepairQueue& queue_;
   RepairPlanning& planning_;
   std::function<PlacementSummary()> get_summary_;
   DiskMarkers unsettled_disks_;
+  DiskMarkers set_request_;  // Has DiskId{} from request_machine_sets() until the rebalance has ended.
+  // Of the last plan since a change. Rounds repeat while their moves free the space for further ones.
+  size_t postponed_range_count_ = SIZE_MAX;
   TimePoint changed_at_;
   TimePoint rack_retry_time_ = TimePoint::min();
   bool may_have_unused_disk_ = true;

@@ -27,6 +27,9 @@ class DiskIndex {
 };
 
 inline bool is_reachable(const DiskEntry& disk) { return disk.state != wire::DISK_FAILED && !disk.is_silent; }
+inline bool accepts_data(const DiskEntry& disk) {
+  return disk.state != wire::DISK_FAILED && !disk.is_draining && disk.get_weight_bytes() != 0;
+}
 // Whether work that depends on the disk would take much longer than on another.
 inline bool is_impaired(const DiskEntry& disk) { return disk.is_slow || disk.state == wire::DISK_SUSPECT; }
 

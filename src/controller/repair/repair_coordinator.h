@@ -24,6 +24,7 @@ class RepairCoordinator {
   void observe_disk(const DiskEntry* previous, const DiskEntry& current);
   void report_damage(const google::protobuf::RepeatedPtrField<wire::DamageReport>& reports);
   void start_rebalance() { rebalancer_.mark_all_disks(); }
+  void request_machine_sets() { rebalancer_.request_machine_sets(); }
 
   PlacementSummary get_summary() const;
   nlohmann::json describe_progress();

@@ -1,5 +1,7 @@
 #include "tests/unit/controller/repair/repair_cluster.h"
 
+#include <nlohmann/json.hpp>
+
 #include <set>
 
 #include "base/scope_exit.h"
@@ -120,6 +122,17 @@ uint32_t RepairCluster::add_disk(uint32_t machine) {
   disks_[DiskId{id}].entry = {.id = DiskId{id}, .machine = MachineId{machine}, .capacity_bytes = 4 * kGiB};
   leader_->table.set_disk(get_disk(id).entry);
   return id;
+}
+
+void RepairCluster::add_machine(uint32_t disk_count) {
+  const auto machine = static_cast<uint32_t>(nodes_.size() + 1);
+  add_node(machine);
+  leader_->table.set_machine({.id = MachineId{machine}, .address = make_address(machine)});
+  for (uint32_t count = 0; count < disk_count; ++count) add_disk(machine);
+}
+
+nlohmann::json RepairCluster::describe_machine_sets() {
+  return leader_process_.run(get_service().describe_machine_sets()).value();
 }
 
 void RepairCluster::fail_disk(uint32_t id) {

@@ -45,6 +45,7 @@ class RepairCluster {
   void update_disk(uint32_t id, const std::function<void(DiskEntry&)>& change);
   // Returns the ID of a new, empty disk on an existing machine.
   uint32_t add_disk(uint32_t machine);
+  void add_machine(uint32_t disk_count);
   void fail_disk(uint32_t id);
   void set_machine_silent(uint32_t machine, bool is_silent);
   void set_chunk_repair_time(Duration time) { chunk_repair_time_ = time; }
@@ -69,6 +70,7 @@ class RepairCluster {
 
   // Follows the leader's map as a gateway does.
   const PlacementMap& fetch_map();
+  nlohmann::json describe_machine_sets();
   Simulator& get_simulator() { return simulator_; }
   SimulatedMetadataStore& get_metadata() { return metadata_; }
   PlacementService& get_service();
