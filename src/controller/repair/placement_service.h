@@ -61,7 +61,7 @@ class PlacementService {
   bool holds_data(DiskId disk) const;
   // The body of GET /v1/repair (docs/repair.md). The reply must follow a sync().
   nlohmann::json describe_repair() const;
-  // The body of GET /v1/placement (docs/placement.md), from a pass over the map. The reply must follow a sync().
+  // The body of GET /v1/placement (docs/repair.md), from a pass over the map. The reply must follow a sync().
   Task<Result<nlohmann::json>> describe_machine_sets();
 
  private:

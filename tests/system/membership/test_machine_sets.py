@@ -8,7 +8,7 @@ def test_grown_cluster_gets_machine_sets_on_command(start_cluster):
     cluster = start_cluster(machine_count=31, disk_size_bytes=256 * MIB, settings=("controller.rebalance_delay=1s",))
     load = create_filled_load(cluster, 2, 128 * MIB)
     assert cluster.query_object("placement", "show")["target_machine_set_count"] is None
-    assert_refused(cluster, ("placement", "rebalance"), "at least 32 machines")
+    assert_refused(cluster, "at least 32 machines", "placement", "rebalance")
 
     cluster.run_command("local", "add-machine", cluster.directory)
     cluster.run_command("disk", "rebalance", "--wait")
