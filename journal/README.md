@@ -11,6 +11,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A gateway whose clock stops](design/suspended-clocks.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)
 - [A rebuild at the real rate](design/bulk-threads.md). **Partly superseded** by [latency-threads](design/latency-threads.md)
 - [A rebuild that cannot fit](design/repair-headroom.md)
+- [Balanced machine sets](design/machine-sets.md)
 - [A repair task's result is counted](design/repair-completion.md)
 - [A status that agrees with clients](design/status.md)
 - [Back-pressure](design/back-pressure.md)

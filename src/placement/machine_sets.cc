@@ -144,7 +144,7 @@ bool MachineSetBuilder::run_step() {
 void MachineSetBuilder::add_greedy_set() {
   const auto set_count = static_cast<float>(sets_.size() + 1);
   std::vector<float> costs(machines_.get_machine_count());
-  for (MachineIndex machine = 0; machine < costs.size(); ++machine) {
+  for (MachineIndex machine = 0; machine < machines_.get_machine_count(); ++machine) {
     const float lead =
         membership_counts_[machine] + 0.5F - static_cast<float>(machines_.get_machine(machine).share) * set_count;
     const float jitter = static_cast<float>(hash_pair(sets_.size(), machine) % 1024) / 2048;
@@ -208,7 +208,7 @@ void MachineSetBuilder::swap_member(size_t set_index, size_t slot) {
     if (member != leaving) add_pair_costs(member, costs);
   }
   MachineIndex joining = kNoMachine;
-  for (MachineIndex machine = 0; machine < costs.size(); ++machine) {
+  for (MachineIndex machine = 0; machine < machines_.get_machine_count(); ++machine) {
     costs[machine] += kSwapJitterCost * static_cast<float>(hash_pair(attempt_count_, machine) % 1024) / 1024;
     const bool is_cheaper = joining == kNoMachine || costs[machine] < costs[joining];
     if (is_cheaper && machine != leaving && machines_.allows_member(set, slot, machine)) joining = machine;

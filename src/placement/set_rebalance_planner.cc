@@ -16,8 +16,8 @@ constexpr double kToleratedLoadError = 1.25;
 // The weight of a machine's load against that of its pairs.
 constexpr double kLoadCost = 30;
 constexpr size_t kMaxExaminedGroupCount = 1024;
-// A large expansion examines fewer groups for each substitution, so that its plan takes under a minute.
-constexpr size_t kMaxTotalExaminedGroupCount = 16'000'000;
+// A large expansion examines fewer groups for each substitution, so that its time grows only with the map.
+constexpr size_t kMaxExaminationsPerGroup = 768;
 constexpr size_t kMinExaminedGroupCount = 32;
 constexpr size_t kMaxJoiningCandidateCount = 8;
 constexpr size_t kAddedRangesPerStep = 4096;
@@ -83,11 +83,12 @@ void SetRebalancePlanner::add_planning_steps() {
   steps_.add_pass(groups, kUpdatedGroupsPerStep, [this](size_t index) { fill_vacancies(index); });
   steps_.add_call([this] {
     double substitution_count = 1;
-    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+    for (MachineIndex machine = 0; machine < table_.get_machine_count(); ++machine) {
       substitution_count += std::max(0.0, get_surplus(machine));
     }
-    max_examined_count_ = std::clamp(kMaxTotalExaminedGroupCount / static_cast<size_t>(substitution_count),
-                                     kMinExaminedGroupCount, kMaxExaminedGroupCount);
+    max_examined_count_ =
+        std::clamp(kMaxExaminationsPerGroup * states_.size() / static_cast<size_t>(substitution_count),
+                   kMinExaminedGroupCount, kMaxExaminedGroupCount);
   });
   steps_.add_loop([this] { return substitute_next_member(); });
   assigner_.emplace(SetDiskAssigner::Inputs{ring_, table_, disk_indexes_, ranges_, planned_ranges_, groups},
@@ -122,7 +123,7 @@ void SetRebalancePlanner::fill_vacancies(size_t group_index) {
   for (size_t slot = 0; slot < kFragmentCount; ++slot) {
     if (members[slot] != kNoMachine) continue;
     std::pair best(HUGE_VAL, kNoMachine);
-    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+    for (MachineIndex machine = 0; machine < table_.get_machine_count(); ++machine) {
       const bool is_available = is_forced || get_surplus(machine) < kToleratedLoadError - states_[group_index].size;
       if (!machines_[machine].is_unsettled || !is_available || !table_.allows_member(members, slot, machine)) continue;
       best = std::min(best, {kLoadCost * get_surplus(machine) + sum_pair_costs(members, machine, 1), machine});

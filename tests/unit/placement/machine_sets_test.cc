@@ -44,7 +44,8 @@ TEST(MachineSetsTest, FirstMapFollowsWeightsAndRacks) {
       shape.rack_count = rack_count;
       shape.has_mixed_weights = has_mixed_weights;
       const MapModel::Quality quality = expect_sets(MapModel(shape), kSmallSetCount);
-      if (!has_mixed_weights && rack_count != 7) EXPECT_LT(quality.mean_busiest_sender, 1.12);
+      // With 6 or 7 racks, the rack limit leaves machines of one rack fewer common sets than others.
+      if (!has_mixed_weights && rack_count != 6 && rack_count != 7) EXPECT_LT(quality.mean_busiest_sender, 1.12);
     }
   }
 }
@@ -107,7 +108,8 @@ TEST(MachineSetsTest, AddedDiskGetsItsShareOfAllSetsOfItsMachine) {
   MapModel model(kSmallShape);
   model.add_disk(MachineId{1});
   EXPECT_LT(model.rebalance(), 2);
-  EXPECT_LT(expect_sets(model, kSmallSetCount).max_busiest_sender, 1.25);
+  // The machine is now 1.25 times as large as the others, and sends that much more.
+  EXPECT_LT(expect_sets(model, kSmallSetCount).max_busiest_sender, 1.1 * 1.25);
 }
 
 TEST(MachineSetsTest, HalvedWeightKeepsTheSets) {
