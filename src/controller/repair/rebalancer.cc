@@ -161,9 +161,12 @@ Task<bool> Rebalancer::run_round() {
   }
   std::vector<MeasuredRange> ranges;
   if (!co_await measure_map(ranges)) co_return false;
+  MapRebalancePlanner::Request request = make_request(ring);
+  // The copies of an interrupted plan end first, because this plan could not change their ranges.
+  if (request.creates_sets && !std::ranges::all_of(ranges, &MeasuredRange::is_movable)) co_return false;
   RebalancePlan plan;
   {
-    MapRebalancePlanner planner(ring, ranges, make_request(ring));
+    MapRebalancePlanner planner(ring, ranges, std::move(request));
     while (planner.run_step()) {
       co_await yield_to_io();
       if (is_plan_outdated_) co_return false;

@@ -30,6 +30,23 @@ TEST(MachineSetRepairTest, ReplacementDiskReturnsRebuiltRangesToTheirSets) {
   EXPECT_EQ(cluster.count_degraded_chunks(), 0);
 }
 
+TEST(MachineSetRepairTest, RequestForSetsEndsOnlyAfterTheCopiesOfAFormerLeader) {
+  RepairCluster cluster(31, 1, {.ranges_per_disk = 96});
+  cluster.write_chunks(300);
+  cluster.add_machine(1);
+  cluster.add_machine(1);
+  ASSERT_TRUE(run_until_rebalanced(cluster));
+  // The copies for this weight outlast the plan of the next leader.
+  cluster.set_chunk_repair_time(10s);
+  cluster.update_disk(1, [](DiskEntry& disk) { disk.weight_bytes = disk.capacity_bytes / 2; });
+  ASSERT_TRUE(cluster.get_service().request_machine_sets());
+  cluster.get_simulator().run_for(7s);
+  cluster.restart_leader();
+  const auto is_idle = [&] { return cluster.get_service().describe_repair().at("rebalance_state") == "idle"; };
+  ASSERT_TRUE(cluster.get_simulator().run_until(is_idle, 600s));
+  for (const Range& range : cluster.fetch_map().list_ranges(0, SIZE_MAX)) EXPECT_TRUE(range.former_homes.empty());
+}
+
 TEST(MachineSetRepairTest, RequestForSetsSurvivesChangesOfLeaderAndAFailedDisk) {
   RepairCluster cluster(31, 2);
   cluster.write_chunks(2000);
