@@ -9,7 +9,7 @@ CTEST_TIMEOUT := 1800
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout $(CTEST_TIMEOUT) $(CTEST_OPTIONS)
 SOURCE_DIRECTORIES := src tests bench
 TIDY := xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 -p build-lint --quiet
-LONGEST_TESTS := OverloadOf|(Small|Large)WritesKeepTheirThroughput|ThroughputDuringMerges|SetItsPace/(Loss|Processor)|ChurnTest|ReclamationTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
+LONGEST_TESTS := OverloadOf|(Small|Large)WritesKeepTheirThroughput|ThroughputDuringMerges|SetItsPace/(Loss|Processor)|ChurnTest|ReclamationTest|TrashSpaceTest|SeedReproduces|Tenfold|ByAllEligibleDisks|PromisesHold/([4-9]|1[0-9])
 CHECK_BASE ?= HEAD
 PROFILE ?= full-rate
 # About a minute on up to 10 cores.

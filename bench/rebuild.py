@@ -107,7 +107,7 @@ class MainJob:
             if profile.small_lost_mib and index == (profile.failures + 1) // 2:
                 self.verify(load)
                 for name in names:
-                    self.cluster.run_command("volume", "delete", name, "--force")
+                    self.cluster.run_command("volume", "delete", name, "--force", "--permanent")
                 load = self.create_volumes(profile.small_lost_mib)
             disk_ids = self.choose_victims(index % 2 == 0, generator)
             if profile.lost_mib:

@@ -61,7 +61,7 @@ def measure_snapshots(cluster: LocalCluster, load: LoadGenerator, options: argpa
                 time.sleep(options.snapshot_interval)
                 snapshot_seconds.append(time_command(cluster, "snapshot", "create", "volume0", f"snapshot{index}"))
                 clone_seconds.append(time_command(cluster, "volume", "clone", "volume0", f"snapshot{index}", "copy"))
-                cluster.run_command("volume", "delete", "copy")
+                cluster.run_command("volume", "delete", "copy", "--permanent")
             return run.stop()
 
     rows.append(measure_load(cluster, "taking snapshots", lambda: parse_report(take_snapshots())))

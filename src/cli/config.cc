@@ -52,10 +52,11 @@ Setting bind_count(std::string_view name, uint32_t& field, uint32_t minimum, uin
       [](uint32_t count) { return std::to_string(count); });
 }
 
-Setting bind_duration(std::string_view name, Duration& field) {
-  const auto parse = [](std::string_view text) -> Result<Duration> {
+Setting bind_duration(std::string_view name, Duration& field, Duration minimum = 1ms) {
+  const auto parse = [=](std::string_view text) -> Result<Duration> {
     ASSIGN_OR_RETURN(const Duration duration, parse_duration(text));
-    if (duration < 1ms) return make_error(ErrorCode::kInvalidArgument, "'{}' is less than 1ms", text);
+    if (duration < minimum)
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is less than {}", text, format_duration(minimum));
     return duration;
   };
   return bind_scalar(name, field, parse, [](Duration duration) { return quote_string(format_duration(duration)); });
@@ -145,6 +146,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_duration("controller.machine_grace_period", config.controller.machine_grace_period),
       bind_duration("controller.rebalance_delay", config.controller.placement.rebalance_delay),
       bind_duration("controller.scrub_period", config.controller.placement.scrub_period),
+      bind_duration("controller.trash_retention", config.controller.trash_retention, 0s),
       bind_code("gateway.code", config.gateway.chunk_client.code),
       bind_duration("gateway.merge_age", config.gateway.volume.merge_age),
       bind_size("gateway.merge_bandwidth", config.gateway.volume.merge_bytes_per_second, 0),

@@ -17,6 +17,7 @@
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
 #include "cli/status_commands.h"
+#include "cli/trash_commands.h"
 #include "cli/upgrade_commands.h"
 #include "cli/verify_command.h"
 #include "cli/vhost_command.h"
@@ -58,6 +59,7 @@ class CommandLine {
     add_common_options(app_);
     add_local_commands();
     add_volume_commands();
+    add_trash_commands();
     add_loss_commands();
     add_snapshot_commands();
     add_disk_commands();
@@ -227,6 +229,20 @@ class CommandLine {
     add_local_command(local, "heal", "End the partition", set_local_partition);
   }
 
+  void add_trash_commands() {
+    CLI::App& trash = *add_command(app_, "trash", "Restore or purge deleted volumes").require_subcommand(0, 1);
+    add_command(trash, "list", "List the deleted volumes, oldest first", bind_config(list_trash, trash_, format_))
+        .add_flag("--all", trash_.is_all, "Also the purged volumes whose data stays for their clones");
+    CLI::App& restore = add_command(trash, "restore", "Bring a volume back with its snapshots, under a new URI",
+                                    bind_config(restore_trash_entry, trash_, format_));
+    restore.add_option("NAME", trash_.name, "An entry, or a volume name for its newest entry")->required();
+    restore.add_option("--as", trash_.new_name, "[default: the name that it had]")->type_name("NEW_NAME");
+    CLI::App& purge =
+        add_command(trash, "purge", "Delete for good, and free the space", bind_config(purge_trash, trash_, format_));
+    purge.add_option("NAME", trash_.name, "An entry, or a volume name that has one entry");
+    purge.add_flag("--all", trash_.is_all, "All entries");
+  }
+
   void add_loss_commands() {
     CLI::App& loss = *add_command(app_, "loss", "Show and accept lost data").require_subcommand(0, 1);
     add_command(loss, "list", "List the volumes that have lost or unavailable data", bind_config(list_losses, format_));
@@ -268,8 +284,9 @@ class CommandLine {
         .add_option("NEW_NAME", volume_.new_name, "An unused name")
         ->required();
     add_named("flatten", "Make a clone independent of its snapshot, also while it is in use", flatten_volume);
-    add_named("delete", "Delete a volume, its snapshots and its data", delete_volume)
-        .add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
+    CLI::App& deletion = add_named("delete", "Move a volume and its snapshots to the trash", delete_volume);
+    deletion.add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
+    deletion.add_flag("--permanent", volume_.is_permanent, "Bypass the trash; this cannot be undone");
     CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot",
                                   bind_config(clone_volume, snapshot_, format_));
     clone.add_option("VOLUME", snapshot_.volume_name, "The volume that has the snapshot")->required();
@@ -352,7 +369,7 @@ class CommandLine {
            "NAME", [this](const std::string& name) { access_.snapshot_name = name; }, "The name of the snapshot")
         ->required();
     add_uri_options(uri);
-    add_named("delete", "Delete a snapshot that has no clones", delete_snapshot);
+    add_named("delete", "Delete a snapshot; its clones keep their content", delete_snapshot);
     add_named("rollback", "Replace the content of a volume without clients by a snapshot", roll_back_volume)
         .add_flag("--force", snapshot_.force, "Fence the volume first, which excludes its clients and changes its URI");
   }
@@ -558,6 +575,7 @@ class CommandLine {
   OutputFormat format_ = OutputFormat::kTable;
   LocalOptions local_;
   VolumeOptions volume_;
+  TrashOptions trash_;
   LossOptions loss_;
   SnapshotOptions snapshot_;
   MembershipOptions membership_;

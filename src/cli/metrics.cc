@@ -32,6 +32,9 @@ constexpr auto kStatusMetrics = std::to_array<FieldMetric>({
     {"free_bytes", "strew_free_bytes", "Raw space that client writes can still fill."},
     {"unreported_gateway_count", "strew_gateways_unreported", "Gateways whose client figures are missing or old."},
     {"volume_count", "strew_volumes", "Volumes."},
+    {"trash_volume_count", "strew_trash_volumes", "Deleted volumes that can be restored."},
+    {"trash_bytes", "strew_trash_bytes", "Raw usage of the volumes in the trash."},
+    {"retained_for_clones_bytes", "strew_retained_for_clones_bytes", "Raw usage of purged volumes that have clones."},
     {"term", "strew_leader_elections_total", "Terms of controller leadership."},
 });
 constexpr auto kRepairMetrics = std::to_array<FieldMetric>({

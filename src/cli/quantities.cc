@@ -100,6 +100,10 @@ std::string format_exact_size(uint64_t size_bytes) {
   return fmt::format("{}{}", size_bytes >> (exponent * kBitsPerPrefix), kUnitPrefixes[exponent - 1]);
 }
 
+std::string format_unix_time(uint64_t seconds) {
+  return absl::FormatTime("%FT%TZ", absl::FromUnixSeconds(static_cast<int64_t>(seconds)), absl::UTCTimeZone());
+}
+
 std::string format_duration(Duration duration) { return absl::FormatDuration(absl::FromChrono(duration)); }
 
 }  // namespace strew

@@ -21,6 +21,7 @@ std::string format_size(uint64_t size_bytes);
 // Exact, for parse_size: "1536M".
 std::string format_exact_size(uint64_t size_bytes);
 // Exact, for parse_duration.
+std::string format_unix_time(uint64_t seconds);
 std::string format_duration(Duration duration);
 
 }  // namespace strew

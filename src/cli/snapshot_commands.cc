@@ -1,8 +1,7 @@
 #include "cli/snapshot_commands.h"
 
-#include <fmt/chrono.h>
-
 #include "cli/api_client.h"
+#include "cli/quantities.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
@@ -29,7 +28,7 @@ Result<> list_snapshots(const Config& config, const SnapshotOptions& options, Ou
   for (Json& snapshot : snapshots) {
     const Json& seconds = get_field(snapshot, "created_unix_seconds");
     if (format != OutputFormat::kTable || !seconds.is_number_unsigned()) continue;
-    snapshot["created"] = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{seconds.get<uint32_t>()}));
+    snapshot["created"] = format_unix_time(seconds.get<uint64_t>());
   }
   print_rows(format, snapshots, {"name", "created", "size_bytes", "live_bytes", "clone_count"});
   return {};

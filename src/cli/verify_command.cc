@@ -19,8 +19,8 @@ struct Shard {
   std::future<Result<VerifyReport>> report;
 };
 
-Result<std::vector<VolumeId>> list_volume_ids(const Config& config) {
-  ASSIGN_OR_RETURN(const Json volumes, ApiClient(config).get("/v1/volumes"));
+Result<std::vector<VolumeId>> list_volume_ids(const Config& config, const std::string& path) {
+  ASSIGN_OR_RETURN(const Json volumes, ApiClient(config).get(path));
   std::vector<VolumeId> ids;
   for (const Json& volume : volumes) {
     const Json& id = get_field(volume, "id");
@@ -55,7 +55,11 @@ std::string describe_progress(const std::vector<Shard>& shards) {
 }  // namespace
 
 Result<> verify_cluster(const Config& config, uint32_t thread_count, OutputFormat format) {
-  ASSIGN_OR_RETURN(const std::vector<VolumeId> volumes, list_volume_ids(config));
+  ASSIGN_OR_RETURN(std::vector<VolumeId> volumes, list_volume_ids(config, "/v1/volumes"));
+  // They can be restored, or their clones read their chunks.
+  ASSIGN_OR_RETURN(const std::vector<VolumeId> deleted_volumes, list_volume_ids(config, "/v1/deleted-volumes"));
+  const size_t volume_count = volumes.size();
+  std::ranges::copy(deleted_volumes, std::back_inserter(volumes));
   std::vector<Shard> shards(thread_count);
   for (uint32_t index = 0; index < thread_count; ++index) {
     VerifierSettings settings{.shard_index = index, .shard_count = thread_count, .reports_damage = true};
@@ -75,7 +79,8 @@ Result<> verify_cluster(const Config& config, uint32_t thread_count, OutputForma
     ASSIGN_OR_RETURN(const VerifyReport report, shard.report.get());
     total.merge(report);
   }
-  print_object(format, {{"volumes", volumes.size()},
+  print_object(format, {{"volumes", volume_count},
+                        {"deleted_volumes", deleted_volumes.size()},
                         {"verified_chunks", total.verified_chunk_count},
                         {"damaged_chunks", total.damaged_chunk_count},
                         {"dropped_chunks", total.dropped_chunk_count},

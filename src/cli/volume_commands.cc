@@ -106,8 +106,11 @@ Result<> flatten_volume(const Config& config, const VolumeOptions& options, Outp
 
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ApiClient api(config);
-  RETURN_IF_ERROR(api.call_for_volume("DELETE", "volumes", options.name, {{"force", options.force}}));
-  print_object(format, {{"deleted", options.name}});
+  const Json body = {{"force", options.force}, {"permanent", options.is_permanent}};
+  ASSIGN_OR_RETURN(const Json reply, api.call_for_volume("DELETE", "volumes", options.name, body));
+  Json result = {{"deleted", options.name}};
+  if (const std::string entry = get_text(reply, "trash_entry"); !entry.empty()) result["trash_entry"] = entry;
+  print_object(format, result);
   return {};
 }
 

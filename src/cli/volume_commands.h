@@ -19,6 +19,7 @@ struct VolumeOptions {
   std::optional<std::string> bandwidth_limit;
   std::optional<bool> waits_without_limit;
   bool force = false;
+  bool is_permanent = false;
 };
 
 Result<> create_volume(const Config& config, const VolumeOptions& options, OutputFormat format);

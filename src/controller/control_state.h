@@ -18,6 +18,7 @@
 #include "controller/volumes/loss_catalog.h"
 #include "controller/volumes/owner_monitor.h"
 #include "controller/volumes/snapshot_catalog.h"
+#include "controller/volumes/trash.h"
 #include "controller/volumes/unreported_gateways.h"
 
 namespace strew {
@@ -79,6 +80,7 @@ struct ControlState {
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
   DeletionTable deletions{store};
+  Trash trash{runtime, settings, store, catalog};
 };
 
 }  // namespace strew

@@ -8,6 +8,7 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/trash_api.h"
 #include "controller/text.h"
 #include "protocol/control_log.h"
 #include "protocol/conversions.h"
@@ -121,6 +122,7 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();
+    if (state_.verifier.is_verified() && is_serving()) api::maintain_trash(state_);
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
     recorded_at = runtime_.now();
@@ -192,6 +194,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
   CO_RETURN_IF_ERROR(co_await state_.deletions.load());
+  CO_RETURN_IF_ERROR(co_await state_.trash.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
   CO_RETURN_IF_ERROR(co_await state_.unreported_gateways.load());
   co_return co_await state_.placement.load(std::move(decoded.map));

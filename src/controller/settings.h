@@ -38,6 +38,8 @@ struct ControllerSettings {
   Duration gateway_timeout = 4s;
   // A volume that has a root and stays detached this long is offered to a gateway, for GC and sweep.
   Duration detached_volume_timeout = 10s;
+  // How long a deleted volume can be restored. With 0, every deletion is permanent.
+  Duration trash_retention = 24h;
 
   PlacementSettings placement;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/membership_methods.h"
+#include "protocol/space_reserve.h"
 
 namespace strew {
 namespace {
@@ -10,16 +11,30 @@ namespace {
 // A byte of a record stands for about one chunk.
 constexpr size_t kMaxUrgentBytes = 16 * kMiB;
 constexpr size_t kRotationBytesPerInterval = 4 * kMiB;
-// Scans take at most about 1% of the time.
+// Scans take at most about 1% of the time, unless a disk is nearly full: writes then wait for the space of a deleted
+// volume.
 constexpr int kIdleToScanRatio = 100;
+constexpr Duration kFullDiskSweepInterval = 1s;
 
 }  // namespace
+
+bool Sweeper::has_nearly_full_disk() const {
+  return std::ranges::any_of(disks_.get_disks(), [](const auto& disk) {
+    if (!disk->check_registered()) return false;
+    const uint64_t capacity_bytes = disk->get_fragments().get_capacity_bytes();
+    return disk->get_fragments().get_used_bytes() + get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) +
+               get_write_headroom_bytes(capacity_bytes) >
+           capacity_bytes;
+  });
+}
 
 Task<> Sweeper::run() {
   std::vector<Disk*> previous_disks;
   TimePoint next_rotation_time = runtime_.now() + settings_.sweep_rotation_interval;
-  for (Duration delay = settings_.sweep_interval;; delay = std::max(delay, settings_.sweep_interval)) {
-    co_await sleep_for(std::exchange(delay, {}));
+  for (TimePoint next_scan_time = TimePoint::min();;) {
+    co_await sleep_for(has_nearly_full_disk() ? std::min(settings_.sweep_interval, kFullDiskSweepInterval)
+                                              : settings_.sweep_interval);
+    if (runtime_.now() < next_scan_time && !has_nearly_full_disk()) continue;
     std::vector<Disk*> ready_disks;
     for (const auto& disk : disks_.get_disks()) {
       if (!disk->check_registered()) continue;
@@ -40,7 +55,8 @@ Task<> Sweeper::run() {
     for (Disk* disk : ready_disks) {
       co_await disk->get_fragments().sweep(batch);
     }
-    delay = std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.sweep_rotation_interval / 2);
+    next_scan_time = runtime_.now() +
+                     std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.sweep_rotation_interval / 2);
   }
 }
 

@@ -19,6 +19,7 @@ class Sweeper {
   Task<> run();
 
  private:
+  bool has_nearly_full_disk() const;
   Task<> pull_urgent_records(SweepBatch& batch);
   Task<Result<>> advance_rotation(SweepBatch& batch);
 

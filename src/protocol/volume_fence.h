@@ -8,9 +8,14 @@
 
 namespace strew {
 
+// A deletion is a fence after which no name opens the volume. A restoration from the trash is a further fence.
+inline bool is_deleted(const wire::VolumeRecord& record) {
+  return record.deletion_fence_count() != 0 && record.deletion_fence_count() >= record.fence_count();
+}
+
 // name is a volume name or an export name.
 inline bool has_name(const wire::VolumeRecord& record, const std::string& name) {
-  return record.export_name() == name || record.name() == name;
+  return !is_deleted(record) && (record.export_name() == name || record.name() == name);
 }
 
 inline std::string strip_fence_count(const std::string& export_name) {
@@ -25,6 +30,7 @@ inline void set_fence_count(wire::VolumeRecord& record, uint32_t fence_count) {
 
 // Returns kNotFound unless a client may open the volume as name. A fenced client may have used the volume's own name.
 inline Result<> check_export_name(const wire::VolumeRecord& record, const std::string& name) {
+  if (is_deleted(record)) return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
   if (name == record.export_name() ||
       (name == record.name() && record.fence_count() == 0 && !record.requires_export_name()))
     return {};

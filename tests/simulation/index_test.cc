@@ -72,7 +72,7 @@ TEST_F(IndexTest, SegmentsThatAVolumeAndItsSnapshotsShareLiveUntilTheLastReferen
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/second/clones", {{"name", "clone"}}));
   EXPECT_EQ(read_values("clone", 1024), second);
   simulator.run_for(5s);
-  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"force", true}}));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"force", true}, {"permanent", true}}));
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/second"));
   simulator.run_for(30s);
   restart_gateway();

@@ -218,7 +218,7 @@ TEST_F(LossAcceptanceTest, CloneKeepsTheChunksThatOnlyTheLostIndexOfItsSnapshotL
   simulator.run_for(120s);
   EXPECT_EQ(read_fragment_values("clone"), "aaaaaaaa");
 
-  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"force", true}}));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"force", true}, {"permanent", true}}));
   expect_full_recovery();
 }
 

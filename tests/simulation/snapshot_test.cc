@@ -149,7 +149,7 @@ TEST_F(SnapshotTest, FlattenedClonesOutliveTheirParentDespiteWritesAndCrashes) {
     restart_second_gateway();
   }
   const auto parent = get_gateway(0).run(providers.at(get_gateway(0).name)->open_session("volume0@new")).value();
-  ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/volume0", {{"force", true}}));
+  ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/volume0", {{"force", true}, {"permanent", true}}));
   simulator.run_for(120s);
   EXPECT_FALSE(get_gateway(0).run(parent->read(0, kBlockBytes))) << "the parent's chunks are gone";
   restart_second_gateway();
@@ -177,7 +177,7 @@ TEST_F(SnapshotTest, ChunksOfAClonedSnapshotStayUntilTheCloneIsDeleted) {
   simulator.run_for(60s);
   EXPECT_EQ(simulator.get_event_count("snapshot.blocks_compacted"), 0);
   EXPECT_EQ(read_volume("new"), expected);
-  ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/new"));
+  ASSERT_TRUE(call_until_success("DELETE", "/v1/volumes/new", {{"permanent", true}}));
   EXPECT_TRUE(wait_for_stored_blocks(kSnapshotBlockCount));
 }
 

@@ -149,7 +149,7 @@ TEST_F(StatusTest, SnapshotsClonesAndRollbacksLeaveHealthOk) {
     std::unique_ptr<Session> session = gateway.run(providers.at(gateway.name)->open_session("clone")).value();
     ASSERT_TRUE(gateway.run(session->write(0, make_block('c', 64))));
     session.reset();
-    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone"));
+    ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/clone", {{"permanent", true}}));
     ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/s/rollback"));
     ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/s"));
   }

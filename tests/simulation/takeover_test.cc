@@ -220,7 +220,8 @@ TEST_F(TakeoverTest, VolumeThatIsDeletedDuringItsTakeoverIsForgotten) {
   simulator.run_for(1s);
   // The recoverer has listed the volume. Its decision waits until the nodes have swept the volume's chunks.
   partition_from_controllers(get_gateway(0));
-  ASSERT_TRUE(has_error(cluster.call_api("DELETE", "/v1/volumes/volume0", {{"force", true}}), ErrorCode::kBusy));
+  ASSERT_TRUE(has_error(cluster.call_api("DELETE", "/v1/volumes/volume0", {{"force", true}, {"permanent", true}}),
+                        ErrorCode::kBusy));
   ASSERT_TRUE(has_error(cluster.call_api("GET", "/v1/volumes/volume0"), ErrorCode::kNotFound));
   simulator.run_for(10s);
   simulator.get_network().heal();

@@ -41,7 +41,8 @@ def test_golden_image_is_deleted_after_its_50_clones_are_flattened(start_cluster
         assert next(results) == ""
         cluster.restart_processes(["gateway0", "gateway1", cluster.get_status()["leader"]])
         assert set(results) == {""}
-    cluster.run_command("volume", "delete", "golden", "--force")
+    cluster.run_command("volume", "delete", "golden", "--force", "--permanent")
+    assert cluster.query_list("trash", "list", "--all") == []
     assert [name for name in (*names, "grandchild") if read_volume(cluster, name) != image] == []
     assert connect_nbd(cluster.run_command("snapshot", "uri", "vm0", "own").strip()).pread(2 * MIB, 0) == image
     cluster.run_command("snapshot", "create", "vm1", "after")
@@ -73,7 +74,7 @@ def test_renamed_volume_keeps_its_uri_across_a_crash(cluster):
         cluster.run_command("volume", "socket", name)
     for name in ("old", "new"):
         cluster.run_command("volume", "socket", name, "--remove")
-    assert_refused(cluster, "has clones (old)", "snapshot", "delete", "new", "base")
+    assert cluster.api.get("/v1/snapshots/new/base")["clones"] == ["old"]
     load.verify_volumes()
     with pytest.raises(nbd.Error, match="no export named"):  # It would reach another volume.
         connect_nbd(plain_uri)

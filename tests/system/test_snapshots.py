@@ -37,10 +37,13 @@ def test_generations_of_clones_are_independent_across_gateways_and_restart(start
     assert {name: hash_snapshot(cluster, name, "base") for name in snapshot_hashes} == snapshot_hashes
     assert_fully_redundant(cluster)
 
-    assert_refused(cluster, "has clones (generation1)", "snapshot", "delete", "generation0", "base")
-    assert_refused(cluster, "has clones (generation1)", "volume", "delete", "generation0", "--force")
-    for index in reversed(range(5)):
-        cluster.run_command("volume", "delete", f"generation{index}")
+    cluster.run_command("snapshot", "delete", "generation0", "base")
+    for index in (2, 0, 3, 1):
+        cluster.run_command("volume", "delete", f"generation{index}", "--permanent")
+    cluster.restart_processes(["gateway0", "gateway1"])
+    assert_fully_redundant(cluster)
+    assert hash_volume(cluster, "generation4") == snapshot_hashes["generation3"]
+    cluster.run_command("volume", "delete", "generation4", "--permanent")
     wait_for_free_disks(cluster)
 
 

@@ -66,7 +66,7 @@ def use_temporary_volumes(cluster, generator):
     for offset in range(0, len(data), 64 * KIB):
         assert connect_nbd(generator.choice(uris)).pread(64 * KIB, offset) == data[offset:offset + 64 * KIB]
     for name in ("clone", "temporary"):
-        cluster.run_command("volume", "delete", name, "--force")
+        cluster.run_command("volume", "delete", name, "--force", "--permanent")
 
 
 def elect_each_controller(cluster):
@@ -122,6 +122,6 @@ def test_memory_descriptors_and_space_stay_flat_under_faults(start_cluster):
     assert_fully_redundant(cluster)
     load.verify_volumes()
     for volume in cluster.query_list("volume", "list"):
-        cluster.run_command("volume", "delete", volume["name"], "--force")
+        cluster.run_command("volume", "delete", volume["name"], "--force", "--permanent")
     wait_until(lambda: get_used_bytes(cluster) < 32 * MIB, "the deleted volumes' space is free", 600)
     assert find_growing_resources(samples) == {}

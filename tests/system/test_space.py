@@ -30,7 +30,7 @@ def test_deleted_volume_frees_its_space_and_leaves_others_intact(cluster):
     load = create_filled_load(cluster, 1, volume_bytes)
     LoadGenerator([cluster.create_volume("volume1", volume_bytes)], cluster.directory.parent / "deleted").fill_volumes()
     wait_until(lambda: get_used_bytes(cluster) > 3 * volume_bytes, "both volumes count as used space")
-    cluster.run_command("volume", "delete", "volume1")
+    cluster.run_command("volume", "delete", "volume1", "--permanent")
     # One volume takes 1.52 times its size. The catalogs, the control log and the journal take up to 0.05 more.
     wait_until(lambda: get_used_bytes(cluster) < 1.65 * volume_bytes, "the deleted volume's space is free")
     assert_fully_redundant(cluster)

@@ -28,5 +28,5 @@ def hash_volume(cluster, name, gateway=None):
 def hash_snapshot(cluster, volume_name, snapshot_name):
     cluster.run_command("volume", "clone", volume_name, snapshot_name, "hashed")
     digest = hash_volume(cluster, "hashed")
-    cluster.run_command("volume", "delete", "hashed", "--force")
+    cluster.run_command("volume", "delete", "hashed", "--force", "--permanent")
     return digest

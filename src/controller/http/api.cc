@@ -13,6 +13,7 @@
 #include "controller/http/report_coverage.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/space_summary.h"
+#include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
 
@@ -27,6 +28,7 @@ Json describe_status(const ControlState& state) {
     if (!disk.is_removed) ++disk_counts[get_disk_state_name(state, disk)];
   }
   const SpaceSummary space = summarize_space(state);
+  const Trash::Usage trash = state.trash.sum_usage();
   const size_t unreported_gateway_count = list_unreported_gateways(state).size();
   Json unknown_fields = Json::array();
   if (!report.is_health_known) unknown_fields.push_back("health");
@@ -53,6 +55,9 @@ Json describe_status(const ControlState& state) {
                                                   [](const auto& entry) { return !entry.second.disks.empty(); })},
           {"disk_counts", disk_counts},
           {"volume_count", state.catalog.get_ids_by_name().size()},
+          {"trash_volume_count", state.catalog.get_trash().size()},
+          {"trash_bytes", trash.entry_bytes},
+          {"retained_for_clones_bytes", trash.retained_bytes},
           {"capacity_bytes", space.capacity_bytes},
           {"used_bytes", space.used_bytes},
           {"free_bytes", report.is_full ? 0 : space.free_bytes.value_or(0)}};
@@ -101,6 +106,8 @@ Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::
   wire::ApiResponse response;
   if (request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);
   if (request.path() == "/v1/volumes") co_return co_await serialize_volumes(state, request);
+  if (request.path() == "/v1/trash" || request.path() == "/v1/deleted-volumes")
+    co_return co_await serialize_deleted_volumes(state, request, request.path() == "/v1/deleted-volumes");
   if (request.path() == "/v1/disks") {
     response.set_json(co_await serialize_disks(state));
   } else {

@@ -68,7 +68,6 @@ Task<Result<>> prepare_deletion(ControlState& state, Command& command, bool is_f
   if (!is_forced) CO_RETURN_IF_ERROR(co_await check_no_clients(state, id, kIgnored));
   CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
   // The owner refuses some clients from its answer on, so it is not asked for a deletion that is known to fail.
-  CO_RETURN_IF_ERROR(state.catalog.check_no_clones(*volume));
   CO_RETURN_IF_ERROR(command.check_binding());
   state.catalog.begin_pending_deletion(id);
   const ScopeExit end_pending_deletion([&] { state.catalog.end_pending_deletion(id); });

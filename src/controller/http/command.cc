@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "protocol/control_epoch.h"
+#include "protocol/volume_name.h"
 
 namespace strew::api {
 namespace {
@@ -50,7 +51,8 @@ std::vector<uint64_t> list_possible_loss_journals(const ControlState& state) {
 }
 
 Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id) {
-  if (const VolumeCatalog::Volume* volume = state.catalog.find_volume(id)) return volume;
+  if (const VolumeCatalog::Volume* volume = state.catalog.find_volume(id); volume != nullptr && !volume->is_deleted())
+    return volume;
   return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", id);
 }
 
@@ -74,12 +76,23 @@ Result<> Command::resolve_path() {
   binding_.set_first_page(state_.command_log.get_last_page_number());
   if (const auto* machine = state_.registry.find_machine(get_machine_name(*this)))
     binding_.set_machine(machine->record.id());
+  binding_.set_catalog_cursor(state_.catalog.get_cursor());
   if (route_.scope == CommandRoute::Scope::kLosses) {
-    binding_.set_catalog_cursor(state_.catalog.get_cursor());
     for (const uint64_t id : list_blocked_journals(state_)) binding_.add_blocked_journals(id);
     for (const uint64_t id : list_possible_loss_journals(state_)) binding_.add_possible_loss_journals(id);
   }
+  if (parameters_.trash_entry) {
+    // A repetition of a purge must not select an older entry of the same name.
+    const bool accepts_newest = request_.method() != "DELETE";
+    ASSIGN_OR_RETURN(const auto* entry, state_.trash.find_entry(*parameters_.trash_entry, accepts_newest));
+    binding_.set_volume(entry->get_record().id());
+  }
   if (!parameters_.volume) return {};
+  const std::map<std::string, VolumeId>& deleted_ids = state_.catalog.get_deleted_ids_by_name();
+  if (accepts_deleted_volume() && deleted_ids.contains(*parameters_.volume)) {
+    binding_.set_volume(std::to_underlying(deleted_ids.at(*parameters_.volume)));
+    return {};
+  }
   ASSIGN_OR_RETURN(const auto* volume,
                    state_.catalog.find_volume(*parameters_.volume, route_.accepts_earlier_export_name));
   binding_.set_volume(volume->get_record().id());
@@ -90,7 +103,11 @@ Result<> Command::resolve_path() {
   return {};
 }
 
-Result<const VolumeCatalog::Volume*> Command::find_volume() const { return find_volume_by_id(state_, get_volume_id()); }
+Result<const VolumeCatalog::Volume*> Command::find_volume() const {
+  const VolumeCatalog::Volume* volume =
+      accepts_deleted_volume() ? state_.catalog.find_volume(get_volume_id()) : nullptr;
+  return volume != nullptr ? volume : find_volume_by_id(state_, get_volume_id());
+}
 
 Result<const stored::Snapshot*> Command::find_snapshot() const {
   ASSIGN_OR_RETURN(const auto* volume, find_volume());
@@ -137,7 +154,7 @@ std::vector<std::string> Command::list_object_keys() const {
   }
   if (const auto volume = find_volume(); volume && route_.scope != Scope::kNone) {
     keys.push_back(fmt::format("volume/{}", get_volume_id()));
-    keys.push_back("name/" + (*volume)->get_record().name());
+    keys.push_back("name/" + strip_export_suffix((*volume)->get_record().name()));
   }
   if (route_.pattern.ends_with("/rollback")) keys.push_back(make_clients_key(get_volume_id()));
   if (request_.path().starts_with("/v1/snapshots/") && route_.scope != Scope::kNone)
@@ -159,6 +176,7 @@ void Command::record_refusal(const Error& error) {
   if (error.code == ErrorCode::kBusy || error.code == ErrorCode::kUnavailable) return;
   std::vector<std::string> keys = list_object_keys();
   if (parameters_.volume) keys.push_back("name/" + *parameters_.volume);
+  if (parameters_.trash_entry) keys.push_back("name/" + strip_export_suffix(*parameters_.trash_entry));
   state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }
 

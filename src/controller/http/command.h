@@ -23,7 +23,8 @@ struct CommandRoute {
   enum class Scope : uint8_t { kNone, kVolume, kLosses, kMembership };
 
   std::string_view method;
-  // Segments may be VOLUME and SNAPSHOT, and the last may be NAME, which matches all that remains.
+  // Segments may be VOLUME, SNAPSHOT and ENTRY, a volume in the trash. The last may be NAME, which matches all that
+  // remains.
   std::string_view pattern;
   std::set<std::string> field_names;
   Scope scope = Scope::kNone;
@@ -34,6 +35,7 @@ struct CommandRoute {
 struct PathParameters {
   std::optional<std::string> volume;
   std::optional<std::string> snapshot;
+  std::optional<std::string> trash_entry;
   std::string name;
 };
 
@@ -51,6 +53,7 @@ class Command {
   const PathParameters& get_parameters() const { return parameters_; }
   const stored::CommandBinding& get_binding() const { return binding_; }
   VolumeId get_volume_id() const { return VolumeId{binding_.volume()}; }
+  // Only the routes of the trash and of losses find a deleted volume.
   Result<const VolumeCatalog::Volume*> find_volume() const;
   Result<const stored::Snapshot*> find_snapshot() const;
   Result<const DiskRegistry::Machine*> find_machine() const;
@@ -74,6 +77,9 @@ class Command {
       : state_(state), request_(request), route_(route), parameters_(std::move(parameters)) {}
 
   bool is_bound() const { return !request_.binding().empty(); }
+  bool accepts_deleted_volume() const {
+    return parameters_.trash_entry || route_.scope == CommandRoute::Scope::kLosses;
+  }
   uint64_t get_step_id(Step step) const { return request_.request_id() + std::to_underlying(step); }
   // change returns the reply to store, or an empty string.
   Result<> apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step);
@@ -99,6 +105,7 @@ void invalidate_rollback_bindings(ControlState& state, VolumeId id);
 std::vector<uint64_t> list_blocked_journals(const ControlState& state);
 std::vector<uint64_t> list_possible_loss_journals(const ControlState& state);
 // For use after a suspension, when the volume's names may have changed or may belong to a successor.
+// Returns kNotFound for a deleted volume.
 Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);
 
 }  // namespace strew::api

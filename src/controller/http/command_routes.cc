@@ -9,6 +9,7 @@
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
 
@@ -25,6 +26,8 @@ std::optional<PathParameters> match_path(std::string_view pattern, const std::st
       parameters.volume = actual[index];
     } else if (expected[index] == "SNAPSHOT") {
       parameters.snapshot = actual[index];
+    } else if (expected[index] == "ENTRY") {
+      parameters.trash_entry = actual[index];
     } else if (expected[index] == "NAME") {
       parameters.name = absl::StrJoin(actual.begin() + static_cast<ptrdiff_t>(index), actual.end(), "/");
     } else if (expected[index] != actual[index]) {
@@ -68,7 +71,10 @@ const std::vector<CommandRoute>& get_command_routes() {
        {"size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField},
        kVolume,
        handle_volume_change},
-      {"DELETE", "/v1/volumes/VOLUME", {"force"}, kVolume, handle_volume_deletion},
+      {"DELETE", "/v1/volumes/VOLUME", {"force", "permanent"}, kVolume, handle_volume_deletion},
+      {"POST", "/v1/trash/ENTRY/restore", {"name"}, kVolume, handle_trash_restoration},
+      {"DELETE", "/v1/trash/ENTRY", {}, kVolume, handle_trash_entry_purge},
+      {"DELETE", "/v1/trash", {}, kNone, handle_trash_purge},
       {"POST", "/v1/volumes/VOLUME/fence", {}, kVolume, handle_fence_request},
       {"POST", "/v1/volumes/VOLUME/rename", {"name"}, kVolume, handle_rename_request},
       {"POST", "/v1/volumes/VOLUME/flatten", {}, kVolume, handle_flatten_request, /*accepts_earlier_export_name=*/true},

@@ -10,6 +10,7 @@ wire::ForwardRequest make_fence_request(const wire::VolumeRecord& record) {
   request.set_volume(record.id());
   request.set_operation(wire::ForwardRequest::FENCE);
   request.set_fence_count(record.fence_count());
+  request.set_deletion_fence_count(record.deletion_fence_count());
   request.set_epoch(record.epoch());
   return request;
 }
@@ -36,16 +37,16 @@ Task<Result<>> fence_at_owner(ControlState& state, const Volume& volume) {
   co_return co_await fence_or_take_over(state, id, address, make_fence_request(volume.get_record()));
 }
 
-// A deleted volume gets no later owner, and a decided journal takes no write and confirms no read. A recoverer has the
-// volume at the next epoch, so it applies the fence and returns kNotOwner without waiting for a write quorum.
-Task<Result<>> fence_at_former_owner(ControlState& state, JournalId id, const wire::VolumeRecord& record) {
+// A later owner reads the deletion from the record, and a decided journal takes no write and confirms no read. A
+// recoverer has the volume at the next epoch, so it applies the fence and returns kNotOwner without a write quorum.
+Task<Result<>> fence_at_former_owner(ControlState& state, JournalId id, const wire::ForwardRequest& request) {
   const auto journal = state.journals.get_journals().find(id);
   if (journal == state.journals.get_journals().end() || journal->second.record.state() == wire::JOURNAL_DECIDED)
     co_return {};
   if (!journal->second.is_open()) co_return make_error(ErrorCode::kBusy, "it is being taken over");
   // A takeover of a gateway that is only cut off from the controllers would disconnect the clients of its other
   // volumes.
-  const auto sent = co_await call_journal_gateway(state, journal->second, make_fence_request(record));
+  const auto sent = co_await call_journal_gateway(state, journal->second, request);
   if (sent || has_error(sent, ErrorCode::kNotOwner)) co_return {};
   if (state.journals.get_open_journal(std::to_underlying(id)) && state.owner_monitor.is_replaceable(id)) {
     CO_RETURN_IF_ERROR(state.journals.start_takeover(id));
@@ -86,18 +87,21 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
 }
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {
-  record.set_fence_count(record.fence_count() + 1);
+  wire::ForwardRequest request = make_fence_request(record);
+  request.set_fence_count(record.fence_count() + 1);
+  request.set_deletion_fence_count(request.fence_count());
   const JournalId recoverer = state.deletions.get_recoverer(VolumeId{record.id()});
   for (const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;;
        co_await sleep_for(kOwnerRetryDelay)) {
-    Result<> confirmed = co_await fence_at_former_owner(state, JournalId{record.journal()}, record);
-    if (confirmed) confirmed = co_await fence_at_former_owner(state, recoverer, record);
+    Result<> confirmed = co_await fence_at_former_owner(state, JournalId{record.journal()}, request);
+    if (confirmed) confirmed = co_await fence_at_former_owner(state, recoverer, request);
     if (confirmed) break;
     if (state.runtime.now() < deadline) continue;
     co_return make_error(ErrorCode::kBusy, "volume {} is deleted, but its gateway may still acknowledge writes: {}",
                          record.name(), confirmed.error().message);
   }
-  state.deletions.confirm_deletion(VolumeId{record.id()});
+  state.deletions.confirm_deletion(record);
+  co_await notify_forwarders(state, request);
   co_return {};
 }
 

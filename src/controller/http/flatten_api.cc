@@ -17,11 +17,14 @@ Task<Result<wire::FlattenVolumeResponse>> flatten_volume(ControlState& state, Vo
     response.set_is_complete(true);
     co_return response;
   }
-  // Its own clones read the parent's chunks too.
-  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
-    CO_RETURN_IF_ERROR(state.catalog.check_no_clones(*volume, snapshot.name()));
-  }
   const std::string name = volume->get_record().name();
+  // Its own clones read the parent's chunks too.
+  if (const auto clones = state.catalog.list_clones(*volume); !clones.empty()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "volume {} has clones ({}{}): first flatten them, or delete them and purge them from the trash", name,
+        clones.front()->get_record().name(), clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
+  }
   if (volume->get_record().journal() == 0) {
     state.catalog.get_detached_volumes().skip_delay(id, state.runtime.now());
     co_return make_error(ErrorCode::kBusy, "no gateway has attached volume {}", name);

@@ -43,7 +43,7 @@ Task<Result<>> wait_for_name_release(ControlState& state, std::string name) {
     });
     if (deletion != deletions.end()) {
       CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, *deletion));
-    } else if (state.catalog.find_volume(renamed_id) != nullptr) {
+    } else if (find_volume_by_id(state, renamed_id)) {
       const Result<> confirmed = co_await confirm_record(state, renamed_id);
       if (!has_error(confirmed, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(confirmed);
     } else {

@@ -19,8 +19,18 @@ using Volume = VolumeCatalog::Volume;
 constexpr Duration kOwnerTimeout = 2500ms;
 constexpr Duration kCaptureTimeout = 10s;
 
+// Without the deleted clones.
+std::set<std::string> list_clone_names(const ControlState& state, const Volume& volume,
+                                       const stored::Snapshot& snapshot) {
+  std::set<std::string> names;
+  for (const VolumeId id : state.catalog.get_clones(volume, snapshot)) {
+    if (const Volume* clone = state.catalog.find_volume(id); !clone->is_deleted())
+      names.insert(clone->get_record().name());
+  }
+  return names;
+}
+
 Json describe_snapshot(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
-  const std::set<std::string>& clones = state.catalog.get_clones(volume.get_id(), snapshot.name());
   return {{"volume", volume.get_record().name()},
           {"name", snapshot.name()},
           {"export_name", volume.get_record().export_name() + kSnapshotSeparator +
@@ -28,12 +38,12 @@ Json describe_snapshot(const ControlState& state, const Volume& volume, const st
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
-          {"clone_count", clones.size()}};
+          {"clone_count", list_clone_names(state, volume, snapshot).size()}};
 }
 
 Json list_snapshots(const ControlState& state, const Volume& volume) {
   Json snapshots = Json::array();
-  for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
+  for (const stored::Snapshot& snapshot : SnapshotCatalog::list_snapshots(volume)) {
     snapshots.push_back(describe_snapshot(state, volume, snapshot));
   }
   return snapshots;
@@ -79,7 +89,7 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
 
 Json describe_with_clones(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
   Json description = describe_snapshot(state, volume, snapshot);
-  description["clones"] = state.catalog.get_clones(volume.get_id(), snapshot.name());
+  description["clones"] = list_clone_names(state, volume, snapshot);
   return description;
 }
 

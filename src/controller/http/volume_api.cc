@@ -18,7 +18,7 @@ constexpr size_t kVolumesPerPage = 5000;
 
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
-  return {{"snapshot_count", volume.durable.snapshots_size()},
+  return {{"snapshot_count", std::ranges::distance(SnapshotCatalog::list_snapshots(volume))},
           {"snapshot_bytes", volume.durable.usage().snapshot_bytes()},
           {"parent_volume", parent != nullptr ? parent->get_record().name() : ""},
           {"parent_snapshot", volume.durable.parent_snapshot()}};
@@ -74,6 +74,14 @@ Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, con
   if (ids.empty()) {
     CO_ASSIGN_OR_RETURN(ids, co_await select_volumes(state, clients, request.json()));
   }
+  const auto describe = [&](const VolumeCatalog::Volume& volume) {
+    return volume.is_deleted() ? Json() : describe_with_clients(state, volume, clients);
+  };
+  co_return co_await serialize_volume_page(state, std::move(ids), describe);
+}
+
+Task<wire::ApiResponse> serialize_volume_page(const ControlState& state, std::vector<VolumeId> ids,
+                                              absl::FunctionRef<Json(const VolumeCatalog::Volume&)> describe) {
   wire::ApiResponse response;
   for (const VolumeId id : ids | std::views::drop(kVolumesPerPage))
     response.add_remaining_volume_ids(std::to_underlying(id));
@@ -81,9 +89,10 @@ Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, con
   size_t volume_count = 0;
   for (const VolumeId id : ids | std::views::take(kVolumesPerPage)) {
     const VolumeCatalog::Volume* volume = state.catalog.find_volume(id);
-    if (volume == nullptr) continue;
+    const Json description = volume != nullptr ? describe(*volume) : Json();
+    if (description.is_null()) continue;
     if (volume_count++ > 0) text += ',';
-    text += serialize(describe_with_clients(state, *volume, clients));
+    text += serialize(description);
     if (volume_count % kVolumesPerYield == 0) co_await yield_to_io();
   }
   response.set_json(text + ']');
@@ -128,12 +137,16 @@ Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
 
 Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
+  CO_ASSIGN_OR_RETURN(const std::optional<bool> permanent, get_boolean_field(command.get_body(), "permanent"));
   CO_RETURN_IF_ERROR(co_await prepare_deletion(state, command, force == true));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   const wire::VolumeRecord record = volume->get_record();
   const auto delete_volume = [&]() -> Result<Json> {
     Json description = describe_volume(state, *volume);
-    RETURN_IF_ERROR(state.catalog.delete_volume(record.name()));
+    state.trash.delete_volume(*volume, permanent == true, command.get_request().unix_seconds());
+    const VolumeCatalog::Volume* deleted = state.catalog.find_volume(command.get_volume_id());
+    description["trash_entry"] = deleted != nullptr && deleted->is_in_trash() ? deleted->get_record().name() : "";
+    if (deleted != nullptr && !record.credential_ids().empty()) state.credentials.revoke_credentials(*deleted, {});
     if (record.journal() == 0) return description;
     const auto& journals = state.journals.get_journals();
     const auto journal = journals.find(JournalId{record.journal()});

@@ -11,6 +11,9 @@ Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& vol
 // Returns one page of GET /v1/volumes. It yields to other requests. The pages together list every selected volume that
 // keeps its name throughout.
 Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, const wire::ApiRequest& request);
+// Returns the first page of the volumes, and the remaining IDs. It skips a volume for which describe returns null.
+Task<wire::ApiResponse> serialize_volume_page(const ControlState& state, std::vector<VolumeId> ids,
+                                              absl::FunctionRef<Json(const VolumeCatalog::Volume&)> describe);
 // For a creation or a clone that has taken effect.
 Result<Json> describe_created_volume(const ControlState& state, const Command& command);
 // request.path() starts with kVolumePathPrefix.

@@ -533,10 +533,8 @@ bool JournalTable::has_dependent_volume(JournalId id) const {
     if (volume == nullptr) continue;
     if (depends_on_journal(*volume)) return true;
     // A clone that was created in this term is not in dependent_volumes_ until its owner reports.
-    for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
-      for (const std::string& name : catalog_.get_clones(volume_id, snapshot.name())) {
-        if (depends_on_journal(*catalog_.find_volume(name).value())) return true;
-      }
+    for (const VolumeCatalog::Volume* clone : catalog_.list_clones(*volume)) {
+      if (depends_on_journal(*clone)) return true;
     }
   }
   return false;

@@ -24,8 +24,9 @@ struct PlacementSummary {
   bool has_writable_range = false;  // Some range has 10 disks that are neither failed nor silent.
   uint64_t degraded_range_count = 0;
   uint64_t over_rack_limit_range_count = 0;
-  bool is_short_of_space = false;     // A repair waits because no eligible disk has enough free space.
-  bool is_short_of_machines = false;  // A repair waits because every machine with an up disk is in the layout.
+  bool is_short_of_space = false;           // A repair waits because no eligible disk has enough free space.
+  bool is_urgently_short_of_space = false;  // The same, for a stripe that lacks 3 or more fragments.
+  bool is_short_of_machines = false;        // A repair waits because every machine with an up disk is in the layout.
 };
 
 class PlacementService {

@@ -267,6 +267,7 @@ PlacementSummary RepairCoordinator::get_summary() const {
           .degraded_range_count = static_cast<uint64_t>(totals.degraded_count),
           .over_rack_limit_range_count = scanner_.count_ranges_over_rack_limit(),
           .is_short_of_space = totals.short_of_space_count != 0,
+          .is_urgently_short_of_space = totals.urgent_short_of_space_count != 0,
           .is_short_of_machines = totals.short_of_machines_count != 0};
 }
 

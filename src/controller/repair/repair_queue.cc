@@ -142,6 +142,8 @@ void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
   if (item.is_held) totals_.held_count += increment;
   if (item.unplaceable.any()) {
     (item.is_short_of_space ? totals_.short_of_space_count : totals_.short_of_machines_count) += increment;
+    if (item.is_short_of_space && item.lost.count() >= kUrgentLostCount)
+      totals_.urgent_short_of_space_count += increment;
   }
   if (!item.stored_bytes && (item.to_move | item.incoming).any()) totals_.unmeasured_count += increment;
   const uint64_t remaining_bytes = item.stored_bytes.value_or(0) * (item.to_move | item.incoming).count();

@@ -120,6 +120,7 @@ struct RepairTotals {
   int64_t scrub_count = 0;
   int64_t held_count = 0;
   int64_t short_of_space_count = 0;
+  int64_t urgent_short_of_space_count = 0;  // Those of them that lack at least kUrgentLostCount fragments.
   int64_t short_of_machines_count = 0;
   int64_t remaining_bytes = 0;
   int64_t unmeasured_count = 0;  // The items that remaining_bytes does not include yet.

@@ -30,13 +30,21 @@ std::optional<wire::VolumeRecord> DeletionTable::find_unconfirmed_volume(uint64_
   return std::nullopt;
 }
 
+std::optional<wire::VolumeRecord> DeletionTable::find_unconfirmed_volume(VolumeId id) const {
+  const auto entry = deletions_.find(id);
+  return entry != deletions_.end() ? std::optional(entry->second.record()) : std::nullopt;
+}
+
 JournalId DeletionTable::get_recoverer(VolumeId id) const {
   const auto entry = deletions_.find(id);
   return JournalId{entry != deletions_.end() ? entry->second.recoverer() : 0};
 }
 
-void DeletionTable::confirm_deletion(VolumeId id) {
-  if (deletions_.erase(id) > 0) store_.stage_erase(make_numbered_key(kKeyPrefix, std::to_underlying(id)));
+void DeletionTable::confirm_deletion(const wire::VolumeRecord& record) {
+  const auto entry = deletions_.find(VolumeId{record.id()});
+  if (entry == deletions_.end() || entry->second.record().fence_count() != record.fence_count()) return;
+  deletions_.erase(entry);
+  store_.stage_erase(make_numbered_key(kKeyPrefix, record.id()));
 }
 
 std::vector<wire::VolumeRecord> DeletionTable::list_unconfirmed_volumes() const {

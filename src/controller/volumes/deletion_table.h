@@ -18,9 +18,11 @@ class DeletionTable {
   void add_deletion(uint64_t request_id, wire::VolumeRecord record, JournalId recoverer);
   // Returns the volume that the request has deleted, unless that is confirmed.
   std::optional<wire::VolumeRecord> find_unconfirmed_volume(uint64_t request_id) const;
+  std::optional<wire::VolumeRecord> find_unconfirmed_volume(VolumeId id) const;
   // Returns 0 if the deletion is confirmed, or if the volume's journal had no recoverer.
   JournalId get_recoverer(VolumeId id) const;
-  void confirm_deletion(VolumeId id);
+  // Ignores the record of an earlier deletion of a volume that has been restored.
+  void confirm_deletion(const wire::VolumeRecord& record);
   std::vector<wire::VolumeRecord> list_unconfirmed_volumes() const;
 
  private:

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "controller/volumes/snapshot_catalog.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/loss_limits.h"
 #include "protocol/loss_report.h"
@@ -46,10 +45,8 @@ bool has_more_unreadable_blocks(const wire::LossReport& previous, const wire::Lo
 void upgrade_undecided_roots(VolumeCatalog& catalog, VolumeId id) {
   stored::Volume upgraded = catalog.find_volume(id)->durable;
   bool has_changed = add_root_journals(*upgraded.mutable_record());
-  if (const VolumeCatalog::Volume* parent = catalog.find_volume(VolumeId{upgraded.parent_volume()})) {
-    const auto snapshot = SnapshotCatalog::find_snapshot(*parent, upgraded.parent_snapshot());
-    has_changed |= snapshot && mark_inherited_entries(upgraded, (*snapshot)->root());
-  }
+  if (const stored::Snapshot* snapshot = catalog.find_parent_snapshot(*catalog.find_volume(id)))
+    has_changed |= mark_inherited_entries(upgraded, snapshot->root());
   if (has_changed) catalog.change_snapshots(id, [&](stored::Volume& durable) { durable = std::move(upgraded); });
 }
 
@@ -57,7 +54,7 @@ void upgrade_undecided_roots(VolumeCatalog& catalog, VolumeId id) {
 
 void LossCatalog::index_losses() {
   std::set<VolumeId> undecided_ids;  // A parent precedes its clones.
-  for (const auto& [name, id] : catalog_.get_ids_by_name()) {
+  for (const VolumeId id : catalog_.list_all_ids()) {
     const stored::Volume& durable = catalog_.find_volume(id)->durable;
     index_loss(id, durable.record().loss());
     std::set<uint64_t> journals = list_snapshot_journals(durable);
@@ -107,11 +104,7 @@ void LossCatalog::add_suspect_serial(const VolumeCatalog::Volume& origin, uint64
   for (std::vector<const VolumeCatalog::Volume*> remaining{&origin}; !remaining.empty();) {
     const VolumeCatalog::Volume& volume = *remaining.back();
     remaining.pop_back();
-    for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
-      for (const std::string& name : catalog_.get_clones(volume.get_id(), snapshot.name())) {
-        remaining.push_back(catalog_.find_volume(name).value());
-      }
-    }
+    std::ranges::copy(catalog_.list_clones(volume), std::back_inserter(remaining));
     wire::VolumeLoss loss = volume.get_record().loss();
     if (loss.suspect_serials_size() >= kMaxListedLostChunks || is_listed(loss, serial)) continue;
     insert_serial(*loss.mutable_suspect_serials(), serial);
@@ -220,7 +213,7 @@ std::vector<const VolumeCatalog::Volume*> LossCatalog::find_volumes(const std::s
 std::string describe_pending_rewrite(const VolumeCatalog::Volume& volume) {
   return fmt::format(
       "volume {} refers to {} chunks without redundancy: their blocks are being copied, which needs free space; "
-      "flatten or delete the clones of its damaged snapshots",
+      "flatten or delete the clones of its damaged snapshots, and purge those in the trash",
       volume.get_record().name(), count_replaceable_chunks(volume.get_record().loss().report()));
 }
 

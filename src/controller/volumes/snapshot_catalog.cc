@@ -8,9 +8,12 @@
 namespace strew {
 namespace {
 
+// kMaxVolumeMetadataBytes does not cover the deleted snapshots, so they count as a whole.
 size_t count_root_bytes(const stored::Volume& volume) {
+  constexpr size_t kFieldHeaderBytes = 5;
   size_t size_bytes = 0;
-  for (const stored::Snapshot& snapshot : volume.snapshots()) size_bytes += snapshot.root().size();
+  for (const stored::Snapshot& snapshot : volume.snapshots())
+    size_bytes += snapshot.is_deleted() ? snapshot.ByteSizeLong() + kFieldHeaderBytes : snapshot.root().size();
   return size_bytes;
 }
 
@@ -18,8 +21,9 @@ size_t count_root_bytes(const stored::Volume& volume) {
 
 Result<const stored::Snapshot*> SnapshotCatalog::find_snapshot(const VolumeCatalog::Volume& volume,
                                                                const std::string& name) {
-  const auto found = std::ranges::find(volume.durable.snapshots(), name, &stored::Snapshot::name);
-  if (found != volume.durable.snapshots().end()) return &*found;
+  for (const stored::Snapshot& snapshot : list_snapshots(volume)) {
+    if (snapshot.name() == name) return &snapshot;
+  }
   return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", volume.get_record().name(), quote_name(name));
 }
 
@@ -29,7 +33,7 @@ Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume
     return make_error(ErrorCode::kAlreadyExists, "volume {} already has a snapshot {}", volume.get_record().name(),
                       quote_name(name));
   }
-  if (volume.durable.snapshots_size() < kMaxSnapshotCount) return {};
+  if (std::ranges::distance(list_snapshots(volume)) < kMaxSnapshotCount) return {};
   return make_error(ErrorCode::kConflict, "volume {} has reached the limit of {} snapshots: delete one first",
                     volume.get_record().name(), kMaxSnapshotCount);
 }
@@ -38,8 +42,13 @@ Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stor
   RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
   if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kConflict,
-                      "the index roots of the snapshots of volume {} would exceed {} bytes: delete a snapshot first",
+                      "the index roots of the snapshots of volume {} would exceed {} bytes: delete a snapshot first, "
+                      "and flatten or purge its clones",
                       volume.get_record().name(), kMaxCatalogRootBytes);
+  }
+  for (const stored::Snapshot& other : volume.durable.snapshots()) {
+    if (other.name() == snapshot.name())
+      snapshot.set_generation(std::max(snapshot.generation(), other.generation() + 1));
   }
   runtime_.get_logger().info("snapshot_created volume={} name={}", volume.get_id(), snapshot.name());
   catalog_.change_snapshots(volume.get_id(),
@@ -48,11 +57,15 @@ Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stor
 }
 
 Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name) {
-  RETURN_IF_ERROR(find_snapshot(volume, name));
-  RETURN_IF_ERROR(catalog_.check_no_clones(volume, name));
-  runtime_.get_logger().info("snapshot_deleted volume={} name={}", volume.get_id(), name);
+  ASSIGN_OR_RETURN(const stored::Snapshot* snapshot, find_snapshot(volume, name));
+  const size_t clone_count = catalog_.get_clones(volume, *snapshot).size();
+  runtime_.get_logger().info("snapshot_deleted volume={} name={} clone_count={}", volume.get_id(), name, clone_count);
+  if (clone_count > 0) runtime_.count_event("snapshot.retained_for_clones");
   catalog_.change_snapshots(volume.get_id(), [&](stored::Volume& durable) {
-    durable.mutable_snapshots()->erase(std::ranges::find(durable.snapshots(), name, &stored::Snapshot::name));
+    const auto entry =
+        std::ranges::find_if(*durable.mutable_snapshots(), [&](const auto& other) { return &other == snapshot; });
+    entry->set_is_deleted(true);
+    if (clone_count == 0) durable.mutable_snapshots()->erase(entry);
   });
   return {};
 }
@@ -74,6 +87,7 @@ bool SnapshotCatalog::can_replace_roots(const VolumeCatalog::Volume& volume,
   // The captured root would refer to the old copies of the blocks.
   if (captures_.contains(volume.get_id())) return false;
   size_t root_bytes = count_root_bytes(volume.durable);
+  const size_t max_root_bytes = std::max(root_bytes, kMaxCatalogRootBytes);  // A deletion can raise the count.
   int64_t previous_index = -1;
   for (const wire::SyncSnapshotsRequest::Replacement& replacement : request.replacements()) {
     const int index = replacement.index();
@@ -82,10 +96,10 @@ bool SnapshotCatalog::can_replace_roots(const VolumeCatalog::Volume& volume,
     // A resolution only adds chunks, so the clones lose none.
     const bool is_resolution =
         !list_undecided_journals(snapshot.root()).empty() && list_undecided_journals(replacement.root()).empty();
-    if (!is_resolution && !catalog_.get_clones(volume.get_id(), snapshot.name()).empty()) return false;
+    if (!is_resolution && !catalog_.get_clones(volume, snapshot).empty()) return false;
     root_bytes += replacement.root().size() - snapshot.root().size();
   }
-  return root_bytes <= kMaxCatalogRootBytes;
+  return root_bytes <= max_root_bytes;
 }
 
 Result<wire::SyncSnapshotsResponse> SnapshotCatalog::sync_snapshots(const wire::SyncSnapshotsRequest& request) {
@@ -117,10 +131,12 @@ wire::SyncSnapshotsResponse SnapshotCatalog::list_snapshot_roots(const VolumeCat
   response.set_is_capturing(captures_.contains(id));
   for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
     wire::SnapshotRoot& listed = *response.add_snapshots();
-    listed.set_name(snapshot.name());
+    // The suffix hides a deleted snapshot from the exports that ask the owner, and marks it in a loss report.
+    listed.set_name(snapshot.is_deleted() ? add_snapshot_suffix(snapshot.name(), snapshot.request_id())
+                                          : snapshot.name());
     listed.set_root(snapshot.root());
     listed.set_id(snapshot.request_id());
-    listed.set_is_cloned(!catalog_.get_clones(id, snapshot.name()).empty());
+    listed.set_is_cloned(!catalog_.get_clones(volume, snapshot).empty());
   }
   return response;
 }
@@ -131,10 +147,11 @@ Result<wire::LocateSnapshotsResponse> SnapshotCatalog::locate_snapshots(
   if (request.volume() == 0) {
     ASSIGN_OR_RETURN(volume, catalog_.find_volume(request.name()));
   }
-  if (volume == nullptr) return make_error(ErrorCode::kNotFound, "volume {} was deleted", request.volume());
+  if (volume == nullptr || volume->is_deleted())
+    return make_error(ErrorCode::kNotFound, "volume {} was deleted", request.volume());
   wire::LocateSnapshotsResponse response;
   (*response.mutable_volume() = volume->get_record()).clear_root();
-  for (const stored::Snapshot& snapshot : volume->durable.snapshots()) {
+  for (const stored::Snapshot& snapshot : list_snapshots(*volume)) {
     auto& listed = *response.add_snapshots();
     listed.set_name(snapshot.name());
     listed.set_id(snapshot.request_id());

@@ -3,16 +3,19 @@
 // Invariants:
 // - A snapshot is stored only from the root of a detached volume, or from a capture by the volume's current owner
 //   that this term asked for and still awaits. So an owner that is told of no capture has seen every snapshot.
-// - The root of a snapshot that has clones never changes, and neither it nor its volume is deleted.
+// - The root of a snapshot that has clones never changes. If it or its volume is deleted, the record stays.
 // - A volume's snapshot_revision advances whenever its owner would get another listing.
 #pragma once
+
+#include <functional>
+#include <ranges>
 
 #include "controller/volumes/volume_catalog.h"
 #include "protocol/volume_constants.h"
 
 namespace strew {
 
-inline constexpr int kMaxSnapshotCount = 100;
+inline constexpr int kMaxSnapshotCount = 100;  // Without the deleted ones.
 // A volume is one value in etcd, with its own root and those of all of its snapshots. This is the rest of the
 // value: names, numbers and credentials.
 inline constexpr size_t kMaxVolumeMetadataBytes = 16 * kKiB;
@@ -22,6 +25,10 @@ class SnapshotCatalog {
  public:
   SnapshotCatalog(Runtime& runtime, VolumeCatalog& catalog) : runtime_(runtime), catalog_(catalog) {}
 
+  // Returns a range of the volume's snapshots that are not deleted, oldest first.
+  static auto list_snapshots(const VolumeCatalog::Volume& volume) {
+    return volume.durable.snapshots() | std::views::filter(std::not_fn(&stored::Snapshot::is_deleted));
+  }
   // The pointers are valid until the volume next changes.
   static Result<const stored::Snapshot*> find_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
   // Checks the name and the number of snapshots.

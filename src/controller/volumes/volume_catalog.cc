@@ -13,13 +13,8 @@ namespace strew {
 namespace {
 
 constexpr char kRetiredNamePrefix[] = "retired-name/";
-constexpr char kDeletedVolumePrefix[] = "deleted-volume/";
 constexpr size_t kExportClusterIdBytes = 4;
 constexpr size_t kListPageBytes = 256 * kKiB;
-
-std::pair<VolumeId, std::string> get_parent(const VolumeCatalog::Volume& volume) {
-  return {VolumeId{volume.durable.parent_volume()}, volume.durable.parent_snapshot()};
-}
 
 Result<> validate_size(uint64_t size_bytes) {
   if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kVolumeSectorBytes == 0) return {};
@@ -45,7 +40,8 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
   }
   loaded_deletion_cursor_ = counter_.deletion_cursor();
   cursor_ = counter_.min_cursor();
-  CO_ASSIGN_OR_RETURN(const auto deletions, co_await store_.load<stored::DeletedVolume>(kDeletedVolumePrefix));
+  CO_ASSIGN_OR_RETURN(const auto deletions,
+                      co_await store_.load<stored::DeletedVolume>(std::string(kDeletedVolumePrefix)));
   for (const stored::DeletedVolume& deleted : deletions) sweep_records_.add_deleted_volumes(deleted.id(), deleted.id());
   const auto add_absent_volumes = [&](uint32_t after_id, uint32_t last_id) {
     after_id = std::max(after_id, counter_.last_unproven_volume());
@@ -91,6 +87,15 @@ const VolumeCatalog::Volume* VolumeCatalog::find_volume(VolumeId id) const {
   return found == volumes_.end() ? nullptr : &found->second;
 }
 
+std::vector<VolumeId> VolumeCatalog::list_all_ids() const {
+  std::vector<VolumeId> ids;
+  ids.reserve(volumes_.size());
+  for (const auto* ids_by_name : {&ids_by_name_, &deleted_ids_by_name_}) {
+    for (const auto& [name, id] : *ids_by_name) ids.push_back(id);
+  }
+  return ids;
+}
+
 stored::Volume* VolumeCatalog::find_record(VolumeId id) {
   const auto found = volumes_.find(id);
   return found == volumes_.end() ? nullptr : &found->second.durable;
@@ -103,6 +108,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::strin
     uint32_t id = 0;
     std::from_chars(name.data() + index + 1, name.data() + name.size(), id);
     const Volume* volume = find_volume(VolumeId{id});
+    if (volume != nullptr && volume->is_deleted()) volume = nullptr;
     if (volume != nullptr && name == volume->get_record().export_name()) return volume;
     if (volume != nullptr && strip_fence_count(name) == strip_fence_count(volume->get_record().export_name())) {
       if (accepts_earlier_export_name) return volume;
@@ -129,6 +135,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
   durable.set_request_id(request_id);
   durable.set_parent_volume(parent.get_record().id());
   durable.set_parent_snapshot(snapshot.name());
+  durable.set_parent_generation(snapshot.generation());
   durable.mutable_usage()->set_live_bytes(snapshot.live_bytes());
   wire::VolumeRecord& record = *durable.mutable_record();
   record.set_name(name);
@@ -138,20 +145,26 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
   record.set_snapshot_revision(1);
   mark_inherited_entries(durable, snapshot.root());
   add_root_journals(record);
-  if (get_clones(parent.get_id(), snapshot.name()).empty()) change_snapshots(parent.get_id(), [](stored::Volume&) {});
+  if (get_clones(parent, snapshot).empty()) change_snapshots(parent.get_id(), [](stored::Volume&) {});
   ASSIGN_OR_RETURN(const Volume* clone, add_volume(std::move(durable)));
   runtime_.count_event("snapshot.cloned");
   return clone;
 }
 
+Result<> VolumeCatalog::check_new_name(const std::string& name) const {
+  RETURN_IF_ERROR(validate_name("volume", name));
+  if (find_volume(name)) return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
+  return {};
+}
+
 Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume durable) {
   const std::string name = durable.record().name();
   const uint64_t size_bytes = durable.record().size_bytes();
-  RETURN_IF_ERROR(validate_name("volume", name));
   RETURN_IF_ERROR(validate_size(size_bytes));
-  if (find_volume(name)) return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
+  RETURN_IF_ERROR(check_new_name(name));
   if (volumes_.size() >= kMaxVolumeCount || counter_.last_volume() == UINT32_MAX) {
-    return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes", kMaxVolumeCount);
+    return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes, with those in the trash",
+                      kMaxVolumeCount);
   }
   const uint32_t id = counter_.last_volume() + 1;
   counter_.set_last_volume(id);
@@ -185,24 +198,25 @@ Result<> VolumeCatalog::set_limits(const std::string& name, const wire::VolumeLi
   return {};
 }
 
+void VolumeCatalog::advance_fence(Volume& volume) {
+  volume.may_have_version_1_client = false;
+  set_fence_count(*volume.durable.mutable_record(), volume.get_record().fence_count() + 1);
+  volume.durable.set_fence_cursor(cursor_);
+  volume.durable.clear_clients();
+  volume.durable.clear_has_unlisted_clients();
+}
+
 void VolumeCatalog::fence_volume(const Volume& volume) {
+  STREW_CHECK(!volume.is_deleted());
   retire_name_if_in_use(volume);
-  volumes_.at(volume.get_id()).may_have_version_1_client = false;
-  change_record(volume.get_id(), [&](stored::Volume& durable) {
-    set_fence_count(*durable.mutable_record(), durable.record().fence_count() + 1);
-    durable.set_fence_cursor(cursor_);
-    durable.clear_clients();
-    durable.clear_has_unlisted_clients();
-  });
+  change_record(volume.get_id(), [&](stored::Volume&) { advance_fence(volumes_.at(volume.get_id())); });
   runtime_.count_event("controller.volume_fenced");
   runtime_.get_logger().info("volume_fenced volume={} fence_count={}", volume.get_id(),
                              volume.get_record().fence_count());
 }
 
 Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& new_name) {
-  RETURN_IF_ERROR(validate_name("volume", new_name));
-  if (find_volume(new_name))
-    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
+  RETURN_IF_ERROR(check_new_name(new_name));
   runtime_.get_logger().info("volume_renamed volume={} name={} previous_name={}", volume.get_id(), new_name,
                              volume.get_record().name());
   const std::string previous_name = volume.get_record().name();
@@ -240,15 +254,18 @@ void VolumeCatalog::confirm_renames(VolumeId id, uint64_t settings_revision) {
 }
 
 void VolumeCatalog::remove_parent(const Volume& clone) {
-  const auto [parent, snapshot_name] = get_parent(clone);
+  const SnapshotKey parent = get_parent_key(clone);
   runtime_.count_event("snapshot.clone_flattened");
   runtime_.get_logger().info("volume_flattened volume={} name={}", clone.get_id(), clone.get_record().name());
   change_snapshots(clone.get_id(), [](stored::Volume& durable) {
     durable.clear_parent_volume();
     durable.clear_parent_snapshot();
+    durable.clear_parent_generation();
   });
+  if (clones_.contains(parent)) return;
   // The parent's owner may now compact the snapshot.
-  if (get_clones(parent, snapshot_name).empty()) change_snapshots(parent, [](stored::Volume&) {});
+  change_snapshots(std::get<VolumeId>(parent), [](stored::Volume&) {});
+  erase_unused_records(std::get<VolumeId>(parent));
 }
 
 // A client that opened the volume by its name would otherwise reconnect to the next volume of that name.
@@ -265,36 +282,6 @@ void VolumeCatalog::retire_name(const std::string& name) {
   store_.stage_put(kRetiredNamePrefix + retired.name(), retired);
 }
 
-Result<> VolumeCatalog::delete_volume(const std::string& name) {
-  ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
-  RETURN_IF_ERROR(check_no_clones(*volume));
-  retire_name_if_in_use(*volume);
-  const VolumeId parent{volume->durable.parent_volume()};
-  if (get_clones(parent, volume->durable.parent_snapshot()).size() == 1)
-    change_snapshots(parent, [](stored::Volume&) {});
-  const uint32_t id = volume->get_record().id();
-  runtime_.get_logger().info("volume_deleted volume={} name={}", id, volume->get_record().name());
-  if (volume->get_record().journal() != 0) {
-    record_change(VolumeId{id});
-    counter_.set_deletion_cursor(cursor_);
-  }
-  counter_.set_min_cursor(cursor_);
-  attachments_.forget_volume(VolumeId{id});
-  remove_from_indexes(*volume);
-  volumes_.erase(VolumeId{id});
-  unchecked_ids_.erase(VolumeId{id});
-  sweep_records_.add_deleted_volumes(id, id);
-  ChangeGroup group;
-  group.put(kVolumeCounterKey, counter_).erase(make_numbered_key(kVolumeKeyPrefix, id));
-  if (id <= counter_.last_unproven_volume()) {
-    stored::DeletedVolume deleted;
-    deleted.set_id(id);
-    group.put(make_numbered_key(kDeletedVolumePrefix, id), deleted);
-  }
-  store_.stage(std::move(group));
-  return {};
-}
-
 void VolumeCatalog::end_pending_deletion(VolumeId id) {
   if (const auto found = volumes_.find(id); found != volumes_.end()) --found->second.pending_deletion_count;
 }
@@ -304,7 +291,7 @@ void VolumeCatalog::apply_client_flag(VolumeId id, uint32_t fence_count) {
   if (volume == nullptr) return;
   if (fence_count < volume->get_record().fence_count()) {
     // A fence has excluded the client, perhaps before the flag was known.
-    retire_name(volume->get_record().name());
+    retire_name(strip_export_suffix(volume->get_record().name()));
   } else if (!volume->durable.has_unlisted_clients()) {
     runtime_.count_event("client_flag.recorded");
     change_clients(id, [](stored::Volume& durable) { durable.set_has_unlisted_clients(true); });
@@ -345,24 +332,35 @@ void VolumeCatalog::change_snapshots(VolumeId id, absl::FunctionRef<void(stored:
   save_volume(volume);
 }
 
-const std::set<std::string>& VolumeCatalog::get_clones(VolumeId parent, const std::string& snapshot_name) const {
-  const auto found = clones_.find({parent, snapshot_name});
+VolumeCatalog::SnapshotKey VolumeCatalog::get_parent_key(const Volume& clone) {
+  return {VolumeId{clone.durable.parent_volume()}, clone.durable.parent_snapshot(), clone.durable.parent_generation()};
+}
+
+const std::set<VolumeId>& VolumeCatalog::get_clones(const Volume& volume, const stored::Snapshot& snapshot) const {
+  const auto found = clones_.find({volume.get_id(), snapshot.name(), snapshot.generation()});
   return found == clones_.end() ? no_clones_ : found->second;
 }
 
-Result<> VolumeCatalog::check_no_clones(const Volume& volume, const std::string& snapshot_name) const {
-  const std::set<std::string>& clones = get_clones(volume.get_id(), snapshot_name);
-  if (clones.empty()) return {};
-  return make_error(ErrorCode::kConflict, "snapshot {} of volume {} has clones ({}{}): flatten or delete them first",
-                    snapshot_name, volume.get_record().name(), *clones.begin(),
-                    clones.size() > 1 ? fmt::format(" and {} more", clones.size() - 1) : "");
+std::vector<const VolumeCatalog::Volume*> VolumeCatalog::list_clones(const Volume& volume) const {
+  std::vector<const Volume*> clones;
+  for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
+    for (const VolumeId id : get_clones(volume, snapshot)) clones.push_back(&volumes_.at(id));
+  }
+  return clones;
 }
 
-Result<> VolumeCatalog::check_no_clones(const Volume& volume) const {
-  for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
-    RETURN_IF_ERROR(check_no_clones(volume, snapshot.name()));
+bool VolumeCatalog::has_clones(const Volume& volume) const {
+  const auto first = clones_.lower_bound({volume.get_id(), "", 0});
+  return first != clones_.end() && std::get<VolumeId>(first->first) == volume.get_id();
+}
+
+const stored::Snapshot* VolumeCatalog::find_parent_snapshot(const Volume& clone) const {
+  const Volume* parent = find_volume(VolumeId{clone.durable.parent_volume()});
+  if (parent == nullptr) return nullptr;
+  for (const stored::Snapshot& snapshot : parent->durable.snapshots()) {
+    if (get_clones(*parent, snapshot).contains(clone.get_id())) return &snapshot;
   }
-  return {};
+  return nullptr;
 }
 
 void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
@@ -449,8 +447,10 @@ void VolumeCatalog::transfer_changes(JournalId journal, JournalId recoverer) {
 void VolumeCatalog::add_to_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
-  ids_by_name_[record.name()] = id;
-  if (volume.durable.parent_volume() != 0) clones_[get_parent(volume)].insert(record.name());
+  STREW_CHECK(volume.is_deleted() == is_deleted(record));
+  (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_)[record.name()] = id;
+  if (volume.is_in_trash()) STREW_CHECK(trash_.emplace(volume.durable.fence_cursor(), id).second);
+  if (volume.durable.parent_volume() != 0) clones_[get_parent_key(volume)].insert(id);
   if (record.journal() != 0) {
     ids_by_journal_[JournalId{record.journal()}].insert(id);
   } else if (!record.root().empty() || record.has_unchecked_chunks()) {
@@ -461,9 +461,10 @@ void VolumeCatalog::add_to_indexes(const Volume& volume) {
 void VolumeCatalog::remove_from_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
-  ids_by_name_.erase(record.name());
-  if (const auto clones = clones_.find(get_parent(volume)); clones != clones_.end()) {
-    clones->second.erase(record.name());
+  (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_).erase(record.name());
+  if (volume.is_in_trash()) trash_.erase(volume.durable.fence_cursor());
+  if (const auto clones = clones_.find(get_parent_key(volume)); clones != clones_.end()) {
+    clones->second.erase(id);
     if (clones->second.empty()) clones_.erase(clones);
   }
   detached_volumes_.remove_volume(id);

@@ -4,6 +4,8 @@
 // - A volume ID is never reused, and an export name contains it. An export name is never a valid volume name.
 // - Each change of a volume's journal advances its epoch.
 // - A clone's epochs are above those of all chunks that it inherits, so the serials in one index are distinct.
+// - A deleted volume keeps its record while it is in the trash or has clones, and a deleted snapshot while it has
+//   clones. Gateways, repair and sweep treat both like any other. No name opens them.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -24,6 +26,7 @@
 namespace strew {
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volume/";
+inline constexpr std::string_view kDeletedVolumePrefix = "deleted-volume/";
 inline constexpr uint64_t kVolumeSectorBytes = 512;
 inline constexpr uint64_t kMaxVolumeBytes = 16 * kTiB;
 inline constexpr size_t kMaxVolumeCount = 1'000'000;
@@ -41,6 +44,8 @@ class VolumeCatalog {
 
     VolumeId get_id() const { return VolumeId{get_record().id()}; }
     const wire::VolumeRecord& get_record() const { return durable.record(); }
+    bool is_deleted() const { return durable.has_deletion(); }
+    bool is_in_trash() const { return is_deleted() && !durable.deletion().is_purged(); }
   };
 
   VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
@@ -53,7 +58,7 @@ class VolumeCatalog {
   // Takes the decoded volume records of the store, by key.
   Task<Result<>> load(std::string cluster_id, std::map<std::string, stored::Volume> records);
 
-  // The pointers are valid until the volume is deleted.
+  // The pointers are valid until the volume's record is erased. Only this overload finds a deleted volume.
   const Volume* find_volume(VolumeId id) const;
   // name is a volume name or an export name. An earlier export name is one that a fence has replaced.
   Result<const Volume*> find_volume(const std::string& name, bool accepts_earlier_export_name = false) const;
@@ -61,7 +66,12 @@ class VolumeCatalog {
   bool is_absence_unproven(VolumeId id) const {
     return std::to_underlying(id) <= counter_.last_unproven_volume() && find_volume(id) == nullptr;
   }
+  // These two are disjoint. The name of a deleted volume is NAME~ID.
   const std::map<std::string, VolumeId>& get_ids_by_name() const { return ids_by_name_; }
+  const std::map<std::string, VolumeId>& get_deleted_ids_by_name() const { return deleted_ids_by_name_; }
+  std::vector<VolumeId> list_all_ids() const;
+  // By the fence_cursor of the deletion, so the oldest entry is first.
+  const std::map<uint64_t, VolumeId>& get_trash() const { return trash_; }
   uint32_t get_last_volume_id() const { return counter_.last_volume(); }
 
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
@@ -79,9 +89,14 @@ class VolumeCatalog {
   void confirm_renames(VolumeId id, uint64_t settings_revision);
   // Requires a clone that needs no chunk of another volume.
   void remove_parent(const Volume& clone);
-  // Deletes its snapshots too.
-  // Returns kNotFound for a repetition, also if another volume has the name by then.
-  Result<> delete_volume(const std::string& name);
+  // Fences the volume and frees its name. Unless is_permanent, it is then in the trash.
+  void delete_volume(const Volume& volume, const stored::VolumeDeletion& deletion, bool is_permanent);
+  // Both require a volume in the trash. A restored volume has a new export name.
+  Result<> restore_volume(const Volume& volume, const std::string& name);
+  void purge_volume(const Volume& volume);
+  // Erases the volume's deleted snapshots that have no clones, and a purged volume that has no snapshot left. It
+  // continues with the parent of an erased volume.
+  void erase_unused_records(VolumeId id);
   void begin_pending_deletion(VolumeId id) { ++volumes_.at(id).pending_deletion_count; }
   void end_pending_deletion(VolumeId id);
   // Takes the flag of a root: the volume has had a client of fence_count whose record no controller took.
@@ -96,10 +111,12 @@ class VolumeCatalog {
   void change_record(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
   void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
-  // Returns the names of the snapshot's clones.
-  const std::set<std::string>& get_clones(VolumeId parent, const std::string& snapshot_name) const;
-  Result<> check_no_clones(const Volume& volume, const std::string& snapshot_name) const;
-  Result<> check_no_clones(const Volume& volume) const;
+  // Deleted clones are included, for as long as they have a record.
+  const std::set<VolumeId>& get_clones(const Volume& volume, const stored::Snapshot& snapshot) const;
+  std::vector<const Volume*> list_clones(const Volume& volume) const;
+  bool has_clones(const Volume& volume) const;
+  // Returns null unless the volume is a clone.
+  const stored::Snapshot* find_parent_snapshot(const Volume& clone) const;
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
@@ -123,11 +140,19 @@ class VolumeCatalog {
   void transfer_changes(JournalId journal, JournalId recoverer);
 
  private:
+  // A volume, and the name and generation of one of its snapshots.
+  using SnapshotKey = std::tuple<VolumeId, std::string, uint32_t>;
+
+  static SnapshotKey get_parent_key(const Volume& clone);
+  void erase_volume(const Volume& volume);
   Result<const Volume*> add_volume(stored::Volume durable);
   // Precedes the staging of the volume, or of counter_ if the volume is deleted.
   void record_change(VolumeId id);
   stored::Volume* find_record(VolumeId id);
   void retire_name_if_in_use(const Volume& volume);
+  // Changes the memory only. It follows record_change.
+  void advance_fence(Volume& volume);
+  Result<> check_new_name(const std::string& name) const;
   // As change_record, for the fields that settings_revision covers.
   void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   void add_to_indexes(const Volume& volume);
@@ -142,9 +167,11 @@ class VolumeCatalog {
   absl::node_hash_map<VolumeId, Volume> volumes_;  // Its order is not deterministic.
   AttachmentLog attachments_{store_, std::bind_front(&VolumeCatalog::find_record, this)};
   std::map<std::string, VolumeId> ids_by_name_;
-  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;                    // No set is empty.
-  std::map<std::pair<VolumeId, std::string>, std::set<std::string>> clones_;  // No set is empty.
-  const std::set<std::string> no_clones_;
+  std::map<std::string, VolumeId> deleted_ids_by_name_;
+  std::map<uint64_t, VolumeId> trash_;
+  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
+  std::map<SnapshotKey, std::set<VolumeId>> clones_;        // No set is empty.
+  const std::set<VolumeId> no_clones_;
   std::set<std::string> retired_names_;
   std::map<std::string, stored::RetiredName> unconfirmed_renames_;  // By the previous name.
   DetachedVolumeQueue detached_volumes_;

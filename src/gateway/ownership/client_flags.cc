@@ -65,6 +65,7 @@ Task<> ClientFlags::block_flag_until_deletion_ends(std::shared_ptr<OwnedVolume> 
     if (owned->is_closed()) co_return;
     const Result<wire::LocateVolumeResponse> location = co_await locate_volume_(request);
     if (has_error(location, ErrorCode::kNotFound)) co_return;
+    if (location) owned->apply_record(location->volume());  // It may be in the trash by now.
     if (location && location->term() >= term && !location->is_deletion_pending()) break;
   }
   --owned->get_pending_deletion_count();

@@ -50,7 +50,8 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
   const auto owned = std::make_shared<OwnedVolume>(engine_.add_volume(id, epoch), record);
   // A takeover loads a volume again after each decision, from the record that it listed at its start.
   if (const auto previous = std::exchange(volumes_[id], owned)) owned->apply_record(previous->get_record());
-  if (const auto fence = fence_counts_.find(id); fence != fence_counts_.end()) owned->apply_fence(fence->second);
+  if (const auto fence = fence_counts_.find(id); fence != fence_counts_.end())
+    owned->apply_fence(fence->second.first, fence->second.second);
   owned->get_volume().apply_loss_record(record);
   if (record.snapshot_revision() != 0) {
     owned->get_volume().get_shared_chunks().set_unknown(owned->get_volume().get_next_serial());
@@ -60,9 +61,9 @@ std::shared_ptr<OwnedVolume> JournalOwner::add_volume(const wire::VolumeRecord& 
   return owned;
 }
 
-void JournalOwner::apply_fence(VolumeId id, uint32_t fence_count) {
-  fence_counts_[id] = std::max(fence_counts_[id], fence_count);
-  if (const std::shared_ptr<OwnedVolume> owned = find_volume(id)) owned->apply_fence(fence_count);
+void JournalOwner::apply_fence(VolumeId id, uint32_t fence_count, uint32_t deletion_fence_count) {
+  fence_counts_[id] = std::max(fence_counts_[id], {fence_count, deletion_fence_count});
+  if (const std::shared_ptr<OwnedVolume> owned = find_volume(id)) owned->apply_fence(fence_count, deletion_fence_count);
 }
 
 void JournalOwner::watch_snapshots(const OwnedVolume& owned, uint64_t revision) {
@@ -290,7 +291,6 @@ Task<> JournalOwner::follow_catalog() {
       auto entry = unlisted.extract(VolumeId{record.id()});
       if (!entry) continue;
       entry.mapped()->apply_record(record);
-      entry.mapped()->apply_fence(record.fence_count());
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
       entry.mapped()->get_volume().apply_loss_record(record);
     }

@@ -43,7 +43,7 @@ class JournalOwner {
   // Starts to serve the volume if the record shows it newly attached to this journal.
   void install_volume(const wire::VolumeRecord& record);
   // Also applies to each later load of the volume, because an attach or a takeover may hold an earlier record.
-  void apply_fence(VolumeId id, uint32_t fence_count);
+  void apply_fence(VolumeId id, uint32_t fence_count, uint32_t deletion_fence_count);
   // Compares the volumes with the catalog soon. Called after an attach whose outcome may be unknown.
   void check_catalog() { catalog_changed_.set(); }
   // Starts to release the volume, unless it is in local use or no controller is reachable.
@@ -98,7 +98,7 @@ class JournalOwner {
   VolumeEngine engine_;
   std::map<VolumeId, std::shared_ptr<OwnedVolume>> volumes_;
   std::map<VolumeId, uint32_t> used_epochs_;
-  std::map<VolumeId, uint32_t> fence_counts_;  // As passed to apply_fence.
+  std::map<VolumeId, std::pair<uint32_t, uint32_t>> fence_counts_;  // The latest arguments of apply_fence.
   std::set<uint64_t> started_takeovers_;
   // These bound the memory of takeovers. A journal is large if one of its disks has more than a page of slices.
   Semaphore takeover_slots_{48};

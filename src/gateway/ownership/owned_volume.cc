@@ -40,12 +40,15 @@ Task<Result<>> OwnedVolume::confirm_ownership(TimePoint deadline) {
 }
 
 Result<> OwnedVolume::check_session(uint32_t rollback_count, uint32_t fence_count) const {
+  if (fence_count != 0 && fence_count == record_.deletion_fence_count())
+    return make_error(ErrorCode::kSessionEnded, "volume {} was deleted", record_.name());
   if (rollback_count >= record_.rollback_count() && fence_count >= record_.fence_count()) return {};
   return make_error(ErrorCode::kSessionEnded, "volume {} was {}", record_.name(),
                     fence_count < record_.fence_count() ? "fenced" : "rolled back");
 }
 
-void OwnedVolume::apply_fence(uint32_t fence_count) {
+void OwnedVolume::apply_fence(uint32_t fence_count, uint32_t deletion_fence_count) {
+  record_.set_deletion_fence_count(std::max(record_.deletion_fence_count(), deletion_fence_count));
   if (fence_count <= record_.fence_count()) return;
   set_fence_count(record_, fence_count);
   fence_token_ = next_token_;
@@ -69,6 +72,7 @@ Result<> OwnedVolume::check_credential(uint64_t credential_id, uint64_t revocati
 
 void OwnedVolume::apply_record(const wire::VolumeRecord& record) {
   STREW_CHECK(record.id() == record_.id());
+  apply_fence(record.fence_count(), record.deletion_fence_count());
   if (record.settings_revision() > record_.settings_revision()) {
     record_.set_settings_revision(record.settings_revision());
     record_.set_name(record.name());
@@ -82,15 +86,20 @@ void OwnedVolume::apply_record(const wire::VolumeRecord& record) {
   *record_.mutable_credential_ids() = record.credential_ids();
 }
 
-Task<Result<>> OwnedVolume::wait_for_fenced_writes(TimePoint deadline) {
-  if (!fence_token_) co_return {};
-  const uint64_t end_token = *fence_token_;
+Task<Result<>> OwnedVolume::wait_for_fenced_requests(TimePoint deadline) {
   while (has_fenced_write()) {
     if (!co_await older_write_ended_.wait(deadline)) {
       co_return make_error(ErrorCode::kBusy, "writes to volume {} from before its fence have not ended",
                            record_.name());
     }
   }
+  co_return {};
+}
+
+Task<Result<>> OwnedVolume::wait_for_fenced_writes(TimePoint deadline) {
+  if (!fence_token_) co_return {};
+  const uint64_t end_token = *fence_token_;
+  CO_RETURN_IF_ERROR(co_await wait_for_fenced_requests(deadline));
   // A write that was dropped or refused may still be in the journal.
   Journal& journal = volume_->get_context().journal;
   if (const Result<> acknowledged = co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline);

@@ -39,12 +39,16 @@ class OwnedVolume {
   // Returns kSessionEnded for a session that began before a rollback or a fence.
   Result<> check_session(uint32_t rollback_count, uint32_t fence_count) const;
   // Refuses the sessions below fence_count from now on, and cancels their forwarded writes.
-  void apply_fence(uint32_t fence_count);
+  // deletion_fence_count is that of the record that has fence_count, or 0 if the volume is not deleted at that count.
+  void apply_fence(uint32_t fence_count, uint32_t deletion_fence_count = 0);
   // Returns kSessionEnded if the credential, which was valid at revocation_count, has been revoked since.
   Result<> check_credential(uint64_t credential_id, uint64_t revocation_count) const;
-  // Takes the name, size, limits and revocations of the record, unless it has later ones. Records arrive in any order.
+  // Takes the record's name, size, limits, fence and revocations, unless it has later ones. Records arrive in any
+  // order.
   void apply_record(const wire::VolumeRecord& record);
-  // Waits until no write of a fenced session can still take effect.
+  // Waits until no write of a fenced session can still be submitted or acknowledged.
+  Task<Result<>> wait_for_fenced_requests(TimePoint deadline);
+  // Also waits for those in the journal, so that none can still take effect. That needs a write quorum.
   Task<Result<>> wait_for_fenced_writes(TimePoint deadline);
 
   uint64_t issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes);

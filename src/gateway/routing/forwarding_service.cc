@@ -80,12 +80,16 @@ Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::Forward
 
 Task<Result<ForwardReply>> serve_fence(JournalOwner* owner, VolumeRouter& router, wire::ForwardRequest request) {
   router.end_fenced_sessions(VolumeId{request.volume()}, request.fence_count());
-  if (owner != nullptr) owner->apply_fence(VolumeId{request.volume()}, request.fence_count());
+  if (owner != nullptr)
+    owner->apply_fence(VolumeId{request.volume()}, request.fence_count(), request.deletion_fence_count());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  const TimePoint deadline = router.get_services().runtime.now() + kFenceTimeout;
+  // A deletion takes kNotOwner for a confirmation, but a recoverer still adopts a volume in the trash.
+  CO_RETURN_IF_ERROR(co_await owned->wait_for_fenced_requests(deadline));
   if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
   }
-  CO_RETURN_IF_ERROR(co_await owned->wait_for_fenced_writes(router.get_services().runtime.now() + kFenceTimeout));
+  CO_RETURN_IF_ERROR(co_await owned->wait_for_fenced_writes(deadline));
   co_return ForwardReply();
 }
 

@@ -113,7 +113,7 @@ class SnapshotExports::SnapshotSession final : public Session {
       authorized_journal_ = journal;
     }
     if (!ended_.is_set()) co_return {};
-    co_return make_error(ErrorCode::kSessionEnded, "the credentials have been revoked");
+    co_return make_error(ErrorCode::kSessionEnded, "the credentials have been revoked, or the volume was deleted");
   }
 
   // The root of an existing snapshot is never empty.
@@ -136,6 +136,7 @@ class SnapshotExports::SnapshotSession final : public Session {
       co_await sleep_for(kRevisionCheckInterval);
       const auto location = co_await exports_.services_.controller.call(kLocateVolume, request);
       if (!location) continue;
+      if (location->volume().deletion_fence_count() != listing_.volume().deletion_fence_count()) co_return ended_.set();
       listing_.set_serving_address(location->serving_address());
       if (location->volume().snapshot_revision() != listing_.volume().snapshot_revision()) co_await refresh_roots();
     }

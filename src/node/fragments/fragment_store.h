@@ -47,6 +47,7 @@ class FragmentStore {
   Task<> sweep(const SweepBatch& batch);
 
   const FragmentIndex& get_index() const { return catalog_.get_state().fragments; }
+  uint64_t get_capacity_bytes() const { return catalog_.get_capacity_bytes(); }
   uint64_t get_used_bytes() const {
     if (io_.is_out_of_space()) return catalog_.get_capacity_bytes();
     return catalog_.get_capacity_bytes() - catalog_.get_free_bytes() - catalog_.get_releasing_bytes();

@@ -46,7 +46,7 @@ Result<VolumeId> DiskFiller::create_deleted_volume() {
   const std::string name = fmt::format("deleted{}", next_lane_++);
   ASSIGN_OR_RETURN(const nlohmann::json volume,
                    cluster_.call_api("POST", "/v1/volumes", {{"name", name}, {"size_bytes", kMiB}}));
-  RETURN_IF_ERROR(cluster_.call_api("DELETE", "/v1/volumes/" + name));
+  RETURN_IF_ERROR(cluster_.call_api("DELETE", "/v1/volumes/" + name, {{"permanent", true}}));
   return VolumeId{volume.at("id").get<uint32_t>()};
 }
 

@@ -257,7 +257,7 @@ class LossRun {
     ASSIGN_OR_RETURN(const nlohmann::json clone, cluster_.call_api("POST", path + "/clones", {{"name", "clone"}}));
     snapshot.volume = {VolumeId{clone.at("id").get<uint32_t>()}, "clone", clone.at("export_name")};
     RETURN_IF_ERROR(check_containment(snapshot));
-    RETURN_IF_ERROR(cluster_.call_api("DELETE", "/v1/volumes/clone", {{"force", true}}));
+    RETURN_IF_ERROR(cluster_.call_api("DELETE", "/v1/volumes/clone", {{"force", true}, {"permanent", true}}));
     RETURN_IF_ERROR(cluster_.call_api("DELETE", path));
     return {};
   }

@@ -59,6 +59,8 @@ class OperatorRun {
       sender_.resume_servers(count == kCommandCount ? 1 : 0.6);
       get_simulator().run_for(3s);
       for (VolumeModel& volume : volumes_) RETURN_IF_ERROR(check_volume(volume));
+      while (!trash_.empty() && (count == kCommandCount || random_.generate_bool(0.3)))
+        RETURN_IF_ERROR(restore_oldest_volume());
     }
     ASSIGN_OR_RETURN(std::vector<ExpectedVolume> exports, create_clones_and_lose_chunks());
     return accept_losses(exports);
@@ -155,6 +157,10 @@ class OperatorRun {
         RETURN_IF_ERROR(repeated);
     }
     if (kind == CommandKind::kDeletion) {
+      ASSIGN_OR_RETURN(const Json entries, query_api("/v1/trash"));
+      if (entries.size() != trash_.size() + 1)
+        return make_error(ErrorCode::kCorrupt, "the trash has {}", entries.dump());
+      trash_.emplace_back(entries.back().at("entry"), volume);
       const Json body = {{"name", name}, {"size_bytes", cluster_.get_settings().volume_bytes}};
       RETURN_IF_ERROR(sender_.send_until_answered({"POST", "/v1/volumes", body}));
       return fill_new_volume(volume);
@@ -163,6 +169,32 @@ class OperatorRun {
       volume.content.blocks = volume.snapshot_blocks;
     RETURN_IF_ERROR(update_description(volume));
     return workload_.write_randomly(volume.content, random_.generate_between(1, 4));
+  }
+
+  // Its name has been reused. It checks the volume and its snapshot, and then deletes them for good.
+  Result<> restore_oldest_volume() {
+    auto [entry, volume] = std::move(trash_.front());
+    trash_.pop_front();
+    TestVolume& names = volume.content.volume;
+    names.name = fmt::format("restored{}", ++restored_count_);
+    const OperatorCommand restoration{"POST", "/v1/trash/" + entry + "/restore", {{"name", names.name}}};
+    if (!sender_.send_with_pauses(restoration, [] { return Result<>(); })) {
+      const Result<> repeated = sender_.send_until_answered(restoration);
+      if (!has_error(repeated, ErrorCode::kNotFound)) RETURN_IF_ERROR(repeated);
+    }
+    const Json previous = volume.description;
+    RETURN_IF_ERROR(update_description(volume));
+    if (previous.at("export_name") == names.export_name || previous.at("limit") != volume.description.at("limit") ||
+        previous.at("snapshots").size() != volume.description.at("snapshots").size()) {
+      return make_error(ErrorCode::kCorrupt, "{} was restored as {}", previous.dump(), volume.description.dump());
+    }
+    RETURN_IF_ERROR(workload_.check_content(volume.content));
+    ExpectedVolume snapshot{{.name = names.name + "@golden", .export_name = names.export_name + "@golden"},
+                            volume.snapshot_blocks};
+    RETURN_IF_ERROR(workload_.check_content(snapshot));
+    const Result<> deleted =
+        sender_.send_until_answered({"DELETE", "/v1/volumes/" + names.name, {{"force", true}, {"permanent", true}}});
+    return has_error(deleted, ErrorCode::kNotFound) ? Result<>() : deleted;
   }
 
   void corrupt_chunks(const std::set<ChunkId>& ids) {
@@ -250,6 +282,8 @@ class OperatorRun {
   LossWorkload workload_{cluster_, random_};
   CommandSender sender_{cluster_, random_};
   std::array<VolumeModel, 2> volumes_;
+  std::deque<std::pair<std::string, VolumeModel>> trash_;  // With their entries.
+  size_t restored_count_ = 0;
   uint64_t iops_limit_ = 100'000;
 };
 

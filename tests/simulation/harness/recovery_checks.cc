@@ -17,9 +17,15 @@ namespace {
 constexpr Duration kRecoveryCheckTimeout = 300s;
 
 Result<std::vector<VolumeId>> list_volume_ids(SimulatedCluster& cluster) {
-  ASSIGN_OR_RETURN(const nlohmann::json volumes, cluster.call_api("GET", "/v1/volumes"));
   std::vector<VolumeId> ids;
-  for (const nlohmann::json& volume : volumes) ids.push_back(VolumeId{volume.at("id").get<uint32_t>()});
+  for (const char* path : {"/v1/volumes", "/v1/deleted-volumes"}) {
+    ASSIGN_OR_RETURN(const nlohmann::json volumes, cluster.call_api("GET", path));
+    for (const nlohmann::json& volume : volumes) {
+      if (volume.value("is_restorable", true) == false && volume.at("clone_count") == 0)
+        return make_error(ErrorCode::kNoSpace, "a purged volume without clones has a record: {}", volume.dump());
+      ids.push_back(VolumeId{volume.at("id").get<uint32_t>()});
+    }
+  }
   return ids;
 }
 

@@ -113,8 +113,13 @@ ClientRequest SnapshotWorkload::generate_write(Volume& volume) {
           .id = is_zeros ? 0 : ++last_id_};
 }
 
-bool SnapshotWorkload::has_clones(const std::shared_ptr<Snapshot>& snapshot) const {
-  return std::ranges::any_of(volumes_, [&](const auto& volume) { return volume->parent == snapshot; });
+bool SnapshotWorkload::has_clones(const Volume& volume) const {
+  const auto is_descendant = [&](const std::shared_ptr<Volume>& other) {
+    const Volume* ancestor = other->parent.get();
+    while (ancestor != nullptr && ancestor != &volume) ancestor = ancestor->parent.get();
+    return ancestor != nullptr;
+  };
+  return std::ranges::any_of(volumes_, is_descendant) || std::ranges::any_of(trash_, is_descendant);
 }
 
 Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions) {
@@ -130,7 +135,8 @@ Task<> SnapshotWorkload::run_gateway_clients(SimulatedProcess& process, SessionP
     if (!volume->has_client && has_work(*volume)) clients.spawn(use_volume(sessions, volume));
     if (!is_enabled_ || volume->snapshots.size() < 2 || export_clients.get_task_count() != 0) continue;
     export_clients.spawn([&, volume]() -> Task<> {
-      (void)co_await check_exports(sessions, volume->name, {volume->snapshots.front(), volume->snapshots.back()});
+      (void)co_await check_exports(sessions, volume->get_export_name(),
+                                   {volume->snapshots.front(), volume->snapshots.back()});
       co_await sleep_for(kExportInterval);
     });
   }
@@ -170,7 +176,7 @@ Task<Result<>> SnapshotWorkload::check_exports(SessionProvider& sessions, std::s
 Task<> SnapshotWorkload::use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume) {
   volume->has_client = true;
   const ScopeExit release_volume([&] { volume->has_client = false; });
-  const auto session = co_await sessions.open_session(volume->name);
+  const auto session = co_await sessions.open_session(volume->get_export_name());
   if (!session) co_return;
   for (uint64_t count = random_.generate_between(1, kMaxRequestsPerSession); count > 0 && has_work(*volume); --count) {
     const bool should_scan = !volume->pending_write && (volume->needs_scan || random_.generate_bool(0.005));
@@ -222,7 +228,8 @@ Task<nlohmann::json> SnapshotWorkload::call_api(std::string method, std::string 
     current_call_ = fmt::format("{} {} {}: {}", method, path, request.json(), reply ? "ok" : reply.error().message);
     cluster_.get_admin().get_logger().info("snapshot_call {}", current_call_);
     if (reply) co_return nlohmann::json::parse(reply->json());
-    if (method == "DELETE" && has_error(reply, ErrorCode::kNotFound)) co_return nlohmann::json();
+    if ((method == "DELETE" || path.ends_with("/restore") || method == "GET") && has_error(reply, ErrorCode::kNotFound))
+      co_return nlohmann::json();
     co_await sleep_for(4 * kPollInterval);
   }
 }
@@ -246,13 +253,13 @@ Task<> SnapshotWorkload::create_snapshot(Volume& volume) {
   volume.snapshots.push_back(std::exchange(volume.open_snapshot, nullptr));
 }
 
-Task<std::shared_ptr<SnapshotWorkload::Volume>> SnapshotWorkload::create_clone(Volume& volume,
+Task<std::shared_ptr<SnapshotWorkload::Volume>> SnapshotWorkload::create_clone(std::shared_ptr<Volume> volume,
                                                                                std::shared_ptr<Snapshot> snapshot) {
   const auto clone = std::make_shared<Volume>(Volume{
-      .name = fmt::format("clone{}", ++last_id_), .parent = snapshot, .unread_source = snapshot, .needs_scan = true});
-  co_await call_api("POST", fmt::format("/v1/snapshots/{}/{}/clones", volume.name, snapshot->name),
+      .name = fmt::format("clone{}", ++last_id_), .parent = volume, .unread_source = snapshot, .needs_scan = true});
+  co_await call_api("POST", fmt::format("/v1/snapshots/{}/{}/clones", volume->name, snapshot->name),
                     {{"name", clone->name}});
-  if (volume.parent != nullptr) cluster_.get_admin().count_event("client.clone_cloned");
+  if (volume->parent != nullptr) cluster_.get_admin().count_event("client.clone_cloned");
   volumes_.push_back(clone);
   co_return clone;
 }
@@ -275,20 +282,42 @@ Task<> SnapshotWorkload::flatten_volume(Volume& volume) {
   }
 }
 
-Task<> SnapshotWorkload::delete_volume(std::shared_ptr<Volume> volume) {
+Task<> SnapshotWorkload::delete_volume(std::shared_ptr<Volume> volume, bool is_permanent) {
   volume->is_paused = true;
   co_await wait_until([&] { return !volume->has_client; });
-  co_await call_api("DELETE", "/v1/volumes/" + volume->name, {{"force", true}});
+  co_await call_api("DELETE", "/v1/volumes/" + volume->name, {{"force", true}, {"permanent", is_permanent}});
   std::erase(volumes_, volume);
+  if (!is_permanent) trash_.push_back(volume);
 }
 
-Task<> SnapshotWorkload::check_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot) {
+Task<> SnapshotWorkload::restore_oldest_volume() {
+  const std::shared_ptr<Volume> volume = trash_.front();
+  co_await call_api("POST", fmt::format("/v1/trash/{}/restore", volume->name));
+  const nlohmann::json restored = co_await call_api("GET", "/v1/volumes/" + volume->name);
+  trash_.pop_front();
+  if (restored.is_null()) {
+    if (cluster_.get_simulator().get_event_count("trash.purged_for_space") == 0)
+      cluster_.report_violation(fmt::format("volume {} has left the trash without a cause", volume->name));
+    co_return;
+  }
+  volume->restored_export_name = restored.at("export_name");
+  volume->needs_scan = true;
+  volume->is_paused = false;
+  volumes_.push_back(volume);
+}
+
+Task<> SnapshotWorkload::check_snapshot(std::shared_ptr<Volume> volume, std::shared_ptr<Snapshot> snapshot) {
   const std::shared_ptr<Volume> clone = co_await create_clone(volume, snapshot);
   co_await wait_until([&] { return !clone->needs_scan; });
-  co_await delete_volume(clone);
+  co_await delete_volume(clone, /*is_permanent=*/true);
 }
 
 Task<> SnapshotWorkload::run_random_operation() {
+  if (!trash_.empty() && random_.generate_bool(0.2)) {
+    if (volumes_.size() < kMaxVolumeCount && random_.generate_bool(0.7)) co_return co_await restore_oldest_volume();
+    co_await call_api("DELETE", "/v1/trash/" + trash_.front()->name);
+    co_return trash_.pop_front();
+  }
   const std::shared_ptr<Volume> volume =
       random_.generate_bool(0.5) ? volumes_.front() : random_.choose_element(volumes_);
   if (volume->snapshots.empty() || (volume->snapshots.size() < kMaxSnapshotCount && random_.generate_bool(0.4))) {
@@ -301,18 +330,17 @@ Task<> SnapshotWorkload::run_random_operation() {
   }
   const uint64_t choice = random_.generate_below(10);
   if (choice < 2) {
-    if (volumes_.size() == kMaxVolumeCount) co_return;
-    const std::shared_ptr<Volume> clone = co_await create_clone(*volume, snapshot);
+    if (volumes_.size() >= kMaxVolumeCount) co_return;
+    const std::shared_ptr<Volume> clone = co_await create_clone(volume, snapshot);
     if (random_.generate_bool(0.25)) co_await flatten_volume(*clone);
   } else if (choice < 4) {
     co_await roll_back_volume(*volume, snapshot);
   } else if (choice < 5) {
-    co_await check_snapshot(*volume, snapshot);
+    co_await check_snapshot(volume, snapshot);
   } else if (choice < 7 && volume != volumes_.front()) {
-    const auto is_cloned = std::bind_front(&SnapshotWorkload::has_clones, this);
-    if (std::ranges::any_of(volume->snapshots, is_cloned)) co_return;
-    co_await (choice == 5 && volume->parent != nullptr ? flatten_volume(*volume) : delete_volume(volume));
-  } else if (!has_clones(snapshot)) {
+    const bool should_flatten = choice == 5 && volume->parent != nullptr && !has_clones(*volume);
+    co_await (should_flatten ? flatten_volume(*volume) : delete_volume(volume, random_.generate_bool(0.4)));
+  } else {
     co_await delete_snapshot(*volume, snapshot);
   }
 }
@@ -352,9 +380,10 @@ Task<> SnapshotWorkload::run_rollback_sequence(Volume& volume) {
 }
 
 Task<> SnapshotWorkload::check_all_content() {
+  while (!trash_.empty()) co_await restore_oldest_volume();
   for (const std::shared_ptr<Volume>& volume : volumes_) volume->needs_scan = true;
   for (const std::shared_ptr<Volume>& volume : std::vector(volumes_)) {
-    for (const std::shared_ptr<Snapshot>& snapshot : volume->snapshots) co_await check_snapshot(*volume, snapshot);
+    for (const std::shared_ptr<Snapshot>& snapshot : volume->snapshots) co_await check_snapshot(volume, snapshot);
     co_await wait_until([&] { return !volume->needs_scan && !volume->has_client; });
   }
 }

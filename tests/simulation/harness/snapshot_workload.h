@@ -1,5 +1,5 @@
 // Takes, exports, clones, rolls back to and deletes snapshots of volumes that are being written, flattens the clones,
-// and checks their content.
+// deletes, restores and purges the volumes in any order, and checks their content.
 //
 // These volumes are apart from those of Workload. Each has one request at a time, from any gateway, and a failed write
 // is repeated until it is acknowledged. So a volume has one sequence of states, and a snapshot must equal a state
@@ -41,7 +41,8 @@ class SnapshotWorkload {
   struct Volume {
     std::string name;
     Content content;
-    std::shared_ptr<Snapshot> parent;
+    std::shared_ptr<Volume> parent;
+    std::string restored_export_name;         // The name does not open a volume that has been in the trash.
     std::shared_ptr<Snapshot> unread_source;  // After a clone or a rollback, until the content has been compared.
     std::shared_ptr<Snapshot> open_snapshot;  // Between its request and its reply.
     std::vector<std::shared_ptr<Snapshot>> snapshots;
@@ -51,6 +52,8 @@ class SnapshotWorkload {
     bool needs_scan = false;
     bool is_paused = false;
     bool has_client = false;
+
+    const std::string& get_export_name() const { return restored_export_name.empty() ? name : restored_export_name; }
   };
 
   static void apply_write(const ClientRequest& write, Content& content);
@@ -58,7 +61,8 @@ class SnapshotWorkload {
   static void plan_writes(Volume& volume, absl::FunctionRef<bool(uint64_t block)> is_included);
   ClientRequest generate_write(Volume& volume);
   bool has_work(const Volume& volume) const;
-  bool has_clones(const std::shared_ptr<Snapshot>& snapshot) const;
+  // Also those in the trash, and those of a purged clone.
+  bool has_clones(const Volume& volume) const;
 
   Task<> run_gateway_clients(SimulatedProcess& process, SessionProvider& sessions);
   Task<> use_volume(SessionProvider& sessions, std::shared_ptr<Volume> volume);
@@ -75,16 +79,18 @@ class SnapshotWorkload {
   Task<> delete_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<nlohmann::json> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
   Task<> create_snapshot(Volume& volume);
-  Task<std::shared_ptr<Volume>> create_clone(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<std::shared_ptr<Volume>> create_clone(std::shared_ptr<Volume> volume, std::shared_ptr<Snapshot> snapshot);
   Task<> roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<> flatten_volume(Volume& volume);
-  Task<> delete_volume(std::shared_ptr<Volume> volume);
-  Task<> check_snapshot(Volume& volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> delete_volume(std::shared_ptr<Volume> volume, bool is_permanent);
+  Task<> restore_oldest_volume();
+  Task<> check_snapshot(std::shared_ptr<Volume> volume, std::shared_ptr<Snapshot> snapshot);
   Task<> check_all_content();
 
   SimulatedCluster& cluster_;
   SeededRandom& random_;
   std::vector<std::shared_ptr<Volume>> volumes_;  // Those of the random operations.
+  std::deque<std::shared_ptr<Volume>> trash_;
   std::shared_ptr<Volume> sequence_volume_;
   uint32_t last_id_ = 0;  // For writes and names.
   bool is_enabled_ = false;

@@ -73,7 +73,7 @@ Result<> Workload::create_filler_volume() {
 Result<> Workload::delete_filler_volume() {
   filler_export_name_.clear();
   const auto delete_volume = [this]() -> Result<> {
-    const Result<nlohmann::json> reply = cluster_.call_api("DELETE", "/v1/volumes/filler");
+    const Result<nlohmann::json> reply = cluster_.call_api("DELETE", "/v1/volumes/filler", {{"permanent", true}});
     if (reply || has_error(reply, ErrorCode::kNotFound)) return {};
     return std::unexpected(reply.error());
   };

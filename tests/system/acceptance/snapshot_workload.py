@@ -88,7 +88,8 @@ class SnapshotWorkload:
 
     async def _delete_object(self, kind, *names):
         async def attempt():
-            if not await self._session.run_command(kind, "delete", *names) and kind == "volume":
+            options = ["--permanent"] if kind == "volume" else []
+            if not await self._session.run_command(kind, "delete", *names, *options) and kind == "volume":
                 await self._session.fence_stopped_clients(*names)
             entries, _ = await self._session.query_json(kind, "list", *names[:-1])
             return entries is not None and all(entry["name"] != names[-1] for entry in entries)

@@ -26,7 +26,6 @@ class Harness:
         self.uris = {}
         self.recorders = {}
         self.snapshots = []
-        self.cloned_snapshot = None
         self.violations = []
         self.name_count = 0
 

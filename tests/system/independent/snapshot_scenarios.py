@@ -61,7 +61,7 @@ def create_clone(harness, volume, snapshot_name):
 
 
 def delete_volume(cluster, name):
-    run_until_effective(cluster, ("volume", "delete", name), lambda: not has_volume(cluster, name))
+    run_until_effective(cluster, ("volume", "delete", name, "--permanent"), lambda: not has_volume(cluster, name))
 
 
 def delete_snapshot(harness, snapshot):
@@ -112,8 +112,7 @@ def take_snapshots(harness):
         for _ in range(4):
             create_snapshot(harness, harness.generator.choice(list(harness.uris)))
         while len(harness.snapshots) > MAX_SNAPSHOT_COUNT - harness.generator.randrange(3):
-            snapshot = harness.generator.choice(
-                [snapshot for snapshot in harness.snapshots if snapshot is not harness.cloned_snapshot])
+            snapshot = harness.generator.choice(harness.snapshots)
             with crash_concurrently(harness, snapshot.volume):
                 delete_snapshot(harness, snapshot)
         harness.recover()
@@ -180,7 +179,7 @@ def clone_volume(harness):
     cluster = harness.cluster
     with harness.record_window("clone", [DISCONNECTED]):
         delete_loaded_clones(harness)
-        harness.cloned_snapshot = snapshot = choose_snapshot(harness)
+        snapshot = choose_snapshot(harness)
         with crash_concurrently(harness, snapshot.volume):
             start = time.monotonic()
             clone = create_clone(harness, snapshot.volume, snapshot.name)
@@ -188,8 +187,8 @@ def clone_volume(harness):
         harness.log(f"{clone} is a clone of {snapshot.name}")
         harness.uris[clone] = cluster.get_uris(clone)
         harness.start_load()
-        if cluster.try_command("snapshot", "delete", snapshot.volume, snapshot.name).returncode == 0:
-            harness.report_violation(f"snapshot: {snapshot.name} was deleted although it has the clone {clone}")
+        if harness.generator.random() < 0.5:
+            delete_snapshot(harness, snapshot)  # The history shows whether the clone keeps its content.
         harness.recover()
     verify_snapshots(harness)
 

@@ -55,7 +55,8 @@ class CommandTest : public ControllerTest {
 
   static std::string make_path(const api::CommandRoute& route) {
     const char* name = route.pattern.starts_with("/v1/disks") ? "1" : "n0";
-    return absl::StrReplaceAll(std::string(route.pattern), {{"VOLUME", "db"}, {"SNAPSHOT", "nightly"}, {"NAME", name}});
+    return absl::StrReplaceAll(std::string(route.pattern),
+                               {{"VOLUME", "db"}, {"SNAPSHOT", "nightly"}, {"ENTRY", "old"}, {"NAME", name}});
   }
 
   std::map<std::string, std::string> read_stored_values() {
@@ -82,6 +83,8 @@ TEST_F(CommandTest, EveryChangingRouteRefusesAnInvalidBody) {
 }
 
 TEST_F(CommandTest, EveryChangingRouteRefusesAnExpiredBindingAndOneOfAnEarlierTerm) {
+  create_volume("old");
+  ASSERT_TRUE(run_command("DELETE", "/v1/volumes/old"));
   for (const bool should_restart : {false, true}) {
     std::vector<wire::ApiRequest> requests;
     for (const api::CommandRoute& route : api::get_command_routes())

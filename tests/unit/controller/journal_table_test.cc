@@ -224,7 +224,7 @@ TEST_F(JournalTableTest, DeletingTheLastVolumeDeletesTheDecidedJournalAndTellsIt
   const ScriptedGateway& recoverer = start_gateway("g0");
   ASSERT_TRUE(decide(1, 2, 5, "batch 5 is unreadable"));
   const int previous_change_count = recoverer.catalog_change_count;
-  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/g0"));
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/g0", {{"permanent", true}}));
   simulator.run_for(1s);
   EXPECT_THAT(get_recoveries(recoverer), IsEmpty());
   EXPECT_GT(recoverer.catalog_change_count, previous_change_count);

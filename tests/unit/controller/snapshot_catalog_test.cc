@@ -72,15 +72,18 @@ TEST_F(SnapshotCatalogTest, RollbackToTheLargestRootFitsInOneValue) {
   EXPECT_TRUE(get_record("a").root() == root);
 }
 
-TEST_F(SnapshotCatalogTest, CloneBlocksDeletionAlsoUnderANewLeader) {
+TEST_F(SnapshotCatalogTest, CloneKeepsTheRootOfItsDeletedSnapshotAlsoUnderANewLeader) {
   ASSERT_TRUE(create_clone("b"));
   EXPECT_EQ(get_record("b").root(), "old");
   EXPECT_GT(get_record("b").epoch(), get_record("a").epoch());
   restart_controllers();
-  EXPECT_THAT(call_api("DELETE", "/v1/snapshots/a/s"), has_error_code(ErrorCode::kConflict));
-  EXPECT_THAT(call_api("DELETE", "/v1/volumes/a", {{"force", true}}), has_error_code(ErrorCode::kConflict));
+  ASSERT_TRUE(move_volume(1, 1, 0, 2, 1));
+  ASSERT_TRUE(call_api("DELETE", "/v1/snapshots/a/s"));
   ASSERT_TRUE(call_api("DELETE", "/v1/volumes/b"));
-  EXPECT_TRUE(call_api("DELETE", "/v1/snapshots/a/s"));
+  restart_controllers();
+  EXPECT_EQ(sync_snapshots(3, sync_snapshots(3).value().revision()).value().snapshots(0).root(), "old");
+  ASSERT_TRUE(call_api("DELETE", "/v1/trash/b"));
+  EXPECT_EQ(sync_snapshots(3).value().snapshots_size(), 0);
 }
 
 TEST_F(SnapshotCatalogTest, FormerOwnerGetsNoListing) {
@@ -115,7 +118,7 @@ TEST_F(SnapshotCatalogTest, RefusedReplacementCannotApplyLater) {
   const uint64_t revision = sync_snapshots(3).value().revision();
   EXPECT_EQ(sync_snapshots(3, revision).value().snapshots(0).root(), "old") << "it has a clone";
   EXPECT_GT(sync_snapshots(3).value().revision(), revision);
-  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/b"));
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/b", {{"permanent", true}}));
   EXPECT_EQ(sync_snapshots(3, revision).value().snapshots(0).root(), "old");
   EXPECT_EQ(sync_snapshots(3, sync_snapshots(3).value().revision()).value().snapshots(0).root(), "new");
 }

@@ -43,7 +43,7 @@ TEST_F(StandbyTest, NewLeaderHasTheLastChangesWithoutLoadingTheState) {
   simulator.run_for(3s);
   const std::vector<Range> ranges = fetch_ranges();
   EXPECT_NE(ranges, first_ranges);
-  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/deleted"));
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/deleted", {{"permanent", true}}));
   create_volume("last");
   replace_leader();
   EXPECT_EQ(count_events("standby_state_used"), 1);

@@ -163,11 +163,12 @@ TEST_F(VolumeCatalogTest, StatusIsFullWhileAGatewayReportsNoSpace) {
 
 TEST_F(VolumeCatalogTest, DeletedVolumeRunsSurviveFailover) {
   for (const char* name : {"a", "b", "c", "d", "e"}) create_volume(name);
-  for (const char* name : {"c", "b", "e"}) ASSERT_TRUE(call_api("DELETE", std::string("/v1/volumes/") + name));
+  for (const char* name : {"c", "b", "e"})
+    ASSERT_TRUE(call_api("DELETE", std::string("/v1/volumes/") + name, {{"permanent", true}}));
   restart_controllers();
   const wire::GetSweepRecordsResponse start = call(kGetSweepRecords, {}).value();
   EXPECT_THAT(start.deleted_volume_runs(), ElementsAre(2, 3, 5, 5));
-  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/d"));
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/d", {{"permanent", true}}));
   wire::GetSweepRecordsRequest request;
   request.set_term(start.term());
   request.set_cursor(start.cursor());

@@ -1,0 +1,146 @@
+#include "controller/http/trash_api.h"
+
+#include "controller/http/fence_api.h"
+#include "controller/http/record_confirmation.h"
+#include "controller/http/volume_api.h"
+#include "controller/repair/repair_space.h"
+#include "protocol/space_reserve.h"
+#include "protocol/volume_name.h"
+
+namespace strew::api {
+namespace {
+
+constexpr size_t kPurgesPerCommit = 100;
+constexpr Duration kMaxWaitForSpace = 3s;
+
+Json describe_deleted_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  const wire::VolumeRecord& record = volume.get_record();
+  return {{"name", strip_export_suffix(record.name())},
+          {"entry", record.name()},
+          {"id", record.id()},
+          {"size_bytes", record.size_bytes()},
+          {"live_bytes", volume.durable.usage().live_bytes()},
+          {"stored_bytes", volume.durable.usage().stored_bytes()},
+          {"snapshot_count", std::ranges::distance(SnapshotCatalog::list_snapshots(volume))},
+          {"clone_count", state.catalog.list_clones(volume).size()},
+          {"deleted_unix_seconds", volume.durable.deletion().unix_seconds()},
+          {"remaining_seconds", state.trash.get_remaining_retention(volume) / 1s},
+          {"is_restorable", volume.is_in_trash()}};
+}
+
+Result<const VolumeCatalog::Volume*> find_trash_entry(const Command& command) {
+  if (const auto volume = command.find_volume(); volume && (*volume)->is_in_trash()) return volume;
+  return make_error(ErrorCode::kNotFound, "volume {} is no longer in the trash",
+                    quote_name(*command.get_parameters().trash_entry));
+}
+
+// Whether clients have used most of the free space that an ordinary rebuild leaves to them.
+bool is_write_headroom_used(const DiskTable& disks) {
+  uint64_t headroom_bytes = 0;
+  uint64_t free_bytes = 0;
+  for (const auto& [id, disk] : disks.get_disks()) {
+    if (disk.state != wire::DISK_UP) continue;
+    const uint64_t disk_headroom_bytes = get_write_headroom_bytes(disk.capacity_bytes);
+    headroom_bytes += disk_headroom_bytes;
+    free_bytes += std::min(get_free_bytes(disk, wire::TRAFFIC_CLIENT), disk_headroom_bytes);
+  }
+  return free_bytes < headroom_bytes / 2;
+}
+
+// GC can free just enough to end each prediction of a full cluster, while some writes never get that space.
+bool are_writes_short_of_space(const ControlState& state) {
+  const bool is_nearly_full = is_write_headroom_used(state.disks);
+  const auto has_waiting_writes = [](const auto& entry) {
+    const wire::IoRates& writes = entry.second.writes();
+    return writes.longest_wait_seconds() >= to_seconds(kMaxWaitForSpace);
+  };
+  return std::ranges::any_of(state.journals.get_journals(), [&](const auto& entry) {
+    const JournalTable::Journal& journal = entry.second;
+    if (!journal.report || !state.journals.is_gateway_up(journal)) return false;
+    return journal.report->is_full() ||
+           (is_nearly_full && std::ranges::any_of(journal.clients.get_reports(), has_waiting_writes));
+  });
+}
+
+std::optional<Trash::Shortage> find_space_shortage(const ControlState& state) {
+  const PlacementSummary placement = state.placement.get_summary();
+  const bool is_full = placement.has_writable_range && are_writes_short_of_space(state);
+  if (!is_full && !placement.is_urgently_short_of_space) return std::nullopt;
+  Trash::Shortage shortage{.cause = is_full ? PurgeCause::kClusterFull : PurgeCause::kUrgentRepair};
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.state == wire::DISK_FAILED) continue;
+    shortage.used_bytes += disk.used_bytes;
+    shortage.capacity_bytes += disk.capacity_bytes;
+  }
+  return shortage;
+}
+
+}  // namespace
+
+Task<wire::ApiResponse> serialize_deleted_volumes(const ControlState& state, const wire::ApiRequest& request,
+                                                  bool includes_purged) {
+  std::vector<VolumeId> ids;
+  for (const uint32_t id : request.volume_ids()) ids.push_back(VolumeId{id});
+  if (ids.empty()) {
+    for (const auto& [name, id] : state.catalog.get_deleted_ids_by_name()) {
+      if (includes_purged && !state.catalog.find_volume(id)->is_in_trash()) ids.push_back(id);
+    }
+    for (const auto& [cursor, id] : state.catalog.get_trash()) ids.push_back(id);
+  }
+  const auto describe = [&](const VolumeCatalog::Volume& volume) {
+    const bool is_listed = includes_purged ? volume.is_deleted() : volume.is_in_trash();
+    return is_listed ? describe_deleted_volume(state, volume) : Json();
+  };
+  co_return co_await serialize_volume_page(state, std::move(ids), describe);
+}
+
+Task<Result<Json>> handle_trash_restoration(ControlState& state, Command& command) {
+  const VolumeId id = command.get_volume_id();
+  std::string name = strip_export_suffix(*command.get_parameters().trash_entry);
+  if (command.get_body().contains("name")) {
+    CO_ASSIGN_OR_RETURN(name, get_name_field(command.get_body()));
+  }
+  // A volume has at most one unconfirmed deletion.
+  if (const auto deletion = command.is_applied() ? std::nullopt : state.deletions.find_unconfirmed_volume(id))
+    CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, *deletion));
+  const auto restore_volume = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto* entry, find_trash_entry(command));
+    if (state.deletions.find_unconfirmed_volume(id)) return make_error(ErrorCode::kBusy, "it was deleted again");
+    Result<> restored = state.catalog.restore_volume(*entry, name);
+    if (has_error(restored, ErrorCode::kAlreadyExists)) restored.error().message += ": give another name with --as";
+    return restored;
+  };
+  CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, name, restore_volume));
+  CO_RETURN_IF_ERROR(co_await confirm_record(state, id));
+  CO_ASSIGN_OR_RETURN(const auto* volume, find_volume_by_id(state, id));
+  co_return describe_volume(state, *volume);
+}
+
+Task<Result<Json>> handle_trash_entry_purge(ControlState& state, Command& command) {
+  co_return command.apply_deletion([&]() -> Result<Json> {
+    ASSIGN_OR_RETURN(const auto* entry, find_trash_entry(command));
+    Json description = describe_deleted_volume(state, *entry);
+    description.update({{"remaining_seconds", 0}, {"is_restorable", false}});
+    state.trash.purge_entry(*entry, PurgeCause::kCommand);
+    return description;
+  });
+}
+
+Task<Result<Json>> handle_trash_purge(ControlState& state, Command& command) {
+  const std::map<uint64_t, VolumeId>& trash = state.catalog.get_trash();
+  size_t purged_count = 0;
+  while (!trash.empty() && trash.begin()->first <= command.get_binding().catalog_cursor()) {
+    CO_RETURN_IF_ERROR(command.check_binding());
+    state.trash.purge_entry(*state.catalog.find_volume(trash.begin()->second), PurgeCause::kCommand);
+    if (++purged_count % kPurgesPerCommit == 0) CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
+  }
+  co_return command.apply_deletion([&]() -> Result<Json> { return Json{{"purged_count", purged_count}}; });
+}
+
+void maintain_trash(ControlState& state) {
+  if (state.catalog.get_trash().empty()) return;
+  state.trash.advance_clock(FailureDetector::kTickInterval);
+  state.trash.relieve_shortage(find_space_shortage(state));
+}
+
+}  // namespace strew::api

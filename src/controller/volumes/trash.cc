@@ -1,0 +1,179 @@
+#include "controller/volumes/trash.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "erasure/geometry.h"
+#include "protocol/volume_name.h"
+
+namespace strew {
+namespace {
+
+constexpr char kTrashClockKey[] = "trash-clock";
+// A change of leader loses at most the smaller of these, which prolongs the retention.
+constexpr Duration kMaxTrashClockInterval = 1min;
+constexpr int kTrashClockWritesPerRetention = 16;
+constexpr size_t kMaxExpiriesPerTick = 32;
+constexpr size_t kMaxPurgesPerShortageStep = 4096;
+constexpr size_t kMaxQuotedEntryCount = 5;
+// The first purge of a shortage frees this share of the capacity, and each further one twice as much as the previous.
+constexpr uint64_t kCapacityPerFirstPurge = 100;
+// GC ends a shorter shortage by itself.
+constexpr Duration kMinShortageDuration = 1s;
+constexpr Duration kMaxGapWithinShortage = 2s;
+// The next purge waits until sweep has freed nothing for the first time, or at most for the second. Both are well
+// below the timeout of a write.
+constexpr Duration kReclamationIdleTimeout = 6s;
+constexpr Duration kReclamationTimeout = 10s;
+
+uint64_t estimate_raw_bytes(const VolumeCatalog::Volume& volume) {
+  return volume.durable.usage().stored_bytes() * kFragmentCount / kDataFragmentCount;
+}
+
+}  // namespace
+
+Task<Result<>> Trash::load() {
+  CO_ASSIGN_OR_RETURN(const auto clocks, co_await store_.load<stored::TrashClock>(kTrashClockKey));
+  if (!clocks.empty()) clock_ = stored_clock_ = clocks.front().elapsed_ms() * 1ms;
+  if (!catalog_.get_trash().empty()) {
+    const VolumeCatalog::Volume& newest = *catalog_.find_volume(catalog_.get_trash().rbegin()->second);
+    clock_ = std::max<Duration>(clock_, newest.durable.deletion().trash_clock_ms() * 1ms);
+  }
+  // An earlier term may have ended between the transactions of one deletion.
+  for (const VolumeId id : catalog_.list_all_ids()) catalog_.erase_unused_records(id);
+  co_return {};
+}
+
+void Trash::delete_volume(const VolumeCatalog::Volume& volume, bool is_permanent, uint64_t unix_seconds) {
+  stored::VolumeDeletion deletion;
+  deletion.set_unix_seconds(unix_seconds);
+  deletion.set_trash_clock_ms(clock_ / 1ms);
+  catalog_.delete_volume(volume, deletion, is_permanent || settings_.trash_retention == Duration());
+}
+
+Result<const VolumeCatalog::Volume*> Trash::find_entry(const std::string& name, bool accepts_newest) const {
+  const std::map<std::string, VolumeId>& ids = catalog_.get_deleted_ids_by_name();
+  const bool has_id = name.contains(kExportSeparator);
+  const std::string prefix = has_id ? name : name + kExportSeparator;
+  std::vector<const VolumeCatalog::Volume*> entries;
+  for (auto id = ids.lower_bound(prefix); id != ids.end() && id->first.starts_with(prefix); ++id) {
+    const VolumeCatalog::Volume* volume = catalog_.find_volume(id->second);
+    if (volume->is_in_trash() && (!has_id || id->first == name)) entries.push_back(volume);
+  }
+  if (entries.empty()) return make_error(ErrorCode::kNotFound, "volume {} is not in the trash", quote_name(name));
+  std::ranges::sort(entries, std::greater(), [](const auto* entry) { return entry->durable.fence_cursor(); });
+  if (entries.size() == 1 || accepts_newest) return entries.front();
+  std::vector<std::string> names;
+  for (const auto* entry : entries | std::views::take(kMaxQuotedEntryCount))
+    names.push_back(entry->get_record().name());
+  return make_error(ErrorCode::kConflict, "the trash has {} volumes of the name {}: give one entry; the newest are {}",
+                    entries.size(), name, fmt::join(names, ", "));
+}
+
+void Trash::purge_entry(const VolumeCatalog::Volume& volume, PurgeCause cause) {
+  constexpr std::array kCauseNames = {"command", "expiry", "cluster_full", "urgent_repair"};
+  const bool is_early = cause == PurgeCause::kClusterFull || cause == PurgeCause::kUrgentRepair;
+  runtime_.get_logger().log(is_early ? spdlog::level::warn : spdlog::level::info,
+                            "trash_purged volume={} entry={} stored_bytes={} cause={}", volume.get_id(),
+                            volume.get_record().name(), volume.durable.usage().stored_bytes(),
+                            kCauseNames.at(std::to_underlying(cause)));
+  catalog_.purge_volume(volume);
+}
+
+Duration Trash::get_remaining_retention(const VolumeCatalog::Volume& volume) const {
+  const Duration age = clock_ - volume.durable.deletion().trash_clock_ms() * 1ms;
+  return volume.is_in_trash() ? std::max(settings_.trash_retention - age, Duration()) : Duration();
+}
+
+Trash::Usage Trash::sum_usage() const {
+  Usage usage;
+  for (const auto& [name, id] : catalog_.get_deleted_ids_by_name()) {
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    (volume.is_in_trash() ? usage.entry_bytes : usage.retained_bytes) += estimate_raw_bytes(volume);
+  }
+  return usage;
+}
+
+void Trash::advance_clock(Duration elapsed) {
+  // An entry has existed for only a part of its first tick, so it expires one tick after its age has been reached.
+  for (size_t count = 0; count < kMaxExpiriesPerTick && !catalog_.get_trash().empty(); ++count) {
+    const VolumeCatalog::Volume* oldest = catalog_.find_volume(catalog_.get_trash().begin()->second);
+    if (get_remaining_retention(*oldest) > Duration()) break;
+    runtime_.count_event("trash.entry_expired");
+    purge_entry(*oldest, PurgeCause::kExpiry);
+  }
+  clock_ += elapsed;
+  const Duration interval = std::min(kMaxTrashClockInterval, settings_.trash_retention / kTrashClockWritesPerRetention);
+  if (clock_ - stored_clock_ < interval) return;
+  stored::TrashClock clock;
+  clock.set_elapsed_ms(clock_ / 1ms);
+  store_.stage_put(kTrashClockKey, clock);
+  stored_clock_ = clock_;
+}
+
+void Trash::relieve_shortage(const std::optional<Shortage>& shortage) {
+  const TimePoint now = runtime_.now();
+  if (!shortage) {
+    sufficiency_time_ = now;
+    return;
+  }
+  if (now > std::exchange(shortage_time_, now) + kMaxGapWithinShortage) {
+    sufficiency_time_ = now;
+    purge_target_bytes_ = 0;
+  }
+  if (shortage->used_bytes < min_used_bytes_) {
+    min_used_bytes_ = shortage->used_bytes;
+    progress_time_ = now;
+  }
+  // Repair notices free space only when it plans again.
+  const Duration report_delay = shortage->cause == PurgeCause::kUrgentRepair ? settings_.placement.replan_interval : 0s;
+  const TimePoint reclamation_end =
+      std::min(progress_time_ + kReclamationIdleTimeout, purge_time_ + kReclamationTimeout);
+  if (now < sufficiency_time_ + kMinShortageDuration || now < reclamation_end + report_delay) return;
+  purge_time_ = progress_time_ = now;
+  min_used_bytes_ = shortage->used_bytes;
+  purge_target_bytes_ =
+      std::clamp(2 * purge_target_bytes_, shortage->capacity_bytes / kCapacityPerFirstPurge, shortage->capacity_bytes);
+  purge_for_space(purge_target_bytes_, shortage->cause);
+}
+
+void Trash::purge_for_space(uint64_t target_bytes, PurgeCause cause) {
+  const std::map<uint64_t, VolumeId>& trash = catalog_.get_trash();
+  const auto purge_volume = [&](const VolumeCatalog::Volume& volume) {
+    runtime_.count_event("trash.purged_for_space");
+    purge_entry(volume, cause);
+  };
+  size_t purged_count = 0;
+  uint64_t purged_bytes = 0;
+  for (auto entry = trash.begin();
+       entry != trash.end() && purged_bytes < target_bytes && purged_count < kMaxPurgesPerShortageStep;) {
+    const auto [cursor, id] = *entry;
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    // The purge of a clone may have made its parent, which is in the trash too, the oldest entry without clones.
+    const VolumeCatalog::Volume* parent = catalog_.find_volume(VolumeId{volume.durable.parent_volume()});
+    const uint64_t parent_cursor = parent != nullptr && parent->is_in_trash() ? parent->durable.fence_cursor() : cursor;
+    if (!catalog_.has_clones(volume)) {
+      // The stored usage may be from before its last writes.
+      const bool is_usage_known = volume.is_usage_reported || volume.get_record().journal() == 0;
+      purged_bytes += std::max(estimate_raw_bytes(volume), is_usage_known ? 0 : volume.get_record().size_bytes());
+      ++purged_count;
+      purge_volume(volume);
+      entry = trash.lower_bound(std::min(cursor, parent_cursor));
+    } else {
+      ++entry;
+    }
+  }
+  if (purged_count > 0) return;
+  // Of an entry with clones, only its other snapshots are freed.
+  for (const auto& [cursor, id] : trash) {
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    const auto has_no_clones = [&](const stored::Snapshot& snapshot) {
+      return catalog_.get_clones(volume, snapshot).empty();
+    };
+    if (volume.durable.usage().snapshot_bytes() > 0 && std::ranges::any_of(volume.durable.snapshots(), has_no_clones))
+      return purge_volume(volume);
+  }
+}
+
+}  // namespace strew

@@ -1,0 +1,64 @@
+// How long deleted volumes can be restored, and which of them are purged when space is short.
+//
+// Invariants:
+// - Without a command or a shortage of space, an entry stays for at least trash_retention. Its age counts only the time
+//   for which a leader has served, so neither a wrong wall clock nor an outage shortens it.
+// - Entries are purged in the order of their deletion. A shortage skips those whose purge would free nothing.
+#pragma once
+
+#include "controller/volumes/volume_catalog.h"
+
+namespace strew {
+
+enum class PurgeCause : uint8_t { kCommand, kExpiry, kClusterFull, kUrgentRepair };
+
+class Trash {
+ public:
+  // Raw bytes, estimated from the volumes' stored_bytes.
+  struct Usage {
+    uint64_t entry_bytes = 0;
+    uint64_t retained_bytes = 0;  // Of the purged volumes that still have clones.
+  };
+  struct Shortage {
+    PurgeCause cause = PurgeCause::kClusterFull;
+    uint64_t used_bytes = 0;
+    uint64_t capacity_bytes = 0;
+  };
+
+  Trash(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, VolumeCatalog& catalog)
+      : runtime_(runtime), settings_(settings), store_(store), catalog_(catalog) {}
+
+  // Follows the load of the catalog.
+  Task<Result<>> load();
+
+  void delete_volume(const VolumeCatalog::Volume& volume, bool is_permanent, uint64_t unix_seconds);
+  // name is NAME~ID, or the name that the volume had. If several had it, it fails unless accepts_newest.
+  Result<const VolumeCatalog::Volume*> find_entry(const std::string& name, bool accepts_newest) const;
+  void purge_entry(const VolumeCatalog::Volume& volume, PurgeCause cause);
+  Duration get_remaining_retention(const VolumeCatalog::Volume& volume) const;
+  Usage sum_usage() const;
+
+  // Both are called at each tick of a serving leader.
+  void advance_clock(Duration elapsed);
+  void relieve_shortage(const std::optional<Shortage>& shortage);
+
+ private:
+  void purge_for_space(uint64_t target_bytes, PurgeCause cause);
+
+  Runtime& runtime_;
+  const ControllerSettings& settings_;
+  LeaderStore& store_;
+  VolumeCatalog& catalog_;
+  Duration clock_{};
+  Duration stored_clock_{};
+
+  // The state of the latest purge for space.
+  TimePoint shortage_time_ = TimePoint::min();  // The latest tick with a shortage.
+  TimePoint sufficiency_time_;                  // The tick before the present shortage.
+  TimePoint purge_time_ = TimePoint::min();
+  TimePoint progress_time_ = TimePoint::min();  // Of that purge, or of the lowest usage since.
+  uint64_t min_used_bytes_ = 0;
+  uint64_t purge_target_bytes_ = 0;
+};
+
+}  // namespace strew

@@ -1,0 +1,92 @@
+"""A deleted volume can be restored whole, and the trash gives its space to writes."""
+
+import os
+import shutil
+
+import nbd
+import pytest
+
+from bench.fault_injection import kill_and_restart
+from bench.local_cluster import MIB, wait_until
+from inspection import find_log_events, wait_for_free_disks
+from support import assert_fully_redundant, assert_refused, connect_nbd
+from volume_content import open_volume, read_volume
+
+
+def create_written_volume(cluster, name, data, size_bytes):
+    cluster.create_volume(name, size_bytes)
+    with open_volume(cluster, name) as handle:
+        for offset in range(0, size_bytes, len(data)):
+            handle.pwrite(data, offset)
+
+
+def list_trash_names(cluster):
+    return [entry["name"] for entry in cluster.query_list("trash", "list")]
+
+
+def test_volume_returns_with_its_snapshot_after_name_reuse_a_rebuild_and_a_recovery(start_cluster):
+    cluster = start_cluster(machine_count=14, gateway_count=2)
+    old_data, new_block, successor_data = os.urandom(4 * MIB), os.urandom(4096), os.urandom(MIB)
+    create_written_volume(cluster, "vm", old_data, 4 * MIB)
+    cluster.run_command("snapshot", "create", "vm", "nightly")
+    old_uri = cluster.get_uri("vm")
+    old_client = connect_nbd(old_uri)
+    old_client.pwrite(new_block, 0)
+    assert cluster.query_object("volume", "delete", "vm", "--force") == {"deleted": "vm", "trash_entry": "vm~1"}
+    with pytest.raises(nbd.Error):
+        old_client.pwrite(bytes(4096), 0)
+    create_written_volume(cluster, "vm", successor_data, MIB)
+    assert "23h59m" in cluster.run_command("trash", "list")
+
+    with kill_and_restart(cluster, list(cluster.get_pids())):
+        for name in ("etcd0", "etcd1", "etcd2"):
+            shutil.rmtree(cluster.directory / name)
+    cluster.run_command("recover")
+    for disk_id in list(cluster.get_disks())[:2]:
+        cluster.inject_fault(disk_id, "fail")
+    wait_until(lambda: cluster.get_status()["disk_counts"]["failed"] == 2, "both disks have failed")
+    assert_fully_redundant(cluster)
+    assert cluster.query_object("verify")["deleted_volumes"] == 1
+    status = cluster.get_status()
+    assert (status["volume_count"], status["trash_volume_count"]) == (1, 1)
+    assert 6 * MIB <= status["trash_bytes"] < 7 * MIB
+
+    assert_refused(cluster, "give another name with --as", "trash", "restore", "vm")
+    assert cluster.query_object("trash", "restore", "vm", "--as", "restored")["snapshot_count"] == 1
+    with pytest.raises(nbd.Error):
+        connect_nbd(old_uri)
+    assert read_volume(cluster, "restored") == new_block + old_data[4096:]
+    snapshot_uri = cluster.run_command("snapshot", "uri", "restored", "nightly").strip()
+    assert connect_nbd(snapshot_uri).pread(4 * MIB, 0) == old_data
+    assert read_volume(cluster, "vm") == successor_data
+    assert list_trash_names(cluster) == []
+
+
+def test_writes_take_the_space_of_the_oldest_entry_and_a_purge_frees_the_rest(start_cluster):
+    cluster = start_cluster(disk_size_bytes=64 * MIB)
+    data = os.urandom(MIB)
+    for name, size_bytes in (("oldest", 200 * MIB), ("newer", 60 * MIB), ("newest", MIB)):
+        create_written_volume(cluster, name, data, size_bytes)
+        wait_until(lambda: cluster.query_object("volume", "show", name)["stored_bytes"] >= size_bytes,
+                   "its usage is known")
+        cluster.run_command("volume", "delete", name)
+    create_written_volume(cluster, "writer", data, 260 * MIB)
+    assert list_trash_names(cluster) == ["newer", "newest"]
+    [line] = find_log_events(cluster, "controller", "trash_purged")
+    assert "entry=oldest~1" in line and "cause=cluster_full" in line
+
+    assert_refused(cluster, "either NAME or --all", "trash", "purge")
+    assert_refused(cluster, "not in the trash", "trash", "restore", "oldest")
+    cluster.run_command("trash", "purge", "newest")
+    cluster.run_command("volume", "delete", "writer")
+    assert cluster.query_object("trash", "purge", "--all") == {"purged_count": 2}
+    wait_for_free_disks(cluster)
+
+
+@pytest.mark.parametrize("retention", ["0", "2s"])
+def test_entry_expires_and_frees_its_space(start_cluster, retention):
+    cluster = start_cluster(settings=[f"controller.trash_retention={retention}"])
+    create_written_volume(cluster, "vm", os.urandom(MIB), 32 * MIB)
+    assert ("trash_entry" in cluster.query_object("volume", "delete", "vm")) == (retention != "0")
+    wait_for_free_disks(cluster)
+    assert list_trash_names(cluster) == []

@@ -1,0 +1,169 @@
+#include "protocol/membership_methods.h"
+#include "protocol/volume_methods.h"
+#include "tests/unit/controller/test_cluster.h"
+
+namespace strew {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TrashApiTest : public ControllerTest {
+ protected:
+  void SetUp() override {
+    controller_settings.trash_retention = 160s;
+    start_cluster();
+  }
+
+  std::vector<std::string> list_entries(const std::string& path = "/v1/trash") {
+    std::vector<std::string> entries;
+    for (const nlohmann::json& entry : get_json(path)) entries.push_back(entry.at("entry"));
+    return entries;
+  }
+  void create_and_delete(const std::string& name) {
+    create_volume(name);
+    ASSERT_TRUE(call_api("DELETE", "/v1/volumes/" + name));
+  }
+  void create_clone(const std::string& volume, const std::string& name) {
+    ASSERT_TRUE(call_api("POST", "/v1/snapshots/" + volume, {{"name", "base"}}));
+    ASSERT_TRUE(call_api("POST", "/v1/snapshots/" + volume + "/base/clones", {{"name", name}}));
+  }
+  Result<nlohmann::json> delete_permanently(const std::string& name) {
+    return call_api("DELETE", "/v1/volumes/" + name, {{"permanent", true}});
+  }
+  std::vector<uint32_t> list_swept_runs() {
+    const auto runs = call(kGetSweepRecords, {}).value().deleted_volume_runs();
+    return {runs.begin(), runs.end()};
+  }
+};
+
+TEST_F(TrashApiTest, EntryExpiresAfterItsRetentionWithoutTheTimeOfAnOutage) {
+  create_and_delete("a");
+  simulator.run_for(100s);
+  create_and_delete("b");
+  for (const ScriptedController& controller : controllers) controller.process->pause();
+  simulator.run_for(1000s);
+  for (const ScriptedController& controller : controllers) controller.process->resume();
+  restart_controllers();
+  simulator.run_for(45s);
+  EXPECT_THAT(list_entries(), ElementsAre("a~1", "b~2"));
+  EXPECT_THAT(list_swept_runs(), IsEmpty());
+  simulator.run_for(30s);
+  EXPECT_THAT(list_entries(), ElementsAre("b~2"));
+  EXPECT_THAT(list_swept_runs(), ElementsAre(1, 1));
+}
+
+TEST_F(TrashApiTest, NameSelectsTheNewestEntryForARestorationAndNoneOfSeveralForAPurge) {
+  for (const char* name : {"a", "a", "a", "a.b"}) create_and_delete(name);
+  EXPECT_THAT(call_api("DELETE", "/v1/trash/a").error().message, HasSubstr("a~3, a~2, a~1"));
+  EXPECT_EQ(call_api("POST", "/v1/trash/a/restore").value().at("id"), 3);
+  EXPECT_THAT(call_api("POST", "/v1/trash/a/restore").error().message, HasSubstr("--as"));
+  EXPECT_THAT(call_api("POST", "/v1/trash/a/restore", {{"name", "x~1"}}), has_error_code(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(call_api("POST", "/v1/trash/a~1/restore", {{"name", "b"}}).value().at("id"), 1);
+  for (const char* name : {"a~", "a~1", "a~22", "b", ""})
+    EXPECT_THAT(call_api("DELETE", std::string("/v1/trash/") + name), has_error_code(ErrorCode::kNotFound)) << name;
+  EXPECT_EQ(call_api("DELETE", "/v1/trash/a").value().at("entry"), "a~2");
+  EXPECT_THAT(list_entries(), ElementsAre("a.b~4"));
+}
+
+TEST_F(TrashApiTest, NoOtherCommandReachesAnEntry) {
+  create_volume("a");
+  ASSERT_TRUE(call_api("POST", "/v1/snapshots/a", {{"name", "base"}}));
+  const std::string export_name = call_api("POST", "/v1/credentials/a").value().at("export_name");
+  ASSERT_EQ(call_api("DELETE", "/v1/volumes/a").value().at("trash_entry"), "a~1");
+  for (const std::string& name : {std::string("a"), std::string("a~1"), export_name, export_name + ".1"}) {
+    for (const auto& [method, path] : {std::pair("GET", "/v1/volumes/" + name),
+                                       {"DELETE", "/v1/volumes/" + name},
+                                       {"POST", "/v1/volumes/" + name + "/flatten"},
+                                       {"POST", "/v1/credentials/" + name},
+                                       {"POST", "/v1/snapshots/" + name + "/base/rollback"}}) {
+      EXPECT_THAT(call_api(method, path), has_error_code(ErrorCode::kNotFound)) << method << ' ' << path;
+    }
+  }
+  EXPECT_TRUE(call_api("DELETE", "/v1/losses/a~1"));
+  EXPECT_EQ(get_json("/v1/status").at("volume_count"), 0);
+  EXPECT_EQ(get_json("/v1/status").at("trash_volume_count"), 1);
+  EXPECT_EQ(call_api("POST", "/v1/trash/a/restore").value().at("snapshot_count"), 1);
+  EXPECT_THAT(get_json("/v1/credentials/a").at("usernames"), IsEmpty());
+}
+
+TEST_F(TrashApiTest, RepeatedPurgeOfAllKeepsALaterEntry) {
+  for (int index = 0; index < 250; ++index) create_and_delete(fmt::format("v{}", index));
+  EXPECT_EQ(call_api("DELETE", "/v1/trash", {}, 7).value().at("purged_count"), 250);
+  create_and_delete("later");
+  restart_controllers();
+  EXPECT_EQ(call_api("DELETE", "/v1/trash", {}, 7).value().at("purged_count"), 250);
+  EXPECT_THAT(list_entries(), ElementsAre("later~251"));
+}
+
+TEST_F(TrashApiTest, ChainOfClonesIsErasedWithItsLastMemberInEveryOrder) {
+  std::vector<std::string> names = {"a", "b", "c"};
+  uint32_t last_id = 0;
+  do {
+    create_volume("a");
+    create_clone("a", "b");
+    create_clone("b", "c");
+    std::set<std::string> remaining(names.begin(), names.end());
+    for (const std::string& name : names) {
+      ASSERT_TRUE(delete_permanently(name));
+      remaining.erase(name);
+      restart_controllers();
+      const size_t needed_count = remaining.empty() ? 0 : remaining.rbegin()->front() - 'a' + 1;
+      EXPECT_EQ(list_entries("/v1/deleted-volumes").size(), needed_count - remaining.size());
+      EXPECT_THAT(list_entries(), IsEmpty());
+    }
+    EXPECT_THAT(list_swept_runs(), ElementsAre(1, last_id += 3));
+  } while (std::ranges::next_permutation(names).found);
+}
+
+TEST_F(TrashApiTest, CloneInTheTrashKeepsItsPurgedParentAndBlocksItsParentsFlattening) {
+  create_volume("a");
+  create_clone("a", "b");
+  create_clone("b", "c");
+  ASSERT_TRUE(call_api("DELETE", "/v1/volumes/c"));
+  EXPECT_THAT(call_api("POST", "/v1/volumes/b/flatten").error().message, HasSubstr("has clones (c~3)"));
+  ASSERT_TRUE(delete_permanently("b"));
+  EXPECT_THAT(call_api("POST", "/v1/trash/b/restore"), has_error_code(ErrorCode::kNotFound));
+  EXPECT_THAT(list_swept_runs(), IsEmpty());
+  EXPECT_EQ(call_api("POST", "/v1/trash/c/restore").value().at("parent_volume"), "b~2");
+}
+
+TEST_F(TrashApiTest, ShortageSparesAnEntryUntilItsLastCloneIsPurgedAndABriefOnePurgesNothing) {
+  create_volume("image");
+  create_clone("image", "vm");
+  create_volume("parent");
+  create_clone("parent", "child");
+  for (const std::string name : {"image", "parent", "child"}) ASSERT_TRUE(call_api("DELETE", "/v1/volumes/" + name));
+  ScriptedGateway& gateway = start_gateway("g0");
+  for (int count = 0; count < 10; ++count) {
+    gateway.heartbeat.set_is_full(count % 2 == 0);
+    simulator.run_for(500ms);
+  }
+  EXPECT_EQ(list_entries().size(), 3);
+  gateway.heartbeat.set_is_full(true);
+  simulator.run_for(30s);
+  EXPECT_THAT(list_entries(), ElementsAre("image~1"));
+}
+
+TEST_F(TrashApiTest, DeletedSnapshotsFreeTheirNameAndTheirShareOfTheLimit) {
+  create_volume("image");
+  for (int index = 0; index < 150; ++index) {
+    create_clone("image", fmt::format("vm{}", index));
+    ASSERT_TRUE(call_api("DELETE", "/v1/snapshots/image/base"));
+  }
+  restart_controllers();
+  EXPECT_THAT(get_json("/v1/snapshots/image"), IsEmpty());
+  const uint64_t journal = start_gateway("g0").journal.id();
+  wire::SyncSnapshotsRequest request;
+  request.set_volume(1);
+  request.set_journal(journal);
+  request.set_epoch(move_volume(journal, 1, 0, 0, journal).value().epoch());
+  for (int index = 0; index < 150; index += 2) ASSERT_TRUE(delete_permanently(fmt::format("vm{}", index)));
+  const wire::SyncSnapshotsResponse listing = call(kSyncSnapshots, request).value();
+  EXPECT_EQ(listing.snapshots_size(), 75);
+  EXPECT_TRUE(std::ranges::all_of(listing.snapshots(), &wire::SnapshotRoot::is_cloned));
+}
+
+}  // namespace
+}  // namespace strew
