@@ -223,10 +223,15 @@ class HttpConnectionSet {
 
   // Sends one byte of the response early. The absence of a FIN proves less, because a FIN can be lost, and a client
   // that has only finished sending sends one too.
+  //
+  // After a TLS handshake, Linux delays the acknowledgement of one small segment by 40 ms, but acknowledges a second
+  // one as soon as the client has read it. So the first probe sends two.
   Task<bool> probe_client(Socket& socket, const Socket& transport, size_t& sent_bytes) {
     if (sent_bytes == kResponsePrefix.size()) co_return transport.get_peer_state() == PeerState::kConnected;
-    const Buffer byte = Buffer::copy_from(to_bytes(kResponsePrefix.substr(sent_bytes++, 1)));
-    if (!co_await apply_timeout(socket.send({byte}))) co_return false;
+    do {
+      const Buffer byte = Buffer::copy_from(to_bytes(kResponsePrefix.substr(sent_bytes++, 1)));
+      if (!co_await apply_timeout(socket.send({byte}))) co_return false;
+    } while (sent_bytes < 2);
     co_return (co_await apply_timeout(wait_for_acknowledgement(transport))).has_value();
   }
 
