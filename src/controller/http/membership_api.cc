@@ -148,6 +148,12 @@ Result<> remove_disk(ControlState& state, const DiskEntry& disk, const Json& bod
   if (!is_dead && !disk.is_draining) {
     return make_error(ErrorCode::kConflict, "disk {} works: run `strew disk drain {} --wait` first", disk.id, disk.id);
   }
+  // The rebuild can end a few seconds before the last lane has dropped the disk. The HTTP server repeats the request.
+  if (disk.state == wire::DISK_FAILED && force != true && !state.placement.holds_data(disk.id) &&
+      state.is_disk_needed(disk.id)) {
+    return make_error(ErrorCode::kBusy, "disk {} is still needed by {}: see `strew status`, and repeat the command",
+                      disk.id, state.journals.uses_disk(disk.id) ? "a journal" : "the copies of the control state");
+  }
   if (state.is_disk_needed(disk.id) && !(is_dead && force == true)) {
     return make_error(
         ErrorCode::kConflict, "disk {} is still needed by {}: {}", disk.id,
