@@ -104,8 +104,8 @@ Result<> add_disk(const Config& config, const MembershipOptions& options, Output
     if (find_working_disk(reply, options) != nullptr) return "";
     if (Clock::now() > start_time + kDeviceReportDelay) RETURN_IF_ERROR(check_device_is_usable(api, options));
     if (Clock::now() < start_time + kRegistrationTimeout) return "Waiting for the node to open " + options.path;
-    return make_error(ErrorCode::kTimeout, "{} has not registered; if it is a removed disk, erase it first",
-                      options.path);
+    return make_error(ErrorCode::kTimeout, "{} has not registered: see the log of machine {}", options.path,
+                      options.machine_name);
   });
   if (disks) return print_reply(*find_working_disk(*disks, options), format);
   (void)api.call("DELETE", "/v1/devices", device);

@@ -187,8 +187,11 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
     if (const Disk* known = find_disk(report.uuid()); known != nullptr && known->record.is_removed()) {
       response.add_removed_uuids(report.uuid());
       if (!known->record.is_erased()) response.add_unerased_uuids(report.uuid());
+      if (is_added_device(machine.record, report.path()))
+        machine.removed_disks_by_path[report.path()] = known->get_id();
       continue;
     }
+    machine.removed_disks_by_path.erase(report.path());
     const Disk* disk = apply_disk_report(machine, report);
     if (disk == nullptr) continue;
     wire::NodeHeartbeatResponse::Disk& assignment = *response.add_disks();
@@ -196,6 +199,11 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
     assignment.set_id(disk->record.id());
     assignment.set_incarnation(disk->record.incarnation());
     assignment.set_min_generation(disk->record.min_generation());
+  }
+  for (const auto& [path, id] : machine.removed_disks_by_path) {
+    machine.unusable_devices.push_back(fmt::format(
+        "{}: it is the removed disk {}; to use it as a new disk, write zeros to its first 128 KiB once it is erased",
+        path, id));
   }
   fail_missing_disks(machine, request);
   response.set_cluster_id(get_cluster_id());
@@ -487,6 +495,7 @@ void DiskRegistry::withdraw_device(MachineId id, const std::string& path) {
   const auto existing = std::ranges::find(devices, path, &wire::AddedDevice::path);
   if (existing == devices.end()) return;
   devices.erase(existing);
+  machine.removed_disks_by_path.erase(path);
   save_machine(machine);
 }
 

@@ -46,7 +46,9 @@ class DiskRegistry {
     RackId rack{};
     std::set<DiskId> disks;                     // Without the removed ones.
     std::vector<std::string> unusable_devices;  // Path and cause, for devices that are no known disk.
-    std::string version;                        // Both as of its latest heartbeat in this term.
+    // The added devices that have turned out to be removed disks. A node closes and no longer reports those.
+    std::map<std::string, DiskId> removed_disks_by_path;
+    std::string version;  // Both as of its latest heartbeat in this term.
     std::vector<wire::DiskErasure> erasures;
   };
 
