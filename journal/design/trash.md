@@ -54,6 +54,14 @@ at 74% of the usable space purged an entry within seconds. Now writes must have 
 
 A record is erased before the snapshot that it needs, so each prefix of a cascade is a valid state, and a new leader completes it.
 
+## Cloning a volume itself
+
+Cinder's image cache clones one volume for every boot. With a snapshot, a clone and a deletion for each, the owner would scan one index for each clone, and the
+roots would reach their 500 KiB. So a clone of a volume reuses the newest hidden snapshot while the volume is unchanged.
+
+Comparing roots is enough only for a detached volume: each capture writes the index changes since the last checkpoint as a new run. So the owner reports a content version, which is its next write
+token if no write is in progress. It is random in each attachment, so a takeover or a rollback costs one more hidden snapshot at most.
+
 ## Left open
 
 - A purged volume with clones keeps its last content too, not only its cloned snapshots. Dropping it needs a release, or an owner that truncates a volume.

@@ -287,11 +287,12 @@ class CommandLine {
     CLI::App& deletion = add_named("delete", "Move a volume and its snapshots to the trash", delete_volume);
     deletion.add_flag("--force", volume_.force, "Also if clients are connected; their requests then fail");
     deletion.add_flag("--permanent", volume_.is_permanent, "Bypass the trash; this cannot be undone");
-    CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot",
+    CLI::App& clone = add_command(volume, "clone", "Create a thin volume with the content of a snapshot or a volume",
                                   bind_config(clone_volume, snapshot_, format_));
-    clone.add_option("VOLUME", snapshot_.volume_name, "The volume that has the snapshot")->required();
-    clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "The name of the snapshot")->required();
-    clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone")->required();
+    clone.add_option("VOLUME", snapshot_.volume_name, "The source")->required();
+    clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "Leave it out to clone the volume's present content")
+        ->required();
+    clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone");
     add_access_commands(volume);
     add_socket_command(volume);
   }

@@ -49,7 +49,16 @@ Result<> roll_back_volume(const Config& config, const SnapshotOptions& options, 
 }
 
 Result<> clone_volume(const Config& config, const SnapshotOptions& options, OutputFormat format) {
-  return print_reply(call_snapshot(config, options, "POST", "/clones", {{"name", options.clone_name}}), format);
+  if (options.clone_name)
+    return print_reply(call_snapshot(config, options, "POST", "/clones", {{"name", *options.clone_name}}), format);
+  // With two arguments, the second is the name of the clone.
+  RETURN_IF_ERROR(validate_volume_reference(options.volume_name));
+  if (call_snapshot(config, options, "GET", "", nullptr)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a snapshot of volume {}: also give NEW_VOLUME",
+                      options.snapshot_name, options.volume_name);
+  }
+  const std::string path = fmt::format("/v1/volumes/{}/clones", options.volume_name);
+  return print_reply(ApiClient(config).call("POST", path, {{"name", options.snapshot_name}}), format);
 }
 
 }  // namespace strew

@@ -1,6 +1,7 @@
 // The commands for snapshots and clones.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cli/config.h"
@@ -11,7 +12,7 @@ namespace strew {
 struct SnapshotOptions {
   std::string volume_name;
   std::string snapshot_name;
-  std::string clone_name;
+  std::optional<std::string> clone_name;
   bool force = false;
 };
 

@@ -156,6 +156,27 @@ TEST_F(TrashTest, ClonesKeepTheirContentAndTheLastOneFreesItsDeletedAncestors) {
   EXPECT_EQ(read_export(0, "grandchild").value(), 'a');
 }
 
+TEST_F(TrashTest, ClonesOfAVolumeShareOneHiddenSnapshotUntilItIsWritten) {
+  const auto clone_volume = [&](const std::string& name) {
+    return call_api("POST", "/v1/volumes/volume0/clones", nlohmann::json{{"name", name}}.dump());
+  };
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'a')));
+  for (int index = 0; index < 150; ++index) ASSERT_TRUE(is_success(clone_volume(fmt::format("a{}", index))));
+  EXPECT_EQ(simulator.get_event_count("snapshot.captured"), 1);
+  EXPECT_TRUE(has_error(clone_volume("a0"), ErrorCode::kAlreadyExists));
+  ASSERT_TRUE(is_success(write_blocks(1, 0, 'b')));
+  ASSERT_TRUE(is_success(clone_volume("b0")));
+  ASSERT_TRUE(is_success(call_api("PATCH", kVolumePath, R"({"size_bytes":8388608})")));
+  ASSERT_TRUE(is_success(clone_volume("b1")));
+  EXPECT_EQ(open_export(0, "b1").value()->get_size_bytes(), 8 * kMiB);
+  ASSERT_TRUE(is_success(write_blocks(0, 0, 'c')));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/snapshots/volume0").value(), testing::IsEmpty());
+  ASSERT_TRUE(is_success(call_api("DELETE", kVolumePath, R"({"permanent":true})")));
+  restart_members(Role::kGateway);
+  simulator.run_for(30s);
+  for (const char* name : {"a0", "a149", "b0", "b1"}) EXPECT_EQ(read_export(1, name).value(), name[0]);
+}
+
 class TrashSpaceTest : public SessionFixture {
  protected:
   static constexpr uint64_t kEntryBytes = 40 * kMiB;

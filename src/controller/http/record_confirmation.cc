@@ -33,23 +33,24 @@ Task<Result<>> send_record_to_owner(ControlState& state, wire::ForwardRequest re
                        sent.error().message);
 }
 
-// Does not suspend after it has found the name free.
-Task<Result<>> wait_for_name_release(ControlState& state, std::string name) {
-  while (true) {
-    const VolumeId renamed_id = state.catalog.find_unconfirmed_rename(name);
-    const std::vector<wire::VolumeRecord> deletions = state.deletions.list_unconfirmed_volumes();
-    const auto deletion = std::ranges::find_if(deletions, [&](const wire::VolumeRecord& record) {
-      return record.name() == name || VolumeId{record.id()} == renamed_id;
-    });
-    if (deletion != deletions.end()) {
+std::optional<wire::VolumeRecord> find_unconfirmed_deletion(const ControlState& state, const std::string& name) {
+  const VolumeId renamed_id = state.catalog.find_unconfirmed_rename(name);
+  for (wire::VolumeRecord& record : state.deletions.list_unconfirmed_volumes()) {
+    if (record.name() == name || VolumeId{record.id()} == renamed_id) return std::move(record);
+  }
+  return std::nullopt;
+}
+
+Task<Result<>> confirm_name_release(ControlState& state, std::string name) {
+  while (!is_name_free(state, name)) {
+    if (const std::optional<wire::VolumeRecord> deletion = find_unconfirmed_deletion(state, name)) {
       CO_RETURN_IF_ERROR(co_await fence_deleted_volume(state, *deletion));
-    } else if (find_volume_by_id(state, renamed_id)) {
-      const Result<> confirmed = co_await confirm_record(state, renamed_id);
-      if (!has_error(confirmed, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(confirmed);
     } else {
-      co_return {};
+      const Result<> confirmed = co_await confirm_record(state, state.catalog.find_unconfirmed_rename(name));
+      if (!has_error(confirmed, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(confirmed);
     }
   }
+  co_return {};
 }
 
 }  // namespace
@@ -76,13 +77,22 @@ Task<> announce_limits(ControlState& state, VolumeId id) {
     co_await notify_forwarders(state, make_record_request(volume->get_record()));
 }
 
+bool is_name_free(const ControlState& state, const std::string& name) {
+  return !find_unconfirmed_deletion(state, name) &&
+         !find_volume_by_id(state, state.catalog.find_unconfirmed_rename(name));
+}
+
+Task<Result<>> wait_for_free_name(ControlState& state, std::string name) {
+  const Result<> released = co_await confirm_name_release(state, name);
+  if (released) co_return {};
+  co_return make_error(ErrorCode::kBusy, "the name {} may still open its previous volume: {}", name,
+                       released.error().message);
+}
+
 Task<Result<>> apply_with_name(ControlState& state, Command& command, std::string name,
                                absl::FunctionRef<Result<>()> change) {
   if (command.is_applied()) co_return {};
-  if (const Result<> released = co_await wait_for_name_release(state, name); !released) {
-    co_return make_error(ErrorCode::kBusy, "the name {} may still open its previous volume: {}", name,
-                         released.error().message);
-  }
+  CO_RETURN_IF_ERROR(co_await wait_for_free_name(state, std::move(name)));
   co_return command.apply(change);
 }
 

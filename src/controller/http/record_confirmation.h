@@ -17,8 +17,11 @@ Task<Result<>> confirm_record(ControlState& state, VolumeId id);
 // Sends the limits to the gateways that forward to the owner. One that misses them learns them from its next reply.
 Task<> announce_limits(ControlState& state, VolumeId id);
 
-// As command.apply, for a change that gives the name to a volume. It returns kBusy, and changes nothing, while the
-// rename or deletion of the name's previous volume is unconfirmed.
+// False while the rename or deletion of the name's previous volume is unconfirmed.
+bool is_name_free(const ControlState& state, const std::string& name);
+// Returns kBusy if that confirmation fails. It does not suspend after it has found the name free.
+Task<Result<>> wait_for_free_name(ControlState& state, std::string name);
+// As command.apply, for a change that gives the name to a volume once it is free.
 Task<Result<>> apply_with_name(ControlState& state, Command& command, std::string name,
                                absl::FunctionRef<Result<>()> change);
 

@@ -49,8 +49,10 @@ Json list_snapshots(const ControlState& state, const Volume& volume) {
   return snapshots;
 }
 
-// Sets the snapshot's root. The caller stores it without suspending.
-Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored::Snapshot& snapshot) {
+// Sets the snapshot's root. The caller stores it without suspending. With known_content_version it also sets the
+// content_version, and no root if they are equal.
+Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored::Snapshot& snapshot,
+                              std::optional<uint64_t> known_content_version = std::nullopt) {
   const VolumeId id = volume.get_id();
   const uint32_t epoch = volume.get_record().epoch();
   snapshot.set_live_bytes(volume.durable.usage().live_bytes());
@@ -72,6 +74,7 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   wire::CaptureSnapshotRequest request;
   request.set_volume(std::to_underlying(id));
   request.set_epoch(epoch);
+  if (known_content_version) request.set_known_content_version(*known_content_version);
   const uint64_t size_bytes = volume.get_record().size_bytes();
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await state.rpc.call(kCaptureSnapshot, address, request, {.timeout = kCaptureTimeout}));
@@ -84,6 +87,18 @@ Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored:
   if (current->get_record().size_bytes() != size_bytes) co_return make_error(ErrorCode::kBusy, "it was resized");
   snapshot.set_root(reply.body.root());
   snapshot.set_live_bytes(reply.body.live_bytes());
+  snapshot.set_content_version(reply.body.content_version());
+  co_return {};
+}
+
+// Fails if another attempt is futile or too late.
+Task<Result<>> wait_for_next_capture(const ControlState& state, const Volume& volume, Error error, TimePoint deadline) {
+  const bool is_full = error.code == ErrorCode::kNoSpace;
+  if (is_full || state.runtime.now() >= deadline) {
+    co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
+                         "the snapshot of volume {} did not finish: {}", volume.get_record().name(), error.message);
+  }
+  co_await sleep_for(kOwnerRetryDelay);
   co_return {};
 }
 
@@ -141,14 +156,36 @@ Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& comman
       CO_RETURN_IF_ERROR(command.apply([&] { return state.snapshots.add_snapshot(*volume, snapshot); }));
       co_return describe_snapshot(state, *volume, snapshot);
     }
-    const bool is_full = captured.error().code == ErrorCode::kNoSpace;
-    if (is_full || state.runtime.now() >= deadline) {
-      co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
-                           "the snapshot of volume {} did not finish: {}", volume->get_record().name(),
-                           captured.error().message);
-    }
-    co_await sleep_for(kOwnerRetryDelay);
+    CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, *volume, captured.error(), deadline));
   }
+}
+
+Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& command) {
+  CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
+  const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
+  while (!command.is_applied()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_free_name(state, name));
+    if (command.is_applied()) break;
+    CO_RETURN_IF_ERROR(state.catalog.check_new_name(name));
+    CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+    stored::Snapshot snapshot;
+    snapshot.set_request_id(command.get_request().request_id());
+    snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
+    Result<> result =
+        co_await capture_volume(state, *volume, snapshot, SnapshotCatalog::get_base_content_version(*volume));
+    CO_ASSIGN_OR_RETURN(volume, command.find_volume());
+    snapshot.set_size_bytes(volume->get_record().size_bytes());
+    if (result && is_name_free(state, name)) {
+      result = command.apply([&]() -> Result<> {
+        ASSIGN_OR_RETURN(const Volume* clone, state.snapshots.clone_volume(*volume, snapshot, name));
+        state.losses.inherit_suspects(*clone, *volume);
+        return {};
+      });
+      if (!has_error(result, ErrorCode::kBusy) || command.is_binding_stale()) CO_RETURN_IF_ERROR(result);
+    }
+    if (!result) CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, *volume, result.error(), deadline));
+  }
+  co_return describe_created_volume(state, command);
 }
 
 // Only a detached volume is rolled back, so that no gateway holds the content that is replaced, and the catalog has the

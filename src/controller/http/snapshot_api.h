@@ -17,5 +17,7 @@ Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& comman
 Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& command);
 Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command);
 Task<Result<Json>> handle_clone_request(ControlState& state, Command& command);
+// Clones the present content, through a snapshot that only the clones see.
+Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& command);
 
 }  // namespace strew::api

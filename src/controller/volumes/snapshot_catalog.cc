@@ -8,6 +8,15 @@
 namespace strew {
 namespace {
 
+constexpr std::string_view kBaseSnapshotName = "(base)";  // It is not valid for any other snapshot.
+
+const stored::Snapshot* find_newest_base(const VolumeCatalog::Volume& volume) {
+  for (const stored::Snapshot& snapshot : std::views::reverse(volume.durable.snapshots())) {
+    if (snapshot.name() == kBaseSnapshotName) return &snapshot;
+  }
+  return nullptr;
+}
+
 // kMaxVolumeMetadataBytes does not cover the deleted snapshots, so they count as a whole.
 size_t count_root_bytes(const stored::Volume& volume) {
   constexpr size_t kFieldHeaderBytes = 5;
@@ -39,7 +48,7 @@ Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume
 }
 
 Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot) {
-  RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
+  if (!snapshot.is_deleted()) RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
   if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kConflict,
                       "the index roots of the snapshots of volume {} would exceed {} bytes: delete a snapshot first, "
@@ -68,6 +77,33 @@ Result<> SnapshotCatalog::delete_snapshot(const VolumeCatalog::Volume& volume, c
     if (clone_count == 0) durable.mutable_snapshots()->erase(entry);
   });
   return {};
+}
+
+uint64_t SnapshotCatalog::get_base_content_version(const VolumeCatalog::Volume& volume) {
+  const stored::Snapshot* base = find_newest_base(volume);
+  return base != nullptr ? base->content_version() : 0;
+}
+
+Result<const VolumeCatalog::Volume*> SnapshotCatalog::clone_volume(const VolumeCatalog::Volume& volume,
+                                                                   stored::Snapshot capture, const std::string& name) {
+  RETURN_IF_ERROR(catalog_.check_new_name(name));
+  const stored::Snapshot* found = find_newest_base(volume);
+  const bool is_unchanged =
+      found != nullptr && (capture.root().empty() ? found->content_version() == capture.content_version()
+                                                  : found->root() == capture.root());
+  if (!is_unchanged && capture.root().empty()) return make_error(ErrorCode::kBusy, "its clones have changed");
+  if (is_unchanged) {
+    runtime_.count_event("snapshot.base_shared");
+  } else {
+    capture.set_name(std::string(kBaseSnapshotName));
+    capture.set_is_deleted(true);
+    RETURN_IF_ERROR(add_snapshot(volume, capture));
+  }
+  stored::Snapshot base = *find_newest_base(volume);
+  base.set_size_bytes(capture.size_bytes());  // A volume that has grown since has zeros there.
+  const auto clone = catalog_.create_clone(name, volume, base, capture.request_id());
+  if (!clone) catalog_.erase_unused_records(volume.get_id());
+  return clone;
 }
 
 void SnapshotCatalog::roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot) {

@@ -40,6 +40,12 @@ class SnapshotCatalog {
 
   Result<> add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot);
   Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
+  // A base is the snapshot, deleted from the start, through which a volume itself is cloned. The clones of an unchanged
+  // volume share its newest base. Returns 0 if the volume has none.
+  static uint64_t get_base_content_version(const VolumeCatalog::Volume& volume);
+  // capture has no root if it matched that version. Returns kBusy if the base has been erased since.
+  Result<const VolumeCatalog::Volume*> clone_volume(const VolumeCatalog::Volume& volume, stored::Snapshot capture,
+                                                    const std::string& name);
   // Requires a detached volume.
   void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
   // The caller checks that the journal is open.

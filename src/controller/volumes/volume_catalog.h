@@ -74,6 +74,7 @@ class VolumeCatalog {
   const std::map<uint64_t, VolumeId>& get_trash() const { return trash_; }
   uint32_t get_last_volume_id() const { return counter_.last_volume(); }
 
+  Result<> check_new_name(const std::string& name) const;
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
   Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
                                      uint64_t request_id);
@@ -152,7 +153,6 @@ class VolumeCatalog {
   void retire_name_if_in_use(const Volume& volume);
   // Changes the memory only. It follows record_change.
   void advance_fence(Volume& volume);
-  Result<> check_new_name(const std::string& name) const;
   // As change_record, for the fields that settings_revision covers.
   void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   void add_to_indexes(const Volume& volume);

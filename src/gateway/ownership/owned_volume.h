@@ -56,6 +56,8 @@ class OwnedVolume {
   uint64_t get_foreign_token(uint64_t session) const {
     return session == last_writer_ ? previous_writer_token_ : next_token_ - 1;
   }
+  // Differs after each write and in each attachment. It is 0 while a write has a token and has not ended.
+  uint64_t get_content_version() const { return local_writes_.empty() && forwarded_writes_.empty() ? next_token_ : 0; }
   // Revokes the tokens whose writes have not arrived, so that a client that has reconnected need not wait for them.
   // Recent ones of other sessions stay, or frequent opens would starve their writes.
   Task<Result<>> open_session(uint64_t session, uint32_t rollback_count, uint32_t fence_count, TimePoint deadline);

@@ -231,10 +231,21 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
   if (volume.get_epoch() != request.epoch()) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), volume.get_epoch());
   }
-  owner->watch_snapshots(*owned);
-  CO_ASSIGN_OR_RETURN(const Buffer root,
-                      co_await capture_snapshot(volume, volume.get_runtime().now() + kCaptureStartTimeout));
+  const TimePoint deadline = volume.get_runtime().now() + kCaptureStartTimeout;
+  const uint64_t content_version = request.has_known_content_version() ? owned->get_content_version() : 0;
   Message<wire::CaptureSnapshotResponse> reply;
+  if (content_version != 0 && content_version == request.known_content_version()) {
+    CO_RETURN_IF_ERROR(co_await owned->confirm_ownership(deadline));
+    reply.body.set_content_version(content_version);
+    co_return reply;
+  }
+  owner->watch_snapshots(*owned);
+  // A write that was dropped or refused may still be in the journal.
+  Journal& journal = volume.get_context().journal;
+  if (content_version != 0)
+    CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline));
+  CO_ASSIGN_OR_RETURN(const Buffer root, co_await capture_snapshot(volume, deadline));
+  if (owned->get_content_version() == content_version) reply.body.set_content_version(content_version);
   reply.body.set_root(std::string(to_string_view(root.span())));
   reply.body.set_live_bytes(get_live_bytes(volume));
   co_return reply;

@@ -106,6 +106,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "rpc.call_resent",
         "rpc.credit_awaited",
         "rpc.server_busy",
+        "snapshot.base_shared",
         "snapshot.compaction_failed",
         "snapshot.inherited_chunks_copied",
         "snapshot.listing_superseded",

@@ -264,6 +264,28 @@ Task<std::shared_ptr<SnapshotWorkload::Volume>> SnapshotWorkload::create_clone(s
   co_return clone;
 }
 
+// Half of the time no new write starts, so that the second clone can share the snapshot of the first.
+Task<> SnapshotWorkload::clone_present_content(std::shared_ptr<Volume> volume) {
+  co_await wait_until([&] { return volume->unread_source == nullptr; });
+  volume->is_paused = random_.generate_bool(0.5);
+  std::vector<std::shared_ptr<Volume>> clones;
+  while (clones.size() < 2) {
+    const auto state = std::make_shared<Snapshot>(fmt::format("clone{}", ++last_id_), volume->content);
+    if (volume->pending_write) state->concurrent_writes.push_back(*volume->pending_write);
+    volume->open_snapshot = state;
+    co_await call_api("POST", "/v1/volumes/" + volume->name + "/clones", {{"name", state->name}});
+    volume->open_snapshot = nullptr;
+    clones.push_back(std::make_shared<Volume>(
+        Volume{.name = state->name, .parent = volume, .unread_source = state, .needs_scan = true}));
+    volumes_.push_back(clones.back());
+  }
+  volume->is_paused = false;
+  for (const std::shared_ptr<Volume>& clone : clones) {
+    co_await wait_until([&] { return !clone->needs_scan; });
+    if (volumes_.size() > kMaxVolumeCount) co_await delete_volume(clone, /*is_permanent=*/true);
+  }
+}
+
 // A write that has failed is not repeated, and must not take effect after the rollback.
 Task<> SnapshotWorkload::roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot) {
   volume.is_paused = true;
@@ -320,6 +342,7 @@ Task<> SnapshotWorkload::run_random_operation() {
   }
   const std::shared_ptr<Volume> volume =
       random_.generate_bool(0.5) ? volumes_.front() : random_.choose_element(volumes_);
+  if (random_.generate_bool(0.07)) co_return co_await clone_present_content(volume);
   if (volume->snapshots.empty() || (volume->snapshots.size() < kMaxSnapshotCount && random_.generate_bool(0.4))) {
     co_return co_await create_snapshot(*volume);
   }

@@ -80,6 +80,7 @@ class SnapshotWorkload {
   Task<nlohmann::json> call_api(std::string method, std::string path, nlohmann::json body = nlohmann::json::object());
   Task<> create_snapshot(Volume& volume);
   Task<std::shared_ptr<Volume>> create_clone(std::shared_ptr<Volume> volume, std::shared_ptr<Snapshot> snapshot);
+  Task<> clone_present_content(std::shared_ptr<Volume> volume);
   Task<> roll_back_volume(Volume& volume, std::shared_ptr<Snapshot> snapshot);
   Task<> flatten_volume(Volume& volume);
   Task<> delete_volume(std::shared_ptr<Volume> volume, bool is_permanent);
