@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "cli/access_commands.h"
+#include "cli/argument_forms.h"
 #include "cli/gateway_commands.h"
 #include "cli/init_command.h"
 #include "cli/key_file.h"
@@ -76,7 +77,9 @@ class CommandLine {
     try {
       app_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+      const auto message = error.get_exit_code() != 0 ? describe_unknown_command(app_) : std::nullopt;
+      if (message) fmt::print(stderr, "strew: {}\n", *message);
+      return !message && app_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
     }
     if (!action_) {
       fmt::print(stderr, "{}", app_.help());
@@ -101,6 +104,7 @@ class CommandLine {
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description, Action action = {}) {
     CLI::App& command = *parent.add_subcommand(name, description);
     add_common_options(command);
+    add_short_alias(command);
     if (action)
       command.callback([this, action] {
         if (!action_) action_ = action;
@@ -277,7 +281,7 @@ class CommandLine {
     add_volume_list_options(
         add_command(volume, "list", "List the volumes", bind_config(list_volumes, volume_, format_)));
     add_named("show", "Show one volume", show_volume);
-    add_size(add_named("resize", "Grow a volume", resize_volume));
+    add_size(add_named("resize", "Grow a volume to a size, or by one such as +10G", resize_volume));
     add_limits(add_named("limit", "Limit a volume's requests and bandwidth, for all its connections", limit_volume));
     add_named("fence", "End a volume's connections, and change its URI so that they cannot reconnect", fence_volume);
     add_named("rename", "Change a volume's name; its URI and its connections stay", rename_volume)
@@ -293,6 +297,7 @@ class CommandLine {
     clone.add_option("SNAPSHOT", snapshot_.snapshot_name, "Leave it out to clone the volume's present content")
         ->required();
     clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone");
+    accept_snapshot_reference(clone);
     add_access_commands(volume);
     add_socket_command(volume);
   }
@@ -359,6 +364,7 @@ class CommandLine {
     const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
       CLI::App& command = add_for_volume(name, description, function);
       command.add_option("NAME", snapshot_.snapshot_name, "The name of the snapshot")->required();
+      accept_snapshot_reference(command);
       return command;
     };
     add_named("create", "Take a crash-consistent snapshot, also of a volume in use", create_snapshot);
@@ -369,6 +375,7 @@ class CommandLine {
     uri.add_option_function<std::string>(
            "NAME", [this](const std::string& name) { access_.snapshot_name = name; }, "The name of the snapshot")
         ->required();
+    accept_snapshot_reference(uri);
     add_uri_options(uri);
     add_named("delete", "Delete a snapshot; its clones keep their content", delete_snapshot);
     add_named("rollback", "Replace the content of a volume without clients by a snapshot", roll_back_volume)

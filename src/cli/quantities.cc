@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <limits>
+#include <map>
 #include <optional>
 
 namespace strew {
@@ -30,6 +31,27 @@ std::optional<unsigned> get_unit_shift(std::string unit) {
   if (index == std::string_view::npos || !(suffix.empty() || suffix == "B" || suffix == "I" || suffix == "IB"))
     return std::nullopt;
   return (index + 1) * kBitsPerPrefix;
+}
+
+// Abseil lacks these units.
+std::optional<absl::Duration> sum_duration_terms(const std::string& text) {
+  const std::map<std::string, std::pair<std::string, int>> units = {
+      {"w", {"h", 7 * 24}}, {"d", {"h", 24}}, {"min", {"m", 1}}, {"sec", {"s", 1}}};
+  absl::Duration sum;
+  if (absl::ParseDuration(text, &sum)) return sum;
+  size_t index = 0;
+  do {
+    const size_t unit_index = std::min(text.find_first_not_of("0123456789.", index), text.size());
+    const size_t end_index = std::min(text.find_first_of("0123456789.", unit_index), text.size());
+    const std::string unit = strip_whitespace(text.substr(unit_index, end_index - unit_index));
+    const auto [base_unit, factor] = units.contains(unit) ? units.at(unit) : std::pair(unit, 1);
+    absl::Duration term;
+    if (unit_index == index || !absl::ParseDuration(text.substr(index, unit_index - index) + base_unit, &term))
+      return std::nullopt;
+    sum += factor * term;
+    index = end_index;
+  } while (index < text.size());
+  return sum;
 }
 
 }  // namespace
@@ -58,6 +80,12 @@ Result<uint64_t> parse_size(std::string_view text) {
   return static_cast<uint64_t>(size_bytes);
 }
 
+Result<uint64_t> parse_volume_size(std::string_view text) {
+  constexpr uint64_t kVolumeSizeUnitBytes = 512;
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(text));
+  return text.contains('.') ? round_up(size_bytes, kVolumeSizeUnitBytes) : size_bytes;
+}
+
 Result<uint64_t> parse_bandwidth(std::string_view text) {
   std::string size = strip_whitespace(text);
   if (size.ends_with("/s") || size.ends_with("/S")) {
@@ -70,13 +98,12 @@ Result<uint64_t> parse_bandwidth(std::string_view text) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  absl::Duration duration;
-  if (!absl::ParseDuration(absl::AsciiStrToLower(strip_whitespace(text)), &duration) ||
-      duration < absl::ZeroDuration() || duration > absl::FromChrono(kMaxDuration)) {
+  const std::optional<absl::Duration> duration = sum_duration_terms(absl::AsciiStrToLower(strip_whitespace(text)));
+  if (!duration || *duration < absl::ZeroDuration() || *duration > absl::FromChrono(kMaxDuration)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "'{}' is not a duration with a unit, such as 500ms, 20s or 5m, of at most one year", text);
+                      "'{}' is not a duration with a unit, such as 500ms, 20s, 5m or 7d, of at most one year", text);
   }
-  return absl::ToChronoNanoseconds(duration);
+  return absl::ToChronoNanoseconds(*duration);
 }
 
 Result<uint32_t> parse_count(std::string_view text, uint32_t minimum, uint32_t maximum) {

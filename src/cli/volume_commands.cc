@@ -9,15 +9,20 @@
 namespace strew {
 namespace {
 
+constexpr std::string_view kUnlimited = "unlimited";  // The same as 0.
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kListTimeout = 3min;  // For a million volumes.
 
 Result<Json> make_limit_fields(const VolumeOptions& options) {
   Json fields = Json::object();
-  if (options.iops_limit) {
+  if (options.iops_limit == kUnlimited) {
+    fields["iops_limit"] = 0;
+  } else if (options.iops_limit) {
     ASSIGN_OR_RETURN(fields["iops_limit"], parse_count(*options.iops_limit, 0, UINT32_MAX));
   }
-  if (options.bandwidth_limit) {
+  if (options.bandwidth_limit == kUnlimited) {
+    fields["bandwidth_limit_bytes"] = 0;
+  } else if (options.bandwidth_limit) {
     ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_bandwidth(*options.bandwidth_limit));
   }
   if (options.waits_without_limit) fields["waits_without_limit"] = *options.waits_without_limit;
@@ -27,7 +32,7 @@ Result<Json> make_limit_fields(const VolumeOptions& options) {
 }  // namespace
 
 Result<> create_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(options.size));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_volume_size(options.size));
   ASSIGN_OR_RETURN(Json body, make_limit_fields(options));
   body.update({{"name", options.name}, {"size_bytes", size_bytes}});
   return print_reply(ApiClient(config).call("POST", "/v1/volumes", body), format);
@@ -59,9 +64,16 @@ Result<> show_volume(const Config& config, const VolumeOptions& options, OutputF
 }
 
 Result<> resize_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(options.size));
+  const bool is_increment = options.size.starts_with('+');
+  ASSIGN_OR_RETURN(uint64_t size_bytes, parse_volume_size(options.size.substr(is_increment ? 1 : 0)));
   ApiClient api(config);
-  return print_reply(api.call_for_volume("PATCH", "volumes", options.name, {{"size_bytes", size_bytes}}), format);
+  std::string name = options.name;
+  if (is_increment) {
+    ASSIGN_OR_RETURN(const Json volume, api.call_for_volume("GET", "volumes", name));
+    size_bytes += get_count(volume, "size_bytes");
+    name = get_text(volume, "export_name");  // Another volume may get the name meanwhile.
+  }
+  return print_reply(api.call_for_volume("PATCH", "volumes", name, {{"size_bytes", size_bytes}}), format);
 }
 
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {

@@ -83,6 +83,35 @@ def test_volume_sizes_accept_common_spellings_and_bad_input_is_refused(cluster):
     assert [volume["size_bytes"] for volume in cluster.query_list("volume", "list")] == [10 * GIB] * 4
 
 
+def test_commands_and_values_work_as_people_type_them(start_cluster):
+    cluster = start_cluster(settings=["controller.trash_retention=1w 2d10min"])
+    assert cluster.query_object("volume", "create", "vm", "--size", "0.1G")["size_bytes"] == 107374592
+    assert cluster.query_object("volume", "resize", "vm", "--size", "+1M")["size_bytes"] == 107374592 + MIB
+    assert_refused(cluster, "multiple of 512", "volume", "resize", "vm", "--size", "+1000")
+    cluster.run_command("volume", "limit", "vm", "--iops", 100)
+    assert cluster.query_object("volume", "limit", "vm", "--iops", "unlimited")["iops_limit"] is None
+    cluster.run_command("snapshot", "create", "vm@first")
+    assert cluster.run_command("snapshot", "uri", "vm@first") == cluster.run_command("snapshot", "uri", "vm", "first")
+    assert cluster.query_object("volume", "clone", "vm@first", "a")["parent_snapshot"] == "first"
+    assert_refused(cluster, "also give NEW_VOLUME", "volume", "clone", "vm", "first")
+    assert cluster.query_object("volume", "clone", "vm", "b")["parent_snapshot"] == "(base)"
+    for arguments in (("snapshot", "rm", "vm@first", "other"), ("snapshot", "rm", "vm"),
+                      ("volume", "clone", "vm@first"), ("volume", "clone", "vm@first", "c", "d")):
+        assert cluster.try_command(*arguments).returncode == 2, arguments
+    cluster.run_command("snapshot", "rm", "vm@first")
+    cluster.run_command("volume", "rm", "a")
+    assert [volume["name"] for volume in cluster.query_list("volume", "ls")] == ["b", "vm"]
+    assert 9 * 86400 < cluster.query_list("trash", "ls")[0]["remaining_seconds"] <= 9 * 86400 + 600
+
+
+@pytest.mark.parametrize("words, advice", [
+    ("volme list", "`strew volume`?"), ("volume delte vm", "`strew volume delete`?"),
+    ("snap list vm", "`strew snapshot`?"), ("bill rm", "`strew --help`")])
+def test_unknown_command_gets_a_suggestion(strew_binary, words, advice):
+    result = subprocess.run([strew_binary, *words.split()], capture_output=True, text=True)
+    assert result.returncode == 2 and advice in result.stderr
+
+
 def test_burst_of_commands_all_succeed(cluster):
     names = {f"volume{index}" for index in range(40)}
     with ThreadPoolExecutor(len(names)) as executor:
