@@ -458,6 +458,7 @@ class CommandLine {
 
   void add_inspection_commands() {
     add_command(app_, "status", "Show the health of the cluster", bind_config(show_status, format_));
+    add_command(app_, "df", "Show what the space is used for", bind_config(show_space, format_));
     CLI::App& repair = *add_command(app_, "repair", "Inspect repair").require_subcommand(0, 1);
     add_command(repair, "status", "Show the progress of repair", bind_config(show_repair_status, watch_, format_))
         .add_flag("--watch", watch_, "Repeat every second until health is ok");

@@ -1,8 +1,12 @@
 #include "cli/status_commands.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include <thread>
 
 #include "cli/api_client.h"
+#include "cli/quantities.h"
 
 namespace strew {
 namespace {
@@ -30,6 +34,27 @@ Result<> show_status(const Config& config, OutputFormat format) {
   if (reply.is_object()) status.update(reply);
   if (format != OutputFormat::kJson) mark_unknown_fields(status);
   return print_reply(status, format);
+}
+
+Result<> show_space(const Config& config, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json space, ApiClient(config).get("/v1/space"));
+  if (format == OutputFormat::kJson) return print_reply(space, format);
+  const uint64_t usable_bytes = get_count(space, "usable_bytes");
+  Json rows = Json::array();
+  for (const std::string label : {"usable", "used", "  live", "  snapshot", "  garbage", "  trash",
+                                  "  retained for clones", "free", "machine rebuild", "provisioned"}) {
+    const std::string field = absl::StrReplaceAll(absl::StripAsciiWhitespace(label), {{" ", "_"}}) + "_bytes";
+    const uint64_t size_bytes = get_count(space, field);
+    const double percent =
+        100 * static_cast<double>(size_bytes) / static_cast<double>(std::max<uint64_t>(usable_bytes, 1));
+    rows.push_back({{"space", label},
+                    {"size", get_field(space, field).is_null() ? "unknown" : format_size(size_bytes)},
+                    {"share", usable_bytes == 0 ? "-" : fmt::format("{:.1f}%", percent)}});
+  }
+  print_rows(format, rows, {"space", "size", "share"});
+  if (const uint64_t count = get_count(space, "outdated_volume_count"); count > 0)
+    fmt::print(stderr, "strew: the usage of {} volumes is outdated, because no gateway reports it\n", count);
+  return {};
 }
 
 Result<> show_repair_status(const Config& config, bool watch, OutputFormat format) {

@@ -1,6 +1,7 @@
 """A deleted volume can be restored whole, and the trash gives its space to writes."""
 
 import os
+import re
 import shutil
 
 import nbd
@@ -81,6 +82,24 @@ def test_writes_take_the_space_of_the_oldest_entry_and_a_purge_frees_the_rest(st
     cluster.run_command("volume", "delete", "writer")
     assert cluster.query_object("trash", "purge", "--all") == {"purged_count": 2}
     wait_for_free_disks(cluster)
+
+
+def test_df_counts_each_block_once_by_its_use(cluster):
+    data = os.urandom(4 * MIB)
+    for name, size_bytes in (("image", 16 * MIB), ("deleted", 8 * MIB), ("purged", 12 * MIB)):
+        create_written_volume(cluster, name, data, size_bytes)
+        cluster.run_command("volume", "clone", name, f"{name}-clone")
+    with open_volume(cluster, "image") as handle:
+        handle.pwrite(data, 0)
+    cluster.run_command("volume", "delete", "deleted")
+    cluster.run_command("volume", "delete", "purged", "--permanent")
+    expected = {"live_bytes": 16 * MIB, "snapshot_bytes": 4 * MIB, "garbage_bytes": 0, "trash_bytes": 8 * MIB,
+                "retained_for_clones_bytes": 12 * MIB, "provisioned_bytes": 52 * MIB, "outdated_volume_count": 0}
+    wait_until(lambda: cluster.query_object("df").items() >= expected.items(), f"df shows {expected}")
+    wait_until(lambda: 40 * MIB <= cluster.query_object("df")["used_bytes"] < 48 * MIB, "the disks report their usage")
+    space = cluster.query_object("df")
+    assert 0.6 < space["usable_bytes"] / space["raw_capacity_bytes"] < 2 / 3
+    assert re.search(r"^  live +16.0 MiB +0.8%$", cluster.run_command("df"), re.MULTILINE)
 
 
 @pytest.mark.parametrize("retention", ["0", "2s"])

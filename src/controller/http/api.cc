@@ -12,6 +12,7 @@
 #include "controller/http/recovery_api.h"
 #include "controller/http/report_coverage.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/space_api.h"
 #include "controller/http/space_summary.h"
 #include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
@@ -86,6 +87,7 @@ Json describe_gateways(const ControlState& state) {
 Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& request) {
   const std::string& path = request.path();
   if (path == "/v1/status") co_return describe_status(state);
+  if (path == "/v1/space") co_return co_await describe_space(state);
   if (path == "/v1/repair") co_return state.placement.describe_repair();
   if (path == "/v1/placement") co_return co_await state.placement.describe_machine_sets();
   if (path == "/v1/gateways") co_return describe_gateways(state);
