@@ -14,6 +14,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Balanced machine sets](design/machine-sets.md)
 - [A repair task's result is counted](design/repair-completion.md)
 - [A status that agrees with clients](design/status.md)
+- [An upgraded cluster ends without plaintext](design/plaintext-migration.md)
 - [Back-pressure](design/back-pressure.md)
 - [Background pieces are paced below a link's measured capacity](design/link-pacing.md)
 - [Checking what is decoded](design/end-to-end-checksums.md)

@@ -132,10 +132,12 @@ Result<> remove_disk(const Config& config, const MembershipOptions& options, Out
   ApiClient api(config);
   RETURN_IF_ERROR(api.call("DELETE", make_disk_path(options), {{"force", options.force}}));
   Json erasure;
+  bool may_hold_plaintext = true;
   auto progress_time = Clock::now();
   const auto describe_wait = [&](const Json& disk) -> Result<std::string> {
     if (erasure != get_field(disk, "erasure")) progress_time = Clock::now();
     erasure = get_field(disk, "erasure");
+    may_hold_plaintext = get_field(disk, "plaintext_bytes") != 0;
     const std::string state = get_text(erasure, "state");
     if (state == "erased" || state == "failed" || Clock::now() > progress_time + kErasureProgressTimeout) return "";
     return fmt::format("Disk {} is removed: {} erased", options.disk_id,
@@ -144,8 +146,14 @@ Result<> remove_disk(const Config& config, const MembershipOptions& options, Out
   RETURN_IF_ERROR(print_reply(poll_resource(api, make_disk_path(options), describe_wait), format));
   if (get_text(erasure, "state") == "erased") return {};
   const std::string failure = get_text(erasure, "failure");
-  fmt::print(stderr, "strew: disk {} was removed but not erased, and may still hold client data: {}\n", options.disk_id,
-             failure.empty() ? "its node or its device does not respond" : failure);
+  const std::string cause = failure.empty() ? "its node or its device does not respond" : failure;
+  if (may_hold_plaintext) {
+    return make_error(ErrorCode::kIo,
+                      "disk {} was removed but not erased, and may hold client data in plaintext, so destroy it: {}",
+                      options.disk_id, cause);
+  }
+  fmt::print(stderr, "strew: disk {} was removed but not erased, and holds client data only encrypted: {}\n",
+             options.disk_id, cause);
   return {};
 }
 

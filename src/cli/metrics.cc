@@ -29,6 +29,7 @@ constexpr auto kStatusMetrics = std::to_array<FieldMetric>({
     {"down_etcd_member_count", "strew_etcd_members_down", "Members of etcd that do not answer the leader."},
     {"capacity_bytes", "strew_capacity_bytes", "Raw capacity of the disks that are neither failed nor draining."},
     {"used_bytes", "strew_used_bytes", "Raw usage of the disks that have not failed."},
+    {"plaintext_bytes", "strew_plaintext_bytes", "Raw space that may hold unencrypted data of an earlier release."},
     {"free_bytes", "strew_free_bytes", "Raw space that client writes can still fill."},
     {"unreported_gateway_count", "strew_gateways_unreported", "Gateways whose client figures are missing or old."},
     {"volume_count", "strew_volumes", "Volumes."},

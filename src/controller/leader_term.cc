@@ -125,6 +125,7 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     if (state_.verifier.is_verified() && is_serving()) api::maintain_trash(state_);
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
+    state_.registry.record_plaintext_erasures();
     recorded_at = runtime_.now();
   }
   co_await sleep_for(kOutdatedReloadInterval);
@@ -245,6 +246,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   if (has_map()) state_.slowness.assign_peers(MachineId{response.machine()}, response);
   state_.verifier.add_checked_machine(MachineId{response.machine()});
   state_.journals.apply_node_heartbeat(request, response);
+  response.set_are_journals_encrypted(are_journals_encrypted());
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
   if (has_map() || state_.disks.get_machines().size() >= kFragmentCount) has_enough_machines_.set();
   if (!co_await has_enough_machines_.wait(runtime_.now() + kAdmissionTimeout)) {
@@ -255,6 +257,12 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   response.set_control_version(state_.store.get_copied_version());
   if (has_map()) response.set_data_key_digest(state_.data_keys.get_digest());
   co_return response;
+}
+
+// The journals of 0.2.0 and earlier are the only ones without a confirmation_quorum, and have the lowest IDs.
+bool LeaderTerm::are_journals_encrypted() const {
+  const auto& journals = state_.journals.get_journals();
+  return journals.empty() || journals.begin()->second.record.confirmation_quorum() != 0;
 }
 
 Result<> LeaderTerm::admit_node_version(const wire::NodeHeartbeatRequest& request) {

@@ -97,6 +97,7 @@ class LeaderTerm {
   Task<Result<>> wait_for_usable_state(RequestKind kind);
   Task<Result<>> wait_for_verified_state(const wire::ApiRequest& request);
   bool is_new_cluster() const;
+  bool are_journals_encrypted() const;
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
   Task<> verify_and_lead();
   Result<> admit_node_version(const wire::NodeHeartbeatRequest& request);

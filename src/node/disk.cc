@@ -69,6 +69,7 @@ Task<Result<>> Disk::open_stores(size_t disk_index) {
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
   CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_));
+  stores_->plaintext_eraser.start();
   is_open_ = true;
   runtime_.get_logger().info(
       "disk_opened path={} id={} fragments={} seconds={:.3f}", path_, stores_->superblock.get().disk_id,
@@ -218,6 +219,8 @@ void Disk::fill_heartbeat(wire::NodeHeartbeatRequest::Disk& report) {
   report.set_incarnation(superblock->incarnation);
   if (!is_open_) return;
   report.set_used_bytes(stores_->fragments.get_used_bytes());
+  report.set_plaintext_bytes(stores_->catalog.get_plaintext_bytes());
+  report.set_has_plaintext_fragments(stores_->catalog.get_state().fragments.get_plaintext_sector_count() > 0);
   report.set_control_log_bytes(stores_->control_log.get_used_bytes());
   report.set_is_slow(get_scheduler().is_slow());
   *report.mutable_read_timing() = get_scheduler().get_timer(Operation::kRead).take_timing();
@@ -240,6 +243,7 @@ void Disk::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                  .control_version = std::max(assignment_.control_version, reply.control_version()),
                  .cluster_version = std::max(assignment_.cluster_version, reply.active_cluster_version())};
   stores_->lanes.apply_heartbeat_reply(reply, entry);
+  if (reply.are_journals_encrypted()) stores_->plaintext_eraser.record_encrypted_journals();
   if (has_unstored_assignment()) assignment_changed_.notify_all();
 }
 

@@ -14,6 +14,7 @@
 #include "node/control_log/control_log_store.h"
 #include "node/fragments/fragment_store.h"
 #include "node/lanes/lane_store.h"
+#include "node/plaintext_eraser.h"
 
 namespace strew {
 
@@ -79,6 +80,7 @@ class Disk {
     FragmentStore fragments;
     LaneStore lanes;
     ControlLogStore control_log{io, catalog};
+    PlaintextEraser plaintext_eraser{io, catalog, lanes, control_log};
   };
 
   // The controller's latest answer.

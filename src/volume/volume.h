@@ -13,6 +13,7 @@
 #include "journal/journal.h"
 #include "volume/chunk_write_group.h"
 #include "volume/closed_loop_detector.h"
+#include "volume/gc/merge_limiter.h"
 #include "volume/journal_budget.h"
 #include "volume/loss/loss_state.h"
 #include "volume/read_ahead.h"
@@ -36,6 +37,7 @@ struct VolumeContext {
   IndexCache index_cache{settings.index_memory_bytes};
   ReadAhead read_ahead{services};
   WritePacer pacer;
+  MergeLimiter merge_limiter{settings.merge_bytes_per_second};
   JournalBudget journal_budget;
   Condition journal_truncated;
   Semaphore flush_slots{16};

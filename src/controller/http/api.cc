@@ -17,6 +17,7 @@
 #include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
+#include "controller/keys/plaintext_summary.h"
 
 namespace strew::api {
 namespace {
@@ -48,6 +49,7 @@ Json describe_status(const ControlState& state) {
           {"is_full", report.is_full},
           {"cluster_id", absl::BytesToHexString(state.registry.get_cluster_id())},
           {"data_key_ids", state.data_keys.list_key_ids()},
+          {"plaintext_bytes", count_plaintext_bytes(state)},
           {"leader", state.settings.name},
           {"version", get_version()},
           {"term", state.store.get_term()},

@@ -12,6 +12,7 @@
 #include "controller/http/space_summary.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/journals/recovery_remedy.h"
+#include "controller/keys/plaintext_summary.h"
 #include "controller/repair/repair_assessment.h"
 #include "protocol/control_log.h"
 #include "protocol/space_reserve.h"
@@ -60,6 +61,7 @@ class HealthAssessment {
       add_problem(Health::kOk, "{}", conflict);
     for (const std::string& notice : list_rack_notices(state_)) add_problem(Health::kOk, "{}", notice);
     for (const std::string& notice : api::list_upgrade_notices(state_)) add_problem(Health::kOk, "{}", notice);
+    if (const std::string notice = describe_plaintext(state_); !notice.empty()) add_problem(Health::kOk, "{}", notice);
     for (const auto& [address, refusal] : state_.detector.get_refusals()) {
       add_problem(Health::kOk, "the node at {} is refused: {}", address, refusal.cause);
     }

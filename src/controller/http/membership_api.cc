@@ -63,6 +63,7 @@ Json describe_disk(const ControlState& state, DiskId id, const std::vector<int>&
           {"capacity_bytes", disk.record.capacity_bytes()},
           {"used_bytes", disk.progress.used_bytes() - disk.progress.control_log_bytes()},
           {"control_log_bytes", disk.progress.control_log_bytes()},
+          {"plaintext_bytes", disk.get_plaintext_bytes()},
           {"repair_read_bytes", disk.progress.repair_read_bytes()},
           {"repair_written_bytes", disk.progress.repair_written_bytes()},
           {"checksum_error_count", disk.checksum_error_count},

@@ -287,8 +287,10 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
     if (!report.failure().empty()) machine.unusable_devices.push_back(report.path() + ": " + report.failure());
     return nullptr;
   }
+  const bool is_new_and_encrypted = known == disks_by_uuid_.end() && !may_have_plaintext_fragments();
   Disk& disk = known == disks_by_uuid_.end() ? disks_[get_next_id(disks_)] : *known->second;
   if (disk.record.id() == 0) {
+    disk.record.set_is_free_of_plaintext(is_new_and_encrypted);
     disk.record.set_id(std::to_underlying(disks_.rbegin()->first));
     disk.record.set_uuid(report.uuid());
     disk.progress.set_disk(disk.record.id());
@@ -307,6 +309,14 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
 
   disk.is_out_of_space = report.is_out_of_space();
   disk.checksum_error_count = report.checksum_error_count();
+  if (report.has_plaintext_bytes()) {
+    disk.plaintext_bytes = report.plaintext_bytes();
+    disk.has_plaintext_fragments = report.has_plaintext_fragments();
+  }
+  if (report.plaintext_bytes() > 0 && disk.record.is_free_of_plaintext()) {
+    disk.record.set_is_free_of_plaintext(false);
+    save_disk(disk);
+  }
   add_timing(disk.read_timing, report.read_timing());
   add_timing(disk.write_timing, report.write_timing());
   if (report.capacity_bytes() > disk.record.capacity_bytes()) {
@@ -329,6 +339,24 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
   }
   publish_disk(disk);
   return &disk;
+}
+
+bool DiskRegistry::may_have_plaintext_fragments() const {
+  return std::ranges::any_of(disks_, [](const auto& entry) {
+    const Disk& disk = entry.second;
+    return !disk.is_failed() && !disk.record.is_free_of_plaintext() &&
+           (!disk.plaintext_bytes || disk.has_plaintext_fragments);
+  });
+}
+
+// While any disk has plaintext fragments, another may get one and die before its next heartbeat.
+void DiskRegistry::record_plaintext_erasures() {
+  if (may_have_plaintext_fragments()) return;
+  for (auto& [id, disk] : disks_) {
+    if (disk.is_failed() || disk.record.is_free_of_plaintext() || disk.plaintext_bytes != 0) continue;
+    disk.record.set_is_free_of_plaintext(true);
+    save_disk(disk);
+  }
 }
 
 void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport& report) {

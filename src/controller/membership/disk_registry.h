@@ -34,12 +34,19 @@ class DiskRegistry {
     bool is_slow = false;
     bool is_out_of_space = false;
     uint64_t checksum_error_count = 0;
+    std::optional<uint64_t> plaintext_bytes;  // Both as last reported in this term.
+    bool has_plaintext_fragments = false;
     wire::DeviceTiming read_timing;  // Both are sums over this term.
     wire::DeviceTiming write_timing;
 
     DiskId get_id() const { return DiskId{record.id()}; }
     MachineId get_machine() const { return MachineId{record.machine()}; }
     bool is_failed() const { return !record.failure().empty(); }
+    // An upper bound, which is the capacity if the disk has not reported.
+    uint64_t get_plaintext_bytes() const {
+      if (record.is_free_of_plaintext() || record.is_erased()) return 0;
+      return is_failed() ? record.capacity_bytes() : plaintext_bytes.value_or(record.capacity_bytes());
+    }
   };
   struct Machine {
     stored::Machine record;
@@ -94,6 +101,8 @@ class DiskRegistry {
 
   // Stages the generations and counters that have changed.
   void record_progress();
+  // Stages which disks have become free of plaintext.
+  void record_plaintext_erasures();
 
  private:
   Machine& register_machine(const wire::NodeHeartbeatRequest& request);
@@ -103,6 +112,7 @@ class DiskRegistry {
   Disk* apply_disk_report(Machine& machine, const DiskReport& report);
   void register_disk(Disk& disk, Machine& machine, const DiskReport& report);
   void update_progress(Disk& disk, const DiskReport& report);
+  bool may_have_plaintext_fragments() const;
   void fail_missing_disks(const Machine& machine, const wire::NodeHeartbeatRequest& request);
   void save_machine(const Machine& machine);
   void save_disk(const Disk& disk);

@@ -116,6 +116,7 @@ Task<Result<std::vector<FragmentRecord>>> Catalog::load_state(Superblock superbl
         log_, co_await replay_region(log, superblock.logs[log_slot_].sector_count, kMaxLogCommitSectors, last_commit));
   }
   CO_RETURN_IF_ERROR(co_await rebuild_allocator());
+  if (superblock.is_free_of_plaintext == 0) plaintext_.load(state_, allocator_);
   co_return co_await find_incomplete_fragments(io_, state_.fragments, last_commit);
 }
 
@@ -155,7 +156,7 @@ uint64_t Catalog::append(const CatalogRecord& record) {
     batch_added_.notify_all();
   }
   batches_.back().has_fragment |= std::holds_alternative<FragmentRecord>(record);
-  for (const DiskExtent& extent : state_.apply(record)) {
+  for (const DiskExtent& extent : plaintext_.apply_record(state_, record)) {
     batches_.back().freed_extents.push_back(extent);
     releasing_sector_count_ += extent.sector_count;
   }
@@ -369,6 +370,50 @@ Task<Result<>> Catalog::grow_data_area() {
   io_.get_runtime().get_logger().info("disk_grown disk={} capacity_bytes={}", superblock_.get().disk_id,
                                       get_capacity_bytes());
   co_return {};
+}
+
+Task<Result<>> Catalog::record_plaintext_write() {
+  const Semaphore::Permit lock = co_await plaintext_mutex_.acquire();
+  if (plaintext_.is_active()) co_return {};
+  CO_RETURN_IF_ERROR(co_await superblock_.update([](Superblock& superblock) { superblock.is_free_of_plaintext = 0; }));
+  plaintext_.set_active(true);
+  plaintext_activated_.notify_all();
+  co_return {};
+}
+
+// The sync covers the records and the data of the fragments that have overwritten plaintext.
+Task<Result<>> Catalog::record_plaintext_erasure() {
+  const Semaphore::Permit lock = co_await plaintext_mutex_.acquire();
+  if (plaintext_.has_plaintext_lanes() || plaintext_.get_sector_count() > 0 ||
+      state_.fragments.get_plaintext_sector_count() > 0) {
+    co_return {};
+  }
+  plaintext_.set_active(false);
+  CO_RETURN_IF_ERROR(co_await sync());
+  CO_RETURN_IF_ERROR(co_await superblock_.update([](Superblock& superblock) { superblock.is_free_of_plaintext = 1; }));
+  io_.get_runtime().count_event("disk.plaintext_erased");
+  io_.get_runtime().get_logger().info("disk_free_of_plaintext disk={}", superblock_.get().disk_id);
+  co_return {};
+}
+
+Task<> Catalog::wait_for_plaintext() {
+  while (!plaintext_.is_active()) co_await plaintext_activated_.wait();
+}
+
+uint64_t Catalog::get_plaintext_bytes() const {
+  const uint64_t sector_count = plaintext_.get_sector_count() + state_.fragments.get_plaintext_sector_count();
+  return std::max<uint64_t>(sector_count, superblock_.get().is_free_of_plaintext == 0 ? 1 : 0) * kSectorBytes;
+}
+
+void Catalog::withhold_extent(DiskExtent extent) {
+  allocator_.allocate_extent(extent);
+  releasing_sector_count_ += extent.sector_count;
+}
+
+void Catalog::release_withheld_extent(DiskExtent extent) {
+  allocator_.release({extent});
+  discarder_.record_release(extent);
+  releasing_sector_count_ -= extent.sector_count;
 }
 
 // The rest of a slot is for segments, lanes, and fragments that are added ahead of a running checkpoint's cursor.

@@ -17,6 +17,7 @@
 
 #include "node/catalog/catalog_state.h"
 #include "node/catalog/extent_allocator.h"
+#include "node/catalog/plaintext_map.h"
 #include "node/catalog/space_discarder.h"
 #include "node/disk/commit_region.h"
 #include "node/disk/disk_settings.h"
@@ -45,6 +46,18 @@ class Catalog {
 
   // Stores the log's length, so that the loss of its end is detected.
   void record_log_length(Superblock& superblock) const { superblock.logs[log_slot_].sector_count = log_.end_sector; }
+
+  // Activates the map of plaintext. It precedes the allocation for a plaintext fragment.
+  Task<Result<>> record_plaintext_write();
+  // Deactivates the map if the disk holds no plaintext.
+  Task<Result<>> record_plaintext_erasure();
+  Task<> wait_for_plaintext();
+  PlaintextMap& get_plaintext_map() { return plaintext_; }
+  // It is 0 only once the superblock says so.
+  uint64_t get_plaintext_bytes() const;
+  // Takes free sectors from the allocator for a moment. They still count as free space.
+  void withhold_extent(DiskExtent extent);
+  void release_withheld_extent(DiskExtent extent);
 
   const CatalogState& get_state() const { return state_; }
   ExtentAllocator& get_allocator() { return allocator_; }
@@ -91,6 +104,9 @@ class Catalog {
   CatalogState state_;
   ExtentAllocator allocator_;
   SpaceDiscarder discarder_{io_, allocator_};
+  PlaintextMap plaintext_;
+  Semaphore plaintext_mutex_{1};  // Held to activate and to deactivate plaintext_.
+  Condition plaintext_activated_;
   CommitRegion log_;
   size_t log_slot_ = 0;
   uint64_t log_record_bytes_ = 0;

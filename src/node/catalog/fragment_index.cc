@@ -43,6 +43,7 @@ DiskExtents FragmentIndex::put(const FragmentRecord& record) {
   if (entry.is_split) split_extents_[entry.get_key()] = record.extents;
   ++fragment_count_;
   extent_count_ += record.extents.size();
+  if (!record.chunk.is_encrypted()) plaintext_sector_count_ += count_fragment_sectors(record.chunk);
   return previous;
 }
 
@@ -75,6 +76,7 @@ DiskExtents FragmentIndex::take_extents(const FragmentEntry& entry) {
   if (entry.is_split) split_extents_.erase(entry.get_key());
   --fragment_count_;
   extent_count_ -= extents.size();
+  if (!entry.get_chunk().is_encrypted()) plaintext_sector_count_ -= count_fragment_sectors(entry.get_chunk());
   return extents;
 }
 

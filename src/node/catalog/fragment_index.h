@@ -55,6 +55,7 @@ class FragmentIndex {
 
   FragmentRecord make_record(const FragmentEntry& entry) const;
   uint64_t get_fragment_count() const { return fragment_count_; }
+  uint64_t get_plaintext_sector_count() const { return plaintext_sector_count_; }
   uint64_t get_encoded_bytes() const {
     return fragment_count_ * kFragmentRecordBytes + extent_count_ * kExtentRecordBytes;
   }
@@ -76,6 +77,7 @@ class FragmentIndex {
   absl::btree_map<FragmentKey, DiskExtents> split_extents_;
   uint64_t fragment_count_ = 0;
   uint64_t extent_count_ = 0;
+  uint64_t plaintext_sector_count_ = 0;
 };
 
 }  // namespace strew

@@ -78,6 +78,19 @@ Task<Result<wire::Empty>> ControlLogStore::handle_request(const wire::DropContro
   co_return wire::Empty();
 }
 
+Task<Result<>> ControlLogStore::erase_plaintext(uint64_t max_sector_count,
+                                                std::function<Task<Result<>>(DiskExtent)> erase_extent) {
+  // It does not queue, because a waiter makes the log refuse requests.
+  while (mutex_.get_available() > 0) {
+    const Semaphore::Permit lock = co_await mutex_.acquire();
+    std::optional<DiskExtent> extent = segments_.find_unwritten_plaintext();
+    if (!extent) break;
+    extent->sector_count = std::min(extent->sector_count, max_sector_count);
+    CO_RETURN_IF_ERROR(co_await erase_extent(*extent));
+  }
+  co_return {};
+}
+
 // Requests must not accumulate behind a hung device.
 Task<Result<Semaphore::Permit>> ControlLogStore::acquire_lock() {
   if (mutex_.has_waiters()) co_return make_error(ErrorCode::kBusy, "the control log has requests waiting");

@@ -23,6 +23,9 @@ class ControlLogStore {
   Task<Result<wire::ReadControlLogResponse>> handle_request(const wire::ReadControlLogRequest& request);
   Task<Result<wire::Empty>> handle_request(const wire::DropControlLogRequest& request);
 
+  // Lends erase_extent the unwritten sectors that may hold plaintext, at most max_sector_count at a time.
+  Task<Result<>> erase_plaintext(uint64_t max_sector_count, std::function<Task<Result<>>(DiskExtent)> erase_extent);
+
   uint64_t get_used_bytes() const { return segments_.get_size_bytes() + segments_.get_reserve_bytes(); }
 
  private:

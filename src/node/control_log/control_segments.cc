@@ -88,6 +88,21 @@ Task<> ControlSegments::extend_reserve(uint64_t sector_count) {
   }
 }
 
+std::optional<DiskExtent> ControlSegments::find_unwritten_plaintext() {
+  PlaintextMap& plaintext = catalog_.get_plaintext_map();
+  DiskExtents unwritten_extents = reserve_;
+  size_t remaining_count = get_segment_count();
+  for (const auto& [sequence, segment] : catalog_.get_state().control_segments) {
+    const uint64_t written_count = --remaining_count == 0 ? end_sector_ : count_sectors(segment.extents);
+    plaintext.remove_extents(slice_extents(segment.extents, 0, written_count));
+    std::ranges::copy(slice_extents(segment.extents, written_count), std::back_inserter(unwritten_extents));
+  }
+  for (const DiskExtent& extent : unwritten_extents) {
+    if (const std::optional<DiskExtent> found = plaintext.find_extent(extent)) return found;
+  }
+  return std::nullopt;
+}
+
 uint64_t ControlSegments::get_size_bytes() const {
   uint64_t sector_count = 0;
   for (const auto& [sequence, segment] : catalog_.get_state().control_segments) {

@@ -24,6 +24,9 @@ class ControlSegments {
   // Withholds free space from other writers, until the segments and the reserve together have size_bytes.
   Task<> reserve_space(uint64_t size_bytes);
 
+  // Removes the written sectors from the map of plaintext, and returns the first run of the others that is in it.
+  std::optional<DiskExtent> find_unwritten_plaintext();
+
   size_t get_segment_count() const { return catalog_.get_state().control_segments.size(); }
   uint64_t get_size_bytes() const;
   uint64_t get_reserve_bytes() const { return count_sectors(reserve_) * kSectorBytes; }

@@ -49,9 +49,10 @@ struct Superblock {
   uint32_t is_other_log_in_use = 0;
   Region checkpoint;
   std::array<Region, 2> logs;
-  uint64_t added_sector_count = 0;  // By which the data area has grown since formatting.
-  uint64_t is_erased = 0;           // It was removed, and the other sectors are or will be zeros.
-  uint64_t cluster_version = 0;     // The highest that its node has known to be active.
+  uint64_t added_sector_count = 0;    // By which the data area has grown since formatting.
+  uint64_t is_erased = 0;             // It was removed, and the other sectors are or will be zeros.
+  uint64_t cluster_version = 0;       // The highest that its node has known to be active.
+  uint64_t is_free_of_plaintext = 0;  // No sector holds client data without encryption.
 
   uint64_t get_total_sector_count() const { return sector_count + added_sector_count; }
   DiskAreas get_areas() const {

@@ -65,16 +65,17 @@ Task<Result<>> SuperblockStore::format(bool force_format) {
   for (const uint64_t sector : kSuperblockSectors) {
     CO_RETURN_IF_ERROR(co_await io_.read({{sector, 1}}, wire::TRAFFIC_CLIENT));
   }
-  if (!force_format) {
-    const DiskExtents ends = {{0, kSignatureSectors}, {sector_count - kSignatureSectors, kSignatureSectors}};
-    CO_ASSIGN_OR_RETURN(const Buffer content, co_await io_.read(ends, wire::TRAFFIC_CLIENT));
-    if (std::ranges::any_of(content, [](uint8_t byte) { return byte != 0; })) {
-      co_return make_error(ErrorCode::kConflict,
-                           "the device holds foreign data or a corrupt superblock; to use it, write zeros to its first "
-                           "and last 128 KiB");
-    }
+  const DiskExtents ends = {{0, kSignatureSectors}, {sector_count - kSignatureSectors, kSignatureSectors}};
+  const Result<Buffer> content = co_await io_.read(ends, wire::TRAFFIC_CLIENT);
+  const bool is_empty = content && std::ranges::all_of(*content, [](uint8_t byte) { return byte == 0; });
+  if (!force_format && !content) co_return std::unexpected(content.error());
+  if (!force_format && !is_empty) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the device holds foreign data or a corrupt superblock; to use it, write zeros to its first "
+                         "and last 128 KiB");
   }
-  Superblock superblock{.sector_count = sector_count};
+  // The foreign data may be a disk of an earlier release.
+  Superblock superblock{.sector_count = sector_count, .is_free_of_plaintext = is_empty ? 1U : 0U};
   io_.get_runtime().fill_secure_random(superblock.uuid);
   superblock.logs[0].nonce = io_.generate_nonce();
   io_.get_runtime().count_event("disk.formatted");

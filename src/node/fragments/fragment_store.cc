@@ -135,7 +135,11 @@ Task<Result<std::shared_ptr<ExtentReservation>>> FragmentStore::write_data(const
     Result<> result;
     Event finished;
   };
+  const bool is_plaintext = !record.chunk.is_encrypted();
+  PlaintextMap& plaintext = catalog_.get_plaintext_map();
+  while (is_plaintext && !plaintext.is_active()) CO_RETURN_IF_ERROR(co_await catalog_.record_plaintext_write());
   CO_ASSIGN_OR_RETURN(const DiskExtents extents, allocate_fragment(record.chunk, traffic_class));
+  if (is_plaintext) plaintext.add_extents(extents);
   const auto verify_and_write = [=, this]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
     co_return co_await io_.write(extents, pad_to_sectors(stored), get_owner(record, traffic_class),

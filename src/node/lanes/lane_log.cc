@@ -247,6 +247,12 @@ void LaneLog::allocate_standby(uint64_t min_sector_count) {
   standby_ = Standby{{record.extents, record.nonce}, catalog_.append(record)};
 }
 
+void LaneLog::replace_plaintext_standby() {
+  if (!standby_ || !catalog_.get_plaintext_map().overlaps(standby_->region.extents)) return;
+  free_standby();
+  allocate_standby(1);
+}
+
 void LaneLog::free_standby() {
   catalog_.append(SegmentRecord{.nonce = std::exchange(standby_, std::nullopt)->region.nonce});
 }

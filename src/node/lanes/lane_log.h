@@ -70,6 +70,8 @@ class LaneLog {
   Task<Result<uint64_t>> verify_segment(uint64_t nonce);
   // The segment in use is sealed after the current commit.
   void request_seal() { set_seal_deadline(io_.get_runtime().now()); }
+  // Frees the standby segment if it may hold plaintext, and allocates another.
+  void replace_plaintext_standby();
 
  private:
   struct QueuedSlice {

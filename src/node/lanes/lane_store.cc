@@ -417,6 +417,28 @@ Task<Result<>> LaneStore::scrub_segment(uint64_t nonce) {
   co_return co_await compact_segment(nonce);
 }
 
+// With the lock and after the flush, no slice of a retired lane is on its way to a segment.
+Task<Result<>> LaneStore::vacate_plaintext_segments() {
+  PlaintextMap& plaintext = catalog_.get_plaintext_map();
+  if (plaintext.has_plaintext_lanes()) {
+    const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+    CO_RETURN_IF_ERROR(co_await log_.flush());
+    plaintext.end_plaintext_lanes();
+  }
+  log_.replace_plaintext_standby();
+  for (const uint64_t nonce : list_used_segments()) {
+    const auto holds_plaintext = [&] {
+      if (!is_segment_used(nonce)) return false;
+      const SegmentRecord& segment = catalog_.get_state().segments.at(nonce);
+      return segment.is_sealed && plaintext.overlaps(segment.extents);
+    };
+    if (!holds_plaintext()) continue;
+    const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+    if (holds_plaintext()) CO_RETURN_IF_ERROR(co_await compact_segment(nonce));
+  }
+  co_return {};
+}
+
 void LaneStore::delete_empty_segments() {
   const MutexLock lock(mutex_);
   std::vector<uint64_t> nonces;

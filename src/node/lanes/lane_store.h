@@ -40,6 +40,10 @@ class LaneStore {
   Result<wire::RenewLeaseResponse> renew_lease(const wire::RenewLeaseRequest& request);
   Task<Result<Message<wire::RecoverLaneResponse>>> recover(const wire::RecoverLaneRequest& request);
 
+  // Moves the live slices out of the segments that may hold plaintext, so that those are freed.
+  // Precondition: the lanes of all plaintext journals are retired.
+  Task<Result<>> vacate_plaintext_segments();
+
   std::vector<JournalId> list_journals_renewed_since(TimePoint time) const;
   uint64_t get_corrupt_slice_count() const { return corrupt_slice_count_; }
   bool has_slice(LaneId lane, uint64_t sequence) const;

@@ -213,16 +213,20 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
 Task<> GarbageCollector::merge_short_chunks() {
   while (true) {
     merger_.remove_detached_volumes(volumes_);
+    migrator_.remove_detached_volumes(volumes_);
     const auto can_merge = [this](Volume& volume) {
       return can_collect(volume) && context_.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
     };
     std::vector<std::shared_ptr<Volume>> merges;
     co_await visit_volumes(volumes_, [&](const std::shared_ptr<Volume>& volume) {
-      if (can_merge(*volume) && merger_.update_round(*volume)) merges.push_back(volume);
+      if (can_merge(*volume) && (merger_.update_round(*volume) || migrator_.is_volume_due(*volume)))
+        merges.push_back(volume);
     });
     for (const std::shared_ptr<Volume>& volume : merges) {
       if (!can_merge(*volume)) continue;
-      std::vector<ChunkUsage> victims = co_await merger_.find_victims(*volume);
+      std::vector<ChunkUsage> victims;
+      if (migrator_.is_volume_due(*volume)) victims = co_await migrator_.find_victims(*volume);
+      if (victims.empty() && merger_.update_round(*volume)) victims = co_await merger_.find_victims(*volume);
       if (victims.empty()) continue;
       Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
       while (pass && !pass->is_finished()) {

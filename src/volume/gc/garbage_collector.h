@@ -1,12 +1,13 @@
 // Decides which volume's chunks are collected next, and when.
 //
 // A round ranks the volumes by their best chunks, and runs a pass on each of the leading ones. The steps of a pass wait
-// for the write pacer. Short chunks are merged beside that, at their own rate.
+// for the write pacer. Short chunks are merged and plaintext ones rewritten beside that, at their own rate.
 #pragma once
 
 #include <map>
 
 #include "volume/gc/collection_pass.h"
+#include "volume/gc/plaintext_migrator.h"
 #include "volume/gc/short_chunk_merger.h"
 #include "volume/gc/victim_selection.h"
 
@@ -64,6 +65,7 @@ class GarbageCollector {
   size_t examined_count_ = 0;  // Volumes and chunks of the last round.
   TimePoint start_time_ = context_.services.runtime.now();
   ShortChunkMerger merger_{context_};
+  PlaintextMigrator migrator_{context_};
 };
 
 }  // namespace strew

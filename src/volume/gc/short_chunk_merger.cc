@@ -13,8 +13,6 @@ namespace {
 constexpr double kMinSavingPerMergedBlock = 0.75;
 constexpr double kMinSavingPerVolumeBlock = 0.075;
 constexpr uint64_t kMinChunksPerMerge = 4;
-// Unused bandwidth accumulates for this long, which covers GC's polling interval.
-constexpr Duration kMaxBurst = 1s;
 
 double get_rebuild_blocks(const Chunk& chunk) { return get_codec(chunk.code).count_repair_blocks(chunk); }
 
@@ -39,17 +37,6 @@ double compute_saving(std::span<const ChunkUsage> usages, Code code, uint32_t ch
   return saving;
 }
 
-bool is_outdated(const ChunkUsage& usage) { return usage.chunk.format == ChunkFormat::kVersion1; }
-
-// Keeps the shortest prefix with max_blocks live blocks, and returns its live blocks.
-uint64_t truncate_candidates(std::vector<ChunkUsage>& candidates, uint64_t max_blocks) {
-  uint64_t live_blocks = 0;
-  size_t count = 0;
-  while (count < candidates.size() && live_blocks < max_blocks) live_blocks += candidates[count++].live_blocks;
-  candidates.resize(count);
-  return live_blocks;
-}
-
 }  // namespace
 
 std::vector<ChunkUsage> select_merged_chunks(std::vector<ChunkUsage> candidates, Code code, uint32_t chunk_blocks,
@@ -62,7 +49,7 @@ std::vector<ChunkUsage> select_merged_chunks(std::vector<ChunkUsage> candidates,
   if (compute_saving(candidates, code, chunk_blocks) < kMinSavingPerVolumeBlock * static_cast<double>(volume_blocks)) {
     return {};
   }
-  const uint64_t live_blocks = truncate_candidates(candidates, max_blocks);
+  const uint64_t live_blocks = truncate_victims(candidates, max_blocks);
   if (compute_saving(candidates, code, chunk_blocks) < kMinSavingPerMergedBlock * static_cast<double>(live_blocks)) {
     return {};
   }
@@ -80,46 +67,37 @@ bool ShortChunkMerger::update_round(Volume& volume) {
     if (round.end_serial != round.next_end_serial) round.next_serial = 0;
     round.end_serial = std::exchange(round.next_end_serial, volume.get_sweep_watermark());
   }
-  return round.next_serial < round.end_serial && now >= next_pass_time_;
+  return round.next_serial < round.end_serial && context_.merge_limiter.is_ready(now);
 }
 
 Task<std::vector<ChunkUsage>> ShortChunkMerger::find_victims(Volume& volume) {
   const VolumeSettings& settings = context_.settings;
   const TimePoint now = context_.services.runtime.now();
-  if (now < next_pass_time_) co_return {};
+  if (!context_.merge_limiter.is_ready(now)) co_return {};
   Round& round = rounds_[volume.get_id()];
   const VolumeIndex& index = volume.get_state().get_index();
   const uint64_t pass_blocks = get_pass_blocks(kMinChunksPerMerge, settings.chunk_blocks, index.get_extent_count());
   std::vector<ChunkUsage> victims;
-  uint64_t outdated_blocks = 0;
-  for (uint64_t serial = round.next_serial; serial < round.end_serial && outdated_blocks < pass_blocks;) {
+  for (uint64_t serial = round.next_serial; serial < round.end_serial;) {
     if (!index.has_chunk_table()) {
       volume.get_bookkeeping().request_resolution();
       co_return {};
     }
     serial = index.visit_chunks(serial, [&](const ChunkUsage& usage) {
-      if ((usage.chunk.block_count < settings.chunk_blocks || is_outdated(usage)) &&
-          usage.chunk.id.get_serial() < round.end_serial && !volume.is_chunk_shared(usage.chunk.id)) {
+      if (usage.chunk.block_count < settings.chunk_blocks && usage.chunk.id.get_serial() < round.end_serial &&
+          !volume.is_chunk_shared(usage.chunk.id)) {
         victims.push_back(usage);
-        outdated_blocks += is_outdated(usage) ? usage.live_blocks : 0;
       }
     });
     co_await yield_to_io();
   }
   std::ranges::sort(victims, {}, [](const ChunkUsage& usage) { return usage.chunk.id.get_serial(); });
-  if (outdated_blocks > 0) {
-    std::erase_if(victims, std::not_fn(is_outdated));
-    truncate_candidates(victims, pass_blocks);
-    context_.services.runtime.count_event("gc.chunks_migrated", victims.size());
-  } else {
-    victims = select_merged_chunks(std::move(victims), context_.services.chunks.get_code(), settings.chunk_blocks,
-                                   pass_blocks, index.get_stored_blocks());
-  }
+  victims = select_merged_chunks(std::move(victims), context_.services.chunks.get_code(), settings.chunk_blocks,
+                                 pass_blocks, index.get_stored_blocks());
   round.next_serial = victims.empty() ? round.end_serial : victims.back().chunk.id.get_serial() + 1;
   if (victims.empty()) co_return {};
   const uint64_t live_blocks = count_live_blocks(victims);
-  next_pass_time_ = std::max(next_pass_time_, now - kMaxBurst) +
-                    std::chrono::microseconds(live_blocks * kBlockBytes * 1'000'000 / settings.merge_bytes_per_second);
+  context_.merge_limiter.charge_blocks(live_blocks, now);
   context_.services.runtime.count_event("gc.blocks_merged", live_blocks);
   co_return victims;
 }

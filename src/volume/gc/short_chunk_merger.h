@@ -1,5 +1,4 @@
 // Chooses short chunks for GC to rewrite as full ones, which a rebuild reads fewer bytes for (journal/design/codes.md).
-// For the same reason it chooses every chunk of format version 1.
 //
 // This is optional work, so its cost is bounded: it waits until a chunk has outlived the data that is overwritten soon,
 // it stays within a bandwidth, and it skips a volume whose short chunks are a negligible part of it.
@@ -38,7 +37,6 @@ class ShortChunkMerger {
 
   VolumeContext& context_;
   std::map<VolumeId, Round> rounds_;
-  TimePoint next_pass_time_ = TimePoint::min();
 };
 
 }  // namespace strew

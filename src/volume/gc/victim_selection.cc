@@ -65,6 +65,14 @@ double get_collection_threshold(double free_fraction) {
                     kMaxCollectionThreshold);
 }
 
+uint64_t truncate_victims(std::vector<ChunkUsage>& victims, uint64_t max_blocks) {
+  uint64_t live_blocks = 0;
+  size_t count = 0;
+  while (count < victims.size() && live_blocks < max_blocks) live_blocks += victims[count++].live_blocks;
+  victims.resize(count);
+  return live_blocks;
+}
+
 uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count) {
   return std::max(min_chunk_count * chunk_blocks, get_changes_per_pass(extent_count, kMinScannedExtentsPerMovedBlock));
 }

@@ -35,6 +35,9 @@ double get_collection_threshold(double free_fraction);
 // The live blocks that one pass aims to move. It scans an index of extent_count extents, so they grow with that.
 uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count);
 
+// Keeps the shortest prefix with max_blocks live blocks, and returns its live blocks.
+uint64_t truncate_victims(std::vector<ChunkUsage>& victims, uint64_t max_blocks);
+
 struct Candidate {
   ChunkUsage usage;
   double score = 0;

@@ -115,8 +115,7 @@ Task<Result<ChunkTable>> IndexBase::read_chunk_table(TableFilter filter) {
     for (int index = 0; index < page.chunks_size(); ++index) {
       CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(page.chunks(index)));
       if (filter == TableFilter::kAllChunks || page.live_blocks(index) != chunk.block_count ||
-          !description_.is_segmented() || chunk.block_count < list_.full_chunk_blocks() ||
-          chunk.format == ChunkFormat::kVersion1) {
+          !description_.is_segmented() || chunk.block_count < list_.full_chunk_blocks() || !chunk.is_encrypted()) {
         table.find_or_insert(chunk.id.get_serial(), chunk, page.live_blocks(index));
       }
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "volume/gc/plaintext_migrator.h"
 #include "volume/gc/victim_selection.h"
 #include "volume/index/index_scan.h"
 #include "volume/snapshot/snapshot_compaction.h"
@@ -132,7 +133,8 @@ Task<Result<>> SnapshotMaintainer::maintain_volume(Watch& watch) {
     CO_RETURN_IF_ERROR(has_written);
     if (*has_written) co_return make_error(ErrorCode::kConflict, "the listing is outdated after a resolution");
   }
-  co_return co_await compact_retained_chunks(watch);
+  CO_RETURN_IF_ERROR(co_await compact_retained_chunks(watch));
+  co_return co_await migrate_retained_chunks(watch);
 }
 
 Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
@@ -167,6 +169,7 @@ Task<Result<>> SnapshotMaintainer::update_retained_chunks(Watch& watch) {
   watch.needs_full_scan = false;
   watch.needs_volume_scan = true;
   watch.examined_threshold = 0;
+  watch.may_have_movable_plaintext = true;
   co_return {};
 }
 
@@ -236,10 +239,34 @@ Task<Result<>> SnapshotMaintainer::compact_retained_chunks(Watch& watch) {
   };
   const Result<> result = co_await compact_snapshots(volume, watch.listing, victims, delete_replaced_indexes);
   volume.get_runtime().count_event(result ? "snapshot.compacted" : "snapshot.compaction_failed");
-  const Duration delay = std::min(kFailureDelay * (1U << watch.failed_compaction_count), kMaxCompactionDelay);
-  if (!result) watch.next_compaction_time = volume.get_runtime().now() + delay;
-  watch.failed_compaction_count = result ? 0 : std::min(watch.failed_compaction_count + 1, kMaxHalvingCount);
+  record_compaction(watch, result.has_value());
   co_return result;
+}
+
+Task<Result<>> SnapshotMaintainer::migrate_retained_chunks(Watch& watch) {
+  Volume& volume = *watch.volume;
+  VolumeContext& context = volume.get_context();
+  const TimePoint now = volume.get_runtime().now();
+  if (!watch.may_have_movable_plaintext || watch.needs_full_scan || !volume.get_shared_chunks().is_known() ||
+      !watch.journal_readers.empty() ||
+      now < std::max(watch.start_time + context.settings.merge_age, watch.next_compaction_time) ||
+      !context.merge_limiter.is_ready(now) || compaction_slots_.get_available() == 0 ||
+      !context.services.chunks.check_writable(wire::TRAFFIC_CLIENT)) {
+    co_return {};
+  }
+  const Semaphore::Permit permit = co_await compaction_slots_.acquire();
+  const Result<bool> has_changed =
+      co_await migrate_snapshot_chunks(volume, watch.listing, watch.max_extent_count, watch.failed_compaction_count);
+  watch.needs_full_scan = watch.may_have_movable_plaintext = has_changed.value_or(true);
+  if (watch.needs_full_scan) record_compaction(watch, has_changed.has_value());
+  CO_RETURN_IF_ERROR(has_changed);
+  co_return {};
+}
+
+void SnapshotMaintainer::record_compaction(Watch& watch, bool is_success) {
+  const Duration delay = std::min(kFailureDelay * (1U << watch.failed_compaction_count), kMaxCompactionDelay);
+  if (!is_success) watch.next_compaction_time = watch.volume->get_runtime().now() + delay;
+  watch.failed_compaction_count = is_success ? 0 : std::min(watch.failed_compaction_count + 1, kMaxHalvingCount);
 }
 
 }  // namespace strew

@@ -45,6 +45,8 @@ class SnapshotMaintainer {
     double examined_threshold = 0;  // At which the retained chunks had no victims.
     uint32_t failed_compaction_count = 0;
     TimePoint next_compaction_time = TimePoint::min();
+    bool may_have_movable_plaintext = true;
+    TimePoint start_time = volume->get_runtime().now();
   };
 
   Task<> maintain_repeatedly(std::shared_ptr<Watch> watch);
@@ -53,6 +55,8 @@ class SnapshotMaintainer {
   Task<Result<>> update_retained_chunks(Watch& watch);
   Task<Result<>> delete_unreferenced_chunks(Watch& watch);
   Task<Result<>> compact_retained_chunks(Watch& watch);
+  Task<Result<>> migrate_retained_chunks(Watch& watch);
+  static void record_compaction(Watch& watch, bool is_success);
 
   UndecidedResolver undecided_resolver_;
   std::map<VolumeId, std::shared_ptr<Watch>> watches_;

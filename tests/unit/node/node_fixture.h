@@ -198,6 +198,7 @@ class NodeHarness {
 
   bool is_controller_up = true;
   std::string cluster_id = "cluster";
+  bool are_journals_encrypted = false;
   uint64_t next_lane = 0;
   std::vector<uint64_t> live_lanes;
   wire::GetSweepRecordsResponse sweep_page;
@@ -222,6 +223,7 @@ class NodeHarness {
     response.body.set_control_version(77);
     response.body.set_machine(5);
     response.body.set_next_lane(next_lane);
+    response.body.set_are_journals_encrypted(are_journals_encrypted);
     for (const auto& report : request.body.disks()) {
       if (report.uuid().empty()) continue;
       KnownDisk& known = known_disks_[report.uuid()];

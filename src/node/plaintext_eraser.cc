@@ -1,0 +1,78 @@
+#include "node/plaintext_eraser.h"
+
+#include <algorithm>
+
+namespace strew {
+namespace {
+
+constexpr Duration kPlaintextPassInterval = 1s;
+constexpr uint64_t kMaxErasedSectors = kMiB / kSectorBytes;
+// A step withholds at most this fraction of the free space from writers.
+constexpr uint64_t kErasedFreeSpaceDivisor = 64;
+constexpr Duration kMaxErasurePause = 1s;
+constexpr size_t kSkippedExtentsPerYield = 256;
+
+bool is_all_zeros(Bytes content) {
+  return content.front() == 0 && std::ranges::equal(content.subspan(1), content.first(content.size() - 1));
+}
+
+}  // namespace
+
+// Ends when the disk fails.
+Task<Result<>> PlaintextEraser::run() {
+  PlaintextMap& map = catalog_.get_plaintext_map();
+  while (true) {
+    co_await catalog_.wait_for_plaintext();
+    co_await sleep_for(kPlaintextPassInterval);
+    CO_RETURN_IF_ERROR(Result<>(io_.get_status()));
+    if (io_.is_out_of_space()) continue;
+    // A step that finds no space under a sparse device is repeated by the next pass.
+    if (!co_await erase_free_space()) continue;
+    // The leader's appends wait for this, so it must not wait behind the clients.
+    const auto erase_lent_extent = [this](DiskExtent extent) { return erase_extent(extent, wire::TRAFFIC_CLIENT); };
+    if (!co_await control_log_.erase_plaintext(kMaxErasedSectors, erase_lent_extent)) continue;
+    if (!are_journals_encrypted_ || !co_await lanes_.vacate_plaintext_segments()) continue;
+    if (map.get_sector_count() + catalog_.get_state().fragments.get_plaintext_sector_count() > 0) continue;
+    CO_RETURN_IF_ERROR(co_await catalog_.record_plaintext_erasure());
+  }
+}
+
+Task<Result<>> PlaintextEraser::erase_free_space() {
+  Runtime& runtime = io_.get_runtime();
+  ExtentAllocator& allocator = catalog_.get_allocator();
+  size_t skipped_count = 0;
+  for (uint64_t cursor = 0;
+       const auto marked = catalog_.get_plaintext_map().find_extent({cursor, UINT64_MAX - cursor});) {
+    std::optional<DiskExtent> extent = allocator.find_free_extent(*marked);
+    if (!extent) {
+      cursor = marked->get_end_sector();
+      if (++skipped_count % kSkippedExtentsPerYield == 0) co_await yield_to_io();
+      continue;
+    }
+    extent->sector_count = std::min({extent->sector_count, kMaxErasedSectors,
+                                     divide_rounding_up(allocator.get_free_sector_count(), kErasedFreeSpaceDivisor)});
+    cursor = extent->get_end_sector();
+    const TimePoint start_time = runtime.now();
+    catalog_.withhold_extent(*extent);
+    const Result<> erased = co_await erase_extent(*extent, wire::TRAFFIC_SCRUB);
+    catalog_.release_withheld_extent(*extent);
+    CO_RETURN_IF_ERROR(erased);
+    co_await sleep_for(std::min(runtime.now() - start_time, kMaxErasurePause));
+  }
+  co_return {};
+}
+
+// Reading first keeps a sparse device sparse, and what an earlier start has erased is not written again.
+Task<Result<>> PlaintextEraser::erase_extent(DiskExtent extent, wire::TrafficClass traffic_class) {
+  if (const Result<Buffer> content = co_await io_.read({extent}, traffic_class);
+      !content || !is_all_zeros(content->span())) {
+    const Buffer zeros = Buffer::allocate_aligned(extent.sector_count * kSectorBytes);
+    std::ranges::fill(zeros.span(), 0);
+    CO_RETURN_IF_ERROR(co_await io_.write({extent}, zeros, traffic_class));
+    io_.get_runtime().count_event("disk.plaintext_erased_bytes", zeros.size());
+  }
+  catalog_.get_plaintext_map().remove_extents({extent});
+  co_return {};
+}
+
+}  // namespace strew

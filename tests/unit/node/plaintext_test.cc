@@ -1,0 +1,134 @@
+// A disk never reports less plaintext than it holds, and its erasure touches nothing that is in use.
+#include <random>
+
+#include "tests/unit/node/node_fixture.h"
+
+namespace strew {
+namespace {
+
+constexpr uint64_t kPlaintextLane = 1;
+constexpr uint64_t kEncryptedLane = 2;
+constexpr uint8_t kPlaintextByte = 0xa5;
+
+class PlaintextTest : public testing::TestWithParam<uint64_t>, public NodeHarness {
+ protected:
+  PlaintextTest() : NodeHarness(GetParam()) {
+    settings.disk.max_segment_age = 300ms;
+    next_lane = kEncryptedLane + 1;
+    live_lanes = {kPlaintextLane, kEncryptedLane};
+    restart_node();
+  }
+
+  static Buffer make_plaintext(size_t size_bytes) {
+    Buffer content = Buffer::allocate(size_bytes);
+    std::ranges::fill(content, kPlaintextByte);
+    return content;
+  }
+  uint64_t count_plaintext_bytes() const {
+    uint64_t size_bytes = 0;
+    for (const auto& [index, block] : disk.take_snapshot()) {
+      if (!std::ranges::search_n(block, 32, kPlaintextByte).empty()) size_bytes += kSectorBytes;
+    }
+    return size_bytes;
+  }
+  void write_plaintext_fragment() {
+    Chunk chunk = make_chunk(++chunk_count, 1 + random() % 16);
+    chunk.format = ChunkFormat::kVersion2;
+    Buffer stored = make_plaintext(get_stored_fragment_bytes(chunk));
+    write_block_checksums(chunk, 0, 0, stored.span());
+    ASSERT_TRUE(call(kWriteFragment, make_write(chunk, 1, wire::TRAFFIC_REBALANCE), {stored}));
+    plaintext_chunks.push_back(chunk);
+  }
+  void append_plaintext_slice() {
+    auto request = make_lane_request<wire::AppendSliceRequest>(kPlaintextLane);
+    request.set_sequence(++chunk_count);
+    ASSERT_TRUE(call(kAppendSlice, request, {make_plaintext(100 + random() % 9000)}));
+  }
+  void delete_plaintext_fragment() {
+    std::ranges::shuffle(plaintext_chunks, random);
+    ASSERT_TRUE(call(kDeleteChunks, make_delete(plaintext_chunks.back())));
+    plaintext_chunks.pop_back();
+  }
+  // The pause is around the eraser's interval, so that writes and crashes meet its steps.
+  void write_encrypted_data_and_pause() {
+    encrypted_chunks.push_back(make_chunk(++chunk_count, 1 + random() % 16));
+    ASSERT_TRUE(write_fragment(encrypted_chunks.back()));
+    ASSERT_TRUE(append_slice(kEncryptedLane, slice_count++));
+    simulator.run_for(std::chrono::milliseconds(random() % 4 == 0 ? random() % 1200 : 0));
+    if (random() % 16 != 0) return;
+    node_process.crash();
+    spawn_node();
+    simulator.run_for(200ms);
+  }
+  // A report can only be too high until the next plaintext is written.
+  void check_report() {
+    simulator.run_for(settings.heartbeat_interval + 50ms);
+    ASSERT_GE(get_report().plaintext_bytes(), count_plaintext_bytes());
+  }
+
+  std::mt19937_64 random{GetParam()};
+  uint32_t chunk_count = 0;
+  uint64_t slice_count = 0;
+  std::vector<Chunk> plaintext_chunks;
+  std::vector<Chunk> encrypted_chunks;
+};
+
+TEST_P(PlaintextTest, IsCountedUntilItIsErasedAmidWritesAndCrashes) {
+  EXPECT_EQ(get_report().plaintext_bytes(), 0);
+  write_plaintext_fragment();
+  restart_node();  // It is now like an upgraded disk.
+  for (int step = 0; step < 30; ++step) {
+    write_plaintext_fragment();
+    append_plaintext_slice();
+    write_encrypted_data_and_pause();
+    if (step % 3 == 0) delete_plaintext_fragment();
+  }
+  while (!plaintext_chunks.empty()) {
+    check_report();
+    delete_plaintext_fragment();
+    write_encrypted_data_and_pause();
+  }
+  simulator.run_for(10s);
+  EXPECT_GT(count_plaintext_bytes(), 0) << "the lane is still live";
+  check_report();
+
+  live_lanes = {kEncryptedLane};
+  are_journals_encrypted = true;
+  for (int step = 0; step < 10; ++step) {
+    write_encrypted_data_and_pause();
+    check_report();
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return get_report().plaintext_bytes() == 0; }, 60s));
+  EXPECT_EQ(count_plaintext_bytes(), 0);
+  restart_node();
+  EXPECT_EQ(get_report().plaintext_bytes(), 0);
+  for (const Chunk& chunk : encrypted_chunks) EXPECT_TRUE(check_fragment(chunk));
+  const RecoveredLane lane = recover_lane(kEncryptedLane).value();
+  EXPECT_TRUE(lane.is_complete);
+  EXPECT_EQ(lane.slices.size(), slice_count);
+
+  // Repair brings plaintext to a disk that was free of it.
+  write_plaintext_fragment();
+  check_report();
+  delete_plaintext_fragment();
+  ASSERT_TRUE(simulator.run_until([&] { return get_report().plaintext_bytes() == 0; }, 60s));
+  EXPECT_EQ(count_plaintext_bytes(), 0);
+}
+
+TEST_P(PlaintextTest, ForeignDataIsErasedAfterAForcedFormat) {
+  node_process.crash();
+  disk.erase();
+  disk.write_bytes(0, make_plaintext(kSectorBytes));
+  disk.write_bytes(kDiskBytes / 2, make_plaintext(kMiB));
+  settings.force_format = true;
+  restart_node();
+  ASSERT_GT(get_report().plaintext_bytes(), 0);
+  are_journals_encrypted = true;
+  ASSERT_TRUE(simulator.run_until([&] { return get_report().plaintext_bytes() == 0; }, 60s));
+  EXPECT_EQ(count_plaintext_bytes(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PlaintextTest, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace strew
