@@ -32,6 +32,7 @@ enum class ErrorCode : uint8_t {
   kDataLoss = 16,
   kSessionEnded = 17,  // The client's connection must close without a reply.
   kClosed = 18,        // The peer closed the stream.
+  kPermissionDenied = 19,
 };
 
 struct Error {

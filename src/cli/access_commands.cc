@@ -96,6 +96,7 @@ Result<> write_volume_credentials(const Config& config, const AccessOptions& opt
   ApiClient api(config);
   ASSIGN_OR_RETURN(Json reply, api.call_for_volume("GET", "credentials", options.volume_name));
   if (options.directory.empty()) return print_reply(reply, format);
+  RETURN_IF_ERROR(Result<>(config.key_status));
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.directory));
   ASSIGN_OR_RETURN(reply, api.call_for_volume("POST", "credentials", get_text(reply, "export_name"),
                                               {{"only_if_none", !options.should_issue}}));

@@ -41,7 +41,7 @@ Result<Json> parse_response(const HttpRequest& request, const HttpResponse& resp
 
 ApiClient::ApiClient(const Config& config, Duration timeout)
     : addresses_(config.api_addresses),
-      token_(derive_api_token(config.cluster_key)),
+      token_(config.api_token.empty() ? derive_api_token(config.cluster_key) : config.api_token),
       timeout_(timeout),
       is_encrypted_(is_api_encrypted(config)),
       ca_pem_(is_encrypted_ ? load_server_authorities(config) : ""),

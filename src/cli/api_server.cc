@@ -4,7 +4,6 @@
 #include <httplib.h>
 #include <openssl/crypto.h>
 
-#include <cctype>
 #include <future>
 #include <semaphore>
 
@@ -16,34 +15,23 @@
 #include "cli/metrics.h"
 #include "cli/output.h"
 #include "controller/http/api_caller.h"
+#include "controller/keys/token_table.h"
 #include "runtime/tls/tls_context.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kMaxBodyBytes = HttpListener::kMaxBodyBytes;
-constexpr size_t kMaxLoggedBytes = 256;
 // The other connections remain for ping, status and recovery.
 constexpr size_t kMaxPendingRequestCount = HttpListener::kMaxConnectionCount - 128;
 // Bounds the memory for replies that grow with the cluster.
 constexpr ptrdiff_t kMaxListRequestCount = 16;
 constexpr Duration kStopPollInterval = 50ms;
+constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr const char* kJsonType = "application/json";
 constexpr const char* kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
     "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; frame-ancestors 'none'";
-
-// A caller can paste a key where a name belongs, so every run of hexadecimal digits as long as a key is masked.
-std::string redact_for_log(std::string_view text) {
-  constexpr size_t kKeyDigitCount = 2 * sizeof(Secret);
-  std::string redacted(text.substr(0, kMaxLoggedBytes + kKeyDigitCount));
-  size_t digit_count = 0;
-  for (size_t index = 0; index < redacted.size(); ++index) {
-    digit_count = std::isxdigit(static_cast<unsigned char>(text[index])) != 0 ? digit_count + 1 : 0;
-    if (digit_count >= kKeyDigitCount) redacted.replace(index + 1 - digit_count, digit_count, digit_count, '*');
-  }
-  return redacted.substr(0, kMaxLoggedBytes);
-}
 
 enum HttpStatus : int {
   kBadRequest = 400,
@@ -62,6 +50,10 @@ HttpStatus get_http_status(ErrorCode code) {
   switch (code) {
     case ErrorCode::kInvalidArgument:
       return kBadRequest;
+    case ErrorCode::kUnauthenticated:
+      return kUnauthorized;
+    case ErrorCode::kPermissionDenied:
+      return kForbidden;
     case ErrorCode::kNotFound:
       return kNotFound;
     case ErrorCode::kAlreadyExists:
@@ -81,6 +73,7 @@ HttpStatus get_http_status(ErrorCode code) {
 
 void set_error(httplib::Response& response, int status, std::string_view message) {
   response.status = status;
+  if (status == kUnauthorized) response.set_header("WWW-Authenticate", "Bearer");
   response.set_content(serialize_json({{"error", message}}), kJsonType);
 }
 
@@ -113,9 +106,24 @@ bool has_authorization(const httplib::Request& request, const std::string& expec
   return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
 }
 
+std::optional<std::string> hash_named_token(const httplib::Request& request) {
+  const std::string authorization = request.get_header_value("Authorization");
+  return authorization.starts_with(kBearerPrefix) ? hash_token(authorization.substr(kBearerPrefix.size()))
+                                                  : std::nullopt;
+}
+
+wire::ApiCaller describe_caller(const httplib::Request& request) {
+  wire::ApiCaller caller;
+  caller.set_token_hash(hash_named_token(request).value_or(""));
+  caller.set_address(request.remote_addr);
+  const std::string user = redact_secrets(request.get_header_value("From"));
+  caller.set_user(is_utf8(user) ? user : "?");
+  return caller;
+}
+
 // The leader gets its query parameters as a JSON object of strings, and validates them.
-bool is_volume_list_request(const httplib::Request& request) {
-  return request.method == "GET" && request.path == "/v1/volumes";
+bool is_list_request(const httplib::Request& request) {
+  return request.method == "GET" && (request.path == "/v1/volumes" || request.path == "/v1/audit");
 }
 
 // The library takes an invalid value for 0, which would drop the body.
@@ -178,8 +186,10 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
                  ? httplib::Server::HandlerResponse::Unhandled
                  : httplib::Server::HandlerResponse::Handled;
     });
-    server_->Get(std::string(kPingPath), [](const httplib::Request&, httplib::Response& response) {
-      response.set_content(serialize_json({{"version", get_version()}}), kJsonType);
+    server_->Get(std::string(kPingPath), [](const httplib::Request& request, httplib::Response& response) {
+      // Only a leader can verify a named token.
+      const Json body = hash_named_token(request) ? Json::object() : Json{{"version", get_version()}};
+      response.set_content(serialize_json(body), kJsonType);
     });
     const httplib::Server::Handler handler = std::bind_front(&State::handle_within_limits, this);
     const std::string pattern = "/.{0,1024}";
@@ -190,8 +200,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   // The library applies its size limit neither to chunked nor to decompressed bodies, so both are refused.
   bool admit_request(const httplib::Request& request, httplib::Response& response) const {
     const bool is_read_only = has_authorization(request, read_only_authorization_);
-    if (!is_read_only && !has_authorization(request, authorization_)) {
-      response.set_header("WWW-Authenticate", "Bearer");
+    if (!is_read_only && !has_authorization(request, authorization_) && !hash_named_token(request)) {
       set_error(response, kUnauthorized, "the bearer token is missing or does not match this cluster's key");
     } else if (is_read_only && request.method != "GET") {
       set_error(response, kForbidden, "the bearer token is read-only, and allows only GET requests");
@@ -205,7 +214,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
       set_error(response, kContentTooLarge, fmt::format("a request body has at most {} bytes", kMaxBodyBytes));
     } else if (request.method == "GET" && request.get_header_value<uint64_t>("Content-Length") > 0) {
       set_error(response, kBadRequest, "a GET request takes no body");
-    } else if (!request.params.empty() && !is_volume_list_request(request)) {
+    } else if (!request.params.empty() && !is_list_request(request)) {
       set_error(response, kBadRequest,
                 fmt::format("unknown query parameter '{}'; arguments are fields of the JSON body",
                             request.params.begin()->first));
@@ -225,13 +234,14 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
                        fmt::format("this controller has {} requests in progress", kMaxPendingRequestCount));
     }
     const bool is_metrics_request = request.method == "GET" && (path == "/metrics" || path == "/metrics/volumes");
-    if (!is_metrics_request && !is_volume_list_request(request) && path != "/v1/disks") {
+    if (!is_metrics_request && !is_list_request(request) && path != "/v1/disks") {
       return handle_request(request, response);
     }
     list_permits_.acquire();
     const ScopeExit release_permit([this] { list_permits_.release(); });
     if (!is_metrics_request) return handle_request(request, response);
-    const Result<std::string> text = path == "/metrics" ? fetch_cluster_metrics() : fetch_volume_metrics();
+    const Result<std::string> text = path == "/metrics" ? fetch_cluster_metrics(describe_caller(request))
+                                                        : fetch_volume_metrics(describe_caller(request));
     if (!text) return set_error(response, get_http_status(text.error().code), text.error().message);
     response.set_content(*text, kMetricsType);
   }
@@ -242,46 +252,44 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     }
     Json query = Json::object();
     for (const auto& [name, value] : request.params) query[name] = value;
-    if (is_volume_list_request(request) && query.size() != request.params.size()) {
+    if (is_list_request(request) && query.size() != request.params.size()) {
       return set_error(response, kBadRequest, "a query parameter is repeated");
     }
-    const Reply reply = wait_for_leader(
-        request.method, request.path, is_volume_list_request(request) ? serialize_json(query) : request.body,
-        request.method == "GET" ? ""
-                                : fmt::format("caller={:?} user={:?}", request.remote_addr,
-                                              redact_for_log(request.get_header_value("From"))));
+    const Reply reply =
+        wait_for_leader(request.method, request.path, is_list_request(request) ? serialize_json(query) : request.body,
+                        describe_caller(request));
     if (!reply) return set_error(response, get_http_status(reply.error().code), reply.error().message);
     response.set_content(reply->json(), kJsonType);
   }
 
-  Result<Json> fetch_json(const std::string& path) {
-    ASSIGN_OR_RETURN(const wire::ApiResponse reply, wait_for_leader("GET", path, ""));
+  Result<Json> fetch_json(const std::string& path, const wire::ApiCaller& caller) {
+    ASSIGN_OR_RETURN(const wire::ApiResponse reply, wait_for_leader("GET", path, "", caller));
     return Json::parse(reply.json(), nullptr, false);
   }
 
-  Result<std::string> fetch_cluster_metrics() {
-    ASSIGN_OR_RETURN(const Json status, fetch_json("/v1/status"));
+  Result<std::string> fetch_cluster_metrics(const wire::ApiCaller& caller) {
+    ASSIGN_OR_RETURN(const Json status, fetch_json("/v1/status", caller));
     // A leader on an erased etcd refuses the other queries.
     if (get_field(status, "machine_count") == 0)
       return format_cluster_metrics(status, Json::object(), Json::array(), Json::array(), Json::array());
-    ASSIGN_OR_RETURN(const Json repair, fetch_json("/v1/repair"));
-    ASSIGN_OR_RETURN(const Json machines, fetch_json("/v1/machines"));
-    ASSIGN_OR_RETURN(const Json disks, fetch_json("/v1/disks"));
-    ASSIGN_OR_RETURN(const Json gateways, fetch_json("/v1/gateways"));
+    ASSIGN_OR_RETURN(const Json repair, fetch_json("/v1/repair", caller));
+    ASSIGN_OR_RETURN(const Json machines, fetch_json("/v1/machines", caller));
+    ASSIGN_OR_RETURN(const Json disks, fetch_json("/v1/disks", caller));
+    ASSIGN_OR_RETURN(const Json gateways, fetch_json("/v1/gateways", caller));
     return format_cluster_metrics(status, repair, machines, disks, gateways);
   }
 
-  Result<std::string> fetch_volume_metrics() {
-    ASSIGN_OR_RETURN(const wire::ApiResponse reply, wait_for_leader("GET", "/v1/volumes", ""));
+  Result<std::string> fetch_volume_metrics(const wire::ApiCaller& caller) {
+    ASSIGN_OR_RETURN(const wire::ApiResponse reply, wait_for_leader("GET", "/v1/volumes", "", caller));
     return format_volume_metrics(reply.json());
   }
 
   // Runs on an HTTP thread.
   Reply wait_for_leader(const std::string& method, const std::string& path, const std::string& body,
-                        const std::string& caller = "") {
+                        const wire::ApiCaller& caller) {
     if (is_stopping_) return make_error(ErrorCode::kUnavailable, "the controller is stopping");
     wire::ApiRequest call;
-    call.set_caller(caller);
+    *call.mutable_sender() = caller;
     call.set_method(method);
     call.set_path(path);
     call.set_json(body);
@@ -303,10 +311,11 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
                      std::shared_ptr<std::promise<Reply>> promise) {
     const api::ClientProbe probe = std::bind_front(probe_peer, runtime_.get_mailbox(), std::move(peer));
     Reply reply = co_await api::call_leader(runtime_, controller_, call, probe);
-    if (!call.caller().empty()) {
-      runtime_.get_logger().info("api_change method={} path={:?} body={:?} {} result={:?}", call.method(),
-                                 redact_for_log(call.path()), redact_for_log(call.json()), call.caller(),
-                                 reply ? "ok" : redact_for_log(reply.error().message));
+    if (call.method() != "GET") {
+      runtime_.get_logger().info("api_change method={} path={:?} body={:?} caller={:?} user={:?} result={:?}",
+                                 call.method(), redact_secrets(call.path()), redact_secrets(call.json()),
+                                 call.sender().address(), call.sender().user(),
+                                 reply ? "ok" : redact_secrets(reply.error().message));
     }
     promise->set_value(std::move(reply));
   }

@@ -51,7 +51,11 @@ Result<TlsCredentials> load_server_credentials(const Config& config, const std::
 }
 
 Result<std::string> load_server_authorities(const Config& config) {
-  std::string derived_pem = derive_client_authority(config).get_certificate_pem();
+  if (!config.key_status && config.server_files.ca_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "without the cluster key, tls.ca_file must name the output of `strew ca-certificate`");
+  }
+  std::string derived_pem = config.key_status ? derive_client_authority(config).get_certificate_pem() : "";
   if (config.server_files.ca_file.empty()) return derived_pem;
   ASSIGN_OR_RETURN(const std::string file_pem, read_text_file(config.directory / config.server_files.ca_file));
   return derived_pem + file_pem;

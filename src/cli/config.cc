@@ -265,11 +265,16 @@ Result<> load_cluster_keys(Config& config) {
   return {};
 }
 
-Result<Config> load_config(const Path& path) {
+Result<Config> load_config(const Path& path, const std::string& api_token) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   ASSIGN_OR_RETURN(Config config, parse_config(text, path.native()));
   config.directory = path.parent_path();
-  RETURN_IF_ERROR(load_cluster_keys(config));
+  config.api_token = api_token;
+  config.key_status = load_cluster_keys(config);
+  if (api_token.empty()) RETURN_IF_ERROR(Result<>(config.key_status));
+  if (!config.key_status) {
+    config.key_status.error().message.insert(0, "this command needs the cluster key, and not only a token: ");
+  }
   return config;
 }
 

@@ -59,12 +59,14 @@ struct Config {
   Path directory;                    // Of the config file. Relative paths start there.
   ClusterKey cluster_key;            // Its bytes are the first of cluster_keys.
   std::vector<Secret> cluster_keys;  // The lines of key_file.
+  Result<> key_status;               // Why cluster_keys is empty, for a command that has an api_token instead.
+  std::string api_token;
 };
 
 // source_name is for error messages.
 Result<Config> parse_config(std::string_view text, std::string_view source_name);
-// Reads the config file and its key file.
-Result<Config> load_config(const Path& path);
+// Reads the config file and its key file. With an api_token, a failure of the latter only sets key_status.
+Result<Config> load_config(const Path& path, const std::string& api_token = "");
 Result<> load_cluster_keys(Config& config);
 // Settings that have their default value appear as comments.
 std::string format_config(Config config);

@@ -18,6 +18,7 @@
 #include "cli/roles.h"
 #include "cli/snapshot_commands.h"
 #include "cli/status_commands.h"
+#include "cli/token_commands.h"
 #include "cli/trash_commands.h"
 #include "cli/upgrade_commands.h"
 #include "cli/verify_command.h"
@@ -67,6 +68,7 @@ class CommandLine {
     add_machine_commands();
     add_placement_commands();
     add_upgrade_commands();
+    add_token_commands();
     add_inspection_commands();
     add_setup_commands();
     add_role_commands();
@@ -116,7 +118,12 @@ class CommandLine {
     const char* variable = std::getenv("STREW_CONFIG");
     const std::string path = config_path_.empty() && variable != nullptr ? variable : config_path_;
     if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "give --config FILE or set STREW_CONFIG");
-    return load_config(path);
+    const char* token = std::getenv("STREW_TOKEN");
+    const std::string api_token = token != nullptr ? trim_label(token) : "";
+    if (!std::ranges::all_of(api_token, [](char character) { return std::isgraph(character & UINT8_MAX) != 0; })) {
+      return make_error(ErrorCode::kInvalidArgument, "STREW_TOKEN must be one token from `strew token create`");
+    }
+    return load_config(path, api_token);
   }
 
   // The options are read when the action runs, after parsing.
@@ -126,6 +133,15 @@ class CommandLine {
       ASSIGN_OR_RETURN(const Config config, load_selected_config());
       return function(config, options...);
     };
+  }
+
+  // For a command that a token does not suffice for.
+  template <typename Function, typename... Options>
+  Action bind_cluster_key(Function function, const Options&... options) {
+    const auto call_with_key = [function](const Config& config, const Options&... arguments) -> Result<> {
+      return config.key_status ? function(config, arguments...) : config.key_status;
+    };
+    return bind_config(call_with_key, options...);
   }
 
   CLI::App& add_local_command(CLI::App& local, const std::string& name, const std::string& description,
@@ -456,6 +472,25 @@ class CommandLine {
                 bind_config(finalize_upgrade, format_));
   }
 
+  void add_token_commands() {
+    CLI::App& token = *add_command(app_, "token", "Manage the named tokens of the API").require_subcommand(0, 1);
+    CLI::App& create = add_command(token, "create", "Print a new token, for STREW_TOKEN or the HTTP API",
+                                   bind_config(create_token, token_, format_));
+    create.add_option("NAME", token_.name, "Names it in the audit list")->required();
+    create.add_option("--role", token_.role, "read changes nothing; volumes manages volumes and snapshots")
+        ->type_name("read|volumes|admin")
+        ->required();
+    add_command(token, "list", "List the tokens", bind_config(list_tokens, format_));
+    add_command(token, "revoke", "Refuse a token from now on", bind_config(revoke_token, token_, format_))
+        .add_option("NAME", token_.name, "A name from `strew token list`")
+        ->required();
+    CLI::App& audit = *add_command(app_, "audit", "Show who changed what").require_subcommand(0, 1);
+    CLI::App& list = add_command(audit, "list", "List the latest changes through the API, oldest first",
+                                 bind_config(list_audit_entries, audit_, format_));
+    list.add_option("--volume", audit_.volume_name, "Only those of volumes that had this name")->type_name("NAME");
+    list.add_option("--since", audit_.max_age, "Only the recent ones, such as 24h")->type_name("DURATION");
+  }
+
   void add_inspection_commands() {
     add_command(app_, "status", "Show the health of the cluster", bind_config(show_status, format_));
     add_command(app_, "df", "Show what the space is used for", bind_config(show_space, format_));
@@ -463,7 +498,7 @@ class CommandLine {
     add_command(repair, "status", "Show the progress of repair", bind_config(show_repair_status, watch_, format_))
         .add_flag("--watch", watch_, "Repeat every second until health is ok");
     add_command(app_, "verify", "Read all fragments of all volumes from the disks and check them",
-                bind_config(verify_cluster, thread_count_, format_))
+                bind_cluster_key(verify_cluster, thread_count_, format_))
         .add_option("--threads", thread_count_, "Threads that read and check")
         ->transform(make_decimal_validator())
         ->capture_default_str()
@@ -484,15 +519,16 @@ class CommandLine {
     init.add_option("--machines", init_.machine_count, "Machines to wait for before data is placed [default: 12]")
         ->type_name("N");
     add_command(app_, "recover", "Refill an empty or outdated etcd from the running nodes",
-                bind_config(recover_cluster, membership_.force, format_))
+                bind_cluster_key(recover_cluster, membership_.force, format_))
         .add_flag("--force", membership_.force, "Also if more than 4 holders of the control state will not return");
     add_command(app_, "ca-certificate", "Print the CA certificate with which clients verify the API and the gateways",
-                bind_config(print_ca_certificate, format_));
+                bind_cluster_key(print_ca_certificate, format_));
     add_command(app_, "etcd-certificate", "Write a certificate for the members in cluster.etcd_endpoints",
-                bind_config(write_etcd_certificate, access_.directory, format_))
+                bind_cluster_key(write_etcd_certificate, access_.directory, format_))
         .add_option("DIR", access_.directory, "Where to write ca-cert.pem, server-cert.pem and server-key.pem")
         ->required();
-    add_command(app_, "api-token", "Print the bearer token of the HTTP API", bind_config([this](const Config& config) {
+    add_command(app_, "api-token", "Print the bearer token of the HTTP API",
+                bind_cluster_key([this](const Config& config) {
                   const std::string token = is_token_read_only_ ? derive_read_only_api_token(config.cluster_key)
                                                                 : derive_api_token(config.cluster_key);
                   fmt::print("{}\n", format_ == OutputFormat::kJson ? serialize_json({{"token", token}}) : token);
@@ -519,7 +555,7 @@ class CommandLine {
       return command.add_option(option, field, description)->type_name("ADDRESS");
     };
     const auto add_role = [&](const char* name, const char* description, auto function) -> CLI::App& {
-      CLI::App& command = add_command(app_, name, description, bind_config(function, role_));
+      CLI::App& command = add_command(app_, name, description, bind_cluster_key(function, role_));
       command.add_option("--name", role_.name, "Unique among the processes of this role [default: the host name]");
       add_address(command, "--listen", role_.listen_address, "HOST:PORT for the cluster's own traffic")->required();
       add_address(command, "--advertise", role_.advertised_address, "Where others connect [default: --listen]");
@@ -591,6 +627,8 @@ class CommandLine {
   AccessOptions access_;
   VhostOptions vhost_;
   InitOptions init_;
+  TokenOptions token_;
+  AuditOptions audit_;
   RoleOptions role_;
   std::vector<std::string> completed_words_;
   std::string gateway_name_;

@@ -30,7 +30,9 @@ Result<Json> wait_for_recovery(ApiClient& api, Json request, ProgressPrinter& pr
 }  // namespace
 
 Result<> recover_cluster(const Config& config, bool force, OutputFormat format) {
-  ApiClient api(config);
+  Config key_config = config;
+  key_config.api_token.clear();
+  ApiClient api(key_config);
   ProgressPrinter progress;
   ASSIGN_OR_RETURN(Json reply, wait_for_recovery(api, {{"force", force}, {"reload", true}}, progress));
   for (const auto start_time = SteadyClock::now(); get_field(reply, "can_open_volumes") != true;) {

@@ -6,7 +6,9 @@
 #include "controller/http/command_order.h"
 #include "controller/http/control_plane_monitor.h"
 #include "controller/journals/journal_table.h"
+#include "controller/keys/audit_log.h"
 #include "controller/keys/data_key_table.h"
+#include "controller/keys/token_table.h"
 #include "controller/membership/slowness_detector.h"
 #include "controller/membership/version_monitor.h"
 #include "controller/repair/placement_service.h"
@@ -79,6 +81,8 @@ struct ControlState {
   ControlPlaneMonitor control_plane;
   CommandLog command_log{runtime, store};
   CommandOrder command_order;
+  TokenTable tokens{store};
+  AuditLog audit_log{store};
   DeletionTable deletions{store};
   Trash trash{runtime, settings, store, catalog};
 };

@@ -104,6 +104,10 @@ class Controller::State {
 
   // A recovery starts only if the leader cannot serve the request, so repeating the request is harmless.
   Task<Result<Message<wire::ApiResponse>>> handle_recovery_request(wire::ApiRequest request) {
+    if (!request.sender().token_hash().empty()) {
+      co_return make_error(ErrorCode::kPermissionDenied,
+                           "a recovery needs the cluster key, because named tokens are in the state that it restores");
+    }
     CO_ASSIGN_OR_RETURN(const api::RecoveryOptions options, api::parse_recovery_request(request));
     if (const Result<> result = std::exchange(recovery_result_, {}); !result && !options.should_reload) {
       co_return make_error(ErrorCode::kConflict, "cannot recover: {}", result.error().message);

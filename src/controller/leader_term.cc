@@ -194,6 +194,8 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
+  CO_RETURN_IF_ERROR(co_await state_.tokens.load());
+  CO_RETURN_IF_ERROR(co_await state_.audit_log.load());
   CO_RETURN_IF_ERROR(co_await state_.deletions.load());
   CO_RETURN_IF_ERROR(co_await state_.trash.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());

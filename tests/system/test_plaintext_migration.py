@@ -78,7 +78,7 @@ def test_upgraded_cluster_reaches_zero_and_its_disks_agree(strew_binary, data_di
 def test_blocks_that_only_snapshots_hold_are_encrypted_without_a_command(strew_binary, data_directory):
     with run_restored_image("0.1.0", strew_binary, data_directory / "cluster") as cluster:
         start_migration(cluster)
-        cluster.run_command("volume", "delete", "clone", "--force")
+        cluster.run_command("volume", "delete", "clone", "--force", "--permanent")
         expected_content = read_expected_content(cluster)
         with open_volume(cluster, "reed-solomon") as handle:
             handle.trim(handle.get_size(), 0)

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/version.h"
+#include "controller/http/access_api.h"
 #include "controller/http/client_reports.h"
 #include "controller/http/command_routes.h"
 #include "controller/http/credential_api.h"
@@ -95,6 +96,8 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path == "/v1/gateways") co_return describe_gateways(state);
   if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
   if (path == "/v1/upgrade") co_return co_await handle_upgrade_query(state);
+  if (path == "/v1/tokens") co_return describe_tokens(state);
+  if (path == "/v1/audit") co_return describe_audit_entries(state, request);
   if (path == "/v1/losses") co_return describe_losses(state);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
   if (path.starts_with(kVolumePathPrefix)) co_return handle_volume_query(state, request);
@@ -106,6 +109,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
 }  // namespace
 
 Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request) {
+  CO_RETURN_IF_ERROR(authorize_request(state, request));
   if (request.method() != "GET" && !is_recovery_request(request)) co_return co_await handle_command(state, request);
   wire::ApiResponse response;
   if (request.path().starts_with("/v1/volumes")) co_await wait_for_first_usages(state);

@@ -79,6 +79,11 @@ Task<Reply> call_leader(Runtime& runtime, ControllerClient& controller, wire::Ap
                         ClientProbe is_client_waiting) {
   if (request.method() == "GET") co_return co_await fetch_pages(runtime, controller, std::move(request));
   request.set_request_id(runtime.generate_random());
+  if (request.path() == "/v1/tokens") {
+    Secret secret{};
+    runtime.fill_secure_random(secret);
+    request.set_random_secret(secret.data(), secret.size());
+  }
   const TimePoint deadline = runtime.now() + (may_need_takeover(request) ? kTakeoverTimeout : kLeaderSearchTimeout);
   // A recovery cannot be bound, because it is for a leader without a usable state.
   if (is_recovery_request(request)) {

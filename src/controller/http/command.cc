@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "controller/http/access_api.h"
 #include "protocol/control_epoch.h"
 #include "protocol/volume_name.h"
 
@@ -145,6 +146,7 @@ Result<std::string> Command::renew_binding() {
 std::vector<std::string> Command::list_object_keys() const {
   using Scope = CommandRoute::Scope;
   std::vector<std::string> keys;
+  if (route_.pattern.starts_with("/v1/tokens")) return {"token/" + get_name_field(body_).value_or(parameters_.name)};
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));
@@ -219,8 +221,10 @@ Result<Json> Command::apply_deletion(absl::FunctionRef<Result<Json>()> change) {
 Result<> Command::apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step) {
   RETURN_IF_ERROR(check_binding());
   const std::vector<std::string> keys = list_object_keys();
+  stored::AuditEntry audit_entry = make_audit_entry(state_, *this);
   return state_.store.stage_together([&]() -> Result<> {
     ASSIGN_OR_RETURN(std::string reply_json, change());
+    state_.audit_log.add_entry(std::move(audit_entry));
     if (request_.request_id() != 0) state_.command_log.add_id(get_step_id(step), std::move(reply_json));
     if (is_bound()) state_.command_order.record_change(keys, binding_.sequence(), state_.runtime.now());
     return {};

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
+#include "controller/http/access_api.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/fence_api.h"
 #include "controller/http/limits_api.h"
@@ -101,6 +102,8 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"POST", "/v1/placement/rebalance", {}, kMembership, handle_placement_rebalance_request},
       {"POST", "/v1/upgrade/finalize", {}, kNone, handle_upgrade_finalization},
       {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
+      {"POST", "/v1/tokens", {"name", "role"}, kNone, handle_token_creation},
+      {"DELETE", "/v1/tokens/NAME", {}, kNone, handle_token_revocation},
   };
   return routes;
 }
