@@ -158,10 +158,7 @@ Result<> RepairLoop::rebuild_fragment(const Buffer& helper_blocks) {
   ASSIGN_OR_RETURN(const StoredFragments outputs, get_codec(Code::kClay).decode_blocks(stream_.plan, inputs));
   const size_t offset =
       round_up(source_bytes_, kBlockBytes) + rebuilt_count_++ % fragment_slot_count_ * kFragmentSlotBytes;
-  if (protection_ == Protection::kTargetMac) {
-    const size_t half_bytes = outputs[0].size() / 2;  // A whole fragment exceeds a record.
-    for (const size_t begin : {size_t{0}, half_bytes}) sender_.authenticate({outputs[0].slice(begin, half_bytes)});
-  }
+  if (protection_ == Protection::kTargetMac) sender_.authenticate({outputs[0]});
   const size_t size_bytes = outputs[0].size() / kBlockBytes * kBlockBytes;
   return check_transfer(::pwrite(file_.get(), outputs[0].data(), size_bytes, static_cast<off_t>(offset)), size_bytes,
                         "write");

@@ -94,7 +94,7 @@ Buffer RecordLayer::authenticate(const BufferChain& content) {
   header[0] = kIntegrityOnlyType;
   boost::endian::store_big_u32(header + 1, size);
   send_key_.start_gmac();
-  for (const Buffer& part : content) send_key_.extend_gmac(part.span());
+  send_key_.extend_gmac_with_prefetch(content);
   const uint8_t* end = std::ranges::copy(send_key_.finish_gmac(), header + kHeaderBytes).out;
   return output.slice(0, end - output.data());
 }

@@ -36,7 +36,8 @@ class RecordLayer {
   static constexpr size_t kMaxContentBytes = 16 * kKiB;
   static constexpr size_t kOverheadBytes = kHeaderBytes + sizeof(TlsContentType) + TrafficKey::kTagBytes;
   static constexpr size_t kMaxRecordBytes = kMaxContentBytes + kOverheadBytes;
-  static constexpr size_t kMaxUnencryptedBytes = 272 * kKiB;
+  // A whole fragment fits, because each further record costs its receiver two system calls.
+  static constexpr size_t kMaxUnencryptedBytes = 528 * kKiB;
   // The header and the tag of an integrity-only record, which precede its content.
   using IntegrityPrefix = std::array<uint8_t, kHeaderBytes + TrafficKey::kTagBytes>;
 

@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kSendStepBytes = 16 * RecordLayer::kMaxContentBytes;
 // The last step may have one more record, so that the headers and checksums of a payload need no step of their own.
 constexpr size_t kMaxSendStepBytes = kSendStepBytes + RecordLayer::kMaxContentBytes;
-static_assert(kMaxSendStepBytes <= RecordLayer::kMaxUnencryptedBytes);
 // More than the headers and tags of the records of one step.
 constexpr size_t kInputOverheadBytes = kKiB;
 constexpr size_t kMinInputBytes = kBlockBytes + kInputOverheadBytes;
@@ -26,6 +25,11 @@ constexpr size_t kMaxUnsentRecordCount = 256;
 // OpenSSL treats a pre-shared key as a session. A server that verifies peers needs a context for it, and a client fails
 // if it has one.
 constexpr std::string_view kSessionContext = "strew";
+
+size_t choose_step_bytes(size_t remaining_bytes, bool is_ciphertext) {
+  if (is_ciphertext) return std::min(remaining_bytes, RecordLayer::kMaxUnencryptedBytes);
+  return remaining_bytes <= kMaxSendStepBytes ? remaining_bytes : kSendStepBytes;
+}
 
 std::string get_common_name(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
@@ -265,7 +269,7 @@ Task<Result<>> TlsSocket::send_with_ciphertext(BufferChain data, CiphertextRange
     if (failure_ && failure_->code != ErrorCode::kClosed) co_return std::unexpected(*failure_);
     const bool is_ciphertext = range != ranges.end() && offset >= range->offset;
     const size_t end = range == ranges.end() ? total_bytes : range->offset + (is_ciphertext ? range->size_bytes : 0);
-    const size_t size = end - offset <= kMaxSendStepBytes ? end - offset : kSendStepBytes;
+    const size_t size = choose_step_bytes(end - offset, is_ciphertext);
     CO_RETURN_IF_ERROR(append_records(input, size, is_ciphertext));
     offset += size;
     if (is_ciphertext && offset == end) ++range;

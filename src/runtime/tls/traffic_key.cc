@@ -10,6 +10,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kKeyBytes = 16;
+constexpr size_t kLineBytes = 64;
 
 // Only its table of functions is used, so threads can share it. It is null on an unsupported processor.
 const IMB_MGR* get_manager() {
@@ -39,7 +40,6 @@ void apply_with_prefetch(Bytes input, uint8_t* output, auto apply_cipher) {
   constexpr size_t kStepBytes = 1536;  // Two iterations of the widest kernel.
   constexpr size_t kDistanceBytes = 2 * kStepBytes;
   constexpr size_t kMinPrefetchedBytes = 4 * kStepBytes;
-  constexpr size_t kLineBytes = 64;
   if (input.size() < kMinPrefetchedBytes) return apply_cipher(input, output);
   for (size_t offset = 0; offset < input.size(); offset += kStepBytes) {
     const Bytes step = input.subspan(offset, std::min(kStepBytes, input.size() - offset));
@@ -127,6 +127,33 @@ void TrafficKey::start_gmac() {
 
 void TrafficKey::extend_gmac(Bytes bytes) {
   IMB_AES128_GMAC_UPDATE(get_manager(), &state_->key, &state_->record, bytes.data(), bytes.size());
+}
+
+// The parts of a Clay repair's read can be as short as 8 KiB, so the prefetches run ahead into the next one.
+void TrafficKey::extend_gmac_with_prefetch(const BufferChain& parts) {
+  constexpr size_t kStepBytes = 3072;  // Four iterations of the widest kernel.
+  const auto* next_part = parts.begin();
+  size_t next_offset = 0;
+  const auto prefetch_bytes = [&](size_t size) {
+    while (size > 0 && next_part != parts.end()) {
+      const size_t end_offset = std::min(next_offset + size, next_part->size());
+      size -= end_offset - next_offset;
+      for (; next_offset < end_offset; next_offset += kLineBytes) {
+        __builtin_prefetch(next_part->data() + next_offset, 0, 2);
+      }
+      if (next_offset < next_part->size()) break;
+      ++next_part;
+      next_offset = 0;
+    }
+  };
+  prefetch_bytes(2 * kStepBytes);
+  for (const Buffer& part : parts) {
+    for (size_t offset = 0; offset < part.size(); offset += kStepBytes) {
+      const Bytes step = part.span().subspan(offset, std::min(kStepBytes, part.size() - offset));
+      prefetch_bytes(step.size());
+      extend_gmac(step);
+    }
+  }
 }
 
 TrafficKey::Tag TrafficKey::finish_gmac() {

@@ -39,6 +39,8 @@ class TrafficKey {
   // AES-GCM with all bytes as associated data. It takes the next nonce like any other record.
   void start_gmac();
   void extend_gmac(Bytes bytes);
+  // For bytes that are in no cache.
+  void extend_gmac_with_prefetch(const BufferChain& parts);
   Tag finish_gmac();
 
  private:
