@@ -50,6 +50,30 @@ A kernel of our own with 512-bit VAES might halve the cost, and was not built: i
 
 **A wrong guess:** a GMAC was expected to cost a quarter of GCM. On Zen 5 the carry-less multiplication is the limit, so it costs half.
 
+## In a node
+
+`bench.single_node --cores 2 --unthrottled --connections 16 --iops 20` with 2 bulk threads on 4 shared cores. Totals could not separate the designs: on tmpfs they
+gave 1.3 to 1.9 s/GB in 9 runs with a GMAC, and 1.4 to 2.3 in 6 with encryption. So these are shares of the node's perf samples, in percent, from two runs each:
+
+| | Encrypted, tmpfs | **Authenticated**, tmpfs | Encrypted, `O_DIRECT` | **Authenticated**, `O_DIRECT` | The bare loop, tmpfs |
+|---|---|---|---|---|---|
+| Cipher and GMAC | 14, 15 | 7, 8 | 11, 11 | 5, 5 | 12 |
+| Decode and CRC | 6, 7 | 7, 7 | 5, 5 | 5, 4 | 10 |
+| Reads and writes of tmpfs | 24, 23 | 27, 27 | | | 44 |
+| io_uring, with the disk operations and the sleeps | 3, 3 | 4, 3 | 38, 38 | 42, 43 | |
+| TCP, with its copies | 25, 23 | 26, 25 | 16, 17 | 18, 17 | 27 |
+| General code, with no symbol above 1 | 23, 24 | 24, 25 | 26, 26 | 27, 27 | 2 |
+
+So skipping the cipher gains about 7% of a node on tmpfs, and 6% on files. It stays the default because it also takes the cipher off the gateway's large transfers.
+The two `O_DIRECT` totals were no better with it (2.8 and 3.0 s/GB against 2.8 and 2.5), at lower rates of a shared disk, with more sleeps per byte. That needs an idle machine.
+
+- **Prefetching** took the GMAC of cold blocks from 0.07 to 0.13 s/GB to 0.06, and its share in the node from 9 or 11 to 7 or 8. The parts of a read can be 8 KiB, so it runs ahead into the next part.
+- **Records of 528 KiB instead of 272** save two receives for each fragment. The count varied too much to show it.
+- **Link pieces forced to 540 KiB** gained nothing. The windows were mostly of several MiB already.
+
+**The target of half the cost is missed.** The node takes 1.75 times the bare loop (1.40 against 0.80 s/GB, in the quietest minutes). The cipher was only a seventh of it.
+The gap is the work for each request and each chunk: 13 sends, 18 receives and 56 disk operations per MB, and code that the passes evict from the caches in between.
+
 ## Details
 
 - **A key's ID is its fingerprint,** and is in every stored block under the block's CRC. XTS cannot notice a wrong key, but a wrong key has another ID, so it is the same case as a missing one.
