@@ -35,7 +35,10 @@ struct ControllerSettings {
   // How often the disks' generations and repair counters are recorded.
   Duration progress_interval = 3s;
 
+  // A silent gateway whose renewals the nodes do not report either is taken over after gateway_timeout, or after
+  // takeover_timeout if one of its volumes is being looked up.
   Duration gateway_timeout = 4s;
+  Duration takeover_timeout = 2s;
   // A volume that has a root and stays detached this long is offered to a gateway, for GC and sweep.
   Duration detached_volume_timeout = 10s;
   // How long a deleted volume can be restored. With 0, every deletion is permanent.

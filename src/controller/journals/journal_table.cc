@@ -23,14 +23,10 @@ constexpr size_t kMaxTextBytes = 1024;
 // A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
 constexpr Duration kRecentPeriod = 1500ms;
 constexpr size_t kMaxAssignmentsPerTick = 64;  // Each examines all journals.
-// Gateways that a term has not heard from are awaited while others keep returning. The more are missing, the longer
-// the gap between two returns may be.
-constexpr Duration kRestartGapPerGateway = 250ms;
-constexpr Duration kMaxRestartGap = 30s;
-// The last gateways of a large restart are alive, but wait for the view or back off from the busy leader.
-constexpr Duration kRestartGapPerReturnedGateway = 5ms;
-constexpr Duration kMaxRestartGapForReturnedGateways = 5s;
-constexpr Duration kMaxRestartPeriod = 300s;
+// A journal that no client waits for goes only to a recoverer with fewer takeovers in progress. One that has lasted
+// kStuckRecoveryPeriod no longer counts.
+constexpr size_t kMaxRecoveriesInProgress = 8;
+constexpr Duration kStuckRecoveryPeriod = 30s;
 
 Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t caller) {
   const bool is_attach = move.from_journal() == 0 && move.to_journal() == caller;
@@ -55,8 +51,13 @@ bool narrow_end(wire::JournalRecord& record, const wire::DecideJournalRequest& r
   if (record.state() == wire::JOURNAL_DECIDED) {
     kept_end = std::clamp(kept_end, record.end_sequence() - record.undecided_count(), record.end_sequence());
     end = std::clamp(end, kept_end, record.end_sequence());
-    if (end - kept_end == record.undecided_count()) return false;
   }
+  const uint64_t min_end = std::min(request.min_end_sequence(), end);
+  if (record.state() == wire::JOURNAL_DECIDED && end - kept_end == record.undecided_count() &&
+      min_end == record.min_end_sequence()) {
+    return false;
+  }
+  record.set_min_end_sequence(min_end);
   record.set_state(wire::JOURNAL_DECIDED);
   record.set_end_sequence(end);
   record.set_undecided_count(end - kept_end);
@@ -102,33 +103,66 @@ Task<Result<>> JournalTable::load() {
 }
 
 void JournalTable::tick() {
-  const bool awaits_restarts = are_gateways_restarting();
+  update_absences();
   size_t assignment_count = 0;
+  bool are_recoverers_busy = false;
   for (auto& [id, journal] : journals_) {
     if (journal.is_open()) {
-      if (is_gateway_up(journal) || (awaits_restarts && !journal.report) || !has_lost_lease(journal)) continue;
+      if (!is_takeover_due(journal)) continue;
     } else {
       const Journal* recoverer = find_journal(JournalId{journal.record.recoverer()});
       if (recoverer != nullptr && recoverer->record.state() != wire::JOURNAL_DECIDED) continue;
     }
+    const bool is_limited = journal.is_open() && !has_waiting_client(journal);
+    if (is_limited && are_recoverers_busy) continue;
     const Journal* successor = choose_recoverer();
     if (successor == nullptr) break;
+    if (is_limited && count_recoveries_in_progress(*successor) >= kMaxRecoveriesInProgress) {
+      runtime_.count_event("controller.takeover_deferred");
+      are_recoverers_busy = true;
+      continue;
+    }
     assign_recoverer(journal, *successor);
     if (++assignment_count == kMaxAssignmentsPerTick) break;
   }
   for (const JournalId id : std::set(closed_journals_)) delete_if_finished(id);
 }
 
-// After a power loss, the first gateways to return would otherwise take over the volumes of all the others.
-bool JournalTable::are_gateways_restarting() const {
-  const Duration observed_time = detector_.get_observed_time();
-  if (observed_time > kMaxRestartPeriod) return false;
-  const ptrdiff_t missing_count = std::ranges::count_if(
-      journals_, [](const auto& entry) { return entry.second.is_open() && !entry.second.report; });
-  const Duration max_gap =
-      kRestartGapPerGateway * missing_count +
-      std::min(kRestartGapPerReturnedGateway * returned_gateway_count_, kMaxRestartGapForReturnedGateways);
-  return observed_time - last_restart_at_ < std::min(max_gap, kMaxRestartGap);
+void JournalTable::update_absences() {
+  AbsenceTracker::Counts counts;
+  std::set<std::string_view> silent_names;  // Without the suffix of a thread.
+  for (const auto& [id, journal] : journals_) {
+    if (!journal.is_open()) continue;
+    counts.has_recoverer |= can_recover(journal);
+    if (!journal.report) {
+      ++counts.unreported_journal_count;
+    } else if (get_silence(journal) >= settings_.takeover_timeout && has_lost_lease(journal)) {
+      const std::string_view name = journal.record.gateway_name();
+      silent_names.insert(name.substr(0, name.find('/')));
+    }
+  }
+  counts.silent_gateway_count = std::ssize(silent_names);
+  absences_.update_counts(detector_.get_observed_time(), counts);
+}
+
+// A takeover ends the connections of a gateway that is only slow, so it starts early only for a client elsewhere.
+bool JournalTable::is_takeover_due(const Journal& journal) const {
+  if (journal.report && has_waiting_client(journal)) {
+    return get_silence(journal) >= settings_.takeover_timeout && has_lost_lease(journal);
+  }
+  return !is_gateway_up(journal) && !absences_.is_awaited(detector_.get_observed_time(), journal.report.has_value()) &&
+         has_lost_lease(journal);
+}
+
+bool JournalTable::has_waiting_client(const Journal& journal) const {
+  return journal.located_at && detector_.get_observed_time() - *journal.located_at <= kRecentPeriod;
+}
+
+size_t JournalTable::count_recoveries_in_progress(const Journal& recoverer) const {
+  return std::ranges::count_if(list_recovered_journals(recoverer.get_id()), [&](JournalId id) {
+    return catalog_.has_volumes(id) &&
+           detector_.get_observed_time() - journals_.at(id).assigned_at < kStuckRecoveryPeriod;
+  });
 }
 
 Result<> JournalTable::start_takeover(JournalId id) {
@@ -189,10 +223,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   if (gateways_.erase(former_name) > 0) store_.stage_erase(kGatewayPrefix + former_name);
   runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
   if (predecessor != nullptr) {
-    if (!predecessor->report) {
-      last_restart_at_ = detector_.get_observed_time();
-      ++returned_gateway_count_;
-    }
+    absences_.record_return(detector_.get_observed_time(), predecessor->report.has_value());
     assign_recoverer(*predecessor, journal, std::move(group));
   } else {
     store_.stage(std::move(group));
@@ -239,6 +270,7 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
     deleted.set_recoverer(request.caller_journal());
     deleted.set_end_sequence(request.end_sequence());
     deleted.set_undecided_count(request.undecided_count());
+    deleted.set_min_end_sequence(request.min_end_sequence());
     deleted.set_allows_old_data(true);  // Its lanes are retired, so the caller finds no slice.
     return deleted;
   }
@@ -247,6 +279,7 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
     return make_error(ErrorCode::kFenced, "journal {} is not the recoverer of journal {}", caller->get_id(), id);
   }
   Journal& journal = journals_.at(id);
+  if (request.min_end_sequence() < journal.record.min_end_sequence()) return journal.record;
   const bool is_newly_blocked = request.needs_operator() && !journal.record.needs_operator();
   if (!narrow_end(journal.record, request) && !is_newly_blocked) return journal.record;
   if (is_newly_blocked) {
@@ -276,6 +309,9 @@ Result<wire::JournalRecord> JournalTable::decide_journal(const wire::DecideJourn
 
 Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wire::GatewayHeartbeatRequest request) {
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
+  if (journal->report && get_silence(*journal) >= settings_.takeover_timeout) {
+    absences_.record_return(detector_.get_observed_time(), /*has_reported=*/true);
+  }
   journal->heartbeat_at = detector_.get_observed_time();
   const bool has_written =
       journal->report && request.io_totals().writes().size_bytes() > journal->report->io_totals().writes().size_bytes();
@@ -339,7 +375,7 @@ Result<wire::MoveVolumesResponse> JournalTable::move_volumes(const wire::MoveVol
   return response;
 }
 
-Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::LocateVolumeRequest& request) const {
+Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::LocateVolumeRequest& request) {
   const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{request.volume()});
   if (request.volume() == 0) {
     ASSIGN_OR_RETURN(volume, catalog_.find_volume(request.name()));
@@ -351,6 +387,7 @@ Result<wire::LocateVolumeResponse> JournalTable::locate_volume(const wire::Locat
   response.set_is_deletion_pending(volume->pending_deletion_count > 0);
   if (const Journal* serving = find_serving_journal(JournalId{volume->get_record().journal()})) {
     response.set_serving_address(serving->record.address());
+    journals_.at(serving->get_id()).located_at = detector_.get_observed_time();
   }
   return response;
 }
@@ -424,7 +461,7 @@ const JournalTable::Journal* JournalTable::find_serving_journal(JournalId id) co
 }
 
 bool JournalTable::is_gateway_up(const Journal& journal) const {
-  return journal.is_open() && detector_.get_observed_time() - journal.heartbeat_at < settings_.gateway_timeout;
+  return journal.is_open() && get_silence(journal) < settings_.gateway_timeout;
 }
 
 const JournalTable::Journal* JournalTable::find_journal(JournalId id) const {
@@ -478,17 +515,20 @@ bool JournalTable::has_lost_lease(const Journal& journal) const {
   });
 }
 
-// Prefers a gateway that can write, and then one with few recoveries.
+bool JournalTable::can_recover(const Journal& journal) const {
+  return is_gateway_up(journal) && journal.report && get_silence(journal) <= kRecentPeriod;
+}
+
+// Prefers a gateway that can write, and then one with few recoveries now, and then in this term.
 const JournalTable::Journal* JournalTable::choose_recoverer() const {
   std::map<uint64_t, size_t> recovery_counts;
   for (const JournalId id : closed_journals_) ++recovery_counts[journals_.at(id).record.recoverer()];
   const auto get_cost = [&](const Journal& journal) {
-    return std::pair(!journal.report->is_writable(), recovery_counts[journal.record.id()]);
+    return std::tuple(!journal.report->is_writable(), recovery_counts[journal.record.id()], journal.takeover_count);
   };
   const Journal* best = nullptr;
   for (const auto& [id, journal] : journals_) {
-    if (!is_gateway_up(journal) || !journal.report) continue;
-    if (detector_.get_observed_time() - journal.heartbeat_at > kRecentPeriod) continue;
+    if (!can_recover(journal)) continue;
     if (best == nullptr || get_cost(journal) < get_cost(*best)) best = &journal;
   }
   return best;
@@ -502,6 +542,9 @@ void JournalTable::assign_recoverer(Journal& journal, const Journal& recoverer, 
   if (journal.is_open()) journal.record.set_state(wire::JOURNAL_RECOVERING);
   journals_by_recoverer_.erase({JournalId{journal.record.recoverer()}, journal.get_id()});
   journal.record.set_recoverer(recoverer.record.id());
+  journal.assigned_at = detector_.get_observed_time();
+  if (journal.record.gateway_name() != recoverer.record.gateway_name())
+    ++journals_.at(recoverer.get_id()).takeover_count;
   index_closed_journal(journal);
   save_journal(journal, std::move(group));
 }

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/journals/absence_tracker.h"
 #include "controller/journals/client_table.h"
 #include "controller/journals/lane_allocator.h"
 #include "controller/membership/failure_detector.h"
@@ -29,6 +30,9 @@ class JournalTable {
     ClientTable clients;
     Duration heartbeat_at{};
     std::optional<Duration> writable_at;  // It last reported that it can write, or that a client write has succeeded.
+    std::optional<Duration> located_at;   // A lookup of a volume has last returned its gateway.
+    Duration assigned_at{};               // Its recoverer.
+    uint64_t takeover_count = 0;          // Of other gateways' journals by this one.
 
     JournalId get_id() const { return JournalId{record.id()}; }
     bool is_open() const { return record.state() == wire::JOURNAL_OPEN; }
@@ -48,7 +52,7 @@ class JournalTable {
   Result<wire::JournalRecord> decide_journal(const wire::DecideJournalRequest& request);
   Result<wire::GatewayHeartbeatResponse> apply_gateway_heartbeat(wire::GatewayHeartbeatRequest request);
   Result<wire::MoveVolumesResponse> move_volumes(const wire::MoveVolumesRequest& request);
-  Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request) const;
+  Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request);
   // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
   void apply_node_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
   void clear_possible_losses();
@@ -81,7 +85,12 @@ class JournalTable {
 
   const Journal* find_journal(JournalId id) const;
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
-  bool are_gateways_restarting() const;
+  Duration get_silence(const Journal& journal) const { return detector_.get_observed_time() - journal.heartbeat_at; }
+  void update_absences();
+  bool is_takeover_due(const Journal& journal) const;
+  bool has_waiting_client(const Journal& journal) const;
+  bool can_recover(const Journal& journal) const;
+  size_t count_recoveries_in_progress(const Journal& recoverer) const;
   bool reports_renewal(MachineId machine, JournalId journal) const;
   const Journal* choose_recoverer() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
@@ -101,8 +110,7 @@ class JournalTable {
   const FailureDetector& detector_;
   VolumeCatalog& catalog_;
   LaneAllocator lanes_;
-  Duration last_restart_at_{};                  // Of a gateway that had not reported in this term.
-  int64_t returned_gateway_count_ = 0;          // The number of such restarts.
+  AbsenceTracker absences_;
   std::map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;

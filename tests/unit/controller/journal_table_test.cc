@@ -40,6 +40,24 @@ class JournalTableTest : public ControllerTest {
     return ids;
   }
 
+  void look_up_volume_for(const std::string& name, Duration duration) {
+    wire::LocateVolumeRequest request;
+    request.set_name(name);
+    for (const Duration end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
+      ASSERT_TRUE(call(kLocateVolume, request));
+      simulator.run_for(100ms);
+    }
+  }
+
+  // Starts gateways g0, g1 and so on with a volume each, and kills them together.
+  void kill_owners(size_t gateway_count) {
+    std::vector<SimulatedProcess*> processes;
+    for (size_t index = 0; index < gateway_count; ++index)
+      processes.push_back(&*start_owner(fmt::format("g{}", index)).process);
+    simulator.run_for(1s);
+    for (SimulatedProcess* process : processes) process->cut_power();
+  }
+
   std::set<uint64_t> get_live_lanes() {
     simulator.run_for(1s);
     std::set<uint64_t> lanes;
@@ -163,6 +181,27 @@ TEST_F(JournalTableTest, RangeOfUndecidedBatchesOnlyNarrows) {
   EXPECT_THAT(record_range(8, 8), ElementsAre(6, 6));
 }
 
+TEST_F(JournalTableTest, DecisionThatIgnoresTheMinimumEndChangesNothing) {
+  start_owner("g0");
+  start_gateway("g0");
+  const auto record_bounds = [&](uint64_t kept_end, uint64_t min_end, uint64_t end_sequence) {
+    wire::DecideJournalRequest request;
+    request.set_journal(1);
+    request.set_caller_journal(2);
+    request.set_end_sequence(end_sequence);
+    request.set_undecided_count(end_sequence - kept_end);
+    request.set_min_end_sequence(min_end);
+    const wire::JournalRecord record = call(kDecideJournal, request).value();
+    return std::vector{record.end_sequence() - record.undecided_count(), record.min_end_sequence(),
+                       record.end_sequence()};
+  };
+  EXPECT_THAT(record_bounds(5, 0, 9), ElementsAre(5, 0, 9));
+  EXPECT_THAT(record_bounds(5, 7, 9), ElementsAre(5, 7, 9));
+  restart_controllers();
+  EXPECT_THAT(record_bounds(6, 0, 6), ElementsAre(5, 7, 9));
+  EXPECT_THAT(record_bounds(5, 12, 12), ElementsAre(5, 9, 9));
+}
+
 TEST_F(JournalTableTest, ReopenedDiskLearnsItsFencesOnlyFromAConfirmedLeader) {
   start_owner("g0");
   start_gateway("g0");
@@ -184,6 +223,39 @@ TEST_F(JournalTableTest, SilentGatewayIsTakenOverAfterFourSeconds) {
   request.set_name("g0");
   EXPECT_EQ(call(kLocateVolume, request).value().serving_address(), "g1:1");
   EXPECT_FALSE(get_json("/v1/gateways").at(0).at("is_up"));
+}
+
+TEST_F(JournalTableTest, LookupOfAVolumeStartsItsTakeoverAfterTwoSeconds) {
+  const ScriptedGateway& survivor = start_gateway("survivor");
+  kill_owners(20);
+  look_up_volume_for("g0", 1500ms);
+  EXPECT_THAT(get_recoveries(survivor), IsEmpty());
+  look_up_volume_for("g0", 1s);
+  EXPECT_THAT(get_recoveries(survivor), ElementsAre(2));
+}
+
+TEST_F(JournalTableTest, GatewaysThatDieTogetherAndReturnOneByOneGetTheirOwnJournals) {
+  constexpr size_t kGatewayCount = 40;
+  kill_owners(kGatewayCount);
+  simulator.run_for(400s);
+  for (size_t index = 0; index < kGatewayCount; ++index) {
+    const ScriptedGateway& gateway = start_gateway(fmt::format("g{}", index));
+    simulator.run_for(200ms);
+    ASSERT_THAT(get_recoveries(gateway), ElementsAre(index + 1));
+  }
+}
+
+TEST_F(JournalTableTest, RecovererGetsEightJournalsAtATimeUnlessAClientWaits) {
+  const ScriptedGateway& survivor = start_gateway("survivor");
+  kill_owners(20);
+  simulator.run_for(6s);
+  EXPECT_THAT(get_recoveries(survivor), IsEmpty());
+  simulator.run_for(10s);
+  EXPECT_EQ(get_recoveries(survivor).size(), 8);
+  look_up_volume_for("g19", 500ms);
+  EXPECT_EQ(get_recoveries(survivor).size(), 9);
+  simulator.run_for(60s);  // No takeover ends.
+  EXPECT_EQ(get_recoveries(survivor).size(), 20);
 }
 
 TEST_F(JournalTableTest, SilentGatewayIsTakenOverOnlyOnceTooFewNodesRenewItsLease) {
