@@ -12,4 +12,5 @@ My first test stalled the streams with a packet limit, and failed: the RPC clien
 **Cost.** A slow disk delays the whole takeover while a batch depends on it, and a hung one does for 20 s. **Test:** `SlowPagesLeaveNoBatchUndecided`.
 
 An independent test measured that cost: with an undecided batch and one hung disk, no block was served for 24 s, against 9 s before this fix. A node now refuses a page while its
-device is hung, which gives 8.9 s in `test_hung_disk_delays_an_undecided_takeover.py`. A hang that the node has not detected when the request arrives still costs 20 s.
+device is hung, which gives 8.9 s in `test_hung_disk_delays_an_undecided_takeover.py`. A hang that the node had not detected when the request arrived still cost 20 s.
+That test met the case once takeovers began after 2 s, so the node now also ends a request in progress.

@@ -12,6 +12,7 @@ constexpr LaneId kAllLanes{UINT64_MAX};
 constexpr size_t kMaxLaneCount = 2 * kMaxLiveLanes;
 constexpr uint64_t kMaxPageBytes = 2 * kMiB;
 constexpr Duration kReclaimDelay = 100ms;
+constexpr Duration kHangPollInterval = 250ms;
 constexpr Duration kMinScrubInterval = 5s;
 constexpr Duration kScrubTimePerSector = 50ms;
 
@@ -214,14 +215,32 @@ Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRe
 }
 
 Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::RecoverLaneRequest& request) {
-  const LaneId id{request.target().lane()};
-  fence_lane(id);
+  fence_lane(LaneId{request.target().lane()});
   if (io_.get_scheduler().is_hung()) co_return make_error(ErrorCode::kBusy, "the device is hung");
+  struct PageRead {
+    Result<Message<wire::RecoverLaneResponse>> page;
+    Event has_ended;
+  };
+  const auto read = std::make_shared<PageRead>();
+  scope_.spawn([this, read, request]() -> Task<> {
+    read->page = co_await read_page(request);
+    read->has_ended.set();
+  });
+  // A takeover waits for a page that is neither delivered nor refused, and this read may be the first to meet a hang.
+  while (!io_.get_scheduler().is_hung() && !read->has_ended.is_set()) {
+    co_await read->has_ended.wait(io_.get_runtime().now() + kHangPollInterval);
+  }
+  if (!read->has_ended.is_set()) co_return make_error(ErrorCode::kBusy, "the device is hung");
+  co_return std::move(read->page);
+}
+
+Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::read_page(const wire::RecoverLaneRequest& request) {
+  const LaneId id{request.target().lane()};
   CO_RETURN_IF_ERROR(co_await log_.flush());
 
   const Semaphore::Permit lock = co_await segment_mutex_.acquire();
   Message<wire::RecoverLaneResponse> response;
-  SliceList page = list_page(id, request.first_sequence(), response.body);
+  SliceList page = list_page(request, response.body);
   CO_ASSIGN_OR_RETURN(const auto slices, co_await read_slices(std::move(page), wire::TRAFFIC_CLIENT));
   for (const auto& [key, content] : slices) {
     response.body.add_sequences(key.sequence);
@@ -243,7 +262,10 @@ void LaneStore::fence_lane(LaneId id) {
   }
 }
 
-LaneStore::SliceList LaneStore::list_page(LaneId id, uint64_t first_sequence, wire::RecoverLaneResponse& response) {
+LaneStore::SliceList LaneStore::list_page(const wire::RecoverLaneRequest& request,
+                                          wire::RecoverLaneResponse& response) {
+  const LaneId id{request.target().lane()};
+  const int64_t max_count = request.is_single_slice() ? 1 : settings_.max_listing_count;
   const MutexLock lock(mutex_);
   SliceList page;
   const Lane* lane = find_lane(id);
@@ -252,9 +274,8 @@ LaneStore::SliceList LaneStore::list_page(LaneId id, uint64_t first_sequence, wi
   response.set_truncation(lane->record.truncation);
   if (lane->first_sequence_since_open) response.set_first_sequence_since_open(*lane->first_sequence_since_open);
   uint64_t page_bytes = 0;
-  auto slice = lane->slices.lower_bound(first_sequence);
-  for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < settings_.max_listing_count;
-       ++slice) {
+  auto slice = lane->slices.lower_bound(request.first_sequence());
+  for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < max_count; ++slice) {
     page.emplace_back(SliceKey{id, slice->first}, slice->second);
     page_bytes += slice->second.size_bytes;
   }

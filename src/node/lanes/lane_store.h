@@ -84,7 +84,7 @@ class LaneStore {
   SliceState get_slice_state(SliceKey key) const;
   Task<Result<>> sync_truncation(LaneId id);
   void fence_lane(LaneId id);
-  SliceList list_page(LaneId id, uint64_t first_sequence, wire::RecoverLaneResponse& response);
+  SliceList list_page(const wire::RecoverLaneRequest& request, wire::RecoverLaneResponse& response);
   void report_completeness(LaneId id, wire::RecoverLaneResponse& response);
   void index_slice(SliceKey key, SliceLocation location);
   void drop_corrupt_slice(SliceKey key);
@@ -96,6 +96,7 @@ class LaneStore {
   std::optional<uint64_t> choose_segment_to_compact() const;
 
   void signal_garbage();
+  Task<Result<Message<wire::RecoverLaneResponse>>> read_page(const wire::RecoverLaneRequest& request);
   Task<Result<std::vector<std::pair<SliceKey, Buffer>>>> read_slices(SliceList slices,
                                                                      wire::TrafficClass traffic_class);
   Task<Result<>> reclaim_space();
