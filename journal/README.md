@@ -15,6 +15,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A repair task's result is counted](design/repair-completion.md)
 - [A status that agrees with clients](design/status.md)
 - [An upgraded cluster ends without plaintext](design/plaintext-migration.md)
+- [A takeover reads payloads on demand, and serves without a write quorum](design/on-demand-takeover.md)
 - [Back-pressure](design/back-pressure.md)
 - [Background pieces are paced below a link's measured capacity](design/link-pacing.md)
 - [Checking what is decoded](design/end-to-end-checksums.md)
@@ -250,7 +251,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Status reported damage that did not exist](bugs/false-alarms-in-status.md)
 - [Status stated assumptions as facts](bugs/status-stated-assumptions-as-facts.md)
 - [Stripes that lacked 2 fragments finished after most that lacked 1](bugs/urgent-ranges-finished-late.md)
-- [Takeovers exceeded the gateway's memory](bugs/takeovers-exceeded-gateway-memory.md)
+- [Takeovers exceeded the gateway's memory](bugs/takeovers-exceeded-gateway-memory.md). **Superseded** by [on-demand-takeover](design/on-demand-takeover.md)
 - [The acceptance check missed a short rebalance](bugs/acceptance-check-missed-a-short-rebalance.md)
 - [The bill left out what a snapshot holds](bugs/snapshot-usage-by-block.md)
 - [The check of a restarted disk ignored the fragment index](bugs/restart-check-ignored-the-fragment-index.md)
@@ -273,4 +274,4 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Volumes never left a silent owner that could not write](bugs/silent-unwritable-owner.md)
 - [Volumes stayed with a recoverer that could not adopt them](bugs/volumes-stayed-with-a-stuck-recoverer.md)
 - [Waiting requests blocked status and recovery](bugs/blocked-api.md)
-- [Writes after an undecided batch are unreadable without a write quorum (open)](bugs/tentative-writes-need-a-write-quorum.md)
+- [Writes after an undecided batch were unreadable without a write quorum](bugs/tentative-writes-need-a-write-quorum.md). **Fixed** by [on-demand-takeover](design/on-demand-takeover.md)

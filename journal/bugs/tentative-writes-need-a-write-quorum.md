@@ -1,4 +1,6 @@
-# Writes after an undecided batch are unreadable without a write quorum (open)
+# Writes after an undecided batch were unreadable without a write quorum
+
+[The minimum end](../design/on-demand-takeover.md#writes-after-an-undecided-batch) has since fixed this.
 
 **Found by** an independent test of takeovers. With 9 of 12 machines and an undecided write to one volume, an acknowledged write to another gave EIO, and was not listed.
 

@@ -282,8 +282,20 @@ FragmentSet BatchSlices::assemble_data(const Buffer& data) const {
   return missing;
 }
 
+void BatchSlices::release_slices(std::vector<Record> decoded_records) {
+  // A slice would keep the inline data in memory.
+  for (Record& record : decoded_records) {
+    record.payload = record.type == RecordType::kData ? Buffer() : Buffer::copy_from(record.payload.span());
+  }
+  records_ = std::move(decoded_records);
+  is_released_ = true;
+  index_payloads_ = {};
+  bodies_ = {};
+}
+
 std::vector<Record> BatchSlices::decode_stored_records() const {
   STREW_CHECK(indexes_.any());
+  if (is_released_) return records_;
   const size_t body_bytes = std::ranges::max(bodies_, {}, &Buffer::size).size();
   const Buffer data = Buffer::allocate(header_.get_data_count() * body_bytes);
   const FragmentSet missing = assemble_data(data);
@@ -309,6 +321,7 @@ std::vector<Record> BatchSlices::decode_stored_records() const {
 }
 
 Result<std::vector<Record>> BatchSlices::decode_records(const DataKeyRing& keys) const {
+  STREW_CHECK(!is_released_);
   if (header_.key_id == DataKeyId{}) return decode_stored_records();
   ASSIGN_OR_RETURN(const DataKey* key, keys.get_key(header_.key_id));
   std::vector<Record> records = decode_stored_records();

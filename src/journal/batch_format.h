@@ -70,6 +70,10 @@ class BatchSlices {
   std::vector<Record> decode_stored_records() const;
   // The same, with the data records decrypted. Returns kUnavailable if keys lacks the batch's key.
   Result<std::vector<Record>> decode_records(const DataKeyRing& keys) const;
+  // Frees the slices. decode_stored_records then returns its earlier result, which is passed here, without the payloads
+  // of the data records. No slice may be added any more.
+  void release_slices(std::vector<Record> decoded_records);
+  bool is_released() const { return is_released_; }
 
  private:
   // Fills in the data bodies, and returns those that are neither stored nor decoded to what the writer sent.
@@ -78,6 +82,7 @@ class BatchSlices {
 
   uint32_t data_checksum_ = 0;
   bool is_self_contained_ = false;
+  bool is_released_ = false;
   FragmentSet indexes_;
   BatchHeader header_;
   std::vector<Record> records_;

@@ -69,6 +69,11 @@ class BlockSet {
     }
   }
 
+  uint64_t count_blocks() const {
+    uint64_t block_count = 0;
+    for (const auto& [first, end] : ends_) block_count += end - first;
+    return block_count;
+  }
   // Maps the first block of each interval to its end. Intervals neither overlap nor touch.
   const absl::btree_map<uint64_t, uint64_t>& get_intervals() const { return ends_; }
 

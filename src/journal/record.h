@@ -22,7 +22,17 @@ enum class RecordType : uint8_t {
   kRoot = 3,        // Replaces the checkpoint with the payload.
 };
 
+// Where a data record is in a recovered journal.
+struct RecordLocation {
+  auto operator<=>(const RecordLocation&) const = default;
+
+  uint64_t sequence = 0;
+  uint32_t index = 0;  // Among the records of the batch.
+};
+
 struct Record {
+  RecordLocation get_location() const { return {sequence, batch_index}; }
+
   RecordType type = RecordType::kData;
   VolumeId volume{};
   uint32_t epoch = 0;
@@ -33,7 +43,9 @@ struct Record {
   bool is_rewrite = false;
   std::vector<WriteTag> tags;  // Of the client writes that it commits.
   // Only recovery sets the rest.
-  uint64_t sequence = 0;      // Of its batch.
+  uint64_t sequence = 0;  // Of its batch.
+  uint32_t batch_index = 0;
+  bool is_unread = false;     // Its payload is empty, and JournalScanner reads it on demand.
   bool is_lost = false;       // Its payload cannot be restored, and is empty.
   bool is_undecided = false;  // The same, but that may change once more disks answer.
   bool is_tentative = false;  // Its batch may be discarded. No known record was submitted after it was applied.

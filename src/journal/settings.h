@@ -21,6 +21,10 @@ struct JournalSettings {
   uint64_t min_pipelined_batch_bytes = 128 * kKiB;
   // Such batches are also this far apart on average, if all their records are deferrable.
   uint32_t commit_interval_us = 2000;
+  // For the decoded batches of the journals that are being taken over. Others are read again on demand.
+  uint64_t recovery_cache_bytes = 256 * kMiB;
+  // For the memtables of recovered volumes, from the start of their adoption until they are flushed.
+  uint64_t max_adopted_bytes = 512 * kMiB;
   // How long a batch may lack slices before its records are rewritten.
   Duration incomplete_batch_timeout = 10s;
 };

@@ -30,7 +30,8 @@ void JournalTruncator::update_budget() {
   // limit, so the limit grows by twice those memtables, with their headers and padding.
   uint64_t adopted_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
-    if (volume->get_phase() != Volume::Phase::kRecovered || volume->get_needed_sequence() == kRecoveredSequence)
+    if (volume->get_phase() != Volume::Phase::kRecovered || volume->get_needed_sequence() == kRecoveredSequence ||
+        volume->is_memtable_deferred())
       continue;
     adopted_bytes += volume->get_state().get_memtable().size() * kBlockBytes;
   }
@@ -51,7 +52,7 @@ uint64_t JournalTruncator::truncate() {
   uint64_t memtable_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
     watermark = std::min(watermark, volume->get_needed_sequence());
-    memtable_bytes += volume->get_state().get_memtable().size() * kBlockBytes;
+    if (!volume->is_memtable_deferred()) memtable_bytes += volume->get_state().get_memtable().size() * kBlockBytes;
   }
   if (watermark > context_.journal.get_lanes().get_truncation()) {
     context_.journal.truncate(watermark);
@@ -106,7 +107,7 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
   const bool is_idle = volume->is_write_idle(context_.services.runtime.now());
   bool has_failed = false;
   volume->get_bookkeeping().update_memtable_sequence();
-  if (state.get_memtable_sequence() < target.sequence) {
+  if (state.get_memtable_sequence() < target.sequence && !volume->is_memtable_deferred()) {
     const bool should_flush =
         can_write_chunks() && (is_idle || !reserve_carry(state.get_memtable().size() * kBlockBytes, target.sequence));
     if (should_flush) has_failed = !co_await flush_memtable(*volume, target.sequence);

@@ -36,6 +36,8 @@ bool is_valid_transition(Volume::Phase from, Volume::Phase to) {
 void Volume::set_phase(Phase phase) {
   STREW_CHECK(phase_ == Phase::kClosed || is_valid_transition(phase_, phase));
   if (phase_ != Phase::kClosed) phase_ = phase;
+  STREW_CHECK(phase_ != Phase::kServing || !state_.has_recovered_blocks());
+  if (phase_ == Phase::kClosed) former_journal_ = nullptr;
   progress_.notify_all();
 }
 
@@ -54,6 +56,11 @@ void Volume::remove_undecided_entry(JournalId former_journal) {
   // A replay needs the overwrites of these blocks until a root without the entry is stored.
   state_.set_index_sequence(std::min(state_.get_index_sequence(), context_->journal.get_first_unacknowledged()));
   progress_.notify_all();
+}
+
+void Volume::set_recovered_payloads(std::vector<std::pair<uint64_t, Buffer>> payloads) {
+  state_.set_recovered_payloads(std::move(payloads));
+  former_journal_ = nullptr;
 }
 
 void Volume::apply_loss_record(const wire::VolumeRecord& record) {
@@ -182,6 +189,7 @@ void Volume::delete_chunks(std::span<const ChunkId> ids, bool is_scanned) {
 
 uint64_t Volume::get_needed_sequence() const {
   if (!has_submitted_) return kNoSequence;
+  if (is_memtable_deferred_) return state_.get_index_sequence();
   return std::min(state_.get_memtable_sequence(), state_.get_index_sequence());
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/scope_exit.h"
 #include "journal/journal.h"
+#include "journal/recovery/recovery_memory.h"
 #include "volume/chunk_write_group.h"
 #include "volume/closed_loop_detector.h"
 #include "volume/gc/merge_limiter.h"
@@ -24,6 +25,8 @@
 
 namespace strew {
 
+class JournalScanner;
+
 // What the volumes of one journal share.
 struct VolumeContext {
   VolumeContext(ClusterServices cluster_services, const wire::JournalRecord& record,
@@ -34,6 +37,9 @@ struct VolumeContext {
   VolumeSettings settings;
   Journal journal;
   Semaphore load_slots{32};
+  Semaphore adopted_bytes{settings.journal.max_adopted_bytes};
+  std::shared_ptr<RecoveryMemory> recovery_memory =
+      std::make_shared<RecoveryMemory>(settings.journal.recovery_cache_bytes);
   IndexCache index_cache{settings.index_memory_bytes};
   ReadAhead read_ahead{services};
   WritePacer pacer;
@@ -106,6 +112,13 @@ class Volume {
   // reads of the blocks that they change wait, and no sweep record is published.
   void set_tentative_blocks(BlockSet blocks) { tentative_blocks_ = std::move(blocks); }
   bool has_tentative_records() const { return tentative_blocks_.has_value(); }
+  // Has the payloads of the recovered blocks. It is null once they are set, or the volume is closed.
+  const std::shared_ptr<JournalScanner>& get_former_journal() const { return former_journal_; }
+  void set_former_journal(std::shared_ptr<JournalScanner> journal) { former_journal_ = std::move(journal); }
+  // While the adoption waits to append the recovered memtable, this journal needs to keep only the volume's index.
+  void set_memtable_deferred(bool is_deferred) { is_memtable_deferred_ = is_deferred; }
+  bool is_memtable_deferred() const { return is_memtable_deferred_; }
+  void set_recovered_payloads(std::vector<std::pair<uint64_t, Buffer>> payloads);
 
   // While set, the volume is loading but readable. Its index gives the addresses of the unread runs as lost.
   void set_unread_runs(bool has_unread_runs);
@@ -201,12 +214,14 @@ class Volume {
   SequentialStream read_stream_;
   ClosedLoopDetector closed_loop_detector_;
   std::optional<BlockSet> tentative_blocks_;
+  std::shared_ptr<JournalScanner> former_journal_;
   std::optional<uint32_t> raised_client_flag_;
   Semaphore checkpoint_lock_{1};
   Semaphore base_lock_{1};
   size_t write_count_ = 0;
   TimePoint last_write_time_ = get_runtime().now();
   bool has_submitted_ = false;
+  bool is_memtable_deferred_ = false;
   bool has_unread_runs_ = false;
   bool has_unchecked_chunks_ = true;
   uint32_t next_chunk_sequence_ = 0;

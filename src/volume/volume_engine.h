@@ -21,6 +21,7 @@ class VolumeEngine {
   // Returns when the journal is fenced.
   Task<> run();
 
+  const std::shared_ptr<RecoveryMemory>& get_recovery_memory() const { return context_->recovery_memory; }
   Journal& get_journal() { return context_->journal; }
   SweepPublisher& get_sweep_publisher() { return sweep_publisher_; }
   SnapshotMaintainer& get_snapshot_maintainer() { return snapshot_maintainer_; }

@@ -4,6 +4,7 @@
 
 #include "chunk/read/bisecting_read.h"
 #include "volume/extent_group.h"
+#include "volume/recovered_blocks.h"
 
 namespace strew {
 namespace {
@@ -27,9 +28,27 @@ Sources find_sources(Volume& volume, BlockRange blocks) {
 
 Task<Result<BufferChain>> read_sources(Volume& volume, Sources sources, TimePoint deadline);
 
+// Repeats the lookup after a failure, because the adoption may have loaded the block.
+Task<Result<BufferChain>> read_recovered_source(Volume& volume, RecoveredBlock block, TimePoint deadline) {
+  const BlockRange blocks{block.address, block.address + 1};
+  while (true) {
+    Result<Buffer> data = co_await await_with_deadline(read_recovered_block(volume, block), deadline);
+    if (data) co_return BufferChain{std::move(*data)};
+    CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(blocks, deadline));
+    if (!volume.get_state().has_recovered_blocks()) {
+      co_return co_await read_sources(volume, find_sources(volume, blocks), deadline);
+    }
+    if (volume.get_runtime().now() >= deadline)
+      co_return make_error(ErrorCode::kUnavailable, "{}", data.error().message);
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
 // Repeats the lookup after a failure, because GC or a write may have deleted the chunk.
 Task<Result<BufferChain>> read_source(Volume& volume, BlockSource source, TimePoint deadline) {
   if (Buffer* data = std::get_if<Buffer>(&source)) co_return BufferChain{std::move(*data)};
+  if (const auto* block = std::get_if<RecoveredBlock>(&source))
+    co_return co_await read_recovered_source(volume, *block, deadline);
   const Extent& extent = std::get<Extent>(source);
   while (true) {
     Result<BufferChain> data = co_await read_extent(volume, extent);

@@ -19,6 +19,7 @@ BlockSet VolumeState::IndexChanges::merge_ranges() const {
 }
 
 void VolumeState::add_pending(const Record& record, std::shared_ptr<const void> pin, const BlockSet* excluded) {
+  STREW_CHECK(!has_recovered_blocks());
   pending_.push_back({.record = record, .pin = std::move(pin)});
   if (has_extents(record.type)) pending_.back().extents = decode_extents(record.payload.span()).value();
   if (excluded == nullptr) return;
@@ -59,6 +60,20 @@ Result<> VolumeState::replay(const Record& record) {
     }
   }
   return {};
+}
+
+std::vector<RecoveredBlock> VolumeState::list_recovered_blocks() const {
+  std::vector<RecoveredBlock> blocks;
+  for (const auto& [address, entry] : memtable_) {
+    if (entry.data.empty()) blocks.push_back({address, record_locations_.at(address)});
+  }
+  return blocks;
+}
+
+void VolumeState::set_recovered_payloads(std::vector<std::pair<uint64_t, Buffer>> payloads) {
+  for (auto& [address, payload] : payloads) memtable_.at(address).data = std::move(payload);
+  STREW_CHECK(list_recovered_blocks().empty());
+  record_locations_.clear();
 }
 
 void VolumeState::apply_tags(const Record& record, uint64_t sequence) {
@@ -111,8 +126,10 @@ void VolumeState::apply_data(const Record& record, uint64_t sequence) {
       is_new = index_.is_known_hole(block);
       new_block_count_ += is_new ? 1 : 0;
     }
-    entry->second = {
-        .data = record.payload.slice(index * kBlockBytes, kBlockBytes), .sequence = sequence, .is_new = is_new};
+    if (record.is_unread) record_locations_[block] = record.get_location();
+    entry->second = {.data = record.is_unread ? Buffer() : record.payload.slice(index * kBlockBytes, kBlockBytes),
+                     .sequence = sequence,
+                     .is_new = is_new};
   }
   memtable_sequence_ = std::min(memtable_sequence_, sequence);
 }
@@ -143,7 +160,9 @@ void VolumeState::visit_sources(BlockRange range, absl::FunctionRef<bool(BlockSo
   while (should_continue && range.first < range.end) {
     const uint64_t gap_end = next == memtable_.end() ? range.end : std::min(range.end, next->first);
     if (gap_end == range.first) {
-      should_continue = visit((next++)->second.data);
+      const Buffer& data = (next++)->second.data;
+      should_continue =
+          data.empty() ? visit(RecoveredBlock{range.first, record_locations_.at(range.first)}) : visit(data);
       ++range.first;
     } else {
       index_.visit_extents({range.first, gap_end},

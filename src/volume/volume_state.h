@@ -26,15 +26,21 @@ inline constexpr uint64_t kNoSequence = UINT64_MAX;
 inline constexpr uint64_t kRecoveredSequence = 0;
 
 struct MemtableEntry {
-  Buffer data;  // One block.
+  Buffer data;  // One block. It is empty for a RecoveredBlock.
   uint64_t sequence = 0;
   mutable bool is_flushing = false;  // No part of the content.
   bool is_new = false;               // The index was known to store nothing at its address.
 };
 using Memtable = absl::btree_map<uint64_t, MemtableEntry>;
 
-// The content of some blocks: in memory, or described by an extent.
-using BlockSource = std::variant<Buffer, Extent>;
+// A block of the memtable whose payload is still in the former journal. Only a volume before its adoption has any.
+struct RecoveredBlock {
+  uint64_t address = 0;
+  RecordLocation location;
+};
+
+// The content of some blocks: in memory, described by an extent, or in the former journal.
+using BlockSource = std::variant<Buffer, Extent, RecoveredBlock>;
 
 enum class VolumeLayer : uint8_t { kMemtable, kIndex };
 
@@ -52,6 +58,10 @@ class VolumeState {
   }
   // Applies a record of a recovered journal, also a lost or undecided one, after the checkpoint has been loaded.
   Result<> replay(const Record& record);
+  bool has_recovered_blocks() const { return !record_locations_.empty(); }
+  std::vector<RecoveredBlock> list_recovered_blocks() const;
+  // Requires the address and payload of each of them.
+  void set_recovered_payloads(std::vector<std::pair<uint64_t, Buffer>> payloads);
 
   // Visits the sources of the range in order, until visit returns false.
   void visit_sources(BlockRange range, absl::FunctionRef<bool(BlockSource)> visit) const;
@@ -118,6 +128,7 @@ class VolumeState {
   void erase_from_memtable(std::span<const Extent> extents);
 
   Memtable memtable_;
+  absl::btree_map<uint64_t, RecordLocation> record_locations_;  // By address. Valid for the entries without data.
   std::deque<BlockWrite> writes_;  // In journal order: those of all memtable entries, and some that were replaced.
   uint64_t first_write_position_ = 0;
   // What the snapshot has at the addresses that have changed since. An empty buffer stands for no entry.

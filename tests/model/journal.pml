@@ -116,6 +116,7 @@ byte recorded_lanes = 1;
 byte recorded_truncation;
 byte recorded_kept_end;
 byte recorded_end = UNBOUNDED;
+byte recorded_min_end;
 bool allows_old_data;
 
 /* The recoverers. */
@@ -133,11 +134,11 @@ hidden byte each_lane, each_index, sequence, count, first, end, commit, known_ba
 hidden byte result, is_decided, needs_operator, slice_count, possible_slice_count, is_held, is_possible;
 hidden byte lost_index, slice_indexes, is_durable, max_end, held_lane, needs_proof, is_stripe_intact;
 hidden byte acknowledged_end, has_lost_acknowledged_batch, exceeds_fault_bound;
-hidden byte marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
+hidden byte min_end, marker_end, marker_batches, acknowledged_blocks, is_decodable, silent_count, is_within_bound, is_complete_batch;
 hidden byte is_intact_block_unreadable, each_batch, is_fence_blocked, needs_lease_wait, is_given_up;
 /* One for each property, so that a failed assertion names it. */
 hidden byte is_acknowledged_write_missing, has_read_value_disappeared, is_read_stale, is_decodable_batch_lost;
-hidden byte is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
+hidden byte is_later_write_unreadable, is_takeover_blocked, is_kept_batch_fragile, is_loss_reported_without_damage;
 
 #if defined(WEAKEN_ROLLED_BACK_DISK_ACCEPTS)
 #define HAS_VALID_INCARNATION(member) (member.condition != ERASED)
@@ -435,7 +436,8 @@ inline check_availability() {
     is_complete_batch = is_complete_batch || count == MEMBER_COUNT
   }
   is_intact_block_unreadable = is_within_bound &&
-      (HAS(self_contained | low_rate, sequence) || is_complete_batch || sequence >= MAX(quorum_end, recorded_kept_end));
+      (HAS(self_contained | low_rate, sequence) || is_complete_batch ||
+       sequence >= MAX(quorum_end, MAX(recorded_kept_end, recorded_min_end)));
   assert(!is_intact_block_unreadable)
 #else
   skip
@@ -466,7 +468,11 @@ inline check_kept_batches() {
 inline find_watermarks() {
   first = recorded_truncation;
   acknowledged_end = 0;
+#if defined(WEAKEN_MIN_END_IS_NO_MARKER)
   marker_end = 0;
+#else
+  marker_end = recorded_min_end;
+#endif
   known_batches = 0;
   FOR(each_lane, LANE_COUNT) {
     FOR(each_index, MEMBER_COUNT) {
@@ -494,7 +500,7 @@ inline find_watermarks() {
   commit = MAX(recorded_kept_end, acknowledged_end)
 }
 
-/* Sets first, end, max_end, commit, is_decided, needs_operator and lost_blocks. */
+/* Sets first, end, min_end, max_end, commit, is_decided, needs_operator and lost_blocks. */
 inline decide_recovery() {
   find_watermarks();
   is_decided = true;
@@ -551,7 +557,21 @@ inline decide_recovery() {
      :: else -> sequence++
      fi
   od;
-  max_end = sequence
+  max_end = sequence;
+  min_end = 0;
+#if HAS_MARKERS && !defined(WEAKEN_NO_MIN_END)
+  sequence = MAX(end, commit);
+  do
+  :: is_decided || max_end == UNBOUNDED || sequence >= max_end -> break
+  :: else ->
+     count_slices();
+     if
+     :: slice_count < DATA_COUNT && sequence >= marker_end -> break
+     :: else -> min_end = (slice_count >= DATA_COUNT && header_blocks[sequence] != 0 -> sequence + 1 : min_end); sequence++
+     fi
+  od;
+  skip
+#endif
 }
 
 inline replay_batches() {
@@ -571,8 +591,13 @@ inline serve_undecided() {
     :: sequence < end || sequence >= max_end
     :: else ->
        if
-       :: sequence < commit && slice_count >= DATA_COUNT -> view.written = view.written | header_blocks[sequence]
-       :: else -> view.readable = view.readable & ~header_blocks[sequence]
+       :: sequence < MAX(commit, recorded_min_end) && slice_count >= DATA_COUNT -> view.written = view.written | header_blocks[sequence]
+       :: else ->
+          /* An acknowledged batch that can be decoded is served, whatever precedes it. */
+          is_later_write_unreadable = CHECKS_AVAILABILITY && max_end != UNBOUNDED && sequence < first_unacknowledged &&
+              slice_count >= DATA_COUNT && header_blocks[sequence] != 0 && sequence <= marker_end;
+          assert(!is_later_write_unreadable);
+          view.readable = view.readable & ~header_blocks[sequence]
        fi
     fi
   }
@@ -583,7 +608,8 @@ inline serve_undecided() {
 
 #define CLAMP(value, low, high) ((value) < (low) -> (low) : ((value) > (high) -> (high) : (value)))
 #define IS_DECISION_RECORDED \
-  (journal_state == DECIDED && (recorded_kept_end == recorded_end || (end <= recorded_kept_end && max_end >= recorded_end)))
+  (journal_state == DECIDED && (recorded_kept_end == recorded_end || \
+   (end <= recorded_kept_end && max_end >= recorded_end && min_end <= recorded_min_end)))
 #if defined(WEAKEN_UNDECIDED_BOUNDS_ARE_NOT_RECORDED)
 #define MAY_SERVE_UNDECIDED true
 #else
@@ -602,7 +628,7 @@ inline record_decision() {
 #if HAS_MARKERS && !IS_SEQUENTIAL && !defined(WEAKEN_END_IS_RECORDED_BEFORE_COPIES)
   FOR(each_batch, BATCH_COUNT) {
     COUNT_MEMBERS(HAS(MEMBER(0, each_index).sequences | MEMBER(LANE_COUNT - 1, each_index).sequences, each_batch));
-    is_durable = is_durable && (each_batch < MAX(first, commit) || each_batch >= end ||
+    is_durable = is_durable && (each_batch < MAX(first, commit) || each_batch >= MAX(end, min_end) ||
                                 !HAS(self_contained | low_rate, each_batch) || count >= GET_PROTECTED_COUNT(each_batch))
   }
 #endif
@@ -610,10 +636,11 @@ inline record_decision() {
   check_durable();
 #endif
   if
-  :: is_durable || end == 0 ->
+  :: is_durable || MAX(end, min_end) == 0 ->
      journal_state = DECIDED;
      recorded_kept_end = CLAMP(end, recorded_kept_end, recorded_end);
-     recorded_end = CLAMP(max_end, recorded_kept_end, recorded_end)
+     recorded_end = CLAMP(max_end, recorded_kept_end, recorded_end);
+     recorded_min_end = CLAMP(MAX(min_end, recorded_min_end), 0, recorded_end)
   :: else
   fi
 }

@@ -17,6 +17,7 @@ TAKEOVER_BLOCKED = "is_takeover_blocked"
 KEPT_BATCH_FRAGILE = "is_kept_batch_fragile"
 FENCE_BLOCKED = "is_fence_blocked"
 INTACT_BLOCK_UNREADABLE = "is_intact_block_unreadable"
+LATER_WRITE_UNREADABLE = "is_later_write_unreadable"
 LOSS_REPORTED_WITHOUT_DAMAGE = "is_loss_reported_without_damage"
 
 
@@ -114,6 +115,8 @@ CONFIGURATIONS = {
     "marker_rollbacks": make_marker_configuration(SIX_MEMBERS, faults=2, undetected=True, effective=True),
     "marker_two_recoverers": make_marker_configuration(SIX_MEMBERS, faults=1, detected=True, recoverers=2),
     "marker_power_loss": make_marker_configuration(SIX_MEMBERS, power_loss=True, self_contained=True, recoverers=2),
+    "writes_after_undecided_batch": make_marker_configuration(SIX_MEMBERS, data_batches=2, self_contained=True,
+                                                              recoverers=2),
     "marker_truncation": make_marker_configuration(FOUR_MEMBERS, batches=3, data_batches=2, truncation=True,
                                                    self_contained=True),
     "marker_two_lanes": make_marker_configuration(FOUR_MEMBERS, faults=1, undetected=True, lanes=2, resending=False,
@@ -195,6 +198,8 @@ WEAKENED_RULES = [
         ("earlier_renewal_confirms", "confirmed_reads", STALE_READ),
         ("marker_is_commit_watermark", "marker_three_batches", READ_VALUE_DISAPPEARED),
         ("readable_at_quorum", "marker_power_loss", ACKNOWLEDGED_WRITE_MISSING),
+        ("no_min_end", "writes_after_undecided_batch", LATER_WRITE_UNREADABLE),
+        ("min_end_is_no_marker", "writes_after_undecided_batch", READ_VALUE_DISAPPEARED),
         ("truncate_at_quorum", "marker_truncation", ACKNOWLEDGED_WRITE_MISSING),
         ("end_is_recorded_before_copies", "marker_two_recoverers", INTACT_BLOCK_UNREADABLE),
         ("markers_across_lanes", "marker_resending", ACKNOWLEDGED_WRITE_MISSING),

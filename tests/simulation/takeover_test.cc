@@ -832,28 +832,6 @@ class TwoOwnersTest : public TakeoverTest {
   TwoOwnersTest() : TakeoverTest(2) {}
 };
 
-TEST_F(TwoOwnersTest, WriteAfterAnUndecidedBatchIsListedWhileItIsUnreadable) {
-  const auto list_losses = [&] { return cluster.call_api("GET", "/v1/losses").value(); };
-  {
-    const std::unique_ptr<Session> session = open_session(get_gateway(0), 1).value();
-    crash_nodes({0, 1});
-    ASSERT_TRUE(write_blocks(0, 0, 'b', 4));
-    simulator.run_for(1s);
-    ASSERT_TRUE(get_gateway(0).run(session->write(kBlockBytes, make_block('c', 64))));
-  }
-  crash_gateway(0);
-  crash_nodes({2, 3, 4});
-  start_nodes({0, 1});
-  ASSERT_TRUE(wait_for_event("recovery.undecided"));
-  simulator.run_for(2s);
-  ASSERT_EQ(list_losses().size(), 2);
-  EXPECT_EQ(list_losses().at(1).at("undecided_ranges"),
-            nlohmann::json::parse(R"([{"offset": 4096, "size_bytes": 262144}])"));
-  start_nodes({2, 3, 4});
-  EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
-  EXPECT_TRUE(list_losses().empty());
-}
-
 TEST_F(TwoOwnersTest, SecondOwnerReadsTheSparesThatTheFirstHasStored) {
   const auto write_second_volume = [&](size_t gateway_index, uint64_t block, char value) {
     const std::unique_ptr<Session> session = open_session(get_gateway(gateway_index), 1).value();

@@ -25,7 +25,16 @@ uint64_t get_quorum_free_bytes(VolumeContext& context) {
   return free_sizes[kWriteQuorum - 1];
 }
 
+uint64_t get_max_unrecorded_bytes(VolumeContext& context) {
+  return std::min(context.journal_budget.get_length_limit(), context.journal.get_length_limit()) / 4;
+}
+
 }  // namespace
+
+void AdoptionScheduler::finish_adoption(const Volume& volume) {
+  if (const auto entry = unrecorded_sizes_.extract(volume.get_id())) unrecorded_bytes_ -= entry.mapped();
+  adoption_finished_.notify_all();
+}
 
 bool AdoptionScheduler::try_admit(VolumeContext& context, uint64_t size_bytes) {
   const uint64_t free_bytes = get_quorum_free_bytes(context);
@@ -53,12 +62,19 @@ Task<Result<>> AdoptionScheduler::carry_memtable(Volume& volume) {
     may_exceed_share_ = false;
   });
   if (size_bytes > 0) {
+    volume.set_memtable_deferred(true);
+    const ScopeExit end_deferral([&] { volume.set_memtable_deferred(false); });
     const Semaphore::Permit permit = co_await lock_.acquire();
+    while (unrecorded_bytes_ > 0 && unrecorded_bytes_ + size_bytes > get_max_unrecorded_bytes(volume.get_context())) {
+      co_await adoption_finished_.wait();
+    }
     while (volume.get_phase() != Volume::Phase::kClosed && !try_admit(volume.get_context(), size_bytes)) {
       volume.get_runtime().count_event("volume.adoption_delayed");
       co_await sleep_for(kPollInterval);
     }
     admitted_bytes_ += size_bytes;
+    unrecorded_bytes_ += size_bytes;
+    unrecorded_sizes_[volume.get_id()] += size_bytes;
   }
   co_return co_await carry_memtable_forward(volume, kNoSequence);
 }

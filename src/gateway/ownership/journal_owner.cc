@@ -14,6 +14,8 @@ constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kCatalogInterval = 500ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxUsagesPerHeartbeat = 1024;
+constexpr size_t kMaxWritersBeforeHandoff = 4;
+constexpr Duration kWriterAdmissionPeriod = 2s;
 
 }  // namespace
 
@@ -134,6 +136,16 @@ bool JournalOwner::has_recent_heartbeat() const {
 void JournalOwner::offer_handoff(const std::shared_ptr<OwnedVolume>& owned) {
   if (owned->is_handoff_allowed(services_.runtime.now()) && has_recent_heartbeat())
     tasks_.spawn(hand_off_volume(owned));
+}
+
+bool JournalOwner::admit_write_before_handoff(VolumeId id) {
+  const TimePoint now = services_.runtime.now();
+  std::erase_if(admitted_writers_, [&](const auto& entry) { return now - entry.second > kWriterAdmissionPeriod; });
+  if (!admitted_writers_.contains(id) &&
+      std::max(admitted_writers_.size(), handoffs_.size()) >= kMaxWritersBeforeHandoff)
+    return false;
+  admitted_writers_[id] = now;
+  return true;
 }
 
 void JournalOwner::release_all() {

@@ -48,6 +48,9 @@ class JournalOwner {
   void check_catalog() { catalog_changed_.set(); }
   // Starts to release the volume, unless it is in local use or no controller is reachable.
   void offer_handoff(const std::shared_ptr<OwnedVolume>& owned);
+  bool is_handoff_pending(VolumeId id) const { return handoffs_.contains(id); }
+  // For a volume that may be handed off. Returns false while so many are that their writes would delay the handoffs.
+  bool admit_write_before_handoff(VolumeId id);
   // Called before a capture.
   void watch_snapshots(const OwnedVolume& owned) { watch_snapshots(owned, 0); }
   const wire::SyncSnapshotsResponse* find_snapshot_listing(VolumeId id) {
@@ -77,12 +80,10 @@ class JournalOwner {
   // These are in journal_takeover.cc.
   struct Takeover;
   Task<> take_over_journal(wire::JournalRecord record);
-  Task<> hold_takeover_slot(Takeover& takeover, Semaphore::Permit permit, TimePoint min_release_time);
-  bool reserve_takeover_memory(Takeover& takeover);
-  Task<Result<RecoveredJournal>> read_next_decision(Takeover& takeover);
   Task<> load_each_decision(Takeover& takeover);
   Task<Result<>> recover_volume(Takeover& takeover, wire::VolumeRecord record, RecoveredJournal& journal);
-  Task<> adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, wire::VolumeRecord record, bool has_records);
+  Task<> adopt_recovered_volume(std::shared_ptr<OwnedVolume> owned, wire::VolumeRecord record, bool has_records,
+                                Semaphore::Permit memory);
 
   Task<std::vector<wire::VolumeRecord>> list_volumes(uint64_t journal);
 
@@ -100,11 +101,9 @@ class JournalOwner {
   std::map<VolumeId, uint32_t> used_epochs_;
   std::map<VolumeId, std::pair<uint32_t, uint32_t>> fence_counts_;  // The latest arguments of apply_fence.
   std::set<uint64_t> started_takeovers_;
-  // These bound the memory of takeovers. A journal is large if one of its disks has more than a page of slices.
-  Semaphore takeover_slots_{48};
-  Semaphore large_takeover_slots_{2};
-  uint64_t takeover_bytes_ = 0;  // Reserved by the takeovers that have released a slot.
+  Semaphore takeover_slots_{48};  // Each takeover reads one page per disk without a slot of RecoveryMemory.
   std::set<VolumeId> handoffs_;
+  std::map<VolumeId, TimePoint> admitted_writers_;  // When admit_write_before_handoff last admitted each.
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;
   MoveBatcher move_batcher_{services_.runtime, services_.controller, get_journal_id()};

@@ -127,6 +127,7 @@ Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::Volume
   VolumeContext& context = volume.get_context();
   CO_RETURN_IF_ERROR(co_await report_lost_writes(volume));
   CO_RETURN_IF_ERROR(co_await report_undecided_blocks(volume, Adoption::kPending));
+  const ScopeExit finish([&] { scheduler.finish_adoption(volume); });
   if (has_records) {
     // The index goes first, because the first record starts the sweep that may free the memtable's space.
     CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));

@@ -1,7 +1,5 @@
 #include "journal/recovery/journal_recovery.h"
 
-#include <numeric>
-
 #include "journal/lane.h"
 #include "protocol/journal_methods.h"
 #include "protocol/journal_quorums.h"
@@ -14,7 +12,6 @@ namespace {
 constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
 // How long the members beyond the fence quorum are awaited. With their slices, a kept batch rarely needs spare ones.
 constexpr Duration kSlowMemberDelay = 300ms;
-constexpr Duration kPageTimeout = 20s;
 constexpr Duration kSpareTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
 // How long an undecided journal waits for silent disks before its decided part is served.
@@ -24,118 +21,13 @@ constexpr uint64_t kBatchesPerYield = 64;
 
 }  // namespace
 
-JournalRecovery::JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer)
-    : services_(services), record_(std::move(record)), recoverer_(recoverer), readers_(services.runtime) {
-  evidence_.recorded_truncation = record_.truncation();
+JournalRecovery::JournalRecovery(ClusterServices services, wire::JournalRecord record, JournalId recoverer,
+                                 std::shared_ptr<RecoveryMemory> memory)
+    : services_(services),
+      recoverer_(recoverer),
+      scanner_(std::make_shared<JournalScanner>(services, std::move(record), std::move(memory))) {
   if (record_.state() == wire::JOURNAL_DECIDED) adopt_recorded_end(record_);
   may_lack_spares_ = record_.undecided_count() > 0;
-  evidence_.lanes.resize(record_.lanes_size());
-  max_member_bytes_.resize(record_.lanes_size());
-  start_readers();
-}
-
-void JournalRecovery::start_readers() {
-  readers_.cancel_all();
-  for (size_t lane_index = 0; lane_index < evidence_.lanes.size(); ++lane_index) {
-    for (size_t index = 0; index < kFragmentCount; ++index) {
-      evidence_.lanes[lane_index][index].is_final = false;
-      readers_.spawn(read_member(lane_index, index));
-    }
-  }
-}
-
-uint64_t JournalRecovery::estimate_length_bytes() const {
-  return kDataFragmentCount * std::reduce(max_member_bytes_.begin(), max_member_bytes_.end());
-}
-
-Task<> JournalRecovery::read_member(size_t lane_index, size_t index) {
-  MemberEvidence& member = evidence_.lanes[lane_index][index];
-  wire::RecoverLaneRequest request;
-  *request.mutable_target() = make_lane_target(record_.id(), record_.lanes(static_cast<int>(lane_index)), index);
-  request.set_first_sequence(record_.truncation());
-  bool is_complete = true;
-  uint64_t delivered_bytes = 0;
-  uint64_t first_uncorrupted_sequence = 0;
-  delivering_members_.emplace(lane_index, index);
-  while (true) {
-    const wire::DiskInfo* disk = services_.view.find_disk(DiskId{request.target().disk()});
-    Result<Message<wire::RecoverLaneResponse>> page = make_error(ErrorCode::kUnavailable, "the disk is unknown");
-    if (disk != nullptr) {
-      page = co_await services_.rpc.call(kRecoverLane, disk->address(), request,
-                                         {.timeout = kPageTimeout, .channel = Channel::kBulk});
-    }
-    delivering_members_.erase({lane_index, index});
-    const Result<> added = page ? add_page(member, index, *page) : Result<>();
-    if (has_error(added, ErrorCode::kInvalidArgument)) {
-      // The disk is no evidence from here on, because a decision without these slices would discard their writes.
-      services_.runtime.count_event("recovery.newer_format");
-      services_.runtime.get_logger().error("journal_format_unsupported cause=\"{}\"", added.error().message);
-      member.is_final = false;
-      co_return;
-    }
-    if (!page || !added) {
-      // A failed disk may return with its content.
-      const bool is_destroyed = disk != nullptr && disk->is_removed();
-      if (std::exchange(member.is_final, is_destroyed) != is_destroyed) evidence_changed_.notify_all();
-      co_await sleep_for(kRetryDelay);
-      continue;
-    }
-    for (const uint32_t size_bytes : page->body.slice_sizes()) delivered_bytes += size_bytes;
-    max_member_bytes_[lane_index] = std::max(max_member_bytes_[lane_index], delivered_bytes);
-    is_complete = is_complete && page->body.is_complete();
-    member.is_rolled_back |= page->body.is_rolled_back();
-    // The disk may have restarted between two pages.
-    first_uncorrupted_sequence =
-        std::max(first_uncorrupted_sequence,
-                 page->body.has_first_uncorrupted_sequence() ? page->body.first_uncorrupted_sequence() : UINT64_MAX);
-    member.first_sequence_since_open =
-        std::max(member.first_sequence_since_open,
-                 page->body.has_first_sequence_since_open() ? page->body.first_sequence_since_open() : UINT64_MAX);
-    member.is_fenced = true;
-    member.machine = disk->machine();
-    member.is_final = !page->body.has_more();
-    member.is_complete = member.is_final && is_complete;
-    if (member.is_final) member.first_uncorrupted_sequence = first_uncorrupted_sequence;
-    evidence_changed_.notify_all();
-    if (member.is_final) co_return;
-    delivering_members_.emplace(lane_index, index);
-    if (!page->body.sequences().empty()) request.set_first_sequence(*page->body.sequences().rbegin() + 1);
-    second_page_needed_.set();
-    co_await all_pages_allowed_.wait();
-  }
-}
-
-Result<> JournalRecovery::add_page(MemberEvidence& member, size_t index,
-                                   const Message<wire::RecoverLaneResponse>& page) {
-  const Buffer payload = flatten(page.payload);
-  uint64_t total_bytes = 0;
-  for (const uint32_t size : page.body.slice_sizes()) total_bytes += size;
-  if (page.body.sequences_size() != page.body.slice_sizes_size() || total_bytes != payload.size()) {
-    return make_error(ErrorCode::kCorrupt, "a page of journal {} is malformed", record_.id());
-  }
-  member.truncation = std::max(member.truncation, page.body.truncation());
-  size_t offset = 0;
-  for (int position = 0; position < page.body.sequences_size(); ++position) {
-    const uint64_t key = page.body.sequences(position);
-    const bool is_spare = key >= SpareSlice::kKeyFlag;
-    const auto [sequence, slice_index] = is_spare ? SpareSlice::decode_key(key) : SpareSlice{key, index};
-    const Buffer slice = payload.slice(offset, page.body.slice_sizes(position));
-    offset += slice.size();
-    if (is_spare) {
-      member.spare_indexes[sequence].set(slice_index);
-    } else {
-      member.sequences.insert(sequence);
-    }
-    BatchSlices& batch = evidence_.batches[sequence];
-    if (batch.has_all_data()) continue;
-    Result<> added = batch.add_slice(JournalId{record_.id()}, sequence, slice_index, slice);
-    if (added) continue;
-    if (batch.get_indexes().none()) evidence_.batches.erase(sequence);
-    if (added.error().code != ErrorCode::kCorrupt) return added;
-    services_.runtime.count_event("recovery.corrupt_slice");
-    services_.runtime.get_logger().warn("corrupt_slice cause=\"{}\"", added.error().message);
-  }
-  return {};
 }
 
 Task<> JournalRecovery::wait_for_fence() {
@@ -159,16 +51,16 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
   }
   const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
-    const RecoveryDecision decision = decide_recovery(evidence_);
-    const bool is_new = decision.is_decided || !returned_max_end_ ||
-                        (returned_max_end_ == UINT64_MAX && decision.undecided_end.has_value());
+    const RecoveryDecision decision = limit_min_end(evidence_, decide_recovery(evidence_));
+    const bool is_outdated = returned_max_end_ == UINT64_MAX || returned_scan_number_ != scanner_->get_scan_number();
+    const bool is_new = decision.is_decided || !returned_max_end_ || (is_outdated && decision.undecided_end);
     const TimePoint deadline = is_new ? undecided_deadline : kNoDeadline;
     const bool declares_loss = decision.needs_operator || (decision.is_decided && decision.lost_batch_count > 0);
     if (declares_loss && std::exchange(may_lack_spares_, false)) {
-      start_readers();
+      scanner_->start_readers();
     } else if (!decision.is_decided && !decision.needs_operator && services_.runtime.now() < deadline) {
       co_await evidence_changed_.wait(deadline);
-    } else if (!decision.is_decided && !decision.needs_operator && !delivering_members_.empty()) {
+    } else if (!decision.is_decided && !decision.needs_operator && scanner_->is_reading()) {
       co_await evidence_changed_.wait(services_.runtime.now() + kRetryDelay);
     } else if (!is_decision_recorded(evidence_, decision)) {
       if (const std::optional<SpareWrite> write = choose_spare_write(evidence_, decision)) {
@@ -177,10 +69,14 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
         CO_RETURN_IF_ERROR(co_await record_decision(discard_unprotected_batches(evidence_, decision)));
       }
     } else if (is_new) {
+      std::optional<RecoveredJournal> journal = co_await collect_records(decision);
+      if (!journal) continue;
       returned_max_end_ = decision.get_max_end();
+      returned_scan_number_ = journal->scan_number;
       may_lack_spares_ = !declares_loss;
+      if (decision.is_decided) scanner_->mark_decided();
       if (!decision.is_decided) services_.runtime.count_event("recovery.undecided");
-      co_return co_await collect_records(decision);
+      co_return std::move(*journal);
     } else {
       CO_RETURN_IF_ERROR(co_await record_decision(decision));  // The reply has the operator's answer.
       if (!evidence_.allows_old_data) co_await sleep_for(kOperatorPollInterval);
@@ -191,6 +87,7 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
 void JournalRecovery::adopt_recorded_end(const wire::JournalRecord& record) {
   evidence_.recorded_end = record.end_sequence();
   evidence_.recorded_kept_end = record.end_sequence() - record.undecided_count();
+  evidence_.recorded_min_end = record.min_end_sequence();
   evidence_.allows_old_data = record.allows_old_data();
 }
 
@@ -200,6 +97,7 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
   request.set_caller_journal(std::to_underlying(recoverer_));
   request.set_end_sequence(decision.get_max_end());
   request.set_undecided_count(decision.get_max_end() - decision.end_sequence);
+  request.set_min_end_sequence(std::max(decision.min_end, evidence_.recorded_min_end));
   if (decision.lost_batch_count > 0) {
     request.set_possible_loss(fmt::format("{} batches of journal {} have too few slices; their addresses return EIO",
                                           decision.lost_batch_count, record_.id()));
@@ -211,6 +109,8 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
       // Counted only now, because a replaced recoverer finds the lanes retired and empty.
       if (decision.lost_batch_count > 0) services_.runtime.count_event("recovery.batch_lost");
       if (decision.needs_operator && decided->needs_operator()) services_.runtime.count_event("recovery.possible_loss");
+      if (decided->min_end_sequence() > evidence_.recorded_min_end)
+        services_.runtime.count_event("recovery.min_end_raised");
       adopt_recorded_end(*decided);
       co_return {};
     }
@@ -221,6 +121,7 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
 
 Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
   const BatchSlices& batch = evidence_.batches.at(write.slice.sequence);
+  STREW_CHECK(!batch.is_released());
   const std::vector<Record> records = batch.decode_stored_records();
   if (std::ranges::any_of(records, &Record::is_lost)) {
     // The writer stored wrong parity, so no further slice can be computed.
@@ -249,42 +150,45 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
 }
 
 // Without its key a batch is neither lost nor undecided, so the journal's volumes stay unavailable.
-Task<std::vector<Record>> JournalRecovery::decode_when_key_is_available(const BatchSlices& batch) {
-  for (bool is_logged = false;; is_logged = true) {
-    Result<std::vector<Record>> records = batch.decode_records(services_.view.get_data_keys());
-    if (records) co_return std::move(*records);
+Task<> JournalRecovery::wait_for_data_key(DataKeyId id) {
+  for (bool is_logged = false; id != DataKeyId{}; is_logged = true) {
+    const Result<const DataKey*> key = services_.view.get_data_keys().get_key(id);
+    if (key) co_return;
     if (!is_logged) {
       services_.runtime.count_event("recovery.data_key_missing");
-      services_.runtime.get_logger().error("data_key_missing journal={} cause={:?}", record_.id(),
-                                           records.error().message);
+      services_.runtime.get_logger().error("data_key_missing journal={} cause={:?}", record_.id(), key.error().message);
     }
     co_await sleep_for(kRetryDelay);
   }
 }
 
-Task<RecoveredJournal> JournalRecovery::collect_records(RecoveryDecision decision) {
-  RecoveredJournal journal{.decision = decision};
+Task<std::optional<RecoveredJournal>> JournalRecovery::collect_records(RecoveryDecision decision) {
+  RecoveredJournal journal{.decision = decision, .scanner = scanner_, .scan_number = scanner_->get_scan_number()};
   if (journal.is_all_undecided()) co_return journal;
   journal.has_unknown_losses = evidence_.allows_old_data && !evidence_.batches.contains(decision.end_sequence) &&
                                !is_unacknowledged(evidence_, decision.end_sequence);
   for (uint64_t sequence = decision.first_sequence; sequence < decision.get_max_end(); ++sequence) {
-    const auto batch = evidence_.batches.find(sequence);
-    if (batch == evidence_.batches.end()) {
+    if (!evidence_.batches.contains(sequence)) {
       journal.has_unknown_losses = true;
       continue;
     }
+    const DataKeyId key_id = evidence_.batches.at(sequence).get_header().key_id;
     // Records have no conditions, so none depends on an earlier one that is undecided.
-    for (Record& record : co_await decode_when_key_is_available(batch->second)) {
+    for (Record& record : scanner_->list_records(sequence)) {
       if (record.is_lost && decision.reverted_sequences.contains(sequence)) continue;
       RecoveredVolume& volume = journal.volumes[record.volume];
       if (sequence >= decision.end_sequence) {
         record.is_undecided = std::exchange(record.is_lost, false);
-        record.is_tentative = sequence >= decision.commit_watermark;
+        // An operator may still revert an undecided record below recorded_min_end.
+        record.is_tentative =
+            sequence >= decision.commit_watermark && (record.is_undecided || sequence >= evidence_.recorded_min_end);
         volume.is_decided &= !record.is_undecided && !record.is_tentative;
       }
       volume.records.push_back(std::move(record));
     }
+    co_await wait_for_data_key(key_id);
     if (sequence % kBatchesPerYield == 0) co_await yield_to_io();
+    if (journal.scan_number != scanner_->get_scan_number()) co_return std::nullopt;
   }
   co_return journal;
 }

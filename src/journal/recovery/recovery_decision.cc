@@ -58,8 +58,10 @@ bool has_markers(const JournalEvidence& evidence) {
 }
 
 bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence) {
-  return std::any_of(evidence.batches.upper_bound(sequence), evidence.batches.end(),
-                     [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
+  return sequence < evidence.recorded_min_end ||
+         std::any_of(
+             evidence.batches.upper_bound(sequence), evidence.batches.end(),
+             [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
 }
 
 // Counts the members that lack what an acknowledgement has stored on at least 10: a marker, a self-contained or
@@ -104,8 +106,8 @@ FragmentSet get_unanswered_indexes(const JournalEvidence& evidence) {
 
 bool can_become_decodable(const JournalEvidence& evidence, uint64_t sequence) {
   const FragmentSet unanswered = get_unanswered_indexes(evidence);
-  const bool may_depend_on_spares =
-      sequence < evidence.recorded_kept_end && sequence >= evidence.get_commit_watermark();
+  const bool may_depend_on_spares = sequence < std::max(evidence.recorded_kept_end, evidence.recorded_min_end) &&
+                                    sequence >= evidence.get_commit_watermark();
   const bool may_be_self_contained = has_markers(evidence) && !evidence.batches.contains(sequence);
   const size_t data_count = is_low_rate(evidence, sequence) ? kLowRateDataCount : kDataFragmentCount;
   return ((may_depend_on_spares || may_be_self_contained) && unanswered.any()) ||
@@ -118,6 +120,22 @@ std::optional<uint64_t> find_undecided_end(const JournalEvidence& evidence, uint
       return sequence;
     if (!evidence.batches.contains(sequence)) return std::nullopt;
   }
+}
+
+// Returns the end of the last batch that has a write which would otherwise be unreadable until the adoption, or 0.
+uint64_t find_min_end(const JournalEvidence& evidence, const RecoveryDecision& decision) {
+  const auto is_restorable_write = [](const Record& record) {
+    return (record.type == RecordType::kData || record.type == RecordType::kMapping) && !record.is_rewrite &&
+           !record.is_lost;
+  };
+  uint64_t min_end = 0;
+  const uint64_t first_sequence = std::max(decision.end_sequence, decision.commit_watermark);
+  for (uint64_t sequence = first_sequence; sequence < decision.undecided_end.value_or(0); ++sequence) {
+    if (!is_decodable(evidence, sequence) && !has_known_marker(evidence, sequence)) break;
+    if (std::ranges::any_of(evidence.batches.at(sequence).decode_stored_records(), is_restorable_write))
+      min_end = sequence + 1;
+  }
+  return min_end;
 }
 
 }  // namespace
@@ -173,6 +191,7 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
   bool has_lost_acknowledged_batch = false;
   const auto make_undecided = [&](bool needs_operator) {
     decision.undecided_end = find_undecided_end(evidence, decision.end_sequence, commit);
+    decision.min_end = find_min_end(evidence, decision);
     decision.needs_operator = needs_operator;
     return decision;
   };
@@ -218,7 +237,8 @@ RecoveryDecision decide_recovery(const JournalEvidence& evidence) {
 bool is_decision_recorded(const JournalEvidence& evidence, const RecoveryDecision& decision) {
   if (!evidence.recorded_end) return false;
   return evidence.recorded_kept_end == *evidence.recorded_end ||
-         (decision.end_sequence <= evidence.recorded_kept_end && decision.get_max_end() >= *evidence.recorded_end);
+         (decision.end_sequence <= evidence.recorded_kept_end && decision.get_max_end() >= *evidence.recorded_end &&
+          decision.min_end <= evidence.recorded_min_end);
 }
 
 }  // namespace strew

@@ -33,7 +33,8 @@ struct JournalEvidence {
   // From an earlier decision: the batches below recorded_kept_end are kept, and those from recorded_end on are not.
   uint64_t recorded_kept_end = 0;
   std::optional<uint64_t> recorded_end;
-  bool allows_old_data = false;  // An operator has given up the batches that no disk can decide.
+  uint64_t recorded_min_end = 0;  // The batches below it count as having a marker.
+  bool allows_old_data = false;   // An operator has given up the batches that no disk can decide.
   std::vector<std::array<MemberEvidence, kFragmentCount>> lanes;
   std::map<uint64_t, BatchSlices> batches;  // Each has at least one valid slice.
 
@@ -55,6 +56,9 @@ struct RecoveryDecision {
   // When undecided: the end of the batches that may have been acknowledged. Unset if one of them has no known header.
   std::optional<uint64_t> undecided_end;
   uint64_t commit_watermark = 0;  // Every batch below it is kept, also one after end_sequence.
+  // When undecided: once it is recorded, the restorable records below it are served although they follow end_sequence.
+  // Each batch below it is decodable or has had its quorum, so it is as durable as an acknowledged one.
+  uint64_t min_end = 0;
   size_t lost_batch_count = 0;
   std::set<uint64_t> reverted_sequences;  // Kept without the small writes that cannot be decoded.
   // When undecided: no disk can tell any more whether the batch at end_sequence was acknowledged, or what it changes.

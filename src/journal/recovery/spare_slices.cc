@@ -101,11 +101,22 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
 }  // namespace
 
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision) {
-  for (uint64_t sequence = get_first_unrecorded(evidence, decision); sequence < decision.end_sequence; ++sequence) {
+  for (uint64_t sequence = get_first_unrecorded(evidence, decision);
+       sequence < std::max(decision.end_sequence, decision.min_end); ++sequence) {
     if (!needs_spares(evidence, sequence)) continue;
     if (const std::optional<SpareWrite> write = choose_for_batch(evidence, sequence)) return write;
   }
   return std::nullopt;
+}
+
+RecoveryDecision limit_min_end(const JournalEvidence& evidence, RecoveryDecision decision) {
+  const uint64_t first_sequence = std::max(get_first_unrecorded(evidence, decision), decision.end_sequence);
+  for (uint64_t sequence = first_sequence; sequence < decision.min_end; ++sequence) {
+    if (needs_spares(evidence, sequence) && is_unacknowledged(evidence, sequence) &&
+        !choose_for_batch(evidence, sequence))
+      decision.min_end = sequence;
+  }
+  return decision;
 }
 
 RecoveryDecision discard_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision) {

@@ -34,6 +34,8 @@ struct SpareWrite {
 
 // Returns nothing when no kept batch needs spare slices, or when all disks are full.
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision);
+// Lowers min_end to the first batch that was never acknowledged, and whose spare slices no disk can take.
+RecoveryDecision limit_min_end(const JournalEvidence& evidence, RecoveryDecision decision);
 // Ends the journal before the first batch that still lacks spare slices and was never acknowledged, if there is one.
 RecoveryDecision discard_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision);
 

@@ -60,6 +60,7 @@ Result<std::vector<Record>> extract_last_writes(std::span<const Record> records,
       RETURN_IF_ERROR(visit_written_blocks(record, [&](BlockRange written) { blocks.remove(written); }));
       continue;
     }
+    STREW_CHECK(!record.is_unread);
     blocks.visit_overlaps(record.blocks, [&](BlockRange part) {
       const Extent lost{part, Extent::Kind::kLost};
       const uint64_t offset = (part.first - record.blocks.first) * kBlockBytes;

@@ -5,6 +5,7 @@
 #include "volume/loss/loss_reports.h"
 #include "volume/loss/lost_records.h"
 #include "volume/loss/tentative_tags.h"
+#include "volume/recovered_blocks.h"
 
 namespace strew {
 namespace {
@@ -13,7 +14,8 @@ constexpr Duration kPollInterval = 500ms;
 
 // Returns null if the journal was deleted.
 Task<Result<std::shared_ptr<JournalRecovery>>> start_recovery(ClusterServices services, JournalId journal,
-                                                              JournalId caller) {
+                                                              JournalId caller,
+                                                              std::shared_ptr<RecoveryMemory> memory) {
   // These bounds narrow nothing, so the request only reads the record.
   wire::DecideJournalRequest request;
   request.set_journal(std::to_underlying(journal));
@@ -22,9 +24,7 @@ Task<Result<std::shared_ptr<JournalRecovery>>> start_recovery(ClusterServices se
   request.set_undecided_count(UINT64_MAX);
   CO_ASSIGN_OR_RETURN(const wire::JournalRecord record, co_await services.controller.call(kDecideJournal, request));
   if (record.lanes().empty()) co_return nullptr;
-  auto recovery = std::make_shared<JournalRecovery>(services, record, caller);
-  recovery->allow_all_pages();
-  co_return recovery;
+  co_return std::make_shared<JournalRecovery>(services, record, caller, std::move(memory));
 }
 
 // Waits until the volume is serving and no pending record changes one of its undecided blocks.
@@ -74,12 +74,13 @@ void resolve_tentative_tags(Volume& volume, JournalId former_journal, const Reco
 }
 
 // Appends the kept writes to the volume's own journal. The other blocks of the entry keep their earlier content.
-Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const RecoveredJournal& decided) {
+Task<Result<>> apply_decision(Volume& volume, JournalId former_journal, const RecoveredJournal& decided,
+                              std::span<const Record> kept_records) {
   const VolumeState& state = volume.get_state();
   const auto list_writes = [&]() -> Result<std::vector<Record>> {
     const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(former_journal);
     if (entry == nullptr) return {};
-    return list_kept_writes(decided, volume.get_id(), *entry);
+    return extract_last_writes(kept_records, entry->blocks);
   };
   CO_ASSIGN_OR_RETURN(std::vector<Record> writes, list_writes());
   CO_RETURN_IF_ERROR(co_await report_decided_losses(volume, decided, writes));
@@ -110,18 +111,37 @@ bool is_resolvable(const VolumeState& state, JournalId journal, const BlockSet& 
   return !has_conflict;
 }
 
-Result<std::vector<Record>> list_kept_writes(const RecoveredJournal& decided, VolumeId volume,
-                                             const UndecidedBlocks::Entry& entry) {
+std::vector<Record> list_kept_records(const RecoveredJournal& decided, VolumeId volume,
+                                      const UndecidedBlocks::Entry& entry) {
   if (entry.source.ancestor != VolumeId{}) volume = entry.source.ancestor;
   std::vector<Record> records;
   if (decided.is_deleted || may_be_inherited(decided, volume, entry)) {
     records.push_back({.blocks = kAllBlocks, .is_lost = true});
   } else if (const auto recovered = decided.volumes.find(volume); recovered != decided.volumes.end()) {
     std::ranges::copy_if(recovered->second.records, std::back_inserter(records), [&](const Record& record) {
-      return record.epoch == entry.source.epoch && record.sequence >= entry.source.first_sequence;
+      return record.epoch == entry.source.epoch && record.sequence >= entry.source.first_sequence &&
+             entry.blocks.overlaps(record.blocks);
     });
   }
-  return extract_last_writes(records, entry.blocks);
+  return records;
+}
+
+Task<Result<std::vector<Record>>> read_kept_records(std::shared_ptr<const RecoveredJournal> decided, VolumeId volume,
+                                                    UndecidedBlocks::Entry entry) {
+  std::vector<Record> records = list_kept_records(*decided, volume, entry);
+  std::vector<Record*> unread_records;
+  std::vector<RecordLocation> locations;
+  for (Record& record : records) {
+    if (!std::exchange(record.is_unread, false)) continue;
+    unread_records.push_back(&record);
+    locations.push_back(record.get_location());
+  }
+  if (locations.empty()) co_return records;
+  const auto copy_payload = [&](size_t index, const Record& record) {
+    unread_records[index]->payload = Buffer::copy_from(record.payload.span());
+  };
+  CO_RETURN_IF_ERROR(co_await decided->scanner->read_records(locations, copy_payload));
+  co_return records;
 }
 
 Task<Result<>> report_decided_losses(Volume& volume, const RecoveredJournal& decided, std::span<const Record> writes) {
@@ -131,21 +151,26 @@ Task<Result<>> report_decided_losses(Volume& volume, const RecoveredJournal& dec
 }
 
 Task<> UndecidedResolver::read_journal(JournalReader& reader, ClusterServices services, JournalId journal,
-                                       JournalId caller) {
-  while (!reader.journal.decision.is_decided) {
+                                       JournalId caller, std::shared_ptr<RecoveryMemory> memory) {
+  const auto publish_decision = [&](RecoveredJournal decided) {
+    reader.journal = std::make_shared<const RecoveredJournal>(std::move(decided));
+    reader.decided.set();
+  };
+  while (true) {
     if (reader.recovery == nullptr) {
-      const Result<std::shared_ptr<JournalRecovery>> started = co_await start_recovery(services, journal, caller);
+      const auto started = co_await start_recovery(services, journal, caller, memory);
       reader.recovery = started.value_or(nullptr);
-      if (started && *started == nullptr) reader.journal = {.decision = {.is_decided = true}, .is_deleted = true};
+      if (started && *started == nullptr)
+        co_return publish_decision({.decision = {.is_decided = true}, .is_deleted = true});
     } else if (Result<RecoveredJournal> recovered = co_await reader.recovery->recover()) {
-      reader.journal = std::move(*recovered);
+      if (!recovered->decision.is_decided) continue;
+      publish_decision(std::move(*recovered));
+      co_await reader.journal->scanner->wait_for_scan_after(reader.journal->scan_number);
     } else {
       reader.recovery = nullptr;
     }
     if (reader.recovery == nullptr) co_await sleep_for(kPollInterval);
   }
-  reader.recovery = nullptr;
-  reader.decided.set();
 }
 
 void UndecidedResolver::share_recovery(JournalId journal, const std::shared_ptr<JournalRecovery>& recovery) {
@@ -159,7 +184,8 @@ std::shared_ptr<UndecidedResolver::JournalReader> UndecidedResolver::open_reader
   if (const auto found = readers_.find(journal); found != readers_.end()) return found->second.lock();
   const auto reader = std::make_shared<JournalReader>(context.services.runtime);
   if (const auto shared = recoveries_.extract(journal)) reader->recovery = shared.mapped().lock();
-  reader->task.spawn(read_journal(*reader, context.services, journal, context.journal.get_id()));
+  reader->task.spawn(
+      read_journal(*reader, context.services, journal, context.journal.get_id(), context.recovery_memory));
   readers_[journal] = reader;
   return reader;
 }
@@ -179,7 +205,21 @@ Task<Result<>> UndecidedResolver::resolve_volume(std::shared_ptr<Volume> volume)
     const JournalId journal = entries.back().source.journal;
     reader = open_reader(volume->get_context(), journal);
     co_await reader->decided.wait(volume->get_runtime().now() + kPollInterval);
-    if (reader->decided.is_set()) CO_RETURN_IF_ERROR(co_await apply_decision(*volume, journal, reader->journal));
+    const UndecidedBlocks::Entry* entry = state.get_undecided().find_entry(journal);
+    if (!reader->decided.is_set() || entry == nullptr) continue;
+    const std::shared_ptr<const RecoveredJournal> decided = reader->journal;
+    VolumeContext& context = volume->get_context();
+    Semaphore::Permit memory = co_await context.adopted_bytes.acquire(entry->blocks.count_blocks() * kBlockBytes);
+    entry = state.get_undecided().find_entry(journal);
+    if (entry == nullptr) continue;
+    const Result<std::vector<Record>> records = co_await read_kept_records(decided, volume->get_id(), *entry);
+    if (records) {
+      CO_RETURN_IF_ERROR(co_await apply_decision(*volume, journal, *decided, *records));
+      co_await wait_until_adoptions_are_flushed(context.journal);
+    } else {
+      memory = {};
+      co_await sleep_for(kPollInterval);
+    }
   }
   co_return co_await report_undecided_blocks(*volume, Adoption::kRecorded);
 }

@@ -14,10 +14,13 @@ namespace strew {
 // discarded, the decision could restore the content from before the older entry. Such a volume must not be adopted.
 bool is_resolvable(const VolumeState& state, JournalId journal, const BlockSet& tentative_blocks);
 
-// Returns the records that give the entry's blocks their decided content. Blocks whose writes cannot be found any more
-// are mapped as lost.
-Result<std::vector<Record>> list_kept_writes(const RecoveredJournal& decided, VolumeId volume,
-                                             const UndecidedBlocks::Entry& entry);
+// Returns the kept records that may give the entry's blocks their content. If they cannot be found any more, it returns
+// one lost record.
+std::vector<Record> list_kept_records(const RecoveredJournal& decided, VolumeId volume,
+                                      const UndecidedBlocks::Entry& entry);
+// The same with their payloads, for extract_last_writes. Returns kUnavailable if too few disks deliver one.
+Task<Result<std::vector<Record>>> read_kept_records(std::shared_ptr<const RecoveredJournal> decided, VolumeId volume,
+                                                    UndecidedBlocks::Entry entry);
 
 // Records a loss for the volume if the decision or its kept writes include one.
 Task<Result<>> report_decided_losses(Volume& volume, const RecoveredJournal& decided, std::span<const Record> writes);
@@ -34,7 +37,7 @@ class UndecidedResolver {
     explicit JournalReader(Executor& executor) : task(executor) {}
 
     std::shared_ptr<JournalRecovery> recovery;
-    RecoveredJournal journal;
+    std::shared_ptr<const RecoveredJournal> journal;  // Decided. A later scan replaces it.
     Event decided;
     TaskScope task;
   };
@@ -42,7 +45,8 @@ class UndecidedResolver {
   std::shared_ptr<JournalReader> open_reader(VolumeContext& context, JournalId journal);
 
  private:
-  static Task<> read_journal(JournalReader& reader, ClusterServices services, JournalId journal, JournalId caller);
+  static Task<> read_journal(JournalReader& reader, ClusterServices services, JournalId journal, JournalId caller,
+                             std::shared_ptr<RecoveryMemory> memory);
 
   std::map<JournalId, std::weak_ptr<JournalReader>> readers_;
   std::map<JournalId, std::weak_ptr<JournalRecovery>> recoveries_;

@@ -2,6 +2,7 @@
 
 #include "protocol/conversions.h"
 #include "volume/index/checkpoint.h"
+#include "volume/loss/lost_records.h"
 #include "volume/snapshot/snapshot_index.h"
 
 namespace strew {
@@ -12,10 +13,11 @@ Task<Result<>> apply_decisions(Volume& volume, const JournalReaders& readers, Vo
   UndecidedBlocks& undecided = snapshot.get_undecided();
   while (!undecided.get_entries().empty()) {
     const JournalId journal = undecided.get_entries().back().source.journal;
-    const RecoveredJournal& decided = readers.at(journal)->journal;
-    CO_ASSIGN_OR_RETURN(std::vector<Record> writes,
-                        list_kept_writes(decided, volume.get_id(), undecided.get_entries().back()));
-    CO_RETURN_IF_ERROR(co_await report_decided_losses(volume, decided, writes));
+    const std::shared_ptr<const RecoveredJournal> decided = readers.at(journal)->journal;
+    const UndecidedBlocks::Entry& entry = undecided.get_entries().back();
+    CO_ASSIGN_OR_RETURN(const std::vector<Record> records, co_await read_kept_records(decided, volume.get_id(), entry));
+    CO_ASSIGN_OR_RETURN(std::vector<Record> writes, extract_last_writes(records, entry.blocks));
+    CO_RETURN_IF_ERROR(co_await report_decided_losses(volume, *decided, writes));
     for (Record& write : writes) {
       write.sequence = kNoSequence;
       CO_RETURN_IF_ERROR(snapshot.replay(write));

@@ -36,6 +36,9 @@ GatewaySettings make_small_gateway_settings() {
   GatewaySettings settings;
   settings.write_timeout = 8s;
   settings.volume.journal.max_length_bytes = 2 * kMiB;
+  // Most takeovers then read on demand.
+  settings.volume.journal.recovery_cache_bytes = 128 * kKiB;
+  settings.volume.journal.max_adopted_bytes = kMiB;
   settings.volume.journal.max_batch_bytes = 256 * kKiB;
   settings.volume.journal.max_inline_data_bytes = 0;  // Tests damage the coded batches of single blocks.
   settings.volume.journal.max_low_rate_data_bytes = 0;

@@ -134,6 +134,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "lanes.no_space",
         "lanes.waited_for_segment",
         "rebalance.interrupted",
+        "recovery.batch_fetched",
         "recovery.spare_failed",
         "recovery.undecided",
         "repair.chunk_deleted",

@@ -5,14 +5,13 @@ import time
 from bench.local_cluster import BLOCK_BYTES, GIB, KIB, MIB, wait_until
 from cluster_control import CONTROLLERS, heal_partition, list_nodes, start_partition
 from inspection import find_log_events
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, try_request
 
 DEAD_GATEWAYS = [f"gateway{index}" for index in range(1, 5)]
 
 
-@mark_known_defect("adopted memtables fill the journal's share of the free space", depends_on_timing=True)
 def test_recoverer_writes_on_a_filled_cluster_while_its_adoptions_are_not_recorded(start_cluster):
     cluster, data = start_cluster(gateway_count=5, disk_size_bytes=256 * MIB), make_data("write", 256 * KIB)
     handles = {name: connect_nbd(cluster.create_volume(name, GIB, name)) for name in ["gateway0", *DEAD_GATEWAYS]}

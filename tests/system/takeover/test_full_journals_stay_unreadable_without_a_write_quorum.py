@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.local_cluster import GIB, KIB, MIB
 from cluster_control import list_nodes, poll_until
 from inspection import find_log_events
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import RawNbdClient
 from support import connect_nbd
 from volume_io import make_data, read_with_retries
@@ -15,7 +15,6 @@ JOURNAL_BYTES = 120 * MIB
 DEAD_GATEWAYS = [f"gateway{index}" for index in range(1, 9)]
 
 
-@mark_known_defect("a journal that does not fit in memory waits until another is flushed", depends_on_timing=True)
 def test_volumes_of_8_dead_gateways_are_readable_with_9_machines(start_cluster):
     def fill_journal(name):
         handle = connect_nbd(cluster.create_volume(name, GIB, name))

@@ -4,12 +4,11 @@ import time
 
 from bench.local_cluster import KIB, MIB
 from cluster_control import kill_on_exit, list_nodes
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import WITHOUT_LOW_RATE, make_data, read_with_retries
 
 
-@mark_known_defect("a decodable batch after an undecided one is tentative until the adoption", depends_on_timing=True)
 def test_write_after_an_undecided_batch_is_readable_without_a_write_quorum(start_cluster):
     cluster = start_cluster(settings=(WITHOUT_LOW_RATE, "gateway.read_timeout=5s"))
     uris = [cluster.create_volume(name, 16 * MIB) for name in ("first", "second")]

@@ -461,6 +461,26 @@ TEST_F(RecoveryDecisionTest, EachLaneNeedsTheFenceQuorumOfItsRecord) {
   }
 }
 
+TEST_F(RecoveryDecisionTest, MinEndPassesOnlyUndecodableBatchesThatHaveAMarker) {
+  replace_last_members(0, 3, {});
+  store_slices({kJournal, 1, 1, 1}, make_records(1), 7);
+  store_slices({kJournal, 2, 1, 1, kBatchFormatVersion, 2}, make_records(2), 8);
+  store_slices({kJournal, 3, 1, 1, kBatchFormatVersion, 2}, make_records(3), 7);
+  store_slices({kJournal, 4, 1, 1, kBatchFormatVersion, 2}, make_records(4), 9);
+  const RecoveryDecision decision = decide_recovery(evidence);
+  EXPECT_FALSE(decision.is_decided);
+  EXPECT_EQ(decision.end_sequence, 1);
+  EXPECT_EQ(decision.min_end, 3);
+  EXPECT_EQ(store_spare_slices(), 2);
+
+  // The next recoverer finds too few slices of batch 2, and no marker for it.
+  evidence.batches.erase(2);
+  store_slices({kJournal, 2, 1, 1, kBatchFormatVersion, 2}, make_records(2), 7);
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 2);
+  evidence.recorded_min_end = 3;
+  EXPECT_EQ(decide_recovery(evidence).undecided_end, 3);
+}
+
 class MarkerDecisionTest : public RecoveryDecisionTest {
  public:
   void store_write(size_t slice_count) { store_slices({kJournal, 1, 1, 1}, make_records(1), slice_count); }

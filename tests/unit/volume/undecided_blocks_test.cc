@@ -11,6 +11,11 @@
 namespace strew {
 namespace {
 
+Result<std::vector<Record>> list_kept_writes(const RecoveredJournal& decided, VolumeId volume,
+                                             const UndecidedBlocks::Entry& entry) {
+  return extract_last_writes(list_kept_records(decided, volume, entry), entry.blocks);
+}
+
 constexpr uint64_t kUndecidedVolumeBlocks = 3;
 constexpr VolumeId kVolume{5};
 
