@@ -17,6 +17,7 @@ constexpr Duration kCaptureStartTimeout = 1s;
 constexpr Duration kFenceTimeout = 400ms;
 constexpr Duration kForwardedFlagTimeout = 400ms;  // Below the forwarder's timeout.
 constexpr Duration kControllerCheckTimeout = 250ms;
+constexpr Duration kHandoffWaitTimeout = 500ms;  // Below the forwarder's timeout for a token.
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
 
@@ -181,24 +182,56 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
 }
 
 // Without a controller a release cannot end, and the volume serves nothing meanwhile. So one must answer just before.
-Task<Result<ForwardReply>> serve_after_controller_check(const std::unique_ptr<JournalOwner>& owner,
-                                                        VolumeRouter& router, Message<wire::ForwardRequest> request) {
-  ClusterServices& services = router.get_services();
+Task<bool> check_controller(ClusterServices& services, uint32_t volume) {
   wire::LocateVolumeRequest lookup;
-  lookup.set_volume(request.body.volume());
+  lookup.set_volume(volume);
   const auto location = co_await await_with_deadline(services.controller.call(kLocateVolume, lookup),
                                                      services.runtime.now() + kControllerCheckTimeout);
-  request.body.set_declines_handoff(!location);
+  co_return location.has_value();
+}
+
+Task<Result<ForwardReply>> serve_after_controller_check(const std::unique_ptr<JournalOwner>& owner,
+                                                        VolumeRouter& router, Message<wire::ForwardRequest> request) {
+  request.body.set_declines_handoff(!co_await check_controller(router.get_services(), request.body.volume()));
   co_return co_await serve_forwarded(owner.get(), router, std::move(request));
+}
+
+// Refuses a token, so that the write's payload goes to the next owner only. The wait spaces the forwarder's attempts.
+Task<Result<ForwardReply>> hand_off_before_write(const std::unique_ptr<JournalOwner>& owner, VolumeRouter& router,
+                                                 Message<wire::ForwardRequest> request) {
+  Runtime& runtime = router.get_services().runtime;
+  const TimePoint deadline = runtime.now() + kHandoffWaitTimeout;
+  const uint32_t id = request.body.volume();
+  if (!owner->is_handoff_pending(VolumeId{id}) && !co_await check_controller(router.get_services(), id)) {
+    co_return co_await serve_forwarded(owner.get(), router, std::move(request));
+  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner.get(), id));
+  runtime.count_event("forward.write_awaited_handoff");
+  owner->offer_handoff(owned);
+  while (!owned->is_closed() && co_await owned->get_volume().get_progress().wait(deadline)) {
+  }
+  co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", id);
+}
+
+bool can_hand_off(const JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
+  if (request.declines_handoff() || owner == nullptr || !owner->has_recent_heartbeat()) return false;
+  const std::shared_ptr<OwnedVolume> owned = owner->find_volume(VolumeId{request.volume()});
+  return owned != nullptr && owned->is_handoff_allowed(now) && owned->is_handoff_within_limits(now);
 }
 
 bool would_start_handoff(const JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
   const bool is_io = request.operation() == wire::ForwardRequest::READ ||
                      request.operation() == wire::ForwardRequest::WRITE ||
                      request.operation() == wire::ForwardRequest::GET_ALLOCATION;
-  if (!is_io || request.declines_handoff() || owner == nullptr || !owner->has_recent_heartbeat()) return false;
-  const std::shared_ptr<OwnedVolume> owned = owner->find_volume(VolumeId{request.volume()});
-  return owned != nullptr && owned->is_handoff_allowed(now) && owned->is_handoff_within_limits(now);
+  return is_io && can_hand_off(owner, request, now);
+}
+
+bool must_hand_off_first(JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
+  if (request.operation() != wire::ForwardRequest::GET_TOKEN || !can_hand_off(owner, request, now)) return false;
+  const VolumeId id{request.volume()};
+  // A session that has ended must not move the volume.
+  return owner->find_volume(id)->check_session(request.rollback_count(), request.fence_count()) &&
+         !owner->admit_write_before_handoff(id);
 }
 
 Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* owner, wire::ListChunksRequest request) {
@@ -290,6 +323,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
         }
         if (request.body.operation() == wire::ForwardRequest::READ_CLIENT_FLAG) {
           return serve_client_flag_read(owner.get(), router.get_client_flags(), std::move(request.body));
+        }
+        if (must_hand_off_first(owner.get(), request.body, router.get_services().runtime.now())) {
+          return hand_off_before_write(owner, router, std::move(request));
         }
         if (would_start_handoff(owner.get(), request.body, router.get_services().runtime.now())) {
           return serve_after_controller_check(owner, router, std::move(request));
