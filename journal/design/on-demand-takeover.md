@@ -13,9 +13,18 @@ A recoverer held each journal twice: 1.5 times its size as slices, and once as r
 
 ## Where the seconds go
 
-`python3 -m bench.takeover` fills a journal with 4 KiB writes and kills or pauses its gateway. The times are seconds after the fault, on 4 cores of a host with a load average of 60, with disks on tmpfs.
+`python3 -m bench.takeover` fills a journal with 4 KiB writes and kills or pauses its gateway. The times are seconds after the fault, on 4 cores of a host with a load average of 75, with disks on tmpfs.
 
-TABLE
+| | 88c12dd, 4 runs | Now, 6 runs |
+|---|---|---|
+| The recoverer is named | 3.75 to 3.94 | 1.73 to 2.15 |
+| Its heartbeat tells it | 3.78 to 4.15 | 1.82 to 2.37 |
+| The journal is read and decided | 4.05 to 4.37 | 2.11 to 2.77 |
+| First read | 4.16 to 4.53 | 2.19 to 2.98 |
+| First write | 4.35 to 4.71 | 2.44 to 2.81, and 3.34 in the first run |
+| The recoverer's peak memory, MiB | 466 to 595 | 439 to 663 |
+
+With the old timeout, reading on demand took 4.34 and 4.39 s to the first read, and 0.1 s more than before to the first write. So it gains no time, and no memory for a single journal.
 
 The bound for the rest is the transfer: a journal of 128 MiB has 192 MiB of slices, which take 0.16 s at 10 Gb/s, and the adoption sends as much again.
 **Reading was never the cause of the delay.** The timeout was.

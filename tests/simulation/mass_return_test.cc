@@ -52,6 +52,7 @@ TEST_F(MassHandoffTest, OverloadedOwnerReturnsItsVolumesWithoutFailingAWrite) {
   }
   simulator.get_network().set_link_conditions(get_gateway(0), {.bytes_per_second = 6 * kMiB});
   std::vector<std::unique_ptr<Session>> sessions;
+  sessions.reserve(kVolumeCount);
   const auto get_forwarder = [&](size_t index) -> SimulatedProcess& {
     return get_gateway(1 + index % kForwarderCount);
   };

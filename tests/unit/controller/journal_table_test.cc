@@ -52,6 +52,7 @@ class JournalTableTest : public ControllerTest {
   // Starts gateways g0, g1 and so on with a volume each, and kills them together.
   void kill_owners(size_t gateway_count) {
     std::vector<SimulatedProcess*> processes;
+    processes.reserve(gateway_count);
     for (size_t index = 0; index < gateway_count; ++index)
       processes.push_back(&*start_owner(fmt::format("g{}", index)).process);
     simulator.run_for(1s);
