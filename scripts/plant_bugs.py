@@ -122,11 +122,11 @@ BUGS = (
         test_filter="ReadConfirmationTest*"),
     Bug("earlier-append-confirms", "src/journal/journal.cc", "record_acceptances(*attempt.round,",
         "record_acceptances(read_barrier_.start_round(),", test_filter="ReadConfirmationTest*"),
-    Bug("erased-disk-counts-as-absent", "src/journal/recovery/journal_recovery.cc",
-        "const Result<> added = page ? add_page(",
+    Bug("erased-disk-counts-as-absent", "src/journal/recovery/journal_scanner.cc",
+        "const Result<Message<wire::RecoverLaneResponse>> page = co_await request_slices(request, kPageTimeout);",
+        "auto page = co_await request_slices(request, kPageTimeout);"
         "if (has_error(page, ErrorCode::kIo)) { page = Message<wire::RecoverLaneResponse>();"
-        "page->body.set_is_complete(true); page->body.set_first_sequence_since_open(0); }"
-        "const Result<> added = page ? add_page("),
+        "page->body.set_is_complete(true); page->body.set_first_sequence_since_open(0); }"),
     Bug("restarted-disk-proves-absence", "src/journal/recovery/recovery_decision.cc",
         "sequence >= member.first_sequence_since_open", "true"),
     Bug("registration-restores-no-fence", "src/node/lanes/lane_store.cc",

@@ -13,4 +13,5 @@ My first test stalled the streams with a packet limit, and failed: the RPC clien
 
 An independent test measured that cost: with an undecided batch and one hung disk, no block was served for 24 s, against 9 s before this fix. A node now refuses a page while its
 device is hung, which gives 8.9 s in `test_hung_disk_delays_an_undecided_takeover.py`. A hang that the node had not detected when the request arrived still cost 20 s.
-That test met the case once takeovers began after 2 s, so the node now also ends a request in progress.
+That test met the case once takeovers began after 2 s, so the node now also ends the request that fences the lane.
+Ending every request was wrong: a disk at 24 KiB/s seems hung in each large read, and never delivered its page in `SlowPagesLeaveNoBatchUndecided`.

@@ -215,8 +215,10 @@ Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRe
 }
 
 Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::recover(const wire::RecoverLaneRequest& request) {
-  fence_lane(LaneId{request.target().lane()});
+  const bool is_first_request = fence_lane(LaneId{request.target().lane()});
   if (io_.get_scheduler().is_hung()) co_return make_error(ErrorCode::kBusy, "the device is hung");
+  // A very slow device also seems hung during a large read, so a repeated request must be able to finish.
+  if (!is_first_request) co_return co_await read_page(request);
   struct PageRead {
     Result<Message<wire::RecoverLaneResponse>> page;
     Event has_ended;
@@ -252,14 +254,15 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::read_page(const wire
   co_return response;
 }
 
-void LaneStore::fence_lane(LaneId id) {
+bool LaneStore::fence_lane(LaneId id) {
   const MutexLock lock(mutex_);
   if (Lane* lane = find_or_create_lane(id)) {
-    lane->record.is_fenced = true;
+    const bool was_fenced = std::exchange(lane->record.is_fenced, true);
     record_lane(*lane);
-  } else if (!catalog_.get_state().lane_floor.is_retired(id)) {
-    append_lane_floor(catalog_, floor_);  // It serves as the fence.
+    return !was_fenced;
   }
+  if (!catalog_.get_state().lane_floor.is_retired(id)) append_lane_floor(catalog_, floor_);  // It serves as the fence.
+  return false;
 }
 
 LaneStore::SliceList LaneStore::list_page(const wire::RecoverLaneRequest& request,

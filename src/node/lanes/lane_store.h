@@ -83,7 +83,8 @@ class LaneStore {
   Result<uint64_t> enqueue_slice(const wire::AppendSliceRequest& request, Buffer slice);
   SliceState get_slice_state(SliceKey key) const;
   Task<Result<>> sync_truncation(LaneId id);
-  void fence_lane(LaneId id);
+  // Returns whether the lane was live and not yet fenced.
+  bool fence_lane(LaneId id);
   SliceList list_page(const wire::RecoverLaneRequest& request, wire::RecoverLaneResponse& response);
   void report_completeness(LaneId id, wire::RecoverLaneResponse& response);
   void index_slice(SliceKey key, SliceLocation location);
