@@ -74,6 +74,14 @@ The two `O_DIRECT` totals were no better with it (2.8 and 3.0 s/GB against 2.8 a
 **The target of half the cost is missed.** The node takes 1.75 times the bare loop (1.40 against 0.80 s/GB, in the quietest minutes). The cipher was only a seventh of it.
 The gap is the work for each request and each chunk: 13 sends, 18 receives and 56 disk operations per MB, and code that the passes evict from the caches in between.
 
+## Fewer disk operations: built and withdrawn
+
+On files the disk operations are the largest part. A helper reads 1, 4 or 16 runs of a Clay chunk, 7 on average. With the layers stored in the order of the reflected Gray code, neighbors differ in one digit,
+and the mean is 5.5, which is the minimum. `experiments/codes/gray_layer_order.patch` does that for a new format, and passed the codec tests and rebuilds on real processes. Its gain in processor time was estimated at 7%, and not measured.
+
+It was withdrawn because it lengthened a tail. In `OverloadTest.SmallWritesDoNotWaitBehindLargeRequests/Disks`, the slowest small write beside large reads exceeded 20 ms in 51 of 148 seeds, against 27 of 135 without it.
+Hedged reads are the only path there that depends on the order, but the mechanism was not found. The order is part of the stored format, so it would need another version.
+
 ## Details
 
 - **A key's ID is its fingerprint,** and is in every stored block under the block's CRC. XTS cannot notice a wrong key, but a wrong key has another ID, so it is the same case as a missing one.
