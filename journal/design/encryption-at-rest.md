@@ -65,7 +65,7 @@ gave 1.3 to 1.9 s/GB in 9 runs with a GMAC, and 1.4 to 2.3 in 6 with encryption.
 | General code, with no symbol above 1 | 23, 24 | 24, 25 | 26, 26 | 27, 27 | 2 |
 
 So skipping the cipher gains about 7% of a node on tmpfs, and 6% on files. It stays the default because it also takes the cipher off the gateway's large transfers.
-The two `O_DIRECT` totals were no better with it (2.8 and 3.0 s/GB against 2.8 and 2.5), at lower rates of a shared disk, with more sleeps per byte. That needs an idle machine.
+The `O_DIRECT` totals show no gain: 2.8, 3.0, 3.3 and 1.7 s/GB against 2.8, 2.5, 2.8 and 3.1. They follow the rate of the shared disk, from 0.1 to 0.7 GB/s, so that comparison needs an idle machine.
 
 - **Prefetching** took the GMAC of cold blocks from 0.07 to 0.13 s/GB to 0.06, and its share in the node from 9 or 11 to 7 or 8. The parts of a read can be 8 KiB, so it runs ahead into the next part.
 - **Records of 528 KiB instead of 272** save two receives for each fragment. The count varied too much to show it.
@@ -80,7 +80,7 @@ On files the disk operations are the largest part. A helper reads 1, 4 or 16 run
 and the mean is 5.5, which is the minimum. `experiments/codes/gray_layer_order.patch` does that for a new format, and passed the codec tests and rebuilds on real processes. Its gain in processor time was estimated at 7%, and not measured.
 
 It was withdrawn because it lengthened a tail. In `OverloadTest.SmallWritesDoNotWaitBehindLargeRequests/Disks`, the slowest small write beside large reads exceeded 20 ms in 51 of 148 seeds, against 27 of 135 without it.
-Hedged reads are the only path there that depends on the order, but the mechanism was not found. The order is part of the stored format, so it would need another version.
+Hedged reads are the likely path, but the mechanism was not found. The order is part of the stored format, so it would need another version.
 
 ## Details
 
