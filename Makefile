@@ -147,6 +147,8 @@ test-threads: threads-build ## Run the thread tests, and a cluster through fault
 
 test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
+	scripts/fetch_guest_kernel.sh build/nvme-guest linux-image-6.12-cloud-amd64 nvme-cli libnvme1 libjson-c5
+	scripts/build_os_brick_image.sh build/os-brick.img
 	$(PYTEST) --ignore tests/model -m '$(CLUSTER_TEST_MARKS)' $(PYTEST_OPTIONS)
 
 test-long: test-dependencies ## Run the cluster tests that take too long for CI

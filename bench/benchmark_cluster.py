@@ -71,7 +71,7 @@ def create_exports(cluster: LocalCluster, indexes: range, size_bytes: int) -> li
 
 
 def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, volume_skew: float = 0,
-                   uses_vhost: bool = False) -> list[str]:
+                   frontend: str = "nbd") -> list[str]:
     """Returns the URIs of volume0, volume1, ... Each is on the least loaded gateway, for that Zipf exponent."""
     loads = [0.0] * cluster.shape.gateway_count
     gateway_indexes = []
@@ -79,7 +79,10 @@ def create_volumes(cluster: LocalCluster, volume_count: int, size_bytes: int, vo
         gateway_indexes.append(loads.index(min(loads)))
         loads[gateway_indexes[-1]] += (index + 1) ** -volume_skew
     names = create_exports(cluster, range(volume_count), size_bytes)
-    if uses_vhost:
+    if frontend == "nvme":
+        return [cluster.get_nvme_uris(f"volume{index}", [f"gateway{gateway_indexes[index]}"])[0]
+                for index in range(volume_count)]
+    if frontend == "vhost":
         return [cluster.get_vhost_uri(f"volume{index}", f"gateway{gateway_indexes[index]}")
                 for index in range(volume_count)]
     if "local.nbd_transport=tls" in cluster.shape.settings:  # Each volume has its own credentials.

@@ -107,7 +107,7 @@ class ClusterShape:
 
     def count_ports(self) -> int:
         thread_count = int(dict(setting.split("=", 1) for setting in self.settings).get("gateway.threads", 0))
-        return 12 + self.machine_count + (2 + thread_count) * self.gateway_count
+        return 12 + self.machine_count + (3 + thread_count) * self.gateway_count
 
 
 class ApiClient:
@@ -243,6 +243,13 @@ class LocalCluster:
 
     def get_vhost_uri(self, volume_name: str, gateway: str = "gateway0") -> str:
         return f"vhost:{self.query_object('volume', 'socket', volume_name, '--gateway', gateway)['path']}"
+
+    def get_nvme_uris(self, volume_name: str, gateways: Iterable[str]) -> list[str]:
+        """Attaches the load generator, and returns its URI at each gateway."""
+        attachment = self.query_object("volume", "attach", volume_name, "--host", "nqn.2026-01.test.strew:load",
+                                       "--gateway", ",".join(gateways), "--unauthenticated-address", "127.0.0.1")
+        return [f"nvme://{portal}/{attachment['subsystem_nqn']}?host={attachment['host_nqn']}"
+                for portal in attachment["portals"]]
 
     def get_nbd_addresses(self) -> dict[str, str]:
         return {entry["name"]: entry["nbd_address"] for entry in self.api.get("/v1/gateways")}

@@ -86,7 +86,8 @@ def run_through_pause(cluster: LocalCluster, load: LoadGenerator, options: argpa
 def measure_rows(cluster: LocalCluster, options: argparse.Namespace) -> Iterator[JsonObject]:
     """The rows with faults come last, because a failed disk stays failed."""
     volume_mib = int(CLIENT_MACHINE_COUNT * options.disk_mib * USABLE_FRACTION * LIVE_FRACTION / VOLUME_COUNT)
-    uris = create_volumes(cluster, VOLUME_COUNT, volume_mib * MIB, uses_vhost=options.generator == "vhost")
+    uris = create_volumes(cluster, VOLUME_COUNT, volume_mib * MIB,
+                          frontend=options.generator if options.generator in ("vhost", "nvme") else "nbd")
     load = create_load(cluster, options, uris)
     load.fill_volumes("--threads", 4)
     run_workload: Callable[[Workload, float], LoadResult] = (
@@ -122,8 +123,9 @@ def parse_options() -> argparse.Namespace:
     parser = create_client_parser(__doc__, gateway_count=4)
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--cores", type=int, default=14, help="for the daemons and the client together")
-    parser.add_argument("--generator", choices=("strew_load", "vhost", "fio"), default="strew_load",
-                        help="vhost is strew_load over vhost-user. fio checks no reads, and skips the rows with faults")
+    parser.add_argument("--generator", choices=("strew_load", "vhost", "nvme", "fio"), default="strew_load",
+                        help="vhost and nvme are strew_load over vhost-user and NVMe/TCP. fio checks no reads, and "
+                        "skips the rows with faults")
     parser.add_argument("--rows", nargs="+", choices=ROW_NAMES, default=ROW_NAMES, metavar="ROW",
                         help=" ".join(ROW_NAMES))
     parser.add_argument("--load-threads", type=int, default=3)

@@ -81,6 +81,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Undecided batches and possible losses](design/undecided-blocks.md)
 - [Unity builds, and one schema per service](design/unity-build.md)
 - [vhost-user-blk](design/vhost-user.md)
+- [An NVMe/TCP target, and attachments](design/nvme-tcp.md)
 - [What a restarted disk may have lost](design/restart-check.md)
 - [When to reconstruct instead of waiting](design/hedged_reads.md)
 

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Unpacks Debian's cloud kernel for the QEMU guest test, without installing it.
-# Usage: fetch_guest_kernel.sh OUTPUT_DIRECTORY
+# Unpacks a Debian cloud kernel and further packages for a QEMU guest, without installing them.
+# Usage: fetch_guest_kernel.sh OUTPUT_DIRECTORY [KERNEL_METAPACKAGE [PACKAGE...]]
 set -euo pipefail
 
 output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
@@ -15,7 +15,7 @@ cd "$work_directory"
 mkdir -p lists/partial cache
 apt_options=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache" -o "APT::Sandbox::User=$(id -un)")
 apt-get "${apt_options[@]}" update -qq
-package=$(apt-cache "${apt_options[@]}" depends linux-image-cloud-amd64 | awk '/Depends: linux-image/ {print $2}')
-apt-get "${apt_options[@]}" download -qq "$package"
-dpkg-deb --extract ./*.deb root
+package=$(apt-cache "${apt_options[@]}" depends "${2:-linux-image-cloud-amd64}" | awk '/Depends: linux-image/ {print $2}')
+apt-get "${apt_options[@]}" download -qq "$package" "${@:3}"
+for archive in ./*.deb; do dpkg-deb --extract "$archive" root; done
 mv root "$output_directory"

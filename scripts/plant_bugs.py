@@ -43,6 +43,13 @@ def make_status_bug(name: str, path: str, original_text: str, planted_text: str,
 
 
 BUGS = (
+    Bug("request-data-before-the-token", "src/gateway/routing/routed_session.cc",
+        "Task<Result<>> RoutedSession::write_deferred(WriteBounds bounds, WriteSource& source) {",
+        "Task<Result<>> RoutedSession::write_deferred(WriteBounds bounds, WriteSource& source) {"
+        " if (bounds.size_bytes > 0) return Session::write_deferred(bounds, source);", test_filter="*Nvme*"),
+    Bug("detach-without-waiting-for-the-journal", "src/gateway/routing/forwarding_service.cc",
+        "if (request.awaits_revoked_writes()) {", "if (request.awaits_revoked_writes() && owner == nullptr) {",
+        test_filter="*Nvme*"),
     Bug("apply-stale-binding", "src/controller/http/command.cc",
         "if (!is_binding_stale_) return {};", "is_binding_stale_ = false; if (is_bound()) return {};",
         test_filter="-*", seed_options=("--operator",)),

@@ -1,4 +1,4 @@
-// A non-blocking connection to one volume, over NBD or vhost-user.
+// A non-blocking connection to one volume, over NBD, NVMe/TCP or vhost-user.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -36,7 +36,7 @@ class Connection {
   virtual void fail_commands(std::string_view error, CompletionHandler handler) = 0;
 };
 
-// `uri` is an NBD URI or vhost:SOCKET_PATH. Blocks for at most `timeout`.
+// `uri` is an NBD URI, an NVMe URI or vhost:SOCKET_PATH. Blocks for at most `timeout`.
 Result<std::unique_ptr<Connection>> open_connection(const std::string& uri, Duration timeout);
 
 }  // namespace strew::load

@@ -52,7 +52,8 @@ void add_workload_options(CLI::App& app, WorkloadSettings& workload) {
 
 void add_run_options(CLI::App& app, RunSettings& settings) {
   WorkerSettings& worker = settings.worker;
-  app.add_option("volumes", settings.volumes, "One NBD URI or vhost:SOCKET per volume, or several joined by commas")
+  app.add_option("volumes", settings.volumes,
+                 "One NBD URI, nvme://HOST:PORT/NQN?host=NQN or vhost:SOCKET per volume, or several joined by commas")
       ->required();
   app.add_option("--rate", worker.rate, "Open loop: Poisson arrivals per second. 0: closed loop")
       ->check(CLI::NonNegativeNumber);

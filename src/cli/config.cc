@@ -173,6 +173,7 @@ std::vector<Setting> bind_settings(Config& config) {
       bind_count("local.disks_per_machine", config.local.disks_per_machine, 1, 64),
       bind_size("local.disk_size", config.local.disk_size_bytes, 16 * kMiB),
       bind_count("local.gateways", config.local.gateway_count, 1, 256),
+      bind_count("local.added_machines", config.local.added_machine_count, 0, kMaxMachineCount),
       bind_count("local.racks", config.local.rack_count, 0, kMaxMachineCount),
       bind_count("local.base_port", config.local.base_port, 1024, 65535),
       bind_text("local.node_transport", config.local.node_transport, {"tcp", "unix"}),
@@ -289,6 +290,7 @@ std::string format_config(Config config) {
     const std::string_view section = name.substr(0, name.find('.'));
     const bool is_local = section == "local";
     if (is_local && config.local.base_port == 0) continue;
+    if (name == "local.added_machines" && config.local.added_machine_count == 0) continue;  // Earlier releases lack it.
     if (std::exchange(previous_section, section) != section) text += fmt::format("\n[{}]\n", section);
     const std::string value = settings[index].format_toml();
     // The shape of a local cluster must not follow a later change of the defaults.

@@ -18,6 +18,7 @@ inline constexpr std::string_view kConfigFileName = "strew.toml";
 // The shape of a cluster that `strew local` runs.
 struct LocalSettings {
   uint32_t machine_count = 16;
+  uint32_t added_machine_count = 0;  // Of machine_count, those added since the cluster was created.
   uint32_t disks_per_machine = 2;
   uint64_t disk_size_bytes = kGiB;
   uint32_t gateway_count = 2;

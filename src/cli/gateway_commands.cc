@@ -6,8 +6,9 @@ namespace strew {
 
 Result<> list_gateways(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json gateways, ApiClient(config).get("/v1/gateways"));
-  print_rows(format, gateways,
-             {"name", "address", "nbd_address", "is_up", "is_io_current", "connection_count", "version"});
+  print_rows(
+      format, gateways,
+      {"name", "address", "nbd_address", "nvme_address", "is_up", "is_io_current", "connection_count", "version"});
   return {};
 }
 

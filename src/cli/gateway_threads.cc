@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "gateway/nvme/nvme_server.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_connection.h"
 #include "protocol/volume_name.h"
@@ -45,6 +46,7 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
     if (index == 0) continue;
     thread.name = fmt::format("{}/{}", settings.name, index);
     thread.nbd_listen_address.clear();
+    thread.nvme.listen_address.clear();
     ASSIGN_OR_RETURN(thread.listen_address, add_to_port(settings.listen_address, index));
     ASSIGN_OR_RETURN(thread.advertised_address, add_to_port(settings.advertised_address, index));
   }
@@ -54,7 +56,10 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
 GatewayThreads::GatewayThreads(std::vector<GatewaySettings> settings)
     : settings_(std::move(settings)), members_(settings_.size()), joined_(std::ssize(settings_)) {
   for (size_t index = 0; index < settings_.size() && settings_.size() > 1; ++index) {
-    settings_[index].nbd.move_connection = std::bind_front(&GatewayThreads::move_connection, this, index);
+    settings_[index].nbd.move_connection =
+        std::bind_front(&GatewayThreads::move_connection<NbdNegotiation>, this, index);
+    settings_[index].nvme.move_connection =
+        std::bind_front(&GatewayThreads::move_connection<nvme::PendingConnect>, this, index);
   }
 }
 
@@ -119,8 +124,9 @@ Task<size_t> GatewayThreads::choose_thread(size_t thread_index, std::string expo
   co_return entry->second;
 }
 
+template <typename Negotiation>
 Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string export_name, Socket& socket,
-                                           NbdNegotiation negotiation) {
+                                           Negotiation negotiation) {
   const size_t target_index = co_await choose_thread(thread_index, std::move(export_name));
   if (target_index == thread_index) co_return false;
   FileDescriptor descriptor(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0));

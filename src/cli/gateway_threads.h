@@ -1,7 +1,7 @@
 // The threads of a gateway process. Each runs a whole Gateway, with its own runtime, journal and RPC port.
 //
-// They share only this object. The first thread accepts the NBD connections, and moves each one to its volume's thread
-// when the client names the export. That choice affects only speed: any thread can forward to the volume's owner.
+// They share only this object. The first thread accepts the TCP connections, and moves each one to its volume's thread
+// when the client names the volume. That choice affects only speed: any thread can forward to the volume's owner.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,7 +48,9 @@ class GatewayThreads {
   std::vector<Duration> read_cpu_times() const;
   Task<VolumeLocation> locate_in_threads(size_t thread_index, wire::LocateVolumeRequest request);
   Task<size_t> choose_thread(size_t thread_index, std::string export_name);
-  Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, NbdNegotiation negotiation);
+  // Negotiation is what Gateway::resume_connection takes.
+  template <typename Negotiation>
+  Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, Negotiation negotiation);
   Task<> assign_vhost_connection(std::string directory, std::string export_name, std::unique_ptr<Socket> socket);
 
   std::vector<GatewaySettings> settings_;

@@ -7,6 +7,7 @@
 #include "base/version.h"
 #include "cli/access_commands.h"
 #include "cli/argument_forms.h"
+#include "cli/attachment_commands.h"
 #include "cli/gateway_commands.h"
 #include "cli/init_command.h"
 #include "cli/key_file.h"
@@ -315,6 +316,7 @@ class CommandLine {
     clone.add_option("NEW_VOLUME", snapshot_.clone_name, "The name of the clone");
     accept_snapshot_reference(clone);
     add_access_commands(volume);
+    add_attachment_commands(volume);
     add_socket_command(volume);
   }
 
@@ -354,6 +356,32 @@ class CommandLine {
         ->needs(directory);
     add_named("revoke", "Revoke a volume's TLS credentials, and close their connections", revoke_volume_credentials)
         .add_option("USERNAME", access_.username, "From `strew volume credentials` [default: all of the volume's]");
+  }
+
+  void add_attachment_commands(CLI::App& volume) {
+    const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
+      CLI::App& command = add_command(volume, name, description, bind_config(function, attachment_, format_));
+      command.add_option("NAME", attachment_.volume_name, "The name of the volume")->required();
+      return command;
+    };
+    const auto add_host_option = [&](CLI::App& command) {
+      return command.add_option("--host", attachment_.host_nqn, "As in the host's /etc/nvme/hostnqn")->type_name("NQN");
+    };
+    CLI::App& attach =
+        add_named("attach", "Admit an NVMe/TCP host to a volume, and print its secret", attach_nvme_host);
+    add_host_option(attach)->required();
+    attach.add_option("--gateway", attachment_.gateway_names, "The portals, preferred one first [default: up to 3]")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->type_name("NAME,...");
+    attach
+        .add_option("--unauthenticated-address", attachment_.unauthenticated_address,
+                    "For a kernel without DH-HMAC-CHAP: admit the host from this address, without a secret")
+        ->type_name("IP");
+    CLI::App& detach =
+        add_named("detach", "Exclude an NVMe/TCP host, and wait until it cannot write", detach_nvme_host);
+    detach.add_flag("--all", attachment_.detaches_all, "Every attached host")->excludes(add_host_option(detach));
+    add_named("attachments", "List the NVMe/TCP hosts of a volume", list_nvme_hosts);
   }
 
   void add_socket_command(CLI::App& volume) {
@@ -574,7 +602,7 @@ class CommandLine {
     node.add_flag("--force", role_.force_format, "Format disks that hold foreign data, which destroys it");
     node.add_flag("--benchmark-iterations", role_.profiles_iterations,
                   "For benchmarks: on SIGUSR1, log the CPU time of the main thread's iterations");
-    CLI::App& gateway = add_role("gateway", "Serve volumes over NBD", run_gateway);
+    CLI::App& gateway = add_role("gateway", "Serve volumes over NBD and NVMe/TCP", run_gateway);
     add_address(gateway, "--nbd-listen", role_.nbd_listen_address, "HOST:PORT or unix:PATH")->capture_default_str();
     gateway.add_flag("--nbd-tls", role_.requires_nbd_tls, "Require TLS, and a volume's credentials to open it");
     gateway
@@ -584,6 +612,10 @@ class CommandLine {
     gateway.add_option("--vhost-directory", role_.vhost_directory, "Also serve vhost-user-blk, on sockets there")
         ->type_name("DIR");
     add_address(gateway, "--nbd-advertise", role_.nbd_advertised_address, "For volume URIs [default: --nbd-listen]");
+    add_address(gateway, "--nvme-listen", role_.nvme_listen_address,
+                "Also serve attached hosts over NVMe/TCP, at HOST:PORT");
+    add_address(gateway, "--nvme-advertise", role_.nvme_advertised_address,
+                "The portal for hosts [default: --nvme-listen]");
     gateway
         .add_option("--benchmark-disks", role_.benchmark_disks,
                     "For benchmarks: write chunks only into the placement ranges that contain these disks")
@@ -625,6 +657,7 @@ class CommandLine {
   SnapshotOptions snapshot_;
   MembershipOptions membership_;
   AccessOptions access_;
+  AttachmentOptions attachment_;
   VhostOptions vhost_;
   InitOptions init_;
   TokenOptions token_;

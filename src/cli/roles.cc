@@ -21,6 +21,7 @@
 #include "controller/controller.h"
 #include "erasure/self_test.h"
 #include "gateway/vhost/socket_directory.h"
+#include "protocol/host_attachment.h"
 #include "protocol/label.h"
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
@@ -92,6 +93,23 @@ Result<> configure_nbd(GatewaySettings& settings, const Config& config, const Ro
                    load_server_credentials(config, {settings.nbd_advertised_address, settings.nbd_listen_address}));
   ASSIGN_OR_RETURN(settings.nbd.tls_context, TlsContext::create_server(credentials));
   settings.nbd_advertised_address.insert(0, kTlsAddressPrefix);
+  return {};
+}
+
+Result<> configure_nvme(nvme::NvmeSettings& settings, const RoleOptions& options) {
+  if (options.nvme_listen_address.empty()) {
+    if (options.nvme_advertised_address.empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--nvme-advertise needs --nvme-listen");
+  }
+  settings.listen_address = options.nvme_listen_address;
+  ASSIGN_OR_RETURN(
+      settings.advertised_address,
+      choose_advertised_address(settings.listen_address, options.nvme_advertised_address, "--nvme-advertise"));
+  if (parse_address(settings.listen_address)->is_unix() || parse_address(settings.advertised_address)->is_unix() ||
+      settings.advertised_address.size() > kMaxPortalBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nvme-listen and --nvme-advertise must be HOST:PORT, of at most {} bytes", kMaxPortalBytes);
+  }
   return {};
 }
 
@@ -315,6 +333,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   settings.has_client_processes = true;
   if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
+  RETURN_IF_ERROR(configure_nvme(settings.nvme, options));
   if (!options.vhost_directory.empty()) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));
   }

@@ -26,8 +26,10 @@ struct RoleOptions {
   std::string nbd_listen_address = "127.0.0.1:10809";
   std::string nbd_advertised_address;  // nbd_listen_address if empty.
   bool requires_nbd_tls = false;
-  bool allows_nbd_plaintext = false;  // Beyond loopback.
-  std::string vhost_directory;        // Empty for no vhost-user sockets.
+  bool allows_nbd_plaintext = false;    // Beyond loopback.
+  std::string nvme_listen_address;      // Empty for no NVMe/TCP.
+  std::string nvme_advertised_address;  // nvme_listen_address if empty.
+  std::string vhost_directory;          // Empty for no vhost-user sockets.
   std::vector<uint32_t> benchmark_disks;
 
   // Controller.

@@ -1,6 +1,8 @@
 #include "gateway/gateway.h"
 
 #include "chunk/chunk_client.h"
+#include "gateway/nvme/attached_subsystems.h"
+#include "gateway/nvme/nvme_server.h"
 #include "gateway/routing/forwarding_service.h"
 #include "gateway/routing/volume_router.h"
 #include "gateway/volume_access.h"
@@ -47,6 +49,9 @@ struct Gateway::Components {
                       std::bind_front(&VolumeRouter::locate_without_controller, &router),
                       VolumeAccess::NodeRelay{rpc, view}};
   NbdServer nbd{runtime, router, settings.nbd, &access};
+  nvme::AttachedSubsystems subsystems{access, router};
+  nvme::NvmeServer nvme{runtime,       subsystems,          nbd.get_acceptor(), nbd.get_admission(),
+                        settings.nvme, settings.cluster_key};
   TaskScope tasks{runtime};
   WorkerThreads threads{runtime, 1};
 };
@@ -58,6 +63,7 @@ Task<wire::JournalRecord> Gateway::Components::open_journal() {
   *request.mutable_cluster_versions() = to_wire(runtime.get_version_gate().get_supported_versions());
   request.set_address(settings.advertised_address);
   request.set_nbd_address(settings.nbd_advertised_address);
+  request.set_nvme_address(settings.nvme.advertised_address);
   request.set_request_id(runtime.generate_random());
   TimePoint next_log_time = runtime.now() + kLogInterval;
   while (true) {
@@ -108,6 +114,9 @@ Task<Result<>> Gateway::run() {
   if (!components.settings.nbd_listen_address.empty()) {
     CO_RETURN_IF_ERROR(components.nbd.listen(components.settings.nbd_listen_address));
   }
+  if (!components.settings.nvme.listen_address.empty()) {
+    CO_RETURN_IF_ERROR(components.nvme.listen(components.settings.nvme.listen_address));
+  }
   components.tasks.spawn(components.view.run());
   components.tasks.spawn(components.own_journals());
   co_await sleep_until(kNoDeadline);
@@ -141,6 +150,11 @@ void Gateway::resume_connection(std::unique_ptr<Socket> socket, NbdNegotiation n
   components_->nbd.serve_connection(std::move(socket), std::move(negotiation));
 }
 
+void Gateway::resume_connection(std::unique_ptr<Socket> socket, const nvme::PendingConnect& connect) {
+  components_->runtime.count_event("nvme.connection_moved");
+  components_->nvme.serve_connection(std::move(socket), connect);
+}
+
 VolumeLocation Gateway::locate_owned_volume(const wire::LocateVolumeRequest& request) const {
   return components_->router.locate_owned_volume(request);
 }
@@ -154,14 +168,7 @@ VolumeAccess& Gateway::get_access() { return components_->access; }
 frontend::RequestAdmission& Gateway::get_admission() { return components_->nbd.get_admission(); }
 
 Task<std::optional<uint64_t>> Gateway::find_volume_size(std::string export_name, bool may_call_controller) {
-  if (may_call_controller) {
-    wire::LocateVolumeRequest request;
-    request.set_name(export_name);
-    const auto location = co_await components_->router.locate_volume(request);
-    if (location) co_return location->volume().size_bytes();
-    const VolumeLocation known = co_await components_->router.locate_without_controller(request);
-    co_return known ? std::optional(known->volume().size_bytes()) : std::nullopt;
-  }
+  if (may_call_controller) co_return co_await components_->router.fetch_volume_size(std::move(export_name));
   const auto owned = components_->owner == nullptr ? nullptr : components_->owner->find_volume(export_name);
   co_return owned == nullptr ? std::nullopt : std::optional(owned->get_record().size_bytes());
 }

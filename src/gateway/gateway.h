@@ -1,4 +1,4 @@
-// The gateway role: serves NBD, and owns the volumes that are attached to its journal.
+// The gateway role: serves NBD and NVMe/TCP, and owns the volumes that are attached to its journal.
 #pragma once
 
 #include <functional>
@@ -28,8 +28,9 @@ class Gateway {
 
   // Returns the RPC address of the gateway that serves the volume, or an empty string if that is not known.
   Task<std::string> find_serving_address(std::string export_name);
-  // Continues an NBD connection that another thread has accepted.
+  // Both continue a connection that another thread has accepted.
   void resume_connection(std::unique_ptr<Socket> socket, NbdNegotiation negotiation);
+  void resume_connection(std::unique_ptr<Socket> socket, const nvme::PendingConnect& connect);
 
   // Sessions are destroyed before the gateway.
   SessionProvider& get_session_provider();

@@ -71,6 +71,10 @@ class IoMeter::MeteredSession final : public Session {
     return measure(session_->write_once(offset, size_bytes, std::move(data), attempt), data_bytes,
                    *meter_.totals_.mutable_writes(), clients_.writes);
   }
+  Task<Result<>> write_deferred(WriteBounds bounds, WriteSource& source) override {
+    return measure(session_->write_deferred(bounds, source), bounds.data_bytes, *meter_.totals_.mutable_writes(),
+                   clients_.writes);
+  }
   void release_write_slots(uint64_t first_slot) override { session_->release_write_slots(first_slot); }
   uint32_t get_tag_generation() const override { return session_->get_tag_generation(); }
 
@@ -98,6 +102,8 @@ class IoMeter::MeteredSession final : public Session {
 
   void count_error(ErrorCode code, wire::IoTotals& totals, Requests& requests) const {
     const bool is_refusal = code == ErrorCode::kNoSpace || code == ErrorCode::kTooFewHomes;
+    // The client repeats a write that has lost its position at once, and has itself caused an invalid one.
+    if (code == ErrorCode::kConflict || code == ErrorCode::kInvalidArgument) return;
     if (code == ErrorCode::kSessionEnded || (is_refusal && retries_refused_writes_)) return;
     ++requests.recent_failure_count;
     requests.last_failure_time = meter_.runtime_.now();

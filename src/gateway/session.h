@@ -15,6 +15,28 @@ namespace strew {
 class CloseDetector;
 class Socket;
 
+struct WriteContent {
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+  Buffer data;  // Empty to write zeros.
+};
+
+// What is known of a write before its content.
+struct WriteBounds {
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+  uint64_t data_bytes = 0;  // What the volume's limits charge.
+};
+inline constexpr WriteBounds kAnyRangeWithoutData{0, uint64_t{1} << 52};
+
+class WriteSource {
+ public:
+  virtual ~WriteSource() = default;
+
+  // Asks the client for the content, which is within the write's bounds.
+  virtual Task<Result<WriteContent>> receive_write() = 0;
+};
+
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
 // and within the volume, which may have grown since the session began.
 // Destroying a request's task drops the request, unless it already has its position in the
@@ -46,6 +68,14 @@ class Session {
   // As write or, if data is empty, write_zeros. A repeat leaves out the parts that an earlier attempt has submitted.
   virtual Task<Result<>> write_once(uint64_t offset, uint64_t size_bytes, Buffer data, ClientWriteAttempt /*attempt*/) {
     return data.empty() ? write_zeros(offset, size_bytes) : write(offset, std::move(data));
+  }
+  // Takes the write's position in the volume's order, and only then calls source, at most once. So a client that
+  // delivers the content has sent no later write with an earlier position. Returns kConflict, and changes nothing, if
+  // the position is lost after that call. Returns the errors of source too.
+  virtual Task<Result<>> write_deferred(WriteBounds /*bounds*/, WriteSource& source) {
+    CO_ASSIGN_OR_RETURN(WriteContent content, co_await source.receive_write());
+    if (content.data.empty()) co_return co_await write_zeros(content.offset, content.size_bytes);
+    co_return co_await write(content.offset, std::move(content.data));
   }
   // Tells that the request in these slots will not be repeated.
   virtual void release_write_slots(uint64_t /*first_slot*/) {}

@@ -6,6 +6,7 @@
 
 #include "chunk/chunk_client_settings.h"
 #include "gateway/nbd/nbd_server.h"
+#include "gateway/nvme/nvme_settings.h"
 #include "gateway/routing/stored_clients.h"
 #include "rpc/message.h"
 #include "volume/settings.h"
@@ -31,7 +32,8 @@ struct GatewaySettings {
   Duration read_timeout = 25s;
   VolumeSettings volume;
   ChunkClientSettings chunk_client;
-  NbdSettings nbd;
+  NbdSettings nbd;  // Its limits on memory, requests and connections cover NVMe/TCP too.
+  nvme::NvmeSettings nvme;
 };
 
 }  // namespace strew

@@ -1,6 +1,7 @@
 #include "gateway/volume_access.h"
 
 #include "chunk/node_relay.h"
+#include "protocol/host_attachment.h"
 #include "protocol/volume_fence.h"
 #include "protocol/volume_methods.h"
 
@@ -43,6 +44,17 @@ Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::s
       co_await sessions_.open_session(grant->volume.export_name() + export_name.substr(volume_name.size()));
   if (session) (*session)->set_credential(credential_id, revocation_count);
   co_return session;
+}
+
+Task<Result<const wire::VolumeRecord*>> VolumeAccess::Client::find_volume() {
+  Grant* grant = nullptr;
+  if (const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(username_)) {
+    CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential, /*needs_current_name=*/false));
+  }
+  if (grant == nullptr)
+    co_return make_error(ErrorCode::kUnauthenticated, "the credentials of {:?} are not valid", username_);
+  if (!is_linked()) grant->clients.push_back(*this);
+  co_return &grant->volume;
 }
 
 std::optional<Secret> VolumeAccess::find_key(std::string_view username) const {
@@ -100,6 +112,10 @@ Task<Result<VolumeAccess::Grant*>> VolumeAccess::find_grant(VolumeCredential cre
       if (known && known->volume().fence_count() >= volume.fence_count()) volume = known->volume();
       runtime_.count_event("nbd.access_without_controller");
       co_return &entry->second;
+    }
+    if (known && find_host_attachment(known->volume(), credential.id) != nullptr) {
+      location = std::move(*known);
+      break;
     }
     if (runtime_.now() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "no controller is available to confirm the credentials");

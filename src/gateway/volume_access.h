@@ -1,9 +1,10 @@
-// Decides which volume a client that TLS has authenticated may open, and ends the connections of revoked credentials.
+// Decides which volume a client that TLS has authenticated, or an NVMe host, may open, and ends the connections of
+// revoked credentials.
 //
 // Invariants:
 // - While a controller answers, it confirms the credential for every new session.
 // - While none answers, only credentials that one has confirmed to this object are accepted. Those were checked against
-//   all revocations until the last reply.
+//   all revocations until the last reply. An attachment is also accepted if the volume's confirmed owner lists it.
 // - A refusal is the same whether or not the requested volume exists, and has no effect on that volume.
 #pragma once
 
@@ -29,6 +30,8 @@ class VolumeAccess {
 
     // Returns kUnauthenticated unless export_name names the volume of the username, or one of its snapshots.
     Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
+    // Returns the volume of the username, or kUnauthenticated. The pointer is valid until the caller suspends.
+    Task<Result<const wire::VolumeRecord*>> find_volume();
 
    private:
     friend class VolumeAccess;

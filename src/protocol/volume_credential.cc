@@ -27,7 +27,8 @@ Secret VolumeCredential::derive_key(const ClusterKey& cluster_key) const {
 }
 
 bool VolumeCredential::is_valid_for(const wire::VolumeRecord& record) const {
-  return record.id() == volume && std::ranges::count(record.credential_ids(), id) > 0;
+  return record.id() == volume && (std::ranges::count(record.credential_ids(), id) > 0 ||
+                                   std::ranges::count(record.host_attachments(), id, &wire::HostAttachment::id) > 0);
 }
 
 }  // namespace strew

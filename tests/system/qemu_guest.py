@@ -35,21 +35,28 @@ def kernel_path():
     return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
 
-@pytest.fixture
-def initramfs_path(kernel_path, data_directory):
+def build_initramfs(root, files):
+    """Returns an archive of the init script, its tools and `files`, which maps names to paths or to bytes."""
     sources = {"init": Path(__file__).with_name("guest_init.sh"), "bin/busybox": "/bin/busybox",
                "tools/mke2fs": "/sbin/mke2fs", "etc/mke2fs.conf": "/etc/mke2fs.conf"}
     sources |= {library[1:]: library for library in re.findall(r"/\S+", run_tool("ldd", "/sbin/mke2fs"))}
-    for index, module in enumerate(MODULES_IN_LOAD_ORDER):
-        sources[f"modules/{index}-{module}.ko"] = next(KERNEL_DIRECTORY.rglob(f"{module}.ko"))
-    root = data_directory / "initramfs"
-    for name, source in sources.items():
+    for name, source in (sources | files).items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(source, root / name)
-    path = data_directory / "initramfs.cpio"
+        if isinstance(source, bytes):
+            (root / name).write_bytes(source)
+        else:
+            shutil.copy(source, root / name)
+    path = root.with_suffix(".cpio")
     names = "\n".join(str(entry.relative_to(root)) for entry in sorted(root.rglob("*")))
     run_tool("cpio", "--create", "--format=newc", "--file", path, input=names, cwd=root)
     return path
+
+
+@pytest.fixture
+def initramfs_path(kernel_path, data_directory):
+    return build_initramfs(data_directory / "initramfs",
+                           {f"modules/{index}-{module}.ko": next(KERNEL_DIRECTORY.rglob(f"{module}.ko"))
+                            for index, module in enumerate(MODULES_IN_LOAD_ORDER)})
 
 
 class Guest:

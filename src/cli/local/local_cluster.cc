@@ -232,6 +232,7 @@ Result<std::string> LocalCluster::add_machine() {
   }
   std::string name = fmt::format("{}{}", get_role_name(Role::kNode), config_.local.machine_count);
   RETURN_IF_ERROR(apply_setting(config_, "local.machines", std::to_string(config_.local.machine_count + 1)));
+  ++config_.local.added_machine_count;
   RETURN_IF_ERROR(write_text_file(directory_ / kConfigFileName, format_config(config_)));
   layout_ = LocalLayout(directory_, config_);
   plans_ = layout_.plan_processes(get_program_path());

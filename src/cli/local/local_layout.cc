@@ -13,7 +13,8 @@ namespace {
 constexpr uint32_t kReplicaCount = 3;
 
 // Offsets from the base port. After the gateways' RPC ports come their NBD ports, and then the nodes.
-// Gateways with several threads have their RPC ports after the nodes instead.
+// Gateways with several threads have their RPC ports after the nodes instead. Then come the NVMe/TCP ports, and the
+// nodes that were added later.
 constexpr uint32_t kControllerOffset = 0;
 constexpr uint32_t kApiOffset = kReplicaCount;
 constexpr uint32_t kEtcdClientOffset = 2 * kReplicaCount;
@@ -38,7 +39,7 @@ std::string_view get_role_name(Role role) {
 
 uint32_t LocalLayout::get_port_count() const {
   const uint32_t thread_port_count = gateway_thread_count_ > 1 ? gateway_thread_count_ * settings_.gateway_count : 0;
-  return kGatewayOffset + 2 * settings_.gateway_count + settings_.machine_count + thread_port_count;
+  return kGatewayOffset + 3 * settings_.gateway_count + settings_.machine_count + thread_port_count;
 }
 
 std::string LocalLayout::get_address(uint32_t port_offset) const {
@@ -107,6 +108,7 @@ ProcessPlan LocalLayout::plan_etcd(uint32_t index) const {
 std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const {
   const uint32_t nbd_offset = kGatewayOffset + settings_.gateway_count;
   const uint32_t node_offset = nbd_offset + settings_.gateway_count;
+  const uint32_t nvme_offset = get_port_count() - settings_.added_machine_count - settings_.gateway_count;
   std::vector<ProcessPlan> plans;
   plans.reserve(2 * kReplicaCount + settings_.machine_count + settings_.gateway_count);
   for (uint32_t index = 0; index < kReplicaCount; ++index) plans.push_back(plan_etcd(index));
@@ -115,7 +117,8 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
     append_arguments(plan.arguments, {"--api-listen", get_address(kApiOffset + index)});
   }
   for (uint32_t index = 0; index < settings_.machine_count; ++index) {
-    ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kNode, index, node_offset));
+    const uint32_t skipped_port_count = node_offset + index < nvme_offset ? 0 : settings_.gateway_count;
+    ProcessPlan& plan = plans.emplace_back(plan_process(program, Role::kNode, index, node_offset + skipped_port_count));
     append_arguments(plan.arguments, {"--runtime-directory", directory_ / "run" / plan.name});
     if (settings_.rack_count != 0)
       append_arguments(plan.arguments, {"--rack", fmt::format("rack{}", index % settings_.rack_count)});
@@ -132,6 +135,7 @@ std::vector<ProcessPlan> LocalLayout::plan_processes(const Path& program) const 
     append_arguments(plan.arguments,
                      {"--nbd-listen", settings_.nbd_transport == "unix" ? get_unix_address(plan.name)
                                                                         : get_address(nbd_offset + index)});
+    append_arguments(plan.arguments, {"--nvme-listen", get_address(nvme_offset + index)});
     append_arguments(plan.arguments, {"--vhost-directory", get_vhost_directory(directory_, plan.name)});
     if (settings_.nbd_transport == "tls") append_arguments(plan.arguments, {"--nbd-tls"});
   }

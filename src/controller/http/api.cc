@@ -4,6 +4,7 @@
 
 #include "base/version.h"
 #include "controller/http/access_api.h"
+#include "controller/http/attachment_api.h"
 #include "controller/http/client_reports.h"
 #include "controller/http/command_routes.h"
 #include "controller/http/credential_api.h"
@@ -77,6 +78,7 @@ Json describe_gateways(const ControlState& state) {
     const bool is_up = up_journals.contains(name);
     gateways.push_back({{"name", name},
                         {"nbd_address", gateway.nbd_address()},
+                        {"nvme_address", gateway.nvme_address()},
                         {"address", gateway.address()},
                         {"is_up", is_up},
                         {"is_io_current", is_up && has_current_clients(state, *up_journals.at(name))}});
@@ -103,6 +105,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path.starts_with(kVolumePathPrefix)) co_return handle_volume_query(state, request);
   if (path.starts_with(kSnapshotPathPrefix)) co_return handle_snapshot_query(state, request);
   if (path.starts_with(kCredentialsPathPrefix)) co_return handle_credentials_query(state, request);
+  if (path.starts_with(kAttachmentsPathPrefix)) co_return handle_attachments_query(state, request);
   co_return co_await handle_membership_query(state, request);
 }
 

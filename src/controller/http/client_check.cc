@@ -15,7 +15,14 @@ constexpr Duration kDisconnectTimeout = 1500ms;
 constexpr Duration kDisconnectPollInterval = 20ms;
 constexpr Duration kOwnerFlagTimeout = 500ms;
 
+Result<> check_no_attached_hosts(const wire::VolumeRecord& record) {
+  if (record.host_attachments().empty()) return {};
+  return make_error(ErrorCode::kConflict, "volume {} is attached to host {}: use `strew volume detach`, or --force",
+                    record.name(), record.host_attachments(0).host_nqn());
+}
+
 Result<> check_recorded_clients(const ControlState& state, const Volume& volume, IgnoredClients ignored) {
+  RETURN_IF_ERROR(check_no_attached_hosts(volume.get_record()));
   const std::vector<std::string> clients = ClientCatalog::list_clients(volume, ignored.unreachable);
   if (clients.empty()) return state.unreported_gateways.check_clients_reported(volume);
   return make_error(ErrorCode::kConflict,
@@ -50,6 +57,7 @@ Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredC
   for (const TimePoint deadline = state.runtime.now() + kDisconnectTimeout;;
        co_await sleep_for(kDisconnectPollInterval)) {
     CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+    CO_RETURN_IF_ERROR(check_no_attached_hosts(volume->get_record()));
     const ClientReports reports(state, id);
     const std::vector<std::string> gateways = ignored.fenced ? std::vector<std::string>() : reports.list_gateways(id);
     Result<> unused = check_recorded_clients(state, *volume, ignored);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "controller/http/access_api.h"
+#include "controller/http/attachment_api.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/fence_api.h"
 #include "controller/http/limits_api.h"
@@ -86,6 +87,12 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name"}, kNone, handle_clone_request},
       {"POST", "/v1/credentials/VOLUME", {"only_if_none"}, kVolume, handle_credential_issue},
       {"DELETE", "/v1/credentials/VOLUME", {"username"}, kVolume, handle_credential_revocation},
+      {"POST",
+       "/v1/attachments/VOLUME",
+       {"host_nqn", "gateways", "unauthenticated_address"},
+       kVolume,
+       handle_attach_request},
+      {"DELETE", "/v1/attachments/VOLUME", {"host_nqn", "all"}, kVolume, handle_detach_request},
       {"DELETE", "/v1/losses", {}, kLosses, handle_loss_acceptance},
       {"DELETE", "/v1/losses/VOLUME", {}, kLosses, handle_loss_acceptance},
       {"DELETE", "/v1/possible-losses", {}, kLosses, handle_loss_revert},

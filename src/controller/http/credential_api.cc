@@ -21,7 +21,8 @@ Result<> revoke_credentials(ControlState& state, const VolumeCatalog::Volume& vo
     if (!body["username"].is_string()) return make_error(ErrorCode::kInvalidArgument, "username must be a string");
     const auto credential = VolumeCredential::parse_username(body["username"].get<std::string>());
     // The text is not quoted, because it may be a whole line of a key file.
-    if (!credential || !credential->is_valid_for(volume.get_record())) {
+    if (!credential || credential->volume != volume.get_record().id() ||
+        std::ranges::count(volume.get_record().credential_ids(), credential->id) == 0) {
       return make_error(ErrorCode::kNotFound, "volume {} has no credentials with that username",
                         volume.get_record().name());
     }

@@ -37,11 +37,19 @@ Task<Result<wire::ForwardResponse>> call_journal_gateway(ControlState& state, co
   return call(state, journal.record.address(), std::move(request));
 }
 
+std::vector<std::string> list_client_gateways(const ControlState& state, VolumeId volume) {
+  std::vector<std::string> addresses;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (state.journals.is_gateway_up(journal) && journal.clients.get_clients().contains(volume))
+      addresses.push_back(journal.record.address());
+  }
+  return addresses;
+}
+
 Task<> notify_forwarders(ControlState& state, wire::ForwardRequest request) {
   std::vector<Task<Result<wire::ForwardResponse>>> calls;
-  for (const auto& [id, journal] : state.journals.get_journals()) {
-    if (state.journals.is_gateway_up(journal) && journal.clients.get_clients().contains(VolumeId{request.volume()}))
-      calls.push_back(call_gateway(state, journal.record.address(), request));
+  for (const std::string& address : list_client_gateways(state, VolumeId{request.volume()})) {
+    calls.push_back(call_gateway(state, address, request));
   }
   co_await await_all(std::move(calls));
 }

@@ -16,7 +16,9 @@ Task<Result<wire::ForwardResponse>> call_gateway(ControlState& state, std::strin
 // As call_gateway, but through one random node if the leader misses the gateway's heartbeats.
 Task<Result<wire::ForwardResponse>> call_journal_gateway(ControlState& state, const JournalTable::Journal& journal,
                                                          wire::ForwardRequest request);
-// Sends the request to each gateway that is up and reports a client of request.volume(), and ignores failures.
+// Returns the address of each gateway that is up and reports a client of the volume.
+std::vector<std::string> list_client_gateways(const ControlState& state, VolumeId volume);
+// Sends the request to those of request.volume(), and ignores failures.
 Task<> notify_forwarders(ControlState& state, wire::ForwardRequest request);
 
 }  // namespace strew::api

@@ -55,11 +55,12 @@ Task<Result<>> confirm_name_release(ControlState& state, std::string name) {
 
 }  // namespace
 
-Task<Result<>> confirm_record(ControlState& state, VolumeId id) {
+Task<Result<>> confirm_record(ControlState& state, VolumeId id, bool awaits_revoked_writes) {
   const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;
   for (;; co_await sleep_for(kOwnerRetryDelay)) {
     CO_ASSIGN_OR_RETURN(const auto* volume, find_volume_by_id(state, id));
-    const wire::ForwardRequest request = make_record_request(volume->get_record());
+    wire::ForwardRequest request = make_record_request(volume->get_record());
+    request.set_awaits_revoked_writes(awaits_revoked_writes);
     const Result<> confirmed = co_await send_record_to_owner(state, request);
     if (confirmed) {
       state.catalog.confirm_renames(id, request.record().settings_revision());

@@ -5,6 +5,7 @@
 #include "controller/text.h"
 #include "controller/volumes/undecided_roots.h"
 #include "protocol/control_epoch.h"
+#include "protocol/host_attachment.h"
 #include "protocol/journal_quorums.h"
 #include "protocol/volume_constants.h"
 
@@ -219,7 +220,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
 
   ChangeGroup group;
   group.put(kCountersKey, counters_).put(make_numbered_key(kJournalPrefix, record.id()), record);
-  save_gateway(name, request.gateway_id(), request.address(), request.nbd_address());
+  save_gateway(name, request.gateway_id(), request.address(), request.nbd_address(), request.nvme_address());
   if (gateways_.erase(former_name) > 0) store_.stage_erase(kGatewayPrefix + former_name);
   runtime_.get_logger().info("journal_opened journal={} gateway={}", record.id(), name);
   if (predecessor != nullptr) {
@@ -330,7 +331,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   journal->report = request;
   if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
     save_gateway(journal->record.gateway_name(), gateways_[journal->record.gateway_name()].id(),
-                 journal->record.address(), request.nbd_address());
+                 journal->record.address(), request.nbd_address(), request.nvme_address());
   }
 
   wire::GatewayHeartbeatResponse response;
@@ -633,10 +634,11 @@ std::string JournalTable::find_former_name(const wire::OpenJournalRequest& reque
 }
 
 void JournalTable::save_gateway(const std::string& name, uint64_t id, const std::string& address,
-                                const std::string& nbd_address) {
+                                const std::string& nbd_address, const std::string& nvme_address) {
+  const std::string portal = nvme_address.size() <= kMaxPortalBytes ? nvme_address : "";
   stored::Gateway& gateway = gateways_[name];
   if (gateway.name() == name && gateway.id() == id && gateway.address() == address &&
-      gateway.nbd_address() == nbd_address)
+      gateway.nbd_address() == nbd_address && gateway.nvme_address() == portal)
     return;
   gateway.set_is_migrated(true);
   gateway.set_name(name);
@@ -644,6 +646,7 @@ void JournalTable::save_gateway(const std::string& name, uint64_t id, const std:
   if (id != 0) names_by_gateway_id_[id].insert(name);
   gateway.set_address(address);
   gateway.set_nbd_address(nbd_address);
+  gateway.set_nvme_address(portal);
   store_.stage_put(kGatewayPrefix + name, gateway);
 }
 

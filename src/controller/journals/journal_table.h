@@ -101,7 +101,8 @@ class JournalTable {
   void save_journal(Journal& journal, ChangeGroup group);
   std::set<JournalId> list_gateway_journals(std::initializer_list<std::string> names) const;
   std::string find_former_name(const wire::OpenJournalRequest& request) const;
-  void save_gateway(const std::string& name, uint64_t id, const std::string& address, const std::string& nbd_address);
+  void save_gateway(const std::string& name, uint64_t id, const std::string& address, const std::string& nbd_address,
+                    const std::string& nvme_address);
 
   Runtime& runtime_;
   const ControllerSettings& settings_;

@@ -67,6 +67,9 @@ std::vector<std::string> ClientCatalog::list_clients(const VolumeCatalog::Volume
     std::string description = fmt::format("{} on gateway {}", client.identity(), client.gateway_name());
     if (std::ranges::count(descriptions, description) == 0) descriptions.push_back(std::move(description));
   }
+  for (const wire::HostAttachment& attachment : volume.get_record().host_attachments()) {
+    descriptions.push_back("attached host " + attachment.host_nqn());
+  }
   if (volume.durable.has_unlisted_clients()) {
     descriptions.push_back(fmt::format(
         "clients that connected while no controller answered, or beyond the {} that are recorded", kMaxClientCount));

@@ -13,7 +13,7 @@ class ClientCatalog {
   explicit ClientCatalog(VolumeCatalog& catalog) : catalog_(catalog) {}
 
   void apply_report(const wire::ReportClientsRequest& request);
-  // Returns a description of each client that has not disconnected.
+  // Returns a description of each attached host, and of each client that has not disconnected.
   static std::vector<std::string> list_clients(const VolumeCatalog::Volume& volume, bool ignores_unreachable = false);
 
  private:

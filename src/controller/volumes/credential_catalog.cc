@@ -3,21 +3,24 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/volume_credential.h"
+#include "protocol/host_attachment.h"
 
 namespace strew {
 
 // The ID is random, so that no credential is issued twice, even after etcd has been restored from a backup.
+uint64_t CredentialCatalog::generate_id() {
+  std::array<uint8_t, sizeof(uint64_t)> random_bytes{};
+  runtime_.fill_secure_random(random_bytes);
+  return std::bit_cast<uint64_t>(random_bytes);
+}
+
 Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume) {
   if (volume.get_record().credential_ids_size() >= kMaxCredentialsPerVolume) {
     return make_error(ErrorCode::kConflict, "volume {} has the maximum of {} credentials; revoke one",
                       volume.get_record().name(), kMaxCredentialsPerVolume);
   }
-  std::array<uint8_t, sizeof(uint64_t)> random_bytes{};
-  runtime_.fill_secure_random(random_bytes);
-  catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
-    durable.mutable_record()->add_credential_ids(std::bit_cast<uint64_t>(random_bytes));
-  });
+  catalog_.change_volume(volume.get_id(),
+                         [&](stored::Volume& durable) { durable.mutable_record()->add_credential_ids(generate_id()); });
   runtime_.get_logger().info("credential_issued volume={}", volume.get_id());
   return {};
 }
@@ -31,6 +34,33 @@ void CredentialCatalog::revoke_credentials(const VolumeCatalog::Volume& volume, 
   ++revocation_count_;
   runtime_.get_logger().info("credentials_revoked volume={} remaining_count={}", volume.get_id(),
                              volume.get_record().credential_ids_size());
+}
+
+Result<> CredentialCatalog::attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment) {
+  if (volume.get_record().host_attachments_size() >= kMaxHostAttachmentCount) {
+    return make_error(ErrorCode::kConflict, "volume {} has the maximum of {} attached hosts; detach one",
+                      volume.get_record().name(), kMaxHostAttachmentCount);
+  }
+  attachment.set_id(generate_id());
+  attachment.set_fence_count(volume.get_record().fence_count());
+  runtime_.get_logger().info("host_attached volume={} host={:?}", volume.get_id(), attachment.host_nqn());
+  catalog_.change_settings(volume.get_id(),
+                           [&](wire::VolumeRecord& record) { *record.add_host_attachments() = attachment; });
+  return {};
+}
+
+void CredentialCatalog::detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn) {
+  const auto is_detached = [&](const wire::HostAttachment& attachment) {
+    return !host_nqn || attachment.host_nqn() == *host_nqn;
+  };
+  if (std::ranges::none_of(volume.get_record().host_attachments(), is_detached)) return;
+  catalog_.change_settings(volume.get_id(), [&](wire::VolumeRecord& record) {
+    auto& attachments = *record.mutable_host_attachments();
+    attachments.erase(std::remove_if(attachments.begin(), attachments.end(), is_detached), attachments.end());
+    record.set_revocation_count(record.revocation_count() + 1);
+  });
+  ++revocation_count_;
+  runtime_.get_logger().info("host_detached volume={} host={:?}", volume.get_id(), host_nqn.value_or("all"));
 }
 
 wire::CheckCredentialsResponse CredentialCatalog::check_credentials(

@@ -1,4 +1,4 @@
-// Issues, revokes and checks the TLS credentials of the volumes in the catalog. It handles only IDs, and never a key.
+// Issues, revokes and checks the TLS credentials and the attachments of volumes. It handles only IDs, and never a key.
 #pragma once
 
 #include <optional>
@@ -17,10 +17,16 @@ class CredentialCatalog {
   Result<> issue_credential(const VolumeCatalog::Volume& volume);
   // Revokes one credential, or without credential_id all of them.
   void revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id);
+  // Sets the ID and the fence count of the attachment, whose host must not have one.
+  Result<> attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment);
+  // Removes the attachment of one host, if it has one, or without host_nqn all of them.
+  void detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn);
 
   wire::CheckCredentialsResponse check_credentials(const wire::CheckCredentialsRequest& request) const;
 
  private:
+  uint64_t generate_id();
+
   Runtime& runtime_;
   const LeaderStore& store_;
   VolumeCatalog& catalog_;

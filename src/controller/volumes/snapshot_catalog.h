@@ -17,8 +17,8 @@ namespace strew {
 
 inline constexpr int kMaxSnapshotCount = 100;  // Without the deleted ones.
 // A volume is one value in etcd, with its own root and those of all of its snapshots. This is the rest of the
-// value: names, numbers and credentials.
-inline constexpr size_t kMaxVolumeMetadataBytes = 16 * kKiB;
+// value: names, numbers, credentials and attachments.
+inline constexpr size_t kMaxVolumeMetadataBytes = 20 * kKiB;
 static_assert(2 * kMaxCatalogRootBytes + kMaxVolumeMetadataBytes <= ChangeGroup::kMaxBytes);
 
 class SnapshotCatalog {

@@ -204,6 +204,7 @@ void VolumeCatalog::advance_fence(Volume& volume) {
   volume.durable.set_fence_cursor(cursor_);
   volume.durable.clear_clients();
   volume.durable.clear_has_unlisted_clients();
+  volume.durable.mutable_record()->clear_host_attachments();  // The owner's copies are void under the new fence_count.
 }
 
 void VolumeCatalog::fence_volume(const Volume& volume) {

@@ -80,7 +80,7 @@ class VolumeCatalog {
                                      uint64_t request_id);
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
-  // Changes the export name and forgets the clients.
+  // Changes the export name and forgets the clients and the attached hosts.
   void fence_volume(const Volume& volume);
   // The export name stays, so that clients can reconnect.
   Result<> rename_volume(const Volume& volume, const std::string& new_name);
@@ -110,6 +110,8 @@ class VolumeCatalog {
   void change_clients(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // As change_volume, and makes the volume's owner read its record again.
   void change_record(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // As change_record, for the fields that settings_revision covers.
+  void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   // Applies a change to an existing volume, advances its snapshot_revision, and tells its owner.
   void change_snapshots(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // Deleted clones are included, for as long as they have a record.
@@ -153,8 +155,6 @@ class VolumeCatalog {
   void retire_name_if_in_use(const Volume& volume);
   // Changes the memory only. It follows record_change.
   void advance_fence(Volume& volume);
-  // As change_record, for the fields that settings_revision covers.
-  void change_settings(VolumeId id, absl::FunctionRef<void(wire::VolumeRecord&)> change);
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void save_volume(const Volume& volume);

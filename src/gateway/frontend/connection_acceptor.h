@@ -23,6 +23,11 @@ class ConnectionAcceptor {
   void serve_connection(std::unique_ptr<Socket> socket, Handler handler);
   // Stops listening, sets the stop event, and waits until every handler has returned.
   Task<> shut_down();
+  // Stops listening, and cancels every handler.
+  void drop_connections() {
+    listeners_.cancel_all();
+    connections_.cancel_all();
+  }
 
   Event& get_stop_event() { return is_stopping_; }
   // The observer is called with the cause whenever a connection cannot be accepted.

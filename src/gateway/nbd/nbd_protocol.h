@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "gateway/frontend/wire_structure.h"
 
 namespace strew::nbd {
 
@@ -170,18 +171,6 @@ struct BlockDescriptor {
   Uint32 size_bytes = 0;
   Uint32 flags = 0;
 };
-
-template <typename T>
-concept WireStructure = alignof(T) == 1 && std::is_trivially_copyable_v<T>;
-
-// Requires that bytes has at least sizeof(T) bytes.
-template <WireStructure T>
-T load_structure(Bytes bytes) {
-  STREW_CHECK(bytes.size() >= sizeof(T));
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
-  return value;
-}
 
 // What the handshake agreed on.
 struct Features {

@@ -203,6 +203,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   wire::GatewayHeartbeatRequest request;
   request.set_journal(std::to_underlying(journal.get_id()));
   request.set_nbd_address(settings_.nbd_advertised_address);
+  request.set_nvme_address(settings_.nvme.advertised_address);
   // Whether a volume has any is known only once it is loaded.
   const auto has_unchecked_chunks = [](const auto& entry) {
     return entry.second->get_phase() != Volume::Phase::kLoading && entry.second->has_unchecked_chunks();

@@ -64,9 +64,9 @@ bool OwnedVolume::has_fenced_write() const {
                           (!forwarded_writes_.empty() && forwarded_writes_.begin()->first < *fence_token_));
 }
 
-Result<> OwnedVolume::check_credential(uint64_t credential_id, uint64_t revocation_count) const {
-  const VolumeCredential credential{record_.id(), credential_id};
-  if (!credential.is_revoked_by(record_, revocation_count)) return {};
+Result<> OwnedVolume::check_credential(SessionCredential session_credential) const {
+  const VolumeCredential credential{record_.id(), session_credential.id};
+  if (!credential.is_revoked_by(record_, session_credential.revocation_count)) return {};
   return make_error(ErrorCode::kSessionEnded, "the credentials of {} have been revoked", credential.get_username());
 }
 
@@ -79,11 +79,37 @@ void OwnedVolume::apply_record(const wire::VolumeRecord& record) {
     record_.set_requires_export_name(record.requires_export_name());
     record_.set_size_bytes(record.size_bytes());
     *record_.mutable_limits() = record.limits();
+    *record_.mutable_host_attachments() = record.host_attachments();
     limiter_.set_limits(record.limits(), volume_->get_runtime().now());
   }
   if (record.revocation_count() <= record_.revocation_count()) return;
   record_.set_revocation_count(record.revocation_count());
   *record_.mutable_credential_ids() = record.credential_ids();
+  std::erase_if(forwarded_writes_,
+                [&](const auto& entry) { return !entry.second.has_arrived && is_revoked(entry.second); });
+  for (const auto& [token, write] : forwarded_writes_) {
+    if (write.must_end != nullptr && is_revoked(write)) write.must_end->set();
+  }
+  older_write_ended_.notify_all();
+}
+
+Task<Result<>> OwnedVolume::wait_for_submitted_writes(std::string_view cause, TimePoint deadline) {
+  if (is_closed()) co_return make_error(ErrorCode::kBusy, "volume {} has left this gateway", record_.name());
+  Journal& journal = volume_->get_context().journal;
+  const Result<> acknowledged = co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline);
+  if (acknowledged) co_return {};
+  co_return make_error(ErrorCode::kBusy, "writes to volume {} from before {} are undecided: {}", record_.name(), cause,
+                       acknowledged.error().message);
+}
+
+Task<Result<>> OwnedVolume::wait_for_revoked_writes(TimePoint deadline) {
+  while (std::ranges::any_of(forwarded_writes_, [&](const auto& entry) { return is_revoked(entry.second); })) {
+    if (!co_await older_write_ended_.wait(deadline)) {
+      co_return make_error(ErrorCode::kBusy, "writes to volume {} from before the detach have not ended",
+                           record_.name());
+    }
+  }
+  co_return co_await wait_for_submitted_writes("the detach", deadline);
 }
 
 Task<Result<>> OwnedVolume::wait_for_fenced_requests(TimePoint deadline) {
@@ -100,13 +126,7 @@ Task<Result<>> OwnedVolume::wait_for_fenced_writes(TimePoint deadline) {
   if (!fence_token_) co_return {};
   const uint64_t end_token = *fence_token_;
   CO_RETURN_IF_ERROR(co_await wait_for_fenced_requests(deadline));
-  // A write that was dropped or refused may still be in the journal.
-  Journal& journal = volume_->get_context().journal;
-  if (const Result<> acknowledged = co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline);
-      !acknowledged) {
-    co_return make_error(ErrorCode::kBusy, "writes to volume {} from before its fence are undecided: {}",
-                         record_.name(), acknowledged.error().message);
-  }
+  CO_RETURN_IF_ERROR(co_await wait_for_submitted_writes("its fence", deadline));
   if (fence_token_ == end_token) fence_token_.reset();
   co_return {};
 }
@@ -116,10 +136,16 @@ uint64_t OwnedVolume::take_token(uint64_t session) {
   return next_token_++;
 }
 
-uint64_t OwnedVolume::issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes) {
+uint64_t OwnedVolume::issue_token(uint64_t session, std::optional<SessionCredential> credential, uint64_t offset,
+                                  uint64_t size_bytes) {
   const uint64_t token = take_token(session);
-  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now(), session};
+  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now(), session,
+                              credential};
   return token;
+}
+
+void OwnedVolume::revoke_token(uint64_t token) {
+  if (forwarded_writes_.erase(token) > 0) older_write_ended_.notify_all();
 }
 
 void OwnedVolume::revoke_unused_tokens(uint64_t session, Duration min_foreign_age) {
@@ -237,6 +263,14 @@ Task<Result<>> OwnedVolume::write_forwarded(WriteRequest request, uint64_t token
     forwarded_writes_.erase(token);
     older_write_ended_.notify_all();
   });
+  if (const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
+      blocks != entry->second.blocks) {
+    if (blocks.first < entry->second.blocks.first || blocks.end > entry->second.blocks.end) {
+      co_return make_error(ErrorCode::kInvalidArgument, "a write to volume {} exceeds its token", volume_->get_id());
+    }
+    entry->second.blocks = blocks;
+    older_write_ended_.notify_all();
+  }
   deadline = postpone_deadline(deadline, entry->second.issue_time, last_forwarded_write_time_);
   std::optional<Result<>> result;
   Event must_end;
@@ -254,7 +288,7 @@ Task<Result<>> OwnedVolume::write_forwarded(WriteRequest request, uint64_t token
   });
   co_await must_end.wait();
   if (!result)
-    co_return make_error(ErrorCode::kSessionEnded, "a fence or a trim of volume {} cancelled the write",
+    co_return make_error(ErrorCode::kSessionEnded, "a fence, a revocation or a trim of volume {} cancelled the write",
                          record_.name());
   if (*result) last_forwarded_write_time_ = volume_->get_runtime().now();
   co_return std::move(*result);

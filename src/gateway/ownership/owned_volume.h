@@ -21,13 +21,18 @@
 
 namespace strew {
 
+struct SessionCredential {
+  uint64_t id = 0;
+  uint64_t revocation_count = 0;  // Of the volume, when the credential was valid.
+};
+
 class OwnedVolume {
  public:
   OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord record);
 
   Volume& get_volume() const { return *volume_; }
   bool is_closed() const { return volume_->get_phase() == Volume::Phase::kClosed; }
-  // Only its names, size, limits, fence count and revocations are kept current.
+  // Only its names, size, limits, fence count, attachments and revocations are kept current.
   const wire::VolumeRecord& get_record() const { return record_; }
   // Succeeds if this gateway still owned the volume at some time after the call. The record then has every change whose
   // command had succeeded before the call.
@@ -41,17 +46,22 @@ class OwnedVolume {
   // Refuses the sessions below fence_count from now on, and cancels their forwarded writes.
   // deletion_fence_count is that of the record that has fence_count, or 0 if the volume is not deleted at that count.
   void apply_fence(uint32_t fence_count, uint32_t deletion_fence_count = 0);
-  // Returns kSessionEnded if the credential, which was valid at revocation_count, has been revoked since.
-  Result<> check_credential(uint64_t credential_id, uint64_t revocation_count) const;
-  // Takes the record's name, size, limits, fence and revocations, unless it has later ones. Records arrive in any
-  // order.
+  // Returns kSessionEnded if the credential has been revoked.
+  Result<> check_credential(SessionCredential credential) const;
+  // Takes the record's name, size, limits, attachments, fence and revocations, unless it has later ones. Records arrive
+  // in any order. It cancels the writes with a token whose credential is revoked.
   void apply_record(const wire::VolumeRecord& record);
+  // Waits until none of those can still take effect.
+  Task<Result<>> wait_for_revoked_writes(TimePoint deadline);
   // Waits until no write of a fenced session can still be submitted or acknowledged.
   Task<Result<>> wait_for_fenced_requests(TimePoint deadline);
   // Also waits for those in the journal, so that none can still take effect. That needs a write quorum.
   Task<Result<>> wait_for_fenced_writes(TimePoint deadline);
 
-  uint64_t issue_token(uint64_t session, uint64_t offset, uint64_t size_bytes);
+  uint64_t issue_token(uint64_t session, std::optional<SessionCredential> credential, uint64_t offset,
+                       uint64_t size_bytes);
+  // Requires that its write is not in progress.
+  void revoke_token(uint64_t token);
   // Returns the token of the latest write of any other session. It differs between attachments, even without a write.
   uint64_t get_foreign_token(uint64_t session) const {
     return session == last_writer_ ? previous_writer_token_ : next_token_ - 1;
@@ -65,7 +75,7 @@ class OwnedVolume {
   // client and detector may be null.
   Task<Result<>> write_local(WriteRequest request, uint64_t session, const Socket* client,
                              const CloseDetector* detector, TimePoint deadline);
-  // Returns kConflict, and changes nothing, if the token was revoked.
+  // Returns kConflict, and changes nothing, if the token was revoked. The write may cover less than its token.
   Task<Result<>> write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline);
 
   // A handoff waits for a pause in local requests.
@@ -79,6 +89,7 @@ class OwnedVolume {
     BlockRange blocks;
     TimePoint issue_time;
     uint64_t session = 0;
+    std::optional<SessionCredential> credential;
     bool has_arrived = false;
     Event* must_end = nullptr;  // Once it has arrived. Setting it cancels the write.
   };
@@ -90,6 +101,11 @@ class OwnedVolume {
   };
 
   bool has_fenced_write() const;
+  bool is_revoked(const ForwardedWrite& write) const {
+    return write.credential && !check_credential(*write.credential);
+  }
+  // A write that was dropped or refused may still be in the journal. cause is for the error message.
+  Task<Result<>> wait_for_submitted_writes(std::string_view cause, TimePoint deadline);
   uint64_t take_token(uint64_t session);
   void revoke_unused_tokens(uint64_t session = 0, Duration min_foreign_age = {});
   Duration get_contended_token_lifetime(TimePoint now) const;

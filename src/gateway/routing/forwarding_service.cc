@@ -58,6 +58,13 @@ RequestDemand get_forward_demand(const wire::ForwardRequest& request) {
           .response_bytes = is_read ? std::min(request.size_bytes(), kMaxReadBytes) : 0};
 }
 
+bool may_start_handoff(const wire::ForwardRequest& request) {
+  const auto write_operation = request.is_deferred() ? wire::ForwardRequest::GET_TOKEN : wire::ForwardRequest::WRITE;
+  return !request.declines_handoff() &&
+         (request.operation() == write_operation || request.operation() == wire::ForwardRequest::READ ||
+          request.operation() == wire::ForwardRequest::GET_ALLOCATION);
+}
+
 Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
   WriteRequest write{body.offset(), body.size_bytes(), flatten(request.payload)};
@@ -106,6 +113,9 @@ Task<Result<ForwardReply>> serve_record_update(JournalOwner* owner, VolumeRouter
   if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
   }
+  if (request.awaits_revoked_writes()) {
+    CO_RETURN_IF_ERROR(co_await owned->wait_for_revoked_writes(router.get_services().runtime.now() + kFenceTimeout));
+  }
   co_return ForwardReply();
 }
 
@@ -123,11 +133,13 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
-  if (body.has_credential_id())
-    CO_RETURN_IF_ERROR(owned->check_credential(body.credential_id(), body.revocation_count()));
+  std::optional<SessionCredential> credential;
+  if (body.has_credential_id()) credential = {body.credential_id(), body.revocation_count()};
+  if (credential) CO_RETURN_IF_ERROR(owned->check_credential(*credential));
   Volume& volume = owned->get_volume();
   const TimePoint now = volume.get_runtime().now();
   ForwardReply reply;
+  reply.body.set_volume_size_bytes(owned->get_record().size_bytes());
   reply.body.set_has_limits(owned->get_limiter().has_limits());
   reply.body.set_waits_without_limit(owned->get_limiter().waits_without_limit());
   reply.body.set_tag_generation(volume.get_state().get_applied_writes().get_generation());
@@ -154,19 +166,19 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
     co_return reply;
   }
   CO_RETURN_IF_ERROR(validate_request(request));
+  if (may_start_handoff(body) && owned->is_handoff_within_limits(now)) owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
     // The write would need another token from the next owner. Each may cost a probe, of which a connection has few.
     if (volume.get_phase() == Volume::Phase::kDraining || volume.get_phase() == Volume::Phase::kReleasing) {
       co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", body.volume());
     }
-    reply.body.set_token(owned->issue_token(body.session(), body.offset(), body.size_bytes()));
+    reply.body.set_token(owned->issue_token(body.session(), credential, body.offset(), body.size_bytes()));
     reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
     reply.body.set_has_expired_lease(!volume.get_context().journal.get_lanes().has_unexpired_lease());
     reply.body.set_clock_ns(now.time_since_epoch().count());
     co_return reply;
   }
   volume.get_runtime().count_event("forward.request_served");
-  if (!body.declines_handoff() && owned->is_handoff_within_limits(now)) owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
   const TimePoint deadline =
       now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : router.get_settings().read_timeout);
@@ -203,6 +215,7 @@ Task<Result<ForwardReply>> hand_off_before_write(const std::unique_ptr<JournalOw
   const TimePoint deadline = runtime.now() + kHandoffWaitTimeout;
   const uint32_t id = request.body.volume();
   if (!owner->is_handoff_pending(VolumeId{id}) && !co_await check_controller(router.get_services(), id)) {
+    request.body.set_declines_handoff(true);
     co_return co_await serve_forwarded(owner.get(), router, std::move(request));
   }
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner.get(), id));
@@ -220,10 +233,7 @@ bool can_hand_off(const JournalOwner* owner, const wire::ForwardRequest& request
 }
 
 bool would_start_handoff(const JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {
-  const bool is_io = request.operation() == wire::ForwardRequest::READ ||
-                     request.operation() == wire::ForwardRequest::WRITE ||
-                     request.operation() == wire::ForwardRequest::GET_ALLOCATION;
-  return is_io && can_hand_off(owner, request, now);
+  return may_start_handoff(request) && can_hand_off(owner, request, now);
 }
 
 bool must_hand_off_first(JournalOwner* owner, const wire::ForwardRequest& request, TimePoint now) {

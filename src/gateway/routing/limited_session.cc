@@ -33,6 +33,9 @@ class LimitedSession final : public Session {
     const uint64_t data_bytes = data.size();
     return apply_limits(session_->write_once(offset, size_bytes, std::move(data), attempt), data_bytes);
   }
+  Task<Result<>> write_deferred(WriteBounds bounds, WriteSource& source) override {
+    return apply_limits(session_->write_deferred(bounds, source), bounds.data_bytes);
+  }
   void release_write_slots(uint64_t first_slot) override { session_->release_write_slots(first_slot); }
   uint32_t get_tag_generation() const override { return session_->get_tag_generation(); }
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,

@@ -1,6 +1,7 @@
 #include "gateway/routing/routed_session.h"
 
 #include "base/deadline.h"
+#include "base/scope_exit.h"
 #include "protocol/gateway_methods.h"
 #include "volume/volume_reader.h"
 
@@ -22,6 +23,23 @@ constexpr Duration kThrottledPeriod = 1s;
 constexpr uint64_t kReservationSlotBytes = 64 * kKiB;
 
 Task<Result<>> return_result(Result<> result) { co_return result; }
+
+static_assert(kAnyRangeWithoutData.size_bytes == kBlockAddressLimit * kBlockBytes);
+
+bool is_in_handoff(const OwnedVolume& owned) {
+  const Volume::Phase phase = owned.get_volume().get_phase();
+  return phase == Volume::Phase::kDraining || phase == Volume::Phase::kReleasing;
+}
+
+WriteRequest make_write_request(WriteContent content) {
+  return {content.offset, content.size_bytes, std::move(content.data)};
+}
+
+// The content of a deferred write is valid for only one token, so route_request must not repeat it.
+Result<> prevent_repetition(Result<> result) {
+  if (has_error(result, ErrorCode::kNotOwner)) result.error().code = ErrorCode::kConflict;
+  return result;
+}
 
 }  // namespace
 
@@ -122,7 +140,7 @@ Task<Result<>> RoutedSession::probe_client(TimePoint deadline) {
 }
 
 Result<> RoutedSession::check_local_access(const OwnedVolume& owned) const {
-  if (credential_id_) RETURN_IF_ERROR(owned.check_credential(*credential_id_, revocation_count_));
+  if (credential_) RETURN_IF_ERROR(owned.check_credential(*credential_));
   return owned.check_session(rollback_count_, end_.fence_count);
 }
 
@@ -244,19 +262,61 @@ uint32_t RoutedSession::get_tag_generation() const {
   return route_->tag_generation;
 }
 
-Task<Result<>> RoutedSession::route_write(WriteRequest request) {
+template <typename Attempt>
+Task<Result<>> RoutedSession::route_write_attempts(Attempt attempt) {
   Result<> result = co_await route_request<void>(
-      has_write_timeout_ ? choose_timeout(router_.get_settings().write_timeout) : kUnlimitedTimeout,
-      [&](const Destination& destination, TimePoint deadline) {
-        return destination.local != nullptr ? write_local(*destination.local, request, deadline)
-                                            : forward_write(destination.remote_address, request, deadline);
-      });
+      has_write_timeout_ ? choose_timeout(router_.get_settings().write_timeout) : kUnlimitedTimeout, std::ref(attempt));
   if (result) last_write_time_ = runtime_.now();
   // An unreachable owner is as retryable as unreachable disks.
   if (has_error(result, ErrorCode::kUnavailable)) result.error().code = ErrorCode::kTooFewHomes;
   if (has_error(result, ErrorCode::kTooFewHomes)) runtime_.count_event("gateway.write_refused_too_few_homes");
   if (has_error(result, ErrorCode::kNoSpace)) runtime_.count_event("gateway.write_refused_no_space");
   co_return result;
+}
+
+Task<Result<>> RoutedSession::route_write(WriteRequest request) {
+  return route_write_attempts([this, request = std::move(request)](const Destination& destination, TimePoint deadline) {
+    return destination.local != nullptr ? write_local(*destination.local, request, deadline)
+                                        : forward_write(destination.remote_address, request, deadline);
+  });
+}
+
+Task<Result<>> RoutedSession::write_deferred(WriteBounds bounds, WriteSource& source) {
+  return route_write_attempts([this, bounds, &source](const Destination& destination, TimePoint deadline) {
+    return destination.local != nullptr ? write_deferred_locally(*destination.local, bounds, source, deadline)
+                                        : forward_deferred_write(destination.remote_address, bounds, source, deadline);
+  });
+}
+
+Task<Result<>> RoutedSession::wait_for_handoff(OwnedVolume& owned, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await owned.get_volume().wait_until_writable(deadline));
+  co_return make_error(ErrorCode::kNotOwner, "the handoff of volume {} was abandoned", volume_name_);
+}
+
+Task<Result<>> RoutedSession::write_deferred_locally(OwnedVolume& owned, WriteBounds bounds, WriteSource& source,
+                                                     TimePoint deadline) {
+  if (is_in_handoff(owned)) co_return co_await wait_for_handoff(owned, deadline);
+  const uint64_t token = owned.issue_token(id_, credential_, bounds.offset, bounds.size_bytes);
+  const ScopeExit revoke_if_unused([&] { owned.revoke_token(token); });
+  CO_ASSIGN_OR_RETURN(WriteContent content, co_await source.receive_write());
+  if (owned.is_closed()) co_return make_error(ErrorCode::kConflict, "volume {} has left this gateway", volume_name_);
+  if (content.size_bytes == 0) co_return {};
+  co_return prevent_repetition(co_await owned.write_forwarded(make_write_request(std::move(content)), token, deadline));
+}
+
+Task<Result<>> RoutedSession::forward_deferred_write(std::string address, WriteBounds bounds, WriteSource& source,
+                                                     TimePoint deadline) {
+  wire::ForwardRequest request = make_request(wire::ForwardRequest::GET_TOKEN, bounds.offset, bounds.size_bytes);
+  request.set_is_deferred(true);
+  CO_ASSIGN_OR_RETURN(const wire::ForwardResponse token, co_await fetch_token(address, std::move(request), deadline));
+  const TimePoint token_time = runtime_.now();
+  CO_ASSIGN_OR_RETURN(WriteContent content, co_await source.receive_write());
+  if (has_ended(runtime_.now())) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
+  if (content.size_bytes == 0) co_return {};
+  const Result<> result = co_await send_write(address, make_write_request(std::move(content)), /*is_deferred=*/true,
+                                              token, token_time, deadline);
+  if (has_error(result, ErrorCode::kNotOwner)) route_->needs_lookup = true;
+  co_return prevent_repetition(result);
 }
 
 // The caller awaits the task at once, so the write gets its token with no suspension after the check.
@@ -272,13 +332,9 @@ Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest
 
 Task<Result<>> RoutedSession::write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline) {
   // The next owner would need another probe, of which a connection has few. The retry also detects a fence.
-  const Volume::Phase phase = owned.get_volume().get_phase();
-  const bool is_in_handoff = phase == Volume::Phase::kDraining || phase == Volume::Phase::kReleasing;
-  if (is_in_handoff && needs_probe(owned.get_foreign_token(id_))) {
-    CO_RETURN_IF_ERROR(co_await owned.get_volume().wait_until_writable(deadline));
-    co_return make_error(ErrorCode::kNotOwner, "the handoff of volume {} was abandoned", volume_name_);
-  }
-  const uint64_t token = owned.issue_token(id_, request.offset, request.size_bytes);
+  if (is_in_handoff(owned) && needs_probe(owned.get_foreign_token(id_)))
+    co_return co_await wait_for_handoff(owned, deadline);
+  const uint64_t token = owned.issue_token(id_, credential_, request.offset, request.size_bytes);
   const uint64_t foreign_token = owned.get_foreign_token(id_);
   const TimePoint start_time = runtime_.now();
   // The probe may wait for the reply to an earlier write, whose own deadline bounds that.
@@ -328,8 +384,10 @@ wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation
   request.set_rollback_count(rollback_count_);
   request.set_fence_count(end_.fence_count);
   request.set_session(id_);
-  if (credential_id_) request.set_credential_id(*credential_id_);
-  request.set_revocation_count(revocation_count_);
+  if (credential_) {
+    request.set_credential_id(credential_->id);
+    request.set_revocation_count(credential_->revocation_count);
+  }
   request.set_declines_handoff(!router_.can_own_volumes());
   request.set_offset(offset);
   request.set_size_bytes(size_bytes);
@@ -369,6 +427,7 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const 
   if (reply) route_->has_limits = reply->body.has_limits();
   if (reply) route_->waits_without_limit = reply->body.waits_without_limit();
   if (reply) route_->tag_generation = reply->body.tag_generation();
+  if (reply) route_->size_bytes = std::max(route_->size_bytes, reply->body.volume_size_bytes());
   co_return reply;
 }
 
@@ -395,12 +454,9 @@ Task<Result<std::vector<AllocationExtent>>> RoutedSession::forward_allocation(st
   co_return extents;
 }
 
-Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest request, TimePoint deadline) {
-  // Fetching the token first also keeps the write from being sent to an owner that is already dead.
-  CO_ASSIGN_OR_RETURN(
-      const auto token,
-      co_await forward_query(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
-                             runtime_.now() + kTokenTimeout));
+Task<Result<wire::ForwardResponse>> RoutedSession::fetch_token(std::string address, wire::ForwardRequest request,
+                                                               TimePoint& deadline) {
+  CO_ASSIGN_OR_RETURN(auto token, co_await forward_query(address, std::move(request), runtime_.now() + kTokenTimeout));
   if (route_->waits_without_limit) deadline = runtime_.now() + kUnlimitedTimeout;  // The reply may have changed it.
   // A write to a replaced owner would have an unknown outcome, which ends the session.
   if (token.body.has_expired_lease()) {
@@ -410,10 +466,24 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
       co_return make_error(ErrorCode::kNotOwner, "{} no longer serves volume {}", address, volume_name_);
     }
   }
-  if (needs_probe(token.body.foreign_token())) CO_RETURN_IF_ERROR(co_await probe_client(deadline));
+  co_return std::move(token.body);
+}
+
+Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest request, TimePoint deadline) {
+  // Fetching the token first also keeps the write from being sent to an owner that is already dead.
+  CO_ASSIGN_OR_RETURN(
+      const wire::ForwardResponse token,
+      co_await fetch_token(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
+                           deadline));
+  if (needs_probe(token.foreign_token())) CO_RETURN_IF_ERROR(co_await probe_client(deadline));
   const TimePoint now = runtime_.now();
   if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
-  CO_RETURN_IF_ERROR(check_not_abandoned(token.body.foreign_token()));
+  CO_RETURN_IF_ERROR(check_not_abandoned(token.foreign_token()));
+  co_return co_await send_write(std::move(address), std::move(request), /*is_deferred=*/false, token, now, deadline);
+}
+
+Task<Result<>> RoutedSession::send_write(std::string address, WriteRequest request, bool is_deferred,
+                                         const wire::ForwardResponse& token, TimePoint token_time, TimePoint deadline) {
   wire::ForwardRequest message = make_request(wire::ForwardRequest::WRITE, request.offset, request.size_bytes);
   if (request.attempt) {
     message.mutable_attempt()->set_slot(request.attempt->tag.slot);
@@ -422,9 +492,10 @@ Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest re
     message.mutable_attempt()->set_is_renumbered(request.attempt->is_renumbered);
     message.mutable_attempt()->set_tag_generation(request.attempt->tag_generation);
   }
-  message.set_token(token.body.token());
+  message.set_is_deferred(is_deferred);
+  message.set_token(token.token());
   // The owner's clock reaches this no later than this clock reaches the deadline, at rates within 5%.
-  message.set_deadline_ns(token.body.clock_ns() + ((deadline - now) * 95 / 100).count());
+  message.set_deadline_ns(token.clock_ns() + ((deadline - token_time) * 95 / 100).count());
   // The owner may postpone the deadline. If it falls silent, the connection's own timeout ends the call.
   CallOptions options{.timeout = kUnlimitedTimeout, .channel = Channel::kBulk, .flow = message.volume()};
   if (!request.data.empty()) options.payload = {request.data};

@@ -6,6 +6,8 @@
 // A write may have waited in a socket or a queue while its client closed the connection and wrote newer data through
 // another one. So once a write has its position in the owner's order, it proceeds only if the client was still
 // connected at some time after the latest write of another session got its position.
+//
+// A deferred write needs no such check: its client sends the content only once the write has its position.
 #pragma once
 
 #include "gateway/routing/volume_router.h"
@@ -29,14 +31,14 @@ class RoutedSession final : public Session {
   void record_disconnect_request() override { has_disconnect_request_ = true; }
   void remove_write_timeout() override { has_write_timeout_ = false; }
   void set_credential(uint64_t credential_id, uint64_t revocation_count) override {
-    credential_id_ = credential_id;
-    revocation_count_ = revocation_count;
+    credential_ = {credential_id, revocation_count};
   }
   uint64_t get_size_bytes() const override { return size_bytes_; }
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override;
   Task<Result<>> write(uint64_t offset, Buffer data) override;
   Task<Result<>> write_zeros(uint64_t offset, uint64_t size_bytes) override;
   Task<Result<>> write_once(uint64_t offset, uint64_t size_bytes, Buffer data, ClientWriteAttempt attempt) override;
+  Task<Result<>> write_deferred(WriteBounds bounds, WriteSource& source) override;
   void release_write_slots(uint64_t first_slot) override;
   uint32_t get_tag_generation() const override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t size_bytes,
@@ -69,7 +71,16 @@ class RoutedSession final : public Session {
   bool needs_probe(uint64_t foreign_token) const;
   Task<Result<>> probe_client(TimePoint deadline);
   Task<Result<>> write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline);
+  // As route_request, with the timeout and the errors of a write.
+  template <typename Attempt>
+  Task<Result<>> route_write_attempts(Attempt attempt);
   Task<Result<>> route_write(WriteRequest request);
+  // Returns kNotOwner after a handoff in progress has ended, since the next owner would not know this one's token.
+  Task<Result<>> wait_for_handoff(OwnedVolume& owned, TimePoint deadline);
+  Task<Result<>> write_deferred_locally(OwnedVolume& owned, WriteBounds bounds, WriteSource& source,
+                                        TimePoint deadline);
+  Task<Result<>> forward_deferred_write(std::string address, WriteBounds bounds, WriteSource& source,
+                                        TimePoint deadline);
   Task<Result<>> write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline);
   Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
 
@@ -86,6 +97,12 @@ class RoutedSession final : public Session {
                                                                  uint64_t size_bytes, uint32_t max_extent_count,
                                                                  TimePoint deadline);
   Task<Result<>> forward_write(std::string address, WriteRequest request, TimePoint deadline);
+  // It may extend the deadline.
+  Task<Result<wire::ForwardResponse>> fetch_token(std::string address, wire::ForwardRequest request,
+                                                  TimePoint& deadline);
+  // token is the reply that arrived at token_time. Returns kNotOwner if the write has not started.
+  Task<Result<>> send_write(std::string address, WriteRequest request, bool is_deferred,
+                            const wire::ForwardResponse& token, TimePoint token_time, TimePoint deadline);
 
   VolumeRouter& router_;
   Runtime& runtime_;
@@ -94,8 +111,7 @@ class RoutedSession final : public Session {
   uint64_t size_bytes_;
   uint32_t rollback_count_;
   uint64_t id_;
-  std::optional<uint64_t> credential_id_;
-  uint64_t revocation_count_ = 0;
+  std::optional<SessionCredential> credential_;
   ClientRegistry::Key client_key_;
   const Socket* client_ = nullptr;
   CloseDetector* close_detector_ = nullptr;

@@ -65,6 +65,7 @@ void VolumeRouter::update_route_limits(const wire::VolumeRecord& record) {
   if (entry == routes_.end() || record.settings_revision() < entry->second->limits_revision) return;
   Route& route = *entry->second;
   route.limits_revision = record.settings_revision();
+  route.size_bytes = std::max(route.size_bytes, record.size_bytes());
   // The limits of a closed volume are outdated, and would override these.
   if (route.local != nullptr && route.local->is_closed()) route.local = nullptr;
   route.waits_without_limit = record.limits().waits_without_limit();
@@ -148,6 +149,20 @@ Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeR
     if (reply) co_return reply->body;
   }
   co_return std::nullopt;
+}
+
+uint64_t VolumeRouter::get_known_size_bytes(VolumeId id) const {
+  if (const auto owned = owner_ != nullptr ? owner_->find_volume(id) : nullptr) return owned->get_record().size_bytes();
+  const auto entry = routes_.find(id);
+  return entry == routes_.end() ? 0 : entry->second->size_bytes;
+}
+
+Task<std::optional<uint64_t>> VolumeRouter::fetch_volume_size(std::string export_name) {
+  wire::LocateVolumeRequest request;
+  request.set_name(std::move(export_name));
+  if (const auto location = co_await locate_volume(request)) co_return location->volume().size_bytes();
+  const VolumeLocation known = co_await locate_without_controller(request);
+  co_return known ? std::optional(known->volume().size_bytes()) : std::nullopt;
 }
 
 void VolumeRouter::expire_routes(TimePoint now) {

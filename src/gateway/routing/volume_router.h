@@ -33,6 +33,7 @@ struct Route {
   bool waits_without_limit = false;  // As last known.
   uint64_t limits_revision = 0;      // The latest settings_revision that update_route_limits has applied.
   uint32_t tag_generation = 0;       // As of the last reply of a remote owner.
+  uint64_t size_bytes = 0;           // The largest that the owner or a controller has reported.
   // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
   Semaphore reservation_slots{16};
   TimePoint reservation_failure_time;
@@ -68,7 +69,12 @@ class VolumeRouter final : public SessionProvider {
   Task<VolumeLocation> locate_without_controller(wire::LocateVolumeRequest request);
   void set_thread_lookup(VolumeLookup lookup) { locate_in_threads_ = std::move(lookup); }
 
-  // Applies the limits to the volume's route, if it has one. Only a reply of the owner removes them.
+  // Returns the largest size that this gateway has learned, or 0.
+  uint64_t get_known_size_bytes(VolumeId id) const;
+  // Returns the export's current size, from a controller or else from the volume's owner.
+  Task<std::optional<uint64_t>> fetch_volume_size(std::string export_name);
+
+  // Applies the size and the limits to the volume's route, if it has one. Only a reply of the owner removes them.
   void update_route_limits(const wire::VolumeRecord& record);
 
   // Called when the journal is fenced, before its owner is destroyed.

@@ -253,6 +253,7 @@ Task<> SimulatedCluster::run_gateway(ClusterMember& member) {
   settings.nbd_listen_address = get_nbd_listen_address(member);
   settings.nbd_advertised_address =
       fmt::format("{}{}:10809", settings_.has_tls_gateways ? kTlsAddressPrefix : "", settings.name);
+  if (settings_.has_nvme) settings.nvme.listen_address = settings.nvme.advertised_address = settings.name + ":4420";
   Gateway gateway(member.process, std::move(settings));
   member.gateway = &gateway;
   TaskScope clients(member.process);

@@ -36,6 +36,7 @@ struct ClusterSettings {
   size_t volume_count = 3;
   uint64_t volume_bytes = 4 * kMiB;
   bool has_tls_gateways = false;  // They only advertise TLS, so that revocations wait for them.
+  bool has_nvme = false;          // The gateways serve NVMe/TCP at port 4420.
   bool has_mixed_builds = false;  // A controller that stops because of its cluster versions is then no violation.
   SimulatorSettings simulator{.max_clock_rate_error = 0.01};
   // The cluster sets the names, addresses and paths of these.

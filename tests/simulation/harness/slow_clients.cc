@@ -84,7 +84,7 @@ Task<Result<>> SlowClients::probe_gateway(std::string address) {
        {encode_request(nbd::Command::kWrite, 0), encode_request(nbd::Command::kRead, kBlockBytes)}) {
     CO_RETURN_IF_ERROR(co_await socket->send({request}));
     CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(nbd::SimpleReply)));
-    if (const uint32_t error = nbd::consume_structure<nbd::SimpleReply>(reader).error; error != 0) {
+    if (const uint32_t error = consume_structure<nbd::SimpleReply>(reader).error; error != 0) {
       co_return make_error(ErrorCode::kIo, "a request failed with NBD error {}", error);
     }
   }
