@@ -56,8 +56,9 @@ build: ## Build the optimized build/bin/strew
 	cmake --preset release
 	cmake --build build --parallel $(JOBS) --target strew strew_load
 
-package: build ## Build the Debian package in build/
+package: build ## Build the Debian packages in build/
 	cpack --config build/CPackConfig.cmake -B build
+	scripts/build_cinder_package.sh build
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' Makefile
@@ -149,6 +150,7 @@ test-cluster: test-dependencies ## Run the tests on clusters of real processes
 	scripts/fetch_guest_kernel.sh build/guest-kernel
 	scripts/fetch_guest_kernel.sh build/nvme-guest linux-image-6.12-cloud-amd64 nvme-cli libnvme1 libjson-c5
 	scripts/build_os_brick_image.sh build/os-brick.img
+	scripts/fetch_cinder.sh build/cinder
 	$(PYTEST) --ignore tests/model -m '$(CLUSTER_TEST_MARKS)' $(PYTEST_OPTIONS)
 
 test-long: test-dependencies ## Run the cluster tests that take too long for CI

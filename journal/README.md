@@ -59,6 +59,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Slow clients](design/slow-clients.md)
 - [Small pieces, stale windows and hedge storms](design/piece-size.md)
 - [Snapshots and clones](design/snapshots.md)
+- [The Cinder driver](design/cinder-driver.md)
 - [The trash, and deletion with clones](design/trash.md)
 - [Takeover, lanes and forwarding](design/takeover.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)
 - [The client path](design/client-path.md)

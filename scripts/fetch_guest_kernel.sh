@@ -4,18 +4,9 @@
 set -euo pipefail
 
 output_directory=$(realpath -m "${1:?usage: $0 OUTPUT_DIRECTORY}")
-[[ ! -d "$output_directory" ]] || exit 0
+# shellcheck source=scripts/unpack_packages.sh
+source "$(dirname "$0")/unpack_packages.sh"
 
-mkdir -p "$(dirname "$output_directory")"
-work_directory=$(mktemp -d "$output_directory.XXXXXX")
-trap 'rm -rf "$work_directory"' EXIT
-cd "$work_directory"
-
-# Private package lists need no root, and are never older than the archive, which drops superseded kernels.
-mkdir -p lists/partial cache
-apt_options=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache" -o "APT::Sandbox::User=$(id -un)")
-apt-get "${apt_options[@]}" update -qq
+begin_unpacking "$output_directory"
 package=$(apt-cache "${apt_options[@]}" depends "${2:-linux-image-cloud-amd64}" | awk '/Depends: linux-image/ {print $2}')
-apt-get "${apt_options[@]}" download -qq "$package" "${@:3}"
-for archive in ./*.deb; do dpkg-deb --extract "$archive" root; done
-mv root "$output_directory"
+unpack_packages "$output_directory" "$package" "${@:3}"

@@ -1,0 +1,1 @@
+"""OpenStack Cinder's driver for Strew. docs/openstack.md describes its use."""
