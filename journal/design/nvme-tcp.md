@@ -70,6 +70,19 @@ A read costs the same system calls as over NBD, and a write one more send and re
 | 1 MiB writes, depth 8 | 580; 675; 885 | 670; 660; 923 | 1.16; 0.98; 1.04 | 2,222; 1,868; 1,351 | 1,851; 1,757; 1,284 |
 | 1 MiB reads, depth 8 | 754; 920; 1,453 | 883; 1,116; 1,456 | 1.17; 1.21; 1.00 | 1,590; 1,357; 767 | 1,402; 1,116; 762 |
 
+One volume on one gateway, with 10 or 12 alternating pairs of 0.6 s on the same busy machine. Each figure is the median over the pairs.
+
+| 4 KiB requests | NBD | NVMe/TCP | Paired |
+|---|---|---|---|
+| Write at depth 1, p50 | 275 µs | 295 µs | **30 µs more, the cost of R2T on loopback** |
+| Read at depth 1, p50 | 179 µs | 171 µs | 2 µs less |
+| Writes at depth 32, gateway's CPU per write | 35 µs | 37 µs | 0.95 of the rate |
+| Writes at depth 64 | | | **0.77 of the rate** |
+| Writes at depth 128 | 31 µs | 38 µs | **0.83 of the rate** |
+
+So one deep volume misses the goal of 0.9 here. The guess was the scan of older tokens, which grows with the depth, but `perf` gives it 1.7% of the thread. The profile is flat: the
+additional coroutines of a deferred write and the token take about 10% together, and none more than 2.1%. A write also spends one more round trip in the client's queue.
+
 ## Tests
 
 The random simulation first missed the planted bug that requests the data before the token, in all 4 seeds: a host rarely had data in the network when it left a path. It now leaves
