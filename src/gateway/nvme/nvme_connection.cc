@@ -122,7 +122,7 @@ Task<Result<>> QueueConnection::receive_input() {
   co_return co_await receive_commands();
 }
 
-// Hosts before Linux 5.19 put no data into the capsules of an I/O queue.
+// A host may take IOCCSZ to cover the fabrics commands of an I/O queue too, and then waits for R2T.
 Task<Result<std::pair<Command, Buffer>>> QueueConnection::receive_handshake_command() {
   co_await writer_.drain(kMaxUnsentControlBytes);
   CO_ASSIGN_OR_RETURN(const HostPdu pdu, co_await stream_.receive_header());
