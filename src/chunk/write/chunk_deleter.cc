@@ -4,12 +4,17 @@
 
 #include "protocol/conversions.h"
 #include "protocol/node_methods.h"
+#include "protocol/space_reserve.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kMaxRecentDeletionCount = 16384;
 constexpr size_t kMaxBatchChunkCount = 512;
+// A request costs a commit of the disk's catalog and three wake-ups, so deletes that follow one wait for each other.
+constexpr Duration kBatchInterval = 50ms;
+// More than a disk can be sent in that time.
+constexpr uint64_t kMinFreeBytesForBatching = 64 * kMiB;
 constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 30s;
 constexpr int kStallToRetryDelayRatio = 16;
@@ -55,6 +60,7 @@ Task<> ChunkDeleter::drain_queue(DiskId disk) {
     }
     if (info->state() != wire::DISK_FAILED && co_await send_batch(*info, queue)) {
       last_progress_time = runtime_.now();
+      if (queue.size() < kMaxBatchChunkCount && has_ample_space(disk)) co_await sleep_for(kBatchInterval);
     } else {
       runtime_.count_event("chunk.delete_postponed");
       co_await sleep_for(std::clamp(stall_time / kStallToRetryDelayRatio, kMinRetryDelay, kMaxRetryDelay));
@@ -73,6 +79,14 @@ Task<Result<>> ChunkDeleter::send_batch(const wire::DiskInfo& disk, std::deque<C
   monitor_.record_used_bytes(DiskId{disk.id()}, reply.body.used_bytes());
   queue.erase(queue.begin(), queue.begin() + request.chunks_size());
   co_return {};
+}
+
+bool ChunkDeleter::has_ample_space(DiskId disk) const {
+  const wire::DiskInfo* info = view_.find_disk(disk);
+  if (info == nullptr) return false;
+  const uint64_t reserved_bytes = get_reserved_bytes(info->capacity_bytes(), wire::TRAFFIC_CLIENT);
+  return monitor_.estimate_used_bytes(*info, runtime_.now()) + reserved_bytes + kMinFreeBytesForBatching <
+         info->capacity_bytes();
 }
 
 void ChunkDeleter::count_missed(size_t count) {

@@ -33,6 +33,7 @@ class ChunkDeleter {
   void queue_delete(DiskId disk, const ChunkId& id);
   Task<> drain_queue(DiskId disk);
   Task<Result<>> send_batch(const wire::DiskInfo& disk, std::deque<ChunkId>& queue);
+  bool has_ample_space(DiskId disk) const;
   void count_missed(size_t count);
 
   Runtime& runtime_;

@@ -170,6 +170,21 @@ TEST(ChunkDelete, IsBatchedAndReachesFormerHomes) {
   EXPECT_EQ(cluster.client.get_missed_delete_count(), 0);
 }
 
+TEST(ChunkDelete, FrequentDeletesShareRequestsUnlessTheDiskIsNearlyFull) {
+  FakeCluster cluster;
+  cluster.nodes[0].used_bytes = kGiB - 64 * kMiB;
+  std::vector<Chunk> chunks(40);
+  for (Chunk& chunk : chunks) chunk = cluster.write_completely(make_data());
+  for (const Chunk& chunk : chunks) {
+    cluster.client.delete_chunk(chunk.id);
+    cluster.simulator.run_for(5ms);
+  }
+  cluster.simulator.run_for(100ms);
+  EXPECT_EQ(cluster.count_fragments(), 0);
+  EXPECT_EQ(cluster.nodes[0].delete_request_count, chunks.size());
+  EXPECT_LE(cluster.nodes[1].delete_request_count, 5);
+}
+
 TEST(ChunkDelete, NodeThatStaysDeadCountsAsMissed) {
   FakeCluster cluster;
   const Chunk chunk = cluster.write_completely(make_data());
