@@ -1,6 +1,6 @@
 #include "chunk/chunk_client.h"
 
-#include "chunk/read/chunk_reader.h"
+#include "chunk/read/run_read.h"
 
 namespace strew {
 
@@ -28,7 +28,14 @@ Task<Result<Chunk>> ChunkClient::write_chunk(BufferChain data, wire::TrafficClas
 
 Task<Result<BufferChain>> ChunkClient::read_chunk(Chunk chunk, uint32_t first_block, uint32_t block_count,
                                                   wire::TrafficClass traffic_class) {
-  return components_->reader.read_chunk(chunk, first_block, block_count, traffic_class);
+  const ChunkRun run{chunk, first_block, block_count};
+  RunRead read(components_->context, components_->reader, traffic_class);
+  co_return std::move((co_await read.read_runs({&run, 1})).front());
+}
+
+Task<RunResults> ChunkClient::read_client_runs(std::span<const ChunkRun> runs) {
+  RunRead read(components_->context, components_->reader, wire::TRAFFIC_CLIENT);
+  co_return co_await read.read_runs(runs);
 }
 
 void ChunkClient::delete_chunk(const ChunkId& id) {

@@ -32,6 +32,9 @@ struct ChunkClientSettings {
   // percent of the cluster and its rebuild must not wait for GC (journal/design/garbage-collection.md).
   uint32_t spare_capacity_percent = 0;
 
+  // While more of the clients' large transfers is in flight, further ones run on the bulk threads.
+  uint64_t max_main_thread_transfer_bytes = 2 * kMiB;
+
   size_t max_write_attempts = 4;
   // Fragments that are still being written after their write_chunk has returned. Beyond this the oldest are left to
   // repair.

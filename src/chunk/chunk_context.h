@@ -3,6 +3,7 @@
 
 #include "chunk/damage_reporter.h"
 #include "chunk/disk_monitor.h"
+#include "chunk/transfer_balancer.h"
 #include "chunk/write/chunk_deleter.h"
 
 namespace strew {
@@ -25,6 +26,7 @@ struct ChunkContext {
   DiskMonitor monitor;
   DamageReporter reporter;
   ChunkDeleter deleter;
+  TransferBalancer balancer{settings.max_main_thread_transfer_bytes};
 };
 
 }  // namespace strew

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "protocol/chunk.h"
@@ -9,6 +11,14 @@
 #include "runtime/task.h"
 
 namespace strew {
+
+// Consecutive blocks of one chunk.
+struct ChunkRun {
+  Chunk chunk;
+  uint32_t first_block = 0;
+  uint32_t block_count = 0;
+};
+using RunResults = std::vector<Result<BufferChain>>;
 
 class ChunkStore {
  public:
@@ -28,6 +38,8 @@ class ChunkStore {
   // slow or wrong. If 8 fragments cannot be had it fails within seconds, and the caller repeats its index lookup.
   virtual Task<Result<BufferChain>> read_chunk(Chunk chunk, uint32_t first_block, uint32_t block_count,
                                                wire::TrafficClass traffic_class) = 0;
+  // As read_chunk with TRAFFIC_CLIENT for each run. Short runs on one disk may share a request.
+  virtual Task<RunResults> read_client_runs(std::span<const ChunkRun> runs);
 
   // Deletes the chunk in the background. Sweep removes the fragments that this misses.
   virtual void delete_chunk(const ChunkId& id) = 0;

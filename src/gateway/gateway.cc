@@ -53,7 +53,7 @@ struct Gateway::Components {
   nvme::NvmeServer nvme{runtime,       subsystems,          nbd.get_acceptor(), nbd.get_admission(),
                         settings.nvme, settings.cluster_key};
   TaskScope tasks{runtime};
-  WorkerThreads threads{runtime, 1};
+  WorkerThreads threads{runtime, std::max(settings.bulk_thread_count, 1U)};
 };
 
 Task<wire::JournalRecord> Gateway::Components::open_journal() {

@@ -30,6 +30,7 @@ struct GatewaySettings {
   // How long a write is retried before it fails with a retryable error.
   Duration write_timeout = 20s;
   Duration read_timeout = 25s;
+  uint32_t bulk_thread_count = 0;  // The command line replaces 0 by a share of the cores.
   VolumeSettings volume;
   ChunkClientSettings chunk_client;
   NbdSettings nbd;  // Its limits on memory, requests and connections cover NVMe/TCP too.

@@ -1,6 +1,5 @@
 #include "node/disk_service.h"
 
-#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "protocol/node_methods.h"
 #include "runtime/thread_safety.h"
@@ -15,6 +14,16 @@ RequestDemand get_read_demand(const wire::ReadFragmentRequest& request) {
   return {.resource = request.disk(),
           .flow = request.chunk().volume(),
           .response_bytes = std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes * chunk_count};
+}
+
+RequestDemand get_read_blocks_demand(const wire::ReadBlocksRequest& request) {
+  uint64_t block_count = 0;
+  for (int index = kNumbersPerRun - 1; index < request.runs_size(); index += kNumbersPerRun) {
+    block_count += request.runs(index);
+  }
+  return {.resource = request.disk(),
+          .flow = request.runs_size() >= kNumbersPerRun ? request.runs(1) : 0,  // The volume of the first run.
+          .response_bytes = std::min<uint64_t>(block_count, kMaxFragmentBlocks) * kStoredBlockBytes};
 }
 
 RequestDemand get_write_demand(const wire::WriteFragmentRequest& request) {
@@ -44,6 +53,8 @@ RequestDemand get_catalog_demand(const Request& request) {
 void DiskService::add_handlers(RpcServer& server) {
   server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this), get_write_demand);
   server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this), get_read_demand,
+                     RpcServer::Affinity::kConnectionThread);
+  server.add_handler(kReadBlocks, std::bind_front(&DiskService::read_blocks, this), get_read_blocks_demand,
                      RpcServer::Affinity::kConnectionThread);
   server.add_handler(kScrubFragments, std::bind_front(&DiskService::scrub_fragments, this), get_scrub_demand,
                      RpcServer::Affinity::kConnectionThread);
@@ -113,14 +124,52 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
 Task<Result<StoredBlocks>> DiskService::read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
                                                   const wire::ChunkId& chunk) {
   Result<StoredBlocks> stored = co_await disk.get_fragments().read(request.body, chunk, request.is_cancelled);
-  // A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
   if (has_error(stored, ErrorCode::kCorrupt)) {
-    co_await runtime_.get_main_thread().run(
-        [this, id = from_wire(chunk), index = request.body.fragment_index()]() -> Task<> {
-          co_return damage_reporter_.report_corrupt(id, index);
-        });
+    co_await report_unreadable_fragment(from_wire(chunk), request.body.fragment_index());
   }
   co_return stored;
+}
+
+// Each run is a disk operation of its own, so that an unreadable sector is attributed to its fragment.
+Task<Result<Message<wire::ReadBlocksResponse>>> DiskService::read_blocks(Message<wire::ReadBlocksRequest> request) {
+  CO_ASSIGN_OR_RETURN(const std::vector<FragmentRun> runs, parse_read_blocks_request(request.body));
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(DiskId{request.body.disk()}));
+  absl::InlinedVector<Result<StoredBlocks>, 1> results(runs.size());
+  TaskScope reads(co_await get_executor());
+  for (size_t index = 0; index < runs.size(); ++index) {
+    reads.spawn(read_client_run(*disk, runs[index], request.is_cancelled, results[index]));
+  }
+  co_await reads.join();
+  Message<wire::ReadBlocksResponse> response{.is_payload_ciphertext = true};
+  for (Result<StoredBlocks>& stored : results) {
+    if (has_error(stored, ErrorCode::kIo) || has_error(stored, ErrorCode::kClosed)) {
+      co_return std::unexpected(std::move(stored.error()));
+    }
+    if (!stored) {
+      wire::ReadBlocksResponse::Failure& failure = *response.body.add_failures();
+      failure.set_run_index(response.body.stored_bytes_size());
+      failure.set_code(std::to_underlying(stored.error().code));
+      failure.set_message(stored.error().message);
+    }
+    response.body.add_stored_bytes(stored ? get_total_size(stored->pieces) : 0);
+    if (!stored) continue;
+    std::ranges::move(stored->pieces, std::back_inserter(response.payload));
+    response.is_payload_ciphertext &= stored->is_encrypted;
+  }
+  co_return response;
+}
+
+Task<> DiskService::read_client_run(Disk& disk, const FragmentRun& run, const bool* is_cancelled,
+                                    Result<StoredBlocks>& stored) {
+  stored = co_await disk.get_fragments().read(run.chunk.id, run.fragment_index, {run.blocks}, wire::TRAFFIC_CLIENT,
+                                              is_cancelled);
+  if (has_error(stored, ErrorCode::kCorrupt)) co_await report_unreadable_fragment(run.chunk.id, run.fragment_index);
+}
+
+// A drive retries an unreadable sector for seconds, so a reader that hedges never sees the error.
+Task<> DiskService::report_unreadable_fragment(ChunkId id, uint32_t fragment_index) {
+  return runtime_.get_main_thread().run(
+      [this, id, fragment_index]() -> Task<> { co_return damage_reporter_.report_corrupt(id, fragment_index); });
 }
 
 Task<Result<Message<wire::ScrubFragmentsResponse>>> DiskService::scrub_fragments(

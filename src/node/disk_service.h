@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "chunk/damage_reporter.h"
+#include "chunk/fragment_requests.h"
 #include "node/disk_set.h"
 #include "node/local_fragment_service.h"
 #include "rpc/server.h"
@@ -28,6 +29,7 @@ class DiskService : public LocalFragmentService {
       Message<wire::WriteFragmentRequest> request) override;
 
  private:
+  Task<Result<Message<wire::ReadBlocksResponse>>> read_blocks(Message<wire::ReadBlocksRequest> request);
   Task<Result<Message<wire::ScrubFragmentsResponse>>> scrub_fragments(Message<wire::ScrubFragmentsRequest> request);
   Task<Result<Message<wire::DeleteChunksResponse>>> delete_chunks(Message<wire::DeleteChunksRequest> request);
   Task<Result<Message<wire::FenceRangeResponse>>> fence_range(Message<wire::FenceRangeRequest> request);
@@ -39,6 +41,8 @@ class DiskService : public LocalFragmentService {
   Task<Result<Disk*>> find_readable_disk(DiskId id);
   Task<Result<StoredBlocks>> read_runs(Disk& disk, const Message<wire::ReadFragmentRequest>& request,
                                        const wire::ChunkId& chunk);
+  Task<> read_client_run(Disk& disk, const FragmentRun& run, const bool* is_cancelled, Result<StoredBlocks>& stored);
+  Task<> report_unreadable_fragment(ChunkId id, uint32_t fragment_index);
   Task<Result<Disk*>> find_lane_member(const wire::LaneTarget& target);
   Result<Disk*> check_lane_member(const wire::LaneTarget& target) const;
 

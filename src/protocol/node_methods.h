@@ -18,6 +18,7 @@ inline constexpr Method<wire::RecoverLaneRequest, wire::RecoverLaneResponse> kRe
 inline constexpr Method<wire::ReconcileRequest, wire::ReconcileResponse> kReconcile{109};
 inline constexpr Method<wire::ProbeNodeRequest, wire::ProbeNodeResponse> kProbeNode{110};
 inline constexpr Method<wire::ScrubFragmentsRequest, wire::ScrubFragmentsResponse> kScrubFragments{340};
+inline constexpr Method<wire::ReadBlocksRequest, wire::ReadBlocksResponse> kReadBlocks{111};
 inline constexpr Method<wire::Empty, wire::Empty> kEcho{310};  // Returns the payload of the request.
 
 }  // namespace strew

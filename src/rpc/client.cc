@@ -253,6 +253,7 @@ struct RpcClient::State {
   std::atomic<uint32_t> next_call_id = 0;
   std::array<size_t, kMaxThreadCount> resend_debts{};
   std::array<std::shared_ptr<Semaphore>, kMaxThreadCount> tls_slots;
+  absl::flat_hash_map<std::string, size_t> address_ranks;  // In the order of their first get_bulk_thread.
   TaskScope scope;
 };
 
@@ -279,11 +280,11 @@ Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number,
   const std::shared_ptr<google::protobuf::MessageLite> owned_request(request.New());
   const std::shared_ptr<google::protobuf::MessageLite> owned_response(response.New());
   owned_request->CheckTypeAndMergeFrom(request);
-  CO_ASSIGN_OR_RETURN(
-      BufferChain payload,
-      co_await state_->runtime.choose_bulk_thread().run([=, this, owned_options = std::move(options)]() mutable {
-        return call_untyped(method_number, address, *owned_request, *owned_response, std::move(owned_options));
-      }));
+  CO_ASSIGN_OR_RETURN(BufferChain payload,
+                      co_await get_bulk_thread(address).run([=, this, owned_options = std::move(options)]() mutable {
+                        return call_untyped(method_number, address, *owned_request, *owned_response,
+                                            std::move(owned_options));
+                      }));
   response.CheckTypeAndMergeFrom(*owned_response);
   co_return payload;
 }
@@ -291,6 +292,13 @@ Task<Result<BufferChain>> RpcClient::call_on_bulk_thread(uint16_t method_number,
 TimePoint RpcClient::get_handshake_end_time(const std::string& address, Channel channel) const {
   const Connection* connection = state_->find_connection(address, channel);
   return connection == nullptr || connection->failure ? TimePoint::min() : connection->handshake_end_time;
+}
+
+Thread& RpcClient::get_bulk_thread(const std::string& address) {
+  const size_t thread_count = state_->runtime.get_bulk_thread_count();
+  if (thread_count <= 1) return state_->runtime.get_thread(thread_count);
+  const size_t rank = state_->address_ranks.try_emplace(address, state_->address_ranks.size()).first->second;
+  return state_->runtime.get_thread(1 + rank % thread_count);
 }
 
 const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link; }
@@ -305,9 +313,11 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
   size_t& resend_debt = state_->resend_debts[Executor::get_current_thread_index()];
   if (options.is_idempotent && resend_debt > 0) --resend_debt;
   const std::string resend_address = options.is_idempotent ? address : "";
+  const bool is_shared = options.channel == Channel::kBulk && Executor::get_current_thread_kind() == ThreadKind::kBulk;
+  const Channel channel = is_shared ? Channel::kBackground : options.channel;
   for (bool is_resend = false;; is_resend = true) {
     CO_ASSIGN_OR_RETURN(Connection * connection,
-                        state_->open_connection(is_resend ? resend_address : address, options.channel));
+                        state_->open_connection(is_resend ? resend_address : address, channel));
     const FrameHeader header{.type = FrameType::kRequest,
                              .priority = options.priority,
                              .is_bulk = options.channel == Channel::kBulk,

@@ -3,6 +3,7 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -27,7 +28,7 @@ struct CallOptions {
   // Allows one more attempt if the connection is reset.
   bool is_idempotent = false;
   // If not null, it is set whenever the timeout restarts. Not for Channel::kBackground, whose calls change threads.
-  TimePoint* progress_time = nullptr;
+  std::atomic<TimePoint>* progress_time = nullptr;
   bool is_payload_ciphertext = false;  // As in Message.
 };
 
@@ -51,6 +52,9 @@ class RpcClient {
 
   // Of the calling thread's connection. Returns kNoDeadline during the handshake, and TimePoint::min() without one.
   TimePoint get_handshake_end_time(const std::string& address, Channel channel) const;
+  // The thread that makes the main thread's background calls to the address. On a bulk thread, Channel::kBulk uses
+  // the connection of Channel::kBackground, so calls from there add no connection. Only for the main thread.
+  Thread& get_bulk_thread(const std::string& address);
   const LinkScheduler& get_link() const;
   Runtime& get_runtime() const;
   const ClusterKey& get_cluster_key() const;

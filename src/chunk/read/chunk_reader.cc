@@ -8,59 +8,27 @@ constexpr size_t kMaxRangeVersionsPerRead = 3;
 
 }  // namespace
 
-Task<Result<BufferChain>> ChunkReader::read_chunk(Chunk chunk, uint32_t first_block, uint32_t block_count,
-                                                  wire::TrafficClass traffic_class) {
-  if (block_count == 0 || first_block >= chunk.block_count || block_count > chunk.block_count - first_block) {
-    co_return make_error(ErrorCode::kInvalidArgument, "first_block {} and block_count {} are outside a chunk of {}",
-                         first_block, block_count, chunk.block_count);
-  }
-  const uint32_t fragment_blocks = chunk.get_fragment_blocks();
-  const uint32_t end_block = first_block + block_count;
-  const auto read_from = [&](uint32_t block) {
-    const uint32_t offset = block % fragment_blocks;
-    const BlockRun run{offset, std::min(fragment_blocks - offset, end_block - block)};
-    return read_fragment(chunk, block / fragment_blocks, run, traffic_class);
-  };
-
-  BufferChain blocks;
-  const auto append_from = [&](uint32_t block, const Buffer& stored) {
-    return append_plaintext(chunk, block / fragment_blocks, block % fragment_blocks, stored,
-                            context_.view.get_data_keys(), blocks);
-  };
-  if (first_block % fragment_blocks + block_count <= fragment_blocks) {
-    CO_ASSIGN_OR_RETURN(const Buffer stored, co_await read_from(first_block));
-    CO_RETURN_IF_ERROR(append_from(first_block, stored));
-    co_return blocks;
-  }
-  std::vector<Task<Result<Buffer>>> reads;
-  for (uint32_t block = first_block; block < end_block; block = round_up(block + 1, fragment_blocks)) {
-    reads.push_back(read_from(block));
-  }
-  for (uint32_t block = first_block; Result<Buffer> & stored : co_await await_all(std::move(reads))) {
-    if (!stored) co_return std::unexpected(std::move(stored.error()));
-    CO_RETURN_IF_ERROR(append_from(block, *stored));
-    block = round_up(block + 1, fragment_blocks);
-  }
-  co_return blocks;
-}
-
-Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index, BlockRun run,
-                                                wire::TrafficClass traffic_class) {
-  HedgePolicy& policy = get_policy(run.block_count, traffic_class);
-  policy.record_request();
+Task<Result<BufferChain>> ChunkReader::read_fragment(const FragmentRun& run, wire::TrafficClass traffic_class,
+                                                     BatchedRun batched) {
+  const Chunk& chunk = run.chunk;
+  HedgePolicy& policy = get_policy(
+      batched.batch != nullptr ? batched.batch->get_policy_block_count() : run.blocks.block_count, traffic_class);
   if (!context_.view.is_loaded()) (void)co_await refresh_range(chunk.id.position, 0);
   for (size_t version_count = 1;; ++version_count) {
     const std::optional<Range> range = context_.view.get_map().find_range(chunk.id.position);
     if (!range) co_return make_error(ErrorCode::kUnavailable, "the placement map is not loaded yet");
-    FragmentRead read(context_, policy, chunk, *range, index, run, traffic_class);
+    FragmentRead read(context_, policy, run, *range, traffic_class, std::exchange(batched, {}));
     co_await read.obtain_targets();
     Result<Buffer> stored = read.take_result();
     if (stored) {
       // While a move is in progress the range has a reconcile anyway.
       if (read.has_absent_fragment() && range->former_homes.empty()) report_absence(chunk.id);
-      co_return stored;
+      BufferChain blocks;
+      CO_RETURN_IF_ERROR(append_plaintext(chunk, run.fragment_index, run.blocks.first_block, *stored,
+                                          context_.view.get_data_keys(), blocks));
+      co_return blocks;
     }
-    if (context_.deleter.was_deleted(chunk.id)) co_return stored;
+    if (context_.deleter.was_deleted(chunk.id)) co_return std::unexpected(std::move(stored.error()));
     const Result<bool> has_newer_range = co_await refresh_range(chunk.id.position, range->version);
     if (version_count == kMaxRangeVersionsPerRead || !has_newer_range.value_or(false)) {
       context_.runtime.count_event("chunk.read_failed");
@@ -69,7 +37,7 @@ Task<Result<Buffer>> ChunkReader::read_fragment(const Chunk& chunk, size_t index
       if (has_error(stored, ErrorCode::kUnavailable) && read.may_succeed_in_parts()) {
         stored.error().code = ErrorCode::kIo;  // See read_with_bisection.
       }
-      co_return stored;
+      co_return std::unexpected(std::move(stored.error()));
     }
     context_.runtime.count_event("chunk.read_with_newer_range");
   }

@@ -1,4 +1,4 @@
-// Reads blocks of a chunk, with one FragmentRead for each data fragment that holds some of them.
+// Reads blocks of a data fragment in spite of faults, with one FragmentRead for each version of its range.
 #pragma once
 
 #include "chunk/read/fragment_read.h"
@@ -10,18 +10,17 @@ class ChunkReader {
  public:
   ChunkReader(ChunkContext& context, const ChunkWriter& writer) : context_(context), writer_(writer) {}
 
-  Task<Result<BufferChain>> read_chunk(Chunk chunk, uint32_t first_block, uint32_t block_count,
-                                       wire::TrafficClass traffic_class);
+  // Returns the client's data. If batched has a batch, that is the first direct read.
+  Task<Result<BufferChain>> read_fragment(const FragmentRun& run, wire::TrafficClass traffic_class, BatchedRun batched);
+  HedgePolicy& get_policy(uint32_t block_count, wire::TrafficClass traffic_class);
 
  private:
   static constexpr size_t kSizeClassCount = 3;
 
-  Task<Result<Buffer>> read_fragment(const Chunk& chunk, size_t index, BlockRun run, wire::TrafficClass traffic_class);
   // Returns whether the range at the position has another version than known_version afterwards. It fails if no
   // controller answers.
   Task<Result<bool>> refresh_range(RingPosition position, uint64_t known_version);
   void report_absence(const ChunkId& id);
-  HedgePolicy& get_policy(uint32_t block_count, wire::TrafficClass traffic_class);
 
   ChunkContext& context_;
   const ChunkWriter& writer_;

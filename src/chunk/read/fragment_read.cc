@@ -6,25 +6,22 @@
 namespace strew {
 namespace {
 
-// Larger client reads use the bulk connection, so that small ones do not queue behind them.
-constexpr uint32_t kMaxForegroundBlocks = 16;
 // A reconstruction that reads more blocks per target block starts only after the stall delay.
 constexpr size_t kMaxHedgeReadAmplification = 32;
-constexpr Duration kMinBusyBackoff = 8ms;
-constexpr Duration kMaxBusyBackoff = 512ms;
 
 }  // namespace
 
-FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const Chunk& chunk, const Range& range,
-                           size_t target_index, BlockRun run, wire::TrafficClass traffic_class)
-    : Reconstruction(context.runtime, chunk, FragmentSet().set(target_index), run),
+FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentRun& target, const Range& range,
+                           wire::TrafficClass traffic_class, BatchedRun batched)
+    : Reconstruction(context.runtime, target.chunk, FragmentSet().set(target.fragment_index), target.blocks),
       context_(context),
       policy_(policy),
-      chunk_(chunk),
+      chunk_(target.chunk),
       range_(range),
-      target_index_(target_index),
-      run_(run),
+      target_index_(target.fragment_index),
+      run_(target.blocks),
       traffic_class_(traffic_class),
+      batched_(batched),
       now_(context.runtime.now()) {}
 
 Result<Buffer> FragmentRead::take_result() {
@@ -129,7 +126,7 @@ void FragmentRead::record_abandoned_fetches() {
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (get_state(index) != State::kLate) continue;
     const Fetch& fetch = fetches_[index];
-    const Duration age = now_ - fetch.start_time;
+    const Duration age = now_ - fetch.get_progress().start_time;
     policy_.record_latency(age);
     if (!is_client() || get_state(target_index_) == State::kDone) continue;
     if (age >= get_stall_delay()) {
@@ -159,7 +156,7 @@ bool FragmentRead::is_healthy(size_t index) const {
 }
 
 Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
-  Fetch& fetch = fetches_[index] = {.start_time = now_};
+  Fetch& fetch = fetches_[index] = {.own_progress = {now_}};
   const auto homes = list_homes(index);
   size_t absent_count = 0;
   size_t corrupt_count = 0;
@@ -199,52 +196,36 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
   require_reads(required);
 }
 
-Task<Result<Message<wire::Empty>>> FragmentRead::send_read(DiskId disk, size_t index, const BlockRuns& runs) {
+Task<Result<Buffer>> FragmentRead::send_read(DiskId disk, size_t index, const BlockRuns& runs) {
+  Fetch& fetch = fetches_[index];
+  fetch.batch = nullptr;
+  if (batched_.batch != nullptr && batched_.batch->get_disk() == disk && index == target_index_) {
+    STREW_CHECK(runs == BlockRuns{run_});
+    const auto [batch, run_index] = std::exchange(batched_, {});
+    fetch.batch = batch;
+    co_await batch->get_finish_event().wait();
+    co_return std::move(batch->get_replies()[run_index].stored);
+  }
   // Otherwise a loss audit would wait for background_timeout at each chunk that needs this disk.
   if (!is_client() && context_.monitor.is_unresponsive(disk)) {
     co_return make_error(ErrorCode::kUnavailable, "it is not up, and a recent read has timed out");
   }
   const CallOptions options = get_call_options();
-  RequestWindow::Permit permit;
-  if (options.channel == Channel::kForeground) {
-    RequestWindow& window = context_.monitor.get_read_window(disk);
-    uint64_t size_bytes = 0;
-    for (const BlockRun& run : runs) size_bytes += run.block_count * kBlockBytes;
-    permit = window.try_acquire(size_bytes);
-    if (!permit) {
-      Fetch& fetch = fetches_[index];
-      fetch.awaited_window = &window;
-      permit = co_await window.acquire(options.flow, size_bytes, options.timeout);
-      fetch.awaited_window = nullptr;
-      fetch.start_time = context_.runtime.now();
-    }
-    if (!permit) {
-      co_return make_error(ErrorCode::kTimeout, "no read succeeded within {} s", to_seconds(options.timeout));
-    }
-  }
-  const TimePoint send_time = context_.runtime.now();
   const wire::ReadFragmentRequest request = make_read_request(disk, chunk_.id, index, runs, traffic_class_);
-  for (Duration backoff = kMinBusyBackoff;; backoff *= 2) {
-    const wire::DiskInfo* info = context_.view.find_disk(disk);
-    if (info == nullptr) co_return make_error(ErrorCode::kUnavailable, "the controller no longer lists it");
-    auto reply = co_await context_.rpc.call(kReadFragment, info->address(), request, options);
-    if (reply) permit.complete(send_time, context_.runtime.now());
-    if (!is_client() && has_error(reply, ErrorCode::kTimeout)) context_.monitor.record_background_timeout(disk);
-    if (!has_error(reply, ErrorCode::kBusy) || backoff > kMaxBusyBackoff) co_return reply;
-    // The node has no memory even to queue the request. Reconstruction would send 8 more, and prolong the overload.
-    context_.runtime.count_event("chunk.busy_read_retried");
-    co_await sleep_for(backoff + Duration(context_.runtime.generate_random() % backoff.count()));
-  }
+  const auto reply = co_await run_read_call(
+      context_, disk, options, count_blocks(runs) * kBlockBytes, fetch.own_progress,
+      [&](const std::string& address) { return context_.rpc.call(kReadFragment, address, request, options); });
+  if (reply) co_return flatten(reply->payload);
+  if (!is_client() && has_error(reply, ErrorCode::kTimeout)) context_.monitor.record_background_timeout(disk);
+  co_return std::unexpected(reply.error());
 }
 
-Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, DiskId disk,
-                                         Result<Message<wire::Empty>> reply) {
+Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, DiskId disk, Result<Buffer> stored) {
   now_ = context_.runtime.now();
-  Buffer stored = reply ? flatten(reply->payload) : Buffer();
   const Result<> result =
-      reply ? verify_stored_blocks(chunk_, index, runs, stored.span()) : std::unexpected(std::move(reply.error()));
+      stored ? verify_stored_blocks(chunk_, index, runs, stored->span()) : std::unexpected(std::move(stored.error()));
   if (result) {
-    const Duration latency = now_ - fetches_[index].start_time;
+    const Duration latency = now_ - fetches_[index].get_progress().start_time;
     policy_.record_latency(latency);
     if (is_client() && latency < get_stall_delay()) context_.monitor.record_success(disk, Access::kRead);
     return stored;
@@ -265,10 +246,7 @@ CallOptions FragmentRead::get_call_options() const {
             .channel = Channel::kBackground,
             .priority = to_priority(traffic_class_)};
   }
-  return {.timeout = std::max(context_.settings.client_read_timeout, 2 * get_stall_delay()),
-          .channel = run_.block_count <= kMaxForegroundBlocks ? Channel::kForeground : Channel::kBulk,
-          .flow = std::to_underlying(chunk_.id.volume),
-          .response_bytes = run_.block_count * kBlockBytes};
+  return make_client_read_options(context_, policy_, chunk_.id.volume, run_.block_count);
 }
 
 }  // namespace strew

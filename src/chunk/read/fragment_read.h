@@ -2,8 +2,7 @@
 // and whose reads are late by the HedgePolicy.
 #pragma once
 
-#include "chunk/chunk_context.h"
-#include "chunk/read/hedge_policy.h"
+#include "chunk/read/read_batch.h"
 #include "chunk/read/reconstruction.h"
 
 namespace strew {
@@ -11,8 +10,8 @@ namespace strew {
 class FragmentRead final : public Reconstruction {
  public:
   // The references outlive the object.
-  FragmentRead(ChunkContext& context, HedgePolicy& policy, const Chunk& chunk, const Range& range, size_t target_index,
-               BlockRun run, wire::TrafficClass traffic_class);
+  FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentRun& target, const Range& range,
+               wire::TrafficClass traffic_class, BatchedRun batched);
 
   // Called after obtain_targets. Returns the stored blocks, or kNotFound, kCorrupt or kUnavailable.
   Result<Buffer> take_result();
@@ -27,18 +26,15 @@ class FragmentRead final : public Reconstruction {
 
  private:
   struct Fetch {
-    // Waiting behind reads that succeed is no reason for a reconstruction.
-    TimePoint get_progress_time() const {
-      const TimePoint time = std::max(start_time, postponement_time);
-      return awaited_window == nullptr ? time : std::max(time, awaited_window->get_last_success_time());
-    }
+    const ReadProgress& get_progress() const { return batch != nullptr ? batch->get_progress() : own_progress; }
+    TimePoint get_progress_time() const { return std::max(get_progress().get_progress_time(), postponement_time); }
 
     bool was_hedge_denied = false;
     TimePoint postponement_time = TimePoint::min();
     TimePoint handshake_time = TimePoint::min();  // When its connection was last known to be in the handshake.
-    const RequestWindow* awaited_window = nullptr;
-    DiskId disk{};  // The home being read.
-    TimePoint start_time;
+    DiskId disk{};                                // The home being read.
+    ReadProgress own_progress;
+    const ReadBatch* batch = nullptr;  // Set if it has adopted a run of that batch.
   };
 
   Task<> fetch_fragment(size_t index, BlockRuns runs) override;
@@ -54,8 +50,8 @@ class FragmentRead final : public Reconstruction {
   bool is_cheap_to_replace(size_t index);
   void record_abandoned_fetches();
   absl::InlinedVector<DiskId, 2> list_homes(size_t index) const;
-  Task<Result<Message<wire::Empty>>> send_read(DiskId disk, size_t index, const BlockRuns& runs);
-  Result<Buffer> check_reply(size_t index, const BlockRuns& runs, DiskId disk, Result<Message<wire::Empty>> reply);
+  Task<Result<Buffer>> send_read(DiskId disk, size_t index, const BlockRuns& runs);
+  Result<Buffer> check_reply(size_t index, const BlockRuns& runs, DiskId disk, Result<Buffer> stored);
   CallOptions get_call_options() const;
   bool is_client() const { return traffic_class_ == wire::TRAFFIC_CLIENT; }
   Duration get_stall_delay() const;
@@ -67,7 +63,8 @@ class FragmentRead final : public Reconstruction {
   const size_t target_index_;
   const BlockRun run_;
   const wire::TrafficClass traffic_class_;
-  TimePoint now_;  // Of the latest step.
+  BatchedRun batched_;  // Empty once it is adopted.
+  TimePoint now_;       // Of the latest step.
   std::optional<size_t> rotation_;
   std::array<Fetch, kFragmentCount> fetches_;
   FragmentSet absent_;

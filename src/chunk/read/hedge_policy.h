@@ -27,8 +27,10 @@ class HedgePolicy {
     percentile_seconds_ = std::max(percentile_seconds_, kMinPercentileSeconds);
   }
 
-  // Adds to the budget. Called once for each read of a caller.
-  void record_request() { budget_reads_ = std::min(budget_reads_ + kBudgetPerRequest, kMaxBudgetReads); }
+  // Adds to the budget. Each read of a caller counts once.
+  void record_requests(size_t count) {
+    budget_reads_ = std::min(budget_reads_ + static_cast<double>(count) * kBudgetPerRequest, kMaxBudgetReads);
+  }
 
   bool try_spend_budget(size_t read_count) {
     if (budget_reads_ < static_cast<double>(read_count)) return false;

@@ -10,7 +10,7 @@ Task<> Reconstruction::obtain_targets() {
   while (!is_stopped_) {
     if (std::exchange(needs_plan_, false)) choose_decode();
     const bool is_reading = start_fetches(fetches);
-    if (needs_plan_) continue;  // A fetch has failed without suspending.
+    if (needs_plan_) continue;  // A fetch has ended without suspending.
     if (!is_reading) {
       if (decode_ == nullptr || decode_targets()) co_return;
     } else if (!co_await changed_.wait(get_next_late_time())) {
@@ -97,6 +97,7 @@ bool Reconstruction::start_fetches(TaskScope& fetches) {
     if (source.state == State::kPending || source.state == State::kLate) continue;
     source.state = State::kPending;
     fetches.spawn(fetch_fragment(index, std::move(missing)));
+    needs_plan_ |= source.state == State::kDone;
   }
   return is_reading;
 }

@@ -33,20 +33,17 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
   Chunk chunk{.block_count = static_cast<uint16_t>(block_count)};
   chunk.code = choose_code(context_.settings.code, chunk);
   if (chunk.code == Code::kClay) context_.runtime.count_event("chunk.clay_encoded");
+  const auto transfer =
+      context_.balancer.track_transfer(traffic_class == wire::TRAFFIC_CLIENT ? block_count * kBlockBytes : 0);
   for (size_t attempt_count = 1;; ++attempt_count) {
     const TimePoint start_time = context_.runtime.now();
-    // The next choice of a target must see this chunk's pending bytes.
-    Semaphore::Permit lock = co_await encoding_mutexes_[traffic_class == wire::TRAFFIC_CLIENT].acquire();
+    Semaphore::Permit slot = co_await get_encoding_slots(traffic_class).acquire();
     CO_ASSIGN_OR_RETURN(WriteTarget target, chooser_.choose_target(traffic_class, get_stored_fragment_bytes(chunk)));
     CO_ASSIGN_OR_RETURN(const DataKey* key, context_.view.get_data_keys().get_current_key());
     chunk.id = allocate_id();
     chunk.id.position = target.position;
     Runtime& runtime = context_.runtime;
-    Thread& thread = block_count > kMaxInlineEncodedBlocks ? runtime.choose_bulk_thread() : runtime.get_main_thread();
-    Result<StoredFragments> fragments =
-        co_await thread.run([chunk, data, key = *key]() -> Task<Result<StoredFragments>> {
-          co_return encode_and_verify(chunk, data, key);
-        });
+    Result<StoredFragments> fragments = co_await encode_fragments(chunk, data, *key, target);
     if (!fragments) {
       runtime.count_event("chunk.encode_check_failed");
       runtime.get_logger().error("encode_check_failed volume={} error={:?}", chunk.id.volume,
@@ -56,7 +53,7 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
     }
     auto attempt =
         std::make_unique<WriteAttempt>(context_, chunk, std::move(target), traffic_class, std::move(*fragments));
-    lock = {};
+    slot = {};
     deadline = postpone_deadline(deadline, start_time, runtime.now());
     const Result<> result = co_await run_attempt(std::move(attempt), traffic_class, deadline);
     // GC checks after its write whether that has reached the reserve.
@@ -67,6 +64,32 @@ Task<Result<Chunk>> ChunkWriter::write_chunk(BufferChain data, wire::TrafficClas
       co_return std::unexpected(result.error());
     }
   }
+}
+
+// Background chunks are encoded one at a time, which leaves the other bulk threads to clients.
+Semaphore& ChunkWriter::get_encoding_slots(wire::TrafficClass traffic_class) {
+  if (traffic_class != wire::TRAFFIC_CLIENT) return background_encoding_slots_;
+  if (!client_encoding_slots_)
+    client_encoding_slots_.emplace(std::max<size_t>(context_.runtime.get_bulk_thread_count(), 1));
+  return *client_encoding_slots_;
+}
+
+Task<Result<StoredFragments>> ChunkWriter::encode_fragments(const Chunk& chunk, const BufferChain& data,
+                                                            const DataKey& key, const WriteTarget& target) {
+  // The choice of a target for a concurrent chunk must see this one's bytes.
+  const auto add_pending_bytes = [&, layout = target.range.layout, usable = target.usable](int64_t size_bytes) {
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (usable[index]) context_.monitor.add_pending_bytes(layout[index], size_bytes);
+    }
+  };
+  const auto fragment_bytes = static_cast<int64_t>(get_stored_fragment_bytes(chunk));
+  add_pending_bytes(fragment_bytes);
+  const ScopeExit release_bytes([&] { add_pending_bytes(-fragment_bytes); });
+  Runtime& runtime = context_.runtime;
+  Thread& thread =
+      chunk.block_count > kMaxInlineEncodedBlocks ? runtime.choose_bulk_thread() : runtime.get_main_thread();
+  co_return co_await thread.run(
+      [chunk, data, key]() -> Task<Result<StoredFragments>> { co_return encode_and_verify(chunk, data, key); });
 }
 
 Task<Result<>> ChunkWriter::run_attempt(std::unique_ptr<WriteAttempt> attempt, wire::TrafficClass traffic_class,

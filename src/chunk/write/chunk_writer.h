@@ -28,6 +28,9 @@ class ChunkWriter {
   bool has_stalled_writes() const;
 
  private:
+  Semaphore& get_encoding_slots(wire::TrafficClass traffic_class);
+  Task<Result<StoredFragments>> encode_fragments(const Chunk& chunk, const BufferChain& data, const DataKey& key,
+                                                 const WriteTarget& target);
   Task<Result<>> run_attempt(std::unique_ptr<WriteAttempt> attempt, wire::TrafficClass traffic_class,
                              TimePoint& deadline);
   Task<> finish_attempt(std::unique_ptr<WriteAttempt> attempt);
@@ -35,8 +38,9 @@ class ChunkWriter {
 
   ChunkContext& context_;
   PositionChooser& chooser_;
-  std::list<WriteAttempt*> finishing_;                                     // The oldest first.
-  std::array<Semaphore, 2> encoding_mutexes_{Semaphore(1), Semaphore(1)};  // For background and for client writes.
+  std::list<WriteAttempt*> finishing_;  // The oldest first.
+  Semaphore background_encoding_slots_{1};
+  std::optional<Semaphore> client_encoding_slots_;  // The bulk threads start after this object.
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "protocol/node_methods.h"
 #include "protocol/restart_check.h"
 #include "protocol/space_reserve.h"
+#include "runtime/thread.h"
 
 namespace strew {
 namespace {
@@ -39,14 +40,14 @@ WriteAttempt::WriteAttempt(ChunkContext& context, const Chunk& chunk, WriteTarge
 Task<Result<>> WriteAttempt::wait_for_quorum(TimePoint& deadline) {
   const TimePoint initial_deadline = deadline;
   while (count_machines() < kWriteQuorum) {
-    deadline = postpone_deadline(initial_deadline, start_time_, progress_time_);
+    deadline = postpone_deadline(initial_deadline, start_time_, *progress_time_);
     if (const size_t possible_count = count_machines() + pending_.count(); possible_count < kWriteQuorum) {
       const bool is_full = possible_count + full_.count() >= kWriteQuorum;
       co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kTooFewHomes,
                            "at most {} machines can store the chunk, and a write needs {}; {}", possible_count,
                            kWriteQuorum, last_failure_.empty() ? "some disks share a machine" : last_failure_);
     }
-    if (context_.runtime.now() >= std::max(deadline, progress_time_ + kMinProgressTimeout)) {
+    if (context_.runtime.now() >= std::max(deadline, progress_time_->load() + kMinProgressTimeout)) {
       co_return make_error(ErrorCode::kTooFewHomes, "{} machines have stored the chunk in time, and a write needs {}",
                            count_machines(), kWriteQuorum);
     }
@@ -97,7 +98,7 @@ Task<> WriteAttempt::write_fragment(size_t index, Buffer fragment) {
     context_.monitor.record_error(disk, reply.error());
     co_return record_failure(index, reply.error());
   }
-  progress_time_ = context_.runtime.now();
+  *progress_time_ = context_.runtime.now();
   if (reply->has_newer_range()) {
     context_.runtime.count_event("chunk.write_fenced");
     if (const Result<Range> newer = from_wire(reply->newer_range())) context_.view.apply_range(*newer);
@@ -126,10 +127,17 @@ Task<Result<wire::WriteFragmentResponse>> WriteAttempt::send_fragment(size_t ind
       .priority = to_priority(traffic_class_),
       .flow = std::to_underlying(chunk_.id.volume),
       .is_idempotent = true,
-      .progress_time = is_client ? &progress_time_ : nullptr,
+      .progress_time = is_client ? progress_time_.get() : nullptr,
       .is_payload_ciphertext = chunk_.is_encrypted()};
   const std::string& address = context_.view.find_disk(disk)->address();
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.rpc.call(kWriteFragment, address, request, std::move(options)));
+  const bool is_offloaded = is_client && context_.balancer.should_offload();
+  if (is_offloaded) context_.runtime.count_event("chunk.write_offloaded");
+  Thread& thread = is_offloaded ? context_.rpc.get_bulk_thread(address) : context_.runtime.get_main_thread();
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await thread.run([&rpc = context_.rpc, address, request, owned_options = std::move(options),
+                                           owner = progress_time_]() mutable {
+                        return rpc.call(kWriteFragment, address, request, std::move(owned_options));
+                      }));
   co_return std::move(reply.body);
 }
 

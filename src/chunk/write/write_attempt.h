@@ -46,7 +46,8 @@ class WriteAttempt {
   const Range range_;
   const wire::TrafficClass traffic_class_;
   const TimePoint start_time_;
-  TimePoint progress_time_ = start_time_;  // A node last answered, or reported that a queue has advanced.
+  // A node last answered, or reported that a queue has advanced. Calls on the bulk threads set it too.
+  std::shared_ptr<std::atomic<TimePoint>> progress_time_ = std::make_shared<std::atomic<TimePoint>>(start_time_);
   TimePoint stall_time_ = kNoDeadline;
   FragmentSet pending_;
   FragmentSet durable_;

@@ -32,11 +32,11 @@ uint64_t hash_chunk_id(const ChunkId& id) { return hash_pair(id.get_serial(), st
 
 uint32_t saturate_version(uint64_t version) { return std::min<uint64_t>(version, UINT32_MAX); }
 
-Result<FragmentKey> parse_key(const wire::ChunkId& id, uint32_t fragment_index) {
+Result<FragmentKey> parse_key(const ChunkId& id, uint32_t fragment_index) {
   if (fragment_index >= kFragmentCount) {
     return make_error(ErrorCode::kInvalidArgument, "fragment_index {} is not below {}", fragment_index, kFragmentCount);
   }
-  return FragmentKey{from_wire(id), static_cast<uint8_t>(fragment_index)};
+  return FragmentKey{id, static_cast<uint8_t>(fragment_index)};
 }
 
 auto make_not_found_error(const FragmentKey& key) {
@@ -44,23 +44,23 @@ auto make_not_found_error(const FragmentKey& key) {
                     key.chunk_id.volume, key.chunk_id.epoch, key.chunk_id.sequence);
 }
 
-Result<BlockRuns> parse_runs(const wire::ReadFragmentRequest& request, const Chunk& chunk) {
+Result<BlockRuns> parse_runs(const wire::ReadFragmentRequest& request) {
   BlockRuns runs;
-  uint64_t block_count = 0;
   for (int index = 0; index + 1 < request.block_runs_size(); index += 2) {
-    const BlockRun& run = runs.emplace_back(BlockRun{request.block_runs(index), request.block_runs(index + 1)});
-    block_count += run.block_count;
-    if (run.block_count == 0 || uint64_t{run.first_block} + run.block_count > chunk.get_fragment_blocks()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the run of {} blocks from {} is not within a fragment of {} blocks", run.block_count,
-                        run.first_block, chunk.get_fragment_blocks());
-    }
+    runs.push_back({request.block_runs(index), request.block_runs(index + 1)});
   }
-  if (request.block_runs_size() % 2 != 0 || block_count > kMaxFragmentBlocks) {
-    return make_error(ErrorCode::kInvalidArgument, "block_runs has {} numbers for {} blocks", request.block_runs_size(),
-                      block_count);
+  if (request.block_runs_size() % 2 == 0 && count_blocks(runs) <= kMaxFragmentBlocks) return runs;
+  return make_error(ErrorCode::kInvalidArgument, "block_runs has {} numbers for {} blocks", request.block_runs_size(),
+                    count_blocks(runs));
+}
+
+Result<> check_runs(const BlockRuns& runs, const Chunk& chunk) {
+  for (const BlockRun& run : runs) {
+    if (run.block_count > 0 && uint64_t{run.first_block} + run.block_count <= chunk.get_fragment_blocks()) continue;
+    return make_error(ErrorCode::kInvalidArgument, "the run of {} blocks from {} is not within a fragment of {} blocks",
+                      run.block_count, run.first_block, chunk.get_fragment_blocks());
   }
-  return runs;
+  return {};
 }
 
 // A fragment written with a later version belongs to a move back to this disk, which the range does not show yet.
@@ -98,7 +98,7 @@ std::optional<FragmentKey> FragmentStore::visit_step(FragmentKey first, RingPosi
 Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::WriteFragmentRequest& request,
                                                                Buffer stored) {
   CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
-  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.chunk().id(), request.fragment_index()));
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk.id, request.fragment_index()));
   if (auto refusal = find_refusal(request)) co_return std::move(*refusal);
 
   const bool is_repair = is_repair_or_rebalance(request.traffic_class());
@@ -220,11 +220,18 @@ Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::T
 
 Task<Result<StoredBlocks>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
                                                const bool* is_cancelled) {
-  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, request.fragment_index()));
+  CO_ASSIGN_OR_RETURN(BlockRuns runs, parse_runs(request));
+  co_return co_await read(from_wire(chunk), request.fragment_index(), std::move(runs), request.traffic_class(),
+                          is_cancelled);
+}
+
+Task<Result<StoredBlocks>> FragmentStore::read(ChunkId id, uint32_t fragment_index, BlockRuns runs,
+                                               wire::TrafficClass traffic_class, const bool* is_cancelled) {
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(id, fragment_index));
   std::optional<FragmentRecord> record = get_index().find(key);
   while (record) {
-    CO_ASSIGN_OR_RETURN(const BlockRuns runs, parse_runs(request, record->chunk));
-    CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, request.traffic_class(), is_cancelled));
+    CO_RETURN_IF_ERROR(check_runs(runs, record->chunk));
+    CO_ASSIGN_OR_RETURN(BufferChain stored, co_await read_runs(*record, runs, traffic_class, is_cancelled));
     // The sectors may have been reused if the fragment was deleted or replaced meanwhile.
     const bool is_encrypted = record->chunk.is_encrypted();
     const DiskExtents read_extents = std::move(record->extents);
@@ -262,7 +269,7 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
 
 // A fragment that is replaced during the read may look corrupt. That costs only a repair task's second read.
 Task<Result<>> FragmentStore::verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index) {
-  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk, fragment_index));
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(from_wire(chunk), fragment_index));
   const std::optional<FragmentRecord> record = get_index().find(key);
   if (!record) co_return make_not_found_error(key);
   CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(record->extents, wire::TRAFFIC_SCRUB));

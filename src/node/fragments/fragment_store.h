@@ -37,6 +37,8 @@ class FragmentStore {
   // Bulk threads may call only read and verify_fragment.
   Task<Result<StoredBlocks>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
                                   const bool* is_cancelled = nullptr);
+  Task<Result<StoredBlocks>> read(ChunkId id, uint32_t fragment_index, BlockRuns runs, wire::TrafficClass traffic_class,
+                                  const bool* is_cancelled);
   // Returns kCorrupt or kNotFound unless the fragment is intact.
   Task<Result<>> verify_fragment(const wire::ChunkId& chunk, uint32_t fragment_index);
   Task<Result<>> delete_chunks(const wire::DeleteChunksRequest& request);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "chunk/codec/fragment_format.h"
+#include "chunk/fragment_requests.h"
 #include "protocol/conversions.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/node_methods.h"
@@ -42,6 +43,7 @@ void FakeNode::start() {
     RpcServer server(process, {});
     server.add_handler(kWriteFragment, std::bind_front(&FakeNode::write_fragment, this));
     server.add_handler(kReadFragment, std::bind_front(&FakeNode::read_fragment, this));
+    server.add_handler(kReadBlocks, std::bind_front(&FakeNode::read_blocks, this));
     server.add_handler(kDeleteChunks, std::bind_front(&FakeNode::delete_chunks, this));
     STREW_CHECK(server.listen(info.address()).has_value());
     co_await sleep_until(kNoDeadline);
@@ -85,6 +87,27 @@ Task<Result<Message<wire::Empty>>> FakeNode::read_fragment(Message<wire::ReadFra
     response.payload.push_back(
         entry->second.slice(runs[index] * kStoredBlockBytes, runs[index + 1] * kStoredBlockBytes));
     read_block_count += runs[index + 1];
+  }
+  co_return response;
+}
+
+Task<Result<Message<wire::ReadBlocksResponse>>> FakeNode::read_blocks(Message<wire::ReadBlocksRequest> request) {
+  ++read_count;
+  CO_RETURN_IF_ERROR(co_await wait_for_device());
+  CO_ASSIGN_OR_RETURN(const std::vector<FragmentRun> runs, parse_read_blocks_request(request.body));
+  Message<wire::ReadBlocksResponse> response;
+  for (const auto& [chunk, fragment_index, blocks] : runs) {
+    const auto entry = fragments.find({chunk.id, fragment_index});
+    if (entry == fragments.end()) {
+      response.body.add_failures()->set_run_index(response.body.stored_bytes_size());
+      response.body.mutable_failures()->rbegin()->set_code(std::to_underlying(ErrorCode::kNotFound));
+      response.body.add_stored_bytes(0);
+      continue;
+    }
+    response.payload.push_back(
+        entry->second.slice(blocks.first_block * kStoredBlockBytes, blocks.block_count * kStoredBlockBytes));
+    response.body.add_stored_bytes(response.payload.back().size());
+    read_block_count += blocks.block_count;
   }
   co_return response;
 }

@@ -23,6 +23,7 @@ struct FakeNode {
   Task<Result<>> wait_for_device();
   Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(Message<wire::WriteFragmentRequest> request);
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request);
+  Task<Result<Message<wire::ReadBlocksResponse>>> read_blocks(Message<wire::ReadBlocksRequest> request);
   Task<Result<Message<wire::DeleteChunksResponse>>> delete_chunks(Message<wire::DeleteChunksRequest> request);
 
   SimulatedProcess& process;

@@ -243,6 +243,72 @@ TEST_F(ChunkRead, UniformlySlowDisksAreNotReconstructed) {
   EXPECT_LT(cluster.count_reads(), 1000 * 5 / 4);
 }
 
+// One block of each data fragment of 16 chunks.
+class ScatteredChunkRead : public ChunkRead {
+ protected:
+  ScatteredChunkRead() {
+    for (size_t count = 0; count < 16; ++count) {
+      const Buffer chunk_data = make_random_blocks(kBlockCount, 100 + count);
+      const Chunk written = cluster.write_completely(chunk_data);
+      for (uint32_t block = count % 3; block < kBlockCount; block += 4) {
+        runs.push_back({written, block, 1});
+        expected.push_back(chunk_data.slice(block * kBlockBytes, kBlockBytes));
+      }
+    }
+  }
+
+  // Returns the latency.
+  Duration expect_scattered_read() {
+    const TimePoint start_time = cluster.process.now();
+    const RunResults results = cluster.process.run(cluster.client.read_client_runs(runs));
+    for (size_t index = 0; index < runs.size(); ++index) {
+      EXPECT_TRUE(results[index] && std::ranges::equal(flatten(*results[index]), expected[index])) << index;
+    }
+    return cluster.process.now() - start_time;
+  }
+
+  std::vector<ChunkRun> runs;
+  std::vector<Buffer> expected;
+};
+
+TEST_F(ScatteredChunkRead, CostsOneRequestPerDisk) {
+  expect_scattered_read();
+  EXPECT_EQ(cluster.count_reads(), kDataFragmentCount);
+}
+
+TEST_F(ScatteredChunkRead, OnlyTheAbsentAndTheCorruptRunAreReconstructedAndReported) {
+  cluster.nodes[1].fragments.erase({runs[8].chunk.id, 1});
+  cluster.nodes[1].fragments.at({runs[0].chunk.id, 1}).data()[9] ^= 4;
+  expect_scattered_read();
+  EXPECT_EQ(cluster.nodes[1].read_count, 1);
+  EXPECT_EQ(cluster.count_reads(), 3 * kDataFragmentCount);
+  cluster.propagate_changes();
+  EXPECT_EQ(cluster.simulator.get_event_count("chunk.fragment_absent"), 1);
+  EXPECT_EQ(cluster.get_reported_fragments(), FragmentSet().set(1));
+}
+
+TEST_F(ScatteredChunkRead, BatchForAPausedNodeIsHedged) {
+  for (size_t count = 0; count < 20; ++count) expect_scattered_read();
+  cluster.nodes[2].process.pause();
+  EXPECT_LT(expect_scattered_read(), 15ms);
+}
+
+TEST_F(ScatteredChunkRead, LateBatchIsNotSentAgain) {
+  for (size_t count = 0; count < 20; ++count) expect_scattered_read();
+  for (FakeNode& node : cluster.nodes) node.service_time = 10ms;
+  for (size_t index = kDataFragmentCount; index < kFragmentCount; ++index) cluster.nodes[index].process.crash();
+  EXPECT_LT(expect_scattered_read(), 15ms);
+  EXPECT_EQ(cluster.simulator.get_event_count("chunk.late_batch_adopted"), kDataFragmentCount);
+}
+
+TEST_F(ScatteredChunkRead, SurvivesFourDifferentFaults) {
+  cluster.nodes[0].process.crash();
+  cluster.nodes[3].process.pause();
+  cluster.nodes[5].error = ErrorCode::kIo;
+  cluster.nodes[6].fragments.clear();
+  expect_scattered_read();
+}
+
 class ClayChunkRead : public ChunkRead {
  protected:
   ClayChunkRead() : ChunkRead(kMaxChunkBlocks) { EXPECT_EQ(chunk.code, Code::kClay); }

@@ -34,6 +34,20 @@ TEST_F(DeviceFaultTest, UnreadableSectorDamagesOneFragmentHoweverOftenItIsRead) 
   EXPECT_TRUE(check_fragment(make_chunk(1)));
 }
 
+TEST_F(DeviceFaultTest, EachRunOfABatchFailsByItself) {
+  std::vector<FragmentRun> runs;
+  for (const uint32_t sequence : {1, 2, 3, 4}) runs.push_back({make_chunk(sequence), 0, {0, 1}});
+  for (const uint32_t sequence : {1, 2, 4}) ASSERT_TRUE(write_fragment(make_chunk(sequence)));
+  disk.make_unreadable(find_fragment(make_chunk(2)));
+  const auto reply = call(kReadBlocks, make_read_blocks_request(DiskId{1}, runs)).value();
+  EXPECT_THAT(reply.body.stored_bytes(), testing::ElementsAre(kStoredBlockBytes, 0, 0, kStoredBlockBytes));
+  std::map<uint32_t, ErrorCode> codes;
+  for (const auto& failure : reply.body.failures()) codes[failure.run_index()] = static_cast<ErrorCode>(failure.code());
+  EXPECT_EQ(codes, (std::map<uint32_t, ErrorCode>{{1, ErrorCode::kCorrupt}, {2, ErrorCode::kNotFound}}));
+  const Bytes last_block = reply.payload.front().span().last(kStoredBlockBytes);
+  EXPECT_TRUE(verify_stored_blocks(runs[3].chunk, 0, {&runs[3].blocks, 1}, last_block));
+}
+
 TEST_F(DeviceFaultTest, ScrubNamesCorruptUnreadableAndAbsentFragments) {
   wire::ScrubFragmentsRequest request;
   request.set_disk(1);

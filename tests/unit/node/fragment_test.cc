@@ -42,6 +42,22 @@ TEST_F(FragmentTest, MalformedRequestsAreRefused) {
             ErrorCode::kInvalidArgument);
 }
 
+TEST_F(FragmentTest, MalformedBatchesAreRefused) {
+  const Chunk chunk = make_chunk(1, kMaxFragmentBlocks);
+  ASSERT_TRUE(write_fragment(chunk));
+  const auto make_request = [&](std::initializer_list<FragmentRun> runs) {
+    return make_read_blocks_request(DiskId{1}, runs);
+  };
+  wire::ReadBlocksRequest request = make_request({{chunk, 0, {0, kMaxFragmentBlocks}}});
+  EXPECT_TRUE(call(kReadBlocks, request));
+  request.mutable_runs()->RemoveLast();
+  EXPECT_EQ(get_error_code(call(kReadBlocks, request)), ErrorCode::kInvalidArgument);
+  request = make_request({{chunk, 0, {0, UINT32_MAX}}, {chunk, 0, {0, 1}}});
+  EXPECT_EQ(get_error_code(call(kReadBlocks, request)), ErrorCode::kInvalidArgument);
+  request = make_request({{chunk, 256, {0, 1}}, {chunk, 0, {UINT32_MAX, 2}}, {chunk, 0, {0, 0}}});
+  EXPECT_EQ(call(kReadBlocks, request).value().body.failures_size(), 3);
+}
+
 TEST_F(FragmentTest, RepairWriteReplacesCorruptFragment) {
   const Chunk chunk = make_chunk(1);
   const uint64_t used_bytes = write_fragment(chunk).value().body.used_bytes();

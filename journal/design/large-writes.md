@@ -1,0 +1,57 @@
+# Large requests on several threads
+
+The host and the method are those of [aged-reads.md](aged-reads.md).
+
+## Problem
+
+One volume was limited to about 0.5 GB/s. Its gateway's main thread received each byte from the client and sent 1.5 to the nodes, with their TLS and pacing. One bulk thread encoded,
+one chunk at a time, and idled during each handoff. Large reads were received, verified and decrypted on the main thread.
+
+## Roofline
+
+| Per MiB written | Passes over 1 MiB |
+|---|---|
+| Client to gateway | 2 copies |
+| Encryption, parity, checksums, and the check of the encoded data | 1, 1.5, 1.5 and 1 |
+| Gateway to nodes | 3 copies |
+| The nodes' check, and tmpfs | 1.5 and 1.5 |
+
+That is 13 passes. A store without checksums and encryption needs 8, so **at equal efficiency Strew is slower than such a peer**, whatever its threads do.
+A full chunk needs 3 fragment writes per MiB, each with at least 4 wake-ups of a node, and 3 appends for its index change.
+
+The profile had 22% of the time in passes over bytes. The rest was per message: 4.5 fragment writes, 10.5 pieces, 3.1 deletes, 3.7 appends and 33 wake-ups of nodes per MiB.
+
+## Changes
+
+| Change | Before | After |
+|---|---|---|
+| Transfers move to bulk threads while over 2 MiB is in flight: the main thread's us per MiB written | 845 | 487 |
+| The same per MiB read | 860; 863 | 476; 422 |
+| Pieces per MiB written; read | 12.3; 9.0 | 6.7; 5.0 |
+| Deletes wait 50 ms for each other: requests per MiB | 3.0 | 0.9 |
+| Its wake-ups of nodes per MiB; CPU us of all threads | 32; 3,600 | 28; 3,310 and 3,430 |
+
+Chunks of clients are also encoded on all bulk threads at once, which a busy host cannot show. With encryption, old and new at the same time, 8 volumes on 4 gateways:
+
+| CPU us per MiB | Old | New |
+|---|---|---|
+| Writes: the gateway's main thread | 1,850; 1,640; 1,880 | 870; 960; 830 |
+| Writes: all threads | 7,360; 6,370; 7,250 | 6,660; 7,780; 6,420 |
+| Reads: the gateway's main thread | 1,370; 1,480; 1,430 | 660; 650; 670 |
+| Reads: all threads | 2,880; 3,130; 3,070 | 3,340; 3,210; 3,270 |
+
+So the limit of one thread doubles, and **the cost per byte is unchanged**, or 8% higher for reads. Where all cores are saturated, that gains nothing.
+
+- A light load stays on the main thread. A bulk thread may be encoding a flush for 2 ms, and each handoff is a wake-up.
+- Each node belongs to one bulk thread, whose background connection carries these calls too. So a node has no more connections than before.
+- **Wrong guess:** that deletes can always wait. On disks of 128 MiB in a rebuild, 50 ms blocked client writes, which `SpaceTest` caught. They now wait only while the disk has 64 MiB free.
+
+## Tried or considered, and not adopted
+
+| Option | Outcome |
+|---|---|
+| Wait up to 200 ms for a full chunk whenever any is in flight | 3.7 instead of 4.2 fragment writes per MiB, and no less CPU |
+| Disk pieces of 1 MiB | No fewer device writes, since the window is mostly half empty |
+| Allocate a fragment's sectors on its connection's thread | It would save 2 of 6.4 wake-ups per fragment. Lanes, the control log and discards check the allocator and then act, and would all need its lock. |
+| A floor for clients' pieces on links | The windows shrink when threads wait for a core: 48 wake-ups per MiB at a load average of 90, and 28 at 63. The estimator cannot tell that from a slow link, and the rebuild's p99 depends on it. |
+| `sendfile` from tmpfs | It would speed up only the stand-in for a disk. |
