@@ -4,6 +4,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Design decisions
 
+- [A cache of the blocks that clones share](design/block-cache.md)
 - [A change of a volume's record waits for its owner](design/confirmed-record-changes.md)
 - [A fast cipher under TLS 1.3](design/cipher.md)
 - [Encryption at rest, and payloads that skip the TLS cipher](design/encryption-at-rest.md)
@@ -30,6 +31,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Device errors that do not fail a disk](design/device-errors.md)
 - [Disks that return with old content](design/disk-rollback.md)
 - [Encryption and access per volume](design/security.md)
+- [Large reads of aged volumes](design/aged-reads.md)
+- [Large requests on several threads](design/large-writes.md)
 - [The data key outlives the cluster key](design/data-key.md)
 - [Erasure coding kernels and the fragment format](design/erasure_coding.md)
 - [Failure detection](design/failure-detection.md)

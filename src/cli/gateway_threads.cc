@@ -41,6 +41,7 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
   for (uint32_t index = 0; index < thread_count; ++index) {
     GatewaySettings& thread = threads[index];
     thread.volume.index_memory_bytes /= thread_count;
+    thread.volume.cache_memory_bytes /= thread_count;
     thread.nbd.admission.memory_bytes /= thread_count;
     thread.nbd.max_connection_count = std::min(thread.nbd.max_connection_count, max_connection_count);
     if (index == 0) continue;

@@ -36,6 +36,7 @@ constexpr Duration kShutdownTimeout = 5s;
 constexpr size_t kGatewayThreadHeapBytes = 768 * kMiB;
 
 // Covers what a rebuild has in flight in both directions.
+constexpr uint32_t kMaxDefaultGatewayBulkThreadCount = 4;
 constexpr size_t kNodePoolBytes = 256 * kMiB;
 constexpr size_t kResidentPoolBytesPerDisk = 16 * kMiB;
 constexpr size_t kMaxResidentPoolBytesPerHost = 3 * kGiB;
@@ -113,13 +114,18 @@ Result<> configure_nvme(nvme::NvmeSettings& settings, const RoleOptions& options
   return {};
 }
 
-// Returns the budget of the gateway's own clients. Forwarded requests get as much.
-Result<uint64_t> compute_request_memory(const Config& config) {
-  if (config.gateway_memory_bytes == 0) return config.gateway.nbd.admission.memory_bytes;
+// Sets the budgets of the cache and of the gateway's own clients. Forwarded requests get as much as those.
+Result<> divide_gateway_memory(const Config& config, GatewaySettings& settings) {
+  if (config.gateway_memory_bytes == 0) return {};
   const uint64_t fixed_bytes =
       config.gateway.volume.index_memory_bytes + config.gateway_thread_count * kGatewayThreadHeapBytes;
   const uint64_t min_bytes = fixed_bytes + 2 * frontend::RequestMemory::kMinLimitBytes * config.gateway_thread_count;
-  if (config.gateway_memory_bytes >= min_bytes) return (config.gateway_memory_bytes - fixed_bytes) / 2;
+  if (config.gateway_memory_bytes >= min_bytes) {
+    uint64_t& cache_bytes = settings.volume.cache_memory_bytes;
+    cache_bytes = std::min(cache_bytes, (config.gateway_memory_bytes - min_bytes) / 2);
+    settings.nbd.admission.memory_bytes = (config.gateway_memory_bytes - fixed_bytes - cache_bytes) / 2;
+    return {};
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "gateway.memory is {} MiB, but gateway.index_memory and gateway.threads need {} MiB",
                     config.gateway_memory_bytes / kMiB, divide_rounding_up(min_bytes, kMiB));
@@ -328,7 +334,11 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
                       "--name {} contains '/', which is reserved for the gateway's threads", settings.name);
   }
   settings.chunk_client.benchmark_disks = options.benchmark_disks;
-  ASSIGN_OR_RETURN(settings.nbd.admission.memory_bytes, compute_request_memory(config));
+  RETURN_IF_ERROR(divide_gateway_memory(config, settings));
+  if (settings.bulk_thread_count == 0) {
+    settings.bulk_thread_count =
+        std::clamp(count_usable_cores() / 2 / config.gateway_thread_count, 1U, kMaxDefaultGatewayBulkThreadCount);
+  }
   settings.nbd.admission.release_free_pages = release_free_pages;
   settings.has_client_processes = true;
   if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));

@@ -18,6 +18,10 @@ struct VolumeSettings {
   uint64_t merge_threshold_bytes = 4 * kMiB;
   // How far a volume reads ahead of a sequential reader.
   uint64_t read_ahead_bytes = kMiB;
+  // The same in inherited blocks, for which many clones may wait. A whole chunk keeps 8 disks busy.
+  uint64_t clone_read_ahead_bytes = 4 * kMiB;
+  // The memory for blocks that the clones of a journal inherit.
+  uint64_t cache_memory_bytes = 256 * kMiB;
   // A memtable or a set of index changes up to this size is carried forward in the journal instead of flushed.
   uint64_t max_carried_bytes = 256 * kKiB;
   // Short chunks of at least this age are merged into full ones, at up to this rate for all volumes. 0 disables it.

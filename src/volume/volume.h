@@ -12,12 +12,13 @@
 #include "base/scope_exit.h"
 #include "journal/journal.h"
 #include "journal/recovery/recovery_memory.h"
+#include "volume/block_cache.h"
 #include "volume/chunk_write_group.h"
 #include "volume/closed_loop_detector.h"
 #include "volume/gc/merge_limiter.h"
 #include "volume/journal_budget.h"
 #include "volume/loss/loss_state.h"
-#include "volume/read_ahead.h"
+#include "volume/sequential_stream.h"
 #include "volume/settings.h"
 #include "volume/snapshot/shared_chunks.h"
 #include "volume/volume_bookkeeping.h"
@@ -41,7 +42,7 @@ struct VolumeContext {
   std::shared_ptr<RecoveryMemory> recovery_memory =
       std::make_shared<RecoveryMemory>(settings.journal.recovery_cache_bytes);
   IndexCache index_cache{settings.index_memory_bytes};
-  ReadAhead read_ahead{services};
+  BlockCache block_cache{services.runtime, services.chunks, settings.cache_memory_bytes};
   WritePacer pacer;
   MergeLimiter merge_limiter{settings.merge_bytes_per_second};
   JournalBudget journal_budget;

@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "chunk/read/bisecting_read.h"
-#include "volume/extent_group.h"
 #include "volume/recovered_blocks.h"
 
 namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentExtents = 64;
-// Reading this many unneeded blocks between two extents costs less than a second request.
-constexpr uint32_t kMaxGapBlocks = 4;
+// Bounds the requests of one read, and the time for which it holds the thread.
+constexpr size_t kMaxExtentsPerAttempt = 256;
 constexpr size_t kMaxAllocationSources = 16384;
 constexpr Duration kRetryDelay = 100ms;
 
@@ -65,10 +64,19 @@ Task<Result<BufferChain>> read_source(Volume& volume, BlockSource source, TimePo
   }
 }
 
-struct StoredPart {
-  Extent extent;
-  Result<BufferChain>* data;
-};
+const Extent* get_stored_extent(const BlockSource& source) {
+  const Extent* extent = std::get_if<Extent>(&source);
+  return extent != nullptr && extent->kind == Extent::Kind::kStored ? extent : nullptr;
+}
+
+std::vector<Extent> list_stored_extents(std::span<const BlockSource> sources) {
+  std::vector<Extent> extents;
+  extents.reserve(sources.size());
+  for (const BlockSource& source : sources) {
+    if (const Extent* extent = get_stored_extent(source)) extents.push_back(*extent);
+  }
+  return extents;
+}
 
 // One failed part fails the read, so after it no further part waits for its own timeouts.
 Task<> read_part(Volume& volume, BlockSource source, Result<BufferChain>& data, TimePoint deadline, Result<>& status) {
@@ -77,60 +85,69 @@ Task<> read_part(Volume& volume, BlockSource source, Result<BufferChain>& data, 
   if (!data && status) status = std::unexpected(data.error());
 }
 
-Task<> read_group(Volume& volume, std::span<StoredPart> group, TimePoint deadline, Result<>& status) {
-  if (!status) co_return;
-  const Result<BufferChain> pieces = co_await read_extent(volume, get_covering_extent(group));
-  volume.get_runtime().count_event("volume.extents_read_together", group.size());
-  if (pieces) {
-    distribute_covering_data(group, *pieces, [](StoredPart& part, BufferChain data) { *part.data = std::move(data); });
-    co_return;
-  }
-  for (const StoredPart& part : group) co_await read_part(volume, part.extent, *part.data, deadline, status);
-}
-
-Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
+// The stored extents get one attempt together. Those that it fails to read are retried one by one.
+Task<Result<>> append_sources(Volume& volume, std::span<BlockSource> sources, BufferChain& data, TimePoint deadline) {
   std::vector<Result<BufferChain>> parts(sources.size());
-  std::vector<StoredPart> stored;
   Result<> status;
   TaskScope reads(volume.get_runtime());
+  const auto start_part = [&](size_t index) {
+    reads.spawn(read_part(volume, std::move(sources[index]), parts[index], deadline, status));
+  };
+  const std::vector<Extent> extents = list_stored_extents(sources);
+  std::vector<size_t> stored_indexes;
+  stored_indexes.reserve(extents.size());
   for (size_t index = 0; index < sources.size(); ++index) {
-    const Extent* extent = std::get_if<Extent>(&sources[index]);
-    if (extent != nullptr && extent->kind == Extent::Kind::kStored) {
-      stored.push_back({*extent, &parts[index]});
+    if (get_stored_extent(sources[index]) != nullptr) {
+      stored_indexes.push_back(index);
+      continue;
+    }
+    if (reads.get_task_count() >= kMaxConcurrentExtents) co_await reads.join(kMaxConcurrentExtents - 1);
+    start_part(index);
+  }
+  std::vector<BufferChain> stored = co_await volume.get_context().block_cache.read_extents(volume.get_id(), extents);
+  for (size_t rank = 0; rank < stored.size(); ++rank) {
+    if (!stored[rank].empty()) {
+      parts[stored_indexes[rank]] = std::move(stored[rank]);
       continue;
     }
     co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn(read_part(volume, std::move(sources[index]), parts[index], deadline, status));
-  }
-  std::ranges::sort(stored, {}, [](const StoredPart& part) {
-    return std::pair(part.extent.chunk.id.get_serial(), part.extent.chunk_offset);
-  });
-  for (const std::span<StoredPart> group : group_adjacent_parts(std::span(stored), kMaxGapBlocks)) {
-    co_await reads.join(kMaxConcurrentExtents - 1);
-    reads.spawn(group.size() == 1 ? read_part(volume, group.front().extent, *group.front().data, deadline, status)
-                                  : read_group(volume, group, deadline, status));
+    start_part(stored_indexes[rank]);
   }
   co_await reads.join();
   CO_RETURN_IF_ERROR(status);
-  BufferChain data;
   for (Result<BufferChain>& part : parts) std::ranges::move(*part, std::back_inserter(data));
+  co_return {};
+}
+
+Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
+  BufferChain data;
+  data.reserve(sources.size());
+  for (std::span<BlockSource> remaining(sources); !remaining.empty();) {
+    const std::span<BlockSource> next = remaining.first(std::min(remaining.size(), kMaxExtentsPerAttempt));
+    CO_RETURN_IF_ERROR(co_await append_sources(volume, next, data, deadline));
+    remaining = remaining.subspan(next.size());
+  }
   co_return data;
 }
 
 Task<Result<BufferChain>> read_sources(Volume& volume, Sources sources, TimePoint deadline) {
-  if (sources.size() == 1) return read_source(volume, std::move(sources.front()), deadline);
-  return read_concurrently(volume, std::move(sources), deadline);
+  const Extent* extent = get_stored_extent(sources.front());
+  if (sources.size() > 1 ||
+      (extent != nullptr && volume.get_context().block_cache.is_cacheable(volume.get_id(), *extent))) {
+    return read_concurrently(volume, std::move(sources), deadline);
+  }
+  return read_source(volume, std::move(sources.front()), deadline);
 }
 
-void continue_read_ahead(Volume& volume, BlockRange read_blocks) {
+void continue_read_ahead(Volume& volume, BlockRange read_blocks, const Sources& sources) {
   VolumeContext& context = volume.get_context();
-  const BlockRange blocks =
-      volume.get_read_stream().record_read(read_blocks, context.settings.read_ahead_bytes / kBlockBytes);
+  const Extent* extent = get_stored_extent(sources.front());
+  const bool is_retained = extent != nullptr && context.block_cache.should_retain(volume.get_id(), extent->chunk.id);
+  const uint64_t window_bytes =
+      is_retained ? context.settings.clone_read_ahead_bytes : context.settings.read_ahead_bytes;
+  const BlockRange blocks = volume.get_read_stream().record_read(read_blocks, window_bytes / kBlockBytes);
   if (blocks.first >= blocks.end) return;
-  for (const BlockSource& source : find_sources(volume, blocks)) {
-    const Extent* extent = std::get_if<Extent>(&source);
-    if (extent != nullptr && extent->kind == Extent::Kind::kStored) context.read_ahead.start_read(*extent);
-  }
+  context.block_cache.start_read_ahead(volume.get_id(), list_stored_extents(find_sources(volume, blocks)));
 }
 
 Task<Result<BufferChain>> read_unstored_extent(Volume& volume, Extent extent) {
@@ -183,10 +200,8 @@ Error translate_barrier_error(Error error) {
 
 Task<Result<BufferChain>> read_extent(Volume& volume, Extent extent) {
   if (extent.kind != Extent::Kind::kStored) return read_unstored_extent(volume, extent);
-  VolumeContext& context = volume.get_context();
-  if (context.read_ahead.contains(extent)) return context.read_ahead.read(extent);
-  return read_with_bisection(context.services.chunks, extent.chunk, extent.chunk_offset, extent.blocks.get_count(),
-                             wire::TRAFFIC_CLIENT);
+  return read_with_bisection(volume.get_context().services.chunks, extent.chunk, extent.chunk_offset,
+                             extent.blocks.get_count(), wire::TRAFFIC_CLIENT);
 }
 
 Error classify_read_error(Volume& volume, const Extent& extent, Error error) {
@@ -202,10 +217,11 @@ Error classify_read_error(Volume& volume, const Extent& extent, Error error) {
 Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t size_bytes, TimePoint deadline) {
   const BlockRange blocks = get_touched_blocks(offset, size_bytes);
   if (!volume.is_readable(blocks)) CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(blocks, deadline));
-  continue_read_ahead(volume, blocks);
+  Sources sources = find_sources(volume, blocks);
+  continue_read_ahead(volume, blocks, sources);
   ReadBarrier& barrier = volume.get_context().journal.get_read_barrier();
   Result<Result<BufferChain>> confirmed =
-      co_await barrier.run_read(read_sources(volume, find_sources(volume, blocks), deadline), deadline);
+      co_await barrier.run_read(read_sources(volume, std::move(sources), deadline), deadline);
   if (!confirmed) co_return std::unexpected(translate_barrier_error(confirmed.error()));
   CO_ASSIGN_OR_RETURN(BufferChain data, std::move(*confirmed));
   const uint64_t head_bytes = offset % kBlockBytes;

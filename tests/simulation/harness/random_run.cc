@@ -45,6 +45,11 @@ ClusterSettings generate_cluster_settings(SeededRandom& random) {
     settings.gateway.volume.index_page_extents = 4;
     settings.gateway.volume.index_segment_extents = 8;
   }
+  if (settings.volume_count == 2) {
+    settings.gateway.bulk_thread_count = 2;
+    settings.gateway.chunk_client.max_main_thread_transfer_bytes = 0;
+    settings.gateway.volume.cache_memory_bytes = 256 * kKiB;
+  }
   if (settings.gateway_count == 2) {
     settings.gateway.volume.journal.max_inline_data_bytes = JournalSettings().max_inline_data_bytes;
   }

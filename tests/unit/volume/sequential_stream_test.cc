@@ -1,4 +1,4 @@
-#include "volume/read_ahead.h"
+#include "volume/sequential_stream.h"
 
 #include <gtest/gtest.h>
 
