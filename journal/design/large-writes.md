@@ -44,6 +44,7 @@ So the limit of one thread doubles, and **the cost per byte is unchanged**, or 8
 
 - A light load stays on the main thread. A bulk thread may be encoding a flush for 2 ms, and each handoff is a wake-up.
 - Each node belongs to one bulk thread, whose background connection carries these calls too. So a node has no more connections than before.
+- Buffers now come from the heaps of the bulk threads, which kept over 256 MiB after a peak. `test_memory_of_unread_replies_is_bounded_and_returned` caught it. Each thread now collects its heap then.
 - **Wrong guess:** that deletes can always wait. On disks of 128 MiB in a rebuild, 50 ms blocked client writes, which `SpaceTest` caught. They now wait only while the disk has 64 MiB free.
 
 ## Tried or considered, and not adopted

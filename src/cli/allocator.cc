@@ -94,8 +94,15 @@ void reserve_huge_page_heap(size_t size_bytes) {
   start_background_thread([=] { maintain_heap({start, size_bytes}); });
 }
 
-// One cached block or one empty page keeps a whole segment in the calling thread's heap.
-void release_free_pages() {
+// One cached block or one empty page keeps a whole segment in its thread's heap. So does a buffer that another thread
+// has freed, until the owner collects it.
+Task<> release_free_pages(Runtime& runtime) {
+  for (const size_t index : runtime.list_worker_thread_indexes()) {
+    co_await runtime.get_thread(index).run([]() -> Task<> {
+      free_cached_blocks();
+      co_return mi_collect(/*force=*/true);
+    });
+  }
   free_cached_blocks();
   mi_collect(/*force=*/false);
   is_release_requested = true;
@@ -135,7 +142,7 @@ size_t count_allocated_bytes() { return 0; }
 
 void delay_page_release() {}
 void reserve_buffer_pool(size_t /*size_bytes*/, size_t /*resident_bytes*/) {}
-void release_free_pages() {}
+Task<> release_free_pages(Runtime& /*runtime*/) { co_return; }
 void reserve_huge_page_heap(size_t /*size_bytes*/) {}
 
 #endif

@@ -15,7 +15,7 @@ void delay_page_release();
 void reserve_huge_page_heap(size_t size_bytes);
 
 // Asks the thread of reserve_huge_page_heap to return the free memory of the process to the kernel, except 60 MiB.
-void release_free_pages();
+Task<> release_free_pages(Runtime& runtime);
 
 // Memory that one thread frees stays in the heap of the thread that allocated it until that one collects it. This has
 // the bulk threads do so periodically, since they load the catalogs that the main thread then changes.

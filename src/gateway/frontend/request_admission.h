@@ -26,7 +26,7 @@ struct AdmissionSettings {
   Duration expiry_interval = 1s;
   // The arguments of RequestMemory.
   uint64_t memory_bytes = kGiB;
-  std::function<void()> release_free_pages;
+  std::function<Task<>(Runtime&)> release_free_pages;
 };
 
 // For the requests of one direction.

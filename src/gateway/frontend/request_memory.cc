@@ -18,18 +18,18 @@ constexpr Duration kLogInterval = 10s;
 
 }  // namespace
 
-RequestMemory::RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<void()> release_free_pages)
+RequestMemory::RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<Task<>(Runtime&)> release_free_pages)
     : runtime_(runtime), limit_bytes_(std::max(limit_bytes, kMinLimitBytes)), tasks_(runtime) {
   if (release_free_pages) tasks_.spawn(release_pages_after_peaks(std::move(release_free_pages)));
 }
 
-Task<> RequestMemory::release_pages_after_peaks(std::function<void()> release_free_pages) {
+Task<> RequestMemory::release_pages_after_peaks(std::function<Task<>(Runtime&)> release_free_pages) {
   bool has_peaked = false;
   while (true) {
     max_used_bytes_ = used_bytes_;
     co_await sleep_for(kPeakCheckInterval);
     has_peaked |= max_used_bytes_ > kPeakStartBytes;
-    if (max_used_bytes_ < kPeakEndBytes && std::exchange(has_peaked, false)) release_free_pages();
+    if (max_used_bytes_ < kPeakEndBytes && std::exchange(has_peaked, false)) co_await release_free_pages(runtime_);
   }
 }
 

@@ -101,13 +101,13 @@ class RequestMemory {
   };
 
   // release_free_pages, if set, is called when a peak of the usage has ended.
-  RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<void()> release_free_pages);
+  RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<Task<>(Runtime&)> release_free_pages);
 
  private:
   bool holds_most_memory(const VolumeShare& volume) const { return 2 * volume.used_bytes > used_bytes_; }
   Waiter* find_oldest_waiter();
   void evict_stalled_account();
-  Task<> release_pages_after_peaks(std::function<void()> release_free_pages);
+  Task<> release_pages_after_peaks(std::function<Task<>(Runtime&)> release_free_pages);
 
   Runtime& runtime_;
   uint64_t limit_bytes_;
