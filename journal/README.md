@@ -106,6 +106,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The independent check](measurements/independent-check.md)
 - [The runs behind the published figures](measurements/performance-runs.md)
 - [The soak](measurements/soak.md)
+- [Why the cloud load's benchmark has a write amplification of 4](measurements/cloud-load-amplification.md)
 
 ## Bugs and reviews
 
