@@ -85,7 +85,7 @@ class LoadGenerator:
         self._output_directory = output_directory
         self._binary = binary
         self._run_count = 0
-        output_directory.mkdir()
+        output_directory.mkdir(exist_ok=True)
 
     @contextlib.contextmanager
     def start(self, *options: object, allow_errors: bool = False) -> Iterator[LoadRun]:

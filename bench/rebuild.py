@@ -8,22 +8,27 @@ import random
 import signal
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.activity_sampler import SampledNode, sample_nodes
 from bench.benchmark_cluster import (create_data_directory, create_load, create_parser, create_volumes,
                                      preallocate_disks, save_results)
 from bench.focused_fill import fill_disks
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
 from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, read_processor_name, sum_cpu_seconds
-from bench.rebuild_measurement import compute_shares, find_first_read_seconds, read_settled_disks, time_recovery
+from bench.rebuild_measurement import (RebuildTimes, compute_shares, find_first_read_seconds, read_settled_disks,
+                                       time_recovery)
 from bench.rebuild_profiles import PROFILES, SMALL_REQUEST_OPTIONS, Profile, draw_profile
 from bench.rebuild_report import Rebuild, format_rebuild, format_summary, make_results
 from bench.reference_cluster import DATA_FRAGMENT_COUNT, STORAGE_OVERHEAD
 from bench.tc_links import ShapedLinks, create_bridge, move_nodes_behind_links
+from bench.time_breakdown import format_breakdown
 
 CHUNK_MIB = 4
+SAMPLE_INTERVAL_SECONDS = 0.025
 
 
 @dataclass
@@ -49,6 +54,21 @@ class MainJob:
         if self.fault == "kill":
             return [disk["id"] for disk in disks if disk["machine"] == victim["machine"]]
         return [victim["id"]]
+
+    @contextlib.contextmanager
+    def print_breakdown(self, nodes: list[SampledNode]) -> Iterator[list[RebuildTimes]]:
+        """With --breakdown, samples the nodes, and describes the rebuilds that the caller adds to the list."""
+        recoveries: list[RebuildTimes] = []
+        if not self.options.breakdown:
+            yield recoveries
+            return
+        with sample_nodes(nodes, SAMPLE_INTERVAL_SECONDS) as samples:
+            time.sleep(5 * SAMPLE_INTERVAL_SECONDS)
+            yield recoveries
+            time.sleep(5 * SAMPLE_INTERVAL_SECONDS)
+        for times in recoveries:
+            print(format_breakdown(samples, times.detection_unix_time - times.detection_seconds,
+                                   times.detection_unix_time + times.transfer_seconds), flush=True)
 
     def measure_rebuild(self, disk_ids: list[int], load: LoadGenerator, earliest_fault_time: float) -> Rebuild:
         cluster = self.cluster
@@ -79,8 +99,11 @@ class MainJob:
 
             node_cpu_seconds, leader_cpu_seconds = sum_cpu_seconds(node_pids), sum_cpu_seconds([leader_pid])
             idle_seconds = read_host_idle_seconds()
-            with run.mark_interval():
+            sampled_nodes = [SampledNode(name, pid, cluster.get_log_path(name)) for name, pid in pids.items()
+                             if pid in node_pids]
+            with self.print_breakdown(sampled_nodes) as recoveries, run.mark_interval():
                 times = time_recovery(cluster, inject_fault, self.profile.timeout_seconds)
+                recoveries.append(times)
             idle_seconds = read_host_idle_seconds() - idle_seconds
             node_cpu_seconds = sum_cpu_seconds(node_pids) - node_cpu_seconds
             leader_cpu_seconds = sum_cpu_seconds([leader_pid]) - leader_cpu_seconds
@@ -172,6 +195,8 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
                         help="a disk returns errors, a disk goes silent, or a whole machine dies")
     parser.add_argument("--mixed-weights", action="store_true", help="double the size of every second disk")
     parser.add_argument("--tc", action="store_true", help="shape the links with tc; run it under `unshare --net`")
+    parser.add_argument("--breakdown", action="store_true",
+                        help="show where each rebuild's time went; the sampling costs processor time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32),
                         help="selects the disks that fail, and the random profile")
     field_names = [field.name for field in dataclasses.fields(Profile)]

@@ -319,12 +319,12 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   heap_collection.spawn(collect_worker_heaps(*runtime));
   heap_collection.spawn(shrink_buffer_pool(*runtime));
   IterationProfile profile;
-  std::function<void()> log_profile;
-  if (options.profiles_iterations) {
-    runtime->set_iteration_observer([&] { profile.record_iteration(); });
-    log_profile = [&] { runtime->get_logger().info("iteration_profile {}", profile.take_summary()); };
-  }
-  return runtime->run_until_complete(supervise_role(*runtime, node.run(), wait_for_termination(*runtime, log_profile)));
+  if (options.profiles_iterations) runtime->set_iteration_observer([&] { profile.record_iteration(); });
+  const auto log_more = [&] {
+    runtime->get_logger().info("activity {}", node.describe_activity());
+    if (options.profiles_iterations) runtime->get_logger().info("iteration_profile {}", profile.take_summary());
+  };
+  return runtime->run_until_complete(supervise_role(*runtime, node.run(), wait_for_termination(*runtime, log_more)));
 }
 
 Result<> run_gateway(const Config& config, const RoleOptions& options) {

@@ -77,6 +77,34 @@ Node::~Node() = default;
 
 const DiskSet& Node::get_disks() const { return state_->disks; }
 
+std::string Node::describe_activity() {
+  std::string fields = fmt::format("repair.tasks={} repair.reads={}", state_->repair_worker.count_running_tasks(),
+                                   state_->repair_worker.count_reads_in_progress());
+  const LinkScheduler& link = state_->rpc.get_link();
+  for (const auto& [name, activity] :
+       {std::pair("ingress", link.ingress.get_activity()), std::pair("egress", link.egress.get_activity())}) {
+    fields += fmt::format(" {0}.in_flight={1} {0}.waiters={2} {0}.window={3} {0}.bytes={4} {0}.paced_rate={5}", name,
+                          activity.in_flight_bytes, activity.waiter_count, activity.window_bytes,
+                          activity.completed_bytes, activity.paced_bytes_per_second);
+  }
+  size_t open_count = 0;
+  size_t busy_count = 0;
+  size_t waiter_count = 0;
+  uint64_t completed_bytes = 0;
+  uint64_t served_bytes = 0;
+  for (const auto& disk : state_->disks.get_disks()) {
+    if (!disk->check_open()) continue;
+    const TrafficScheduler::Activity activity = disk->get_scheduler().get_activity();
+    ++open_count;
+    busy_count += activity.in_flight_bytes > 0 ? 1 : 0;
+    waiter_count += activity.waiter_count;
+    completed_bytes += activity.completed_bytes;
+    served_bytes += disk->get_fragments().get_repair_read_bytes();
+  }
+  return fields + fmt::format(" disks.open={} disks.busy={} disks.waiters={} disks.bytes={} repair.served_bytes={}",
+                              open_count, busy_count, waiter_count, completed_bytes, served_bytes);
+}
+
 Task<Result<>> Node::run() {
   State& state = *state_;
   state.disk_service.add_handlers(state.server);

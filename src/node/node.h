@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "node/node_settings.h"
 #include "runtime/runtime.h"
@@ -19,6 +20,8 @@ class Node {
   // Returns only on a fatal error. A failed disk is not one.
   Task<Result<>> run();
   const DiskSet& get_disks() const;
+  // Returns what repair, the link and the disks are doing at this instant, as fields of a log line.
+  std::string describe_activity();
 
  private:
   struct State;

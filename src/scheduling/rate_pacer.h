@@ -36,6 +36,8 @@ class RatePacer {
   void record_client_bytes(size_t size_bytes);
   void record_sample(const Sample& sample);
 
+  // 0 while nothing is paced.
+  double get_bytes_per_second() const { return utilization_ * capacity_; }
   // Whether a piece has been delayed since the last sample.
   bool has_delayed_piece() const { return has_delayed_piece_; }
 

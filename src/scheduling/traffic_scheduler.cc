@@ -84,6 +84,16 @@ size_t TrafficScheduler::get_piece_bytes() const {
   return estimator_.get_piece_bytes();
 }
 
+TrafficScheduler::Activity TrafficScheduler::get_activity() const {
+  const std::scoped_lock lock(mutex_);
+  Activity activity{.in_flight_bytes = in_flight_bytes_,
+                    .window_bytes = estimator_.get_window_bytes(),
+                    .completed_bytes = completed_bytes_,
+                    .paced_bytes_per_second = static_cast<uint64_t>(estimator_.get_pacer().get_bytes_per_second())};
+  for (const IntrusiveList<Request>& queue : queues_) activity.waiter_count += std::ranges::distance(queue);
+  return activity;
+}
+
 void TrafficScheduler::enqueue(Request& request) {
   if (in_flight_bytes_ == 0 && !was_last_piece_partial_) estimator_.resume_sample(executor_.now());
   IntrusiveList<Request>& queue = queues_[std::to_underlying(request.transfer.priority)];

@@ -84,6 +84,15 @@ class TrafficScheduler {
     Piece piece_;
   };
 
+  // The state at one instant.
+  struct Activity {
+    size_t in_flight_bytes = 0;
+    size_t waiter_count = 0;
+    size_t window_bytes = 0;
+    uint64_t completed_bytes = 0;
+    uint64_t paced_bytes_per_second = 0;  // 0 while nothing is paced.
+  };
+
   TrafficScheduler(Executor& executor, const WindowSettings& settings) : executor_(executor), estimator_(settings) {}
 
   Transfer start_transfer(Priority priority, Flow& flow, Operation operation = Operation::kRead) {
@@ -98,6 +107,7 @@ class TrafficScheduler {
   void set_piece_floor(size_t size);
   size_t get_piece_bytes() const;
   uint64_t get_completed_bytes() const { return completed_bytes_; }
+  Activity get_activity() const;
 
  private:
   static constexpr size_t kWeightedClassCount = 4;

@@ -61,6 +61,7 @@ class WindowEstimator {
   bool is_probe_due(TimePoint now) const;
   // It gets every sample.
   RatePacer& get_pacer() { return pacer_; }
+  const RatePacer& get_pacer() const { return pacer_; }
 
   // Called when scheduled work starts on a resource that had none. A sample covers only busy time, so it can span
   // bursts that are each too short for one.

@@ -66,6 +66,7 @@ class DiskScheduler {
   bool is_hung() const;
   // Also true while the disk is hung.
   bool is_slow() const;
+  TrafficScheduler::Activity get_activity() const { return scheduler_.get_activity(); }
   DeviceTimer& get_timer(Operation operation) { return timers_[std::to_underlying(operation)]; }
 
  private:

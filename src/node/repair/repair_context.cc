@@ -65,6 +65,13 @@ size_t RepairContext::get_load(const wire::DiskInfo& disk) {
   return reads_by_machine_[disk.machine()] + reads_by_disk_[disk.id()];
 }
 
+size_t RepairContext::count_reads_in_progress() {
+  const MutexLock lock(mutex_);
+  size_t read_count = 0;
+  for (const auto& [machine, count] : reads_by_machine_) read_count += count;
+  return read_count;
+}
+
 void RepairContext::update_disk(const wire::DiskInfo& disk) {
   const MutexLock lock(mutex_);
   if (disk.is_slow() || disk.state() == wire::DISK_SUSPECT || disk.state() == wire::DISK_FAILED) {

@@ -28,6 +28,7 @@ class RepairContext {
 
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk);
+  size_t count_reads_in_progress();
   // Numbers the chunks that this node rebuilds.
   size_t take_chunk_serial() { return chunk_count_++; }
   // Records the controller's latest view, which then also applies to the tasks that have started with an older one.

@@ -1,5 +1,7 @@
 #include "node/repair/repair_worker.h"
 
+#include <algorithm>
+
 #include "node/repair/repair_task.h"
 #include "protocol/conversions.h"
 
@@ -95,6 +97,12 @@ RepairWorker::RepairWorker(Runtime& runtime, RpcClient& rpc, LocalFragmentServic
 RepairWorker::~RepairWorker() = default;
 
 void RepairWorker::move_observations_to(wire::TransferReport& report) { state_->context.move_observations_to(report); }
+
+size_t RepairWorker::count_running_tasks() const {
+  return std::ranges::count_if(state_->jobs, [](const auto& entry) { return !entry.second->result; });
+}
+
+size_t RepairWorker::count_reads_in_progress() const { return state_->context.count_reads_in_progress(); }
 
 Task<Result<Message<wire::ReconcileResponse>>> RepairWorker::reconcile(Message<wire::ReconcileRequest> request) {
   const wire::ReconcileRequest& body = request.body;

@@ -16,6 +16,8 @@ class RepairWorker {
   // The handler of kReconcile. The work continues between requests, and stops when they stop coming.
   Task<Result<Message<wire::ReconcileResponse>>> reconcile(Message<wire::ReconcileRequest> request);
   void move_observations_to(wire::TransferReport& report);
+  size_t count_running_tasks() const;
+  size_t count_reads_in_progress() const;
 
  private:
   struct State;

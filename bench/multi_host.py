@@ -1,0 +1,250 @@
+"""The main job on separate machines. Each subcommand is one step on one host; docs/benchmarks.md has their order."""
+
+import argparse
+import contextlib
+import gzip
+import json
+import resource
+import statistics
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.activity_sampler import SampledNode, read_processor_sample, sample_nodes
+from bench.load_generator import LoadGenerator
+from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, JsonObject, LocalCluster, wait_until
+from bench.rebuild_profiles import SMALL_REQUEST_OPTIONS
+from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
+from bench.time_breakdown import format_breakdown
+
+NODE_PORT = 7702
+FIRST_GATEWAY_PORT = 7710
+LOADER_COUNT = 2
+SAMPLE_INTERVAL_SECONDS = 0.05
+START_TIMEOUT_SECONDS = 300
+
+
+class Host:
+    """One machine's processes. `options.directory` has its copy of the config, its disks and its logs."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.name: str = options.host
+        self.directory: Path = options.directory
+        self.cluster = LocalCluster(options.binary_directory / "strew", self.directory, ClusterShape(), 0)
+
+    def start_process(self, name: str, *command: object) -> None:
+        self.cluster.get_log_path(name).parent.mkdir(exist_ok=True)
+        with self.cluster.get_log_path(name).open("a") as log_file:
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log_file,
+                                       stderr=log_file)
+        (self.directory / f"{name}.pid").write_text(str(process.pid))
+
+    def start_role(self, role: str, name: str, port: int, *arguments: object) -> None:
+        self.start_process(name, self.cluster.binary, role, "--config", self.cluster.config_path, "--name", name,
+                           "--listen", f"0.0.0.0:{port}", "--advertise", f"{self.name}:{port}", *arguments)
+
+    def start_controller(self) -> None:
+        hosts = [address.partition(":")[0] for address in self.cluster.cluster_settings["controller_addresses"]]
+        certificates = self.directory / "etcd-certificates"
+        self.cluster.run_command("etcd-certificate", certificates)
+        tls_options = {"trusted-ca-file": "ca-cert.pem", "cert-file": "server-cert.pem", "key-file": "server-key.pem"}
+        self.start_process(
+            "etcd", "etcd", "--name", self.name, "--data-dir", self.options.etcd_directory,
+            "--listen-client-urls=https://0.0.0.0:2379", f"--advertise-client-urls=https://{self.name}:2379",
+            "--listen-peer-urls=https://0.0.0.0:2380", f"--initial-advertise-peer-urls=https://{self.name}:2380",
+            "--initial-cluster=" + ",".join(f"{host}=https://{host}:2380" for host in hosts),
+            "--quota-backend-bytes=8589934592", "--snapshot-count=10000", "--pre-vote",
+            *(f"--{prefix}{option}={certificates / name}" for prefix in ("", "peer-")
+              for option, name in tls_options.items()))
+        self.start_role("controller", self.name, 7700, "--api-listen", "0.0.0.0:7701")
+
+    def get_disk_path(self, disk_index: int) -> Path:
+        return self.directory / "node0" / f"disk{disk_index}"
+
+    def start_node(self) -> None:
+        """The directory is laid out as a local cluster's, so that `strew local throttle` and `fault` work on it."""
+        with self.cluster.config_path.open("a") as config_file:
+            config_file.write(f"\n[local]\nbase_port = {NODE_PORT}\nmachines = 12\n")
+        paths = [self.get_disk_path(index) for index in range(self.options.disks)]
+        paths[0].parent.mkdir()
+        for path in paths:
+            with path.open("wb") as disk_file:
+                disk_file.truncate(self.options.disk_mib * MIB)
+        self.start_role("node", self.name, NODE_PORT, "--emulation-file", self.directory / "emulation",
+                        *(f"--disk={path}" for path in paths))
+
+    def start_gateway(self, name: str, index: int, *arguments: object) -> None:
+        self.start_role("gateway", name, FIRST_GATEWAY_PORT + index, "--nbd-listen",
+                        f"unix:{self.directory / name}.sock", *arguments)
+
+    def create_volumes(self, load_name: str, gateways: list[str], volume_count: int, size_mib: int) -> LoadGenerator:
+        def create_volume(index: int) -> str:
+            body = {"name": f"{self.name}-{load_name}{index}", "size_bytes": size_mib * MIB}
+            export_name = self.cluster.api.post("/v1/volumes", body)["export_name"]
+            return f"nbd+unix:///{export_name}?socket={self.directory / gateways[index % len(gateways)]}.sock"
+
+        self.cluster.api.get("/v1/status")
+        with ThreadPoolExecutor(4) as pool:
+            uris = list(pool.map(create_volume, range(volume_count * len(gateways))))
+        (self.directory / f"{load_name}.uris").write_text("\n".join(uris))
+        return self.open_load(load_name)
+
+    def open_load(self, load_name: str) -> LoadGenerator:
+        return LoadGenerator((self.directory / f"{load_name}.uris").read_text().split(), self.directory / load_name,
+                             self.options.binary_directory / "strew_load")
+
+    def start_gateways(self) -> None:
+        """Also creates and fills the volumes. Those of the loaders lie in the ranges of the disks that will fail."""
+        options, start_time = self.options, time.monotonic()
+        wait_until(lambda: self.cluster.api.get("/v1/status")["health"] == "ok", "health is ok", START_TIMEOUT_SECONDS)
+        disk_ids = [disk["id"] for disk in self.cluster.api.get("/v1/disks")
+                    if disk["machine"] in options.victims.split(",") and disk["path"].endswith("/disk0")]
+        gateways = [f"{self.name}-gateway{index}" for index in range(options.gateways)]
+        loaders = [f"{self.name}-loader{index}" for index in range(LOADER_COUNT)]
+        for index, name in enumerate(gateways + loaders):
+            self.start_gateway(name, index, *(["--benchmark-disks", ",".join(map(str, disk_ids))] * (name in loaders)))
+        print(f"healthy after {time.monotonic() - start_time:.0f} s", flush=True)
+        loads = [self.create_volumes("hot", gateways, options.volumes, options.volume_mib),
+                 self.create_volumes("cold", loaders, 1, options.cold_mib // LOADER_COUNT)]
+        print(f"created after {time.monotonic() - start_time:.0f} s", flush=True)
+        for load in loads:
+            load.fill_volumes("--sizes", "4M", "--depth", 1 if load is loads[0] else 8, "--threads", 4, "--reconnect",
+                              "--timeout", START_TIMEOUT_SECONDS)
+            print(f"filled after {time.monotonic() - start_time:.0f} s", flush=True)
+
+    def save_result(self, result: JsonObject) -> None:
+        path = self.options.output_directory / f"{self.options.label}-{self.name}.json.gz"
+        path.write_bytes(gzip.compress(json.dumps(result).encode()))
+
+    def sample_node(self) -> None:
+        options, result = self.options, {}
+        divisor = options.bandwidth_divisor
+        self.cluster.set_throttle(*(rate // divisor if divisor else 0
+                                    for rate in (REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)))
+        node = SampledNode(self.name, int((self.directory / f"{self.name}.pid").read_text()),
+                           self.cluster.get_log_path(self.name))
+        sleep_until(options.fault_time - 1)
+        with sample_nodes([node], SAMPLE_INTERVAL_SECONDS) as samples:
+            if options.victim == self.name:
+                sleep_until(options.fault_time)
+                self.cluster.inject_fault(str(self.get_disk_path(0)), "fail")
+                result["fault_time"] = time.time()
+            sleep_until(options.end_time)
+        self.save_result(result | {"samples": samples})
+
+    def poll_status(self) -> None:
+        sleep_until(self.options.fault_time - 1)
+        polls = []
+        while time.time() < self.options.end_time:
+            status = self.cluster.api.get("/v1/status")
+            polls.append({"time": time.time(), "health": status["health"], "disk_counts": status["disk_counts"]})
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+        self.save_result({"polls": polls})
+
+    def run_load(self) -> None:
+        options = self.options
+        common_options = ("--reconnect", "--timeout", 60)
+        with contextlib.ExitStack() as stack:
+            runs = [stack.enter_context(self.open_load(name).start(*load_options, *common_options, allow_errors=True))
+                    for name, load_options in (
+                        ("hot", (*SMALL_REQUEST_OPTIONS, "--rate", options.iops, "--threads", 2)),
+                        ("cold", ("--write-percent", 0, "--sizes", "4K", "--pattern", "uniform", "--rate", 20)))]
+            start_time = time.time()
+            sleep_until(options.fault_time)
+            before = read_processor_sample(runs[0].pid)
+            sleep_until(options.end_time)
+            after = read_processor_sample(runs[0].pid)
+            hot_report, cold_report = (run.stop() for run in runs)
+        # The generator's clock starts once it has connected, so its windows are counted from the end.
+        self.save_result({"load": hot_report, "cold_load": cold_report["total"], "start_time": start_time,
+                          "end_time": after["time"], "host_busy_fraction": (
+                              (after["host_busy_seconds"] - before["host_busy_seconds"])
+                              / (after["time"] - before["time"]))})
+
+    def verify_volumes(self) -> None:
+        for name in ("hot", "cold"):
+            report = self.open_load(name).verify_volumes("--depth", 1 if name == "hot" else 8, "--threads", 4)
+            print(name, report["total"]["reads"]["bytes"], "bytes are right")
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def format_latencies(hosts: list[JsonObject], start_time: float, end_time: float) -> str:
+    """Covers the windows of one second that overlap the interval."""
+    def list_windows(host: JsonObject) -> list[JsonObject]:
+        first_time = host["end_time"] - host["load"]["elapsed_seconds"]
+        return list(host["load"]["seconds"][max(0, int(start_time - first_time)):int(end_time - first_time) + 1])
+
+    windows = [window for host in hosts for window in list_windows(host)]
+    parts = [f"{sum(window[kind]['count'] for window in windows for kind in ('reads', 'writes')) * len(hosts) // len(windows)}"
+             " IOPS"]
+    for kind in ("reads", "writes"):
+        p50, p99 = ([window[kind][key] / 1000 for window in windows] for key in ("p50_us", "p99_us"))
+        parts.append(f"{kind}: median {statistics.median(p50):.1f} ms, p99 {statistics.median(p99):.1f} ms in the median "
+                     f"second of a host and {max(p99):.0f} ms in the worst")
+    return "; ".join(parts)
+
+
+def print_report(options: argparse.Namespace) -> None:
+    results = [json.loads(gzip.decompress(path.read_bytes()))
+               for path in options.output_directory.rglob(f"{options.label}-*.json.gz")]
+    hosts = [result for result in results if "load" in result]
+    fault_time = next((result["fault_time"] for result in results if "fault_time" in result), None)
+    print(f"{len(hosts)} client hosts, {statistics.mean(host['host_busy_fraction'] for host in hosts):.0%} busy; "
+          f"{sum(sum(host['load']['total']['errors'].values()) for host in hosts)} failed requests")
+    if fault_time is None:
+        print(format_latencies(hosts, hosts[0]["end_time"] - 10, hosts[0]["end_time"] - 1))
+        return
+    polls = next(result["polls"] for result in results if "polls" in result)
+    failed_polls = [poll for poll in polls if poll["disk_counts"]["failed"] > polls[0]["disk_counts"]["failed"]]
+    healthy_time = next((poll["time"] for poll in failed_polls if poll["health"] == "ok"), float("inf"))
+    print(f"Before the fault: {format_latencies(hosts, fault_time - 5, fault_time - 1)}\n"
+          f"During the rebuild: {format_latencies(hosts, fault_time, min(healthy_time, polls[-1]['time']))}\n"
+          f"Status showed the failure after {failed_polls[0]['time'] - fault_time:.2f} s.")
+    print(format_breakdown({name: series for result in results for name, series in result.get("samples", {}).items()},
+                           fault_time, healthy_time))
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.multi_host", description=__doc__)
+    parser.add_argument("step", choices=[*STEPS, "report"])
+    parser.add_argument("--host", help="the name by which the other machines reach this one")
+    parser.add_argument("--directory", type=Path, help="has the files that `strew init` wrote, and gets the disks")
+    parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
+    parser.add_argument("--etcd-directory", type=Path, help="for etcd's data, on a disk")
+    parser.add_argument("--output-directory", type=Path, help="for the results. `report` searches it for all hosts'")
+    parser.add_argument("--label", default="rebuild", help="names one measurement's results")
+    parser.add_argument("--victims", default="", help="the hosts whose first disks will fail, comma-separated")
+    parser.add_argument("--victim", help="the host whose first disk fails in this measurement")
+    for name, default, description in (
+            ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"), ("gateways", 32, "per host"),
+            ("volumes", 25, "per gateway"), ("volume-mib", 4, "the size of each"),
+            ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),
+            ("iops", 6000, "of this host"), ("bandwidth-divisor", 0, "of the reference hardware; 0 is unthrottled"),
+            ("fault-time", 0, "a Unix time"), ("end-time", 0, "a Unix time")):
+        parser.add_argument(f"--{name}", type=int, default=default, help=description)
+    return parser
+
+
+STEPS = {step.__name__.replace("_", "-"): step
+         for step in (Host.start_controller, Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_status,
+                      Host.run_load, Host.verify_volumes)}
+
+
+def main(arguments: list[str]) -> None:
+    options = create_parser().parse_args(arguments)
+    if options.step == "report":
+        print_report(options)
+        return
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    STEPS[options.step](Host(options))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])
