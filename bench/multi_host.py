@@ -4,7 +4,10 @@ import argparse
 import contextlib
 import gzip
 import json
+import math
+import os
 import resource
+import signal
 import statistics
 import subprocess
 import sys
@@ -104,16 +107,24 @@ class Host:
                     if disk["machine"] in options.victims.split(",") and disk["path"].endswith("/disk0")]
         gateways = [f"{self.name}-gateway{index}" for index in range(options.gateways)]
         loaders = [f"{self.name}-loader{index}" for index in range(LOADER_COUNT)]
-        for index, name in enumerate(gateways + loaders):
-            self.start_gateway(name, index, *(["--benchmark-disks", ",".join(map(str, disk_ids))] * (name in loaders)))
-        print(f"healthy after {time.monotonic() - start_time:.0f} s", flush=True)
-        loads = [self.create_volumes("hot", gateways, options.volumes, options.volume_mib),
-                 self.create_volumes("cold", loaders, 1, options.cold_mib // LOADER_COUNT)]
-        print(f"created after {time.monotonic() - start_time:.0f} s", flush=True)
-        for load in loads:
-            load.fill_volumes("--sizes", "4M", "--depth", 1 if load is loads[0] else 8, "--threads", 4, "--reconnect",
-                              "--timeout", START_TIMEOUT_SECONDS)
-            print(f"filled after {time.monotonic() - start_time:.0f} s", flush=True)
+        for index, name in enumerate(loaders, len(gateways)):
+            self.start_gateway(name, index, "--benchmark-disks", ",".join(map(str, disk_ids)))
+        cold_load = self.create_volumes("cold", loaders, 1, options.cold_mib // LOADER_COUNT)
+        fill_options = ("--preset", "fill", "--reconnect", "--timeout", START_TIMEOUT_SECONDS)
+        with cold_load.start(*fill_options, "--sizes", "4M", "--depth", 2, "--rate", options.cold_rate) as cold_fill:
+            hot_load = self.create_volumes("hot", gateways, options.volumes, 1)
+            print(f"created after {time.monotonic() - start_time:.0f} s", flush=True)
+            wait_until(lambda: self.cluster.api.get("/v1/status")["volume_count"] >= options.total_volumes,
+                       "all hosts have created their volumes", START_TIMEOUT_SECONDS)
+            for index, name in enumerate(gateways):
+                self.start_gateway(name, index)
+            # Like guests, these idle connections stay open between the measurements.
+            self.start_process("guests", self.options.binary_directory / "strew_load", "--rate", 1e-9, "--reconnect",
+                               "--write-percent", 0, "--timeout", START_TIMEOUT_SECONDS, *hot_load.uris)
+            hot_load.run(*fill_options, "--sizes", "512K", "--depth", 1, "--rate", 250)
+            print(f"hot volumes filled after {time.monotonic() - start_time:.0f} s", flush=True)
+            cold_fill.wait()
+            print(f"cold volumes filled after {time.monotonic() - start_time:.0f} s", flush=True)
 
     def save_result(self, result: JsonObject) -> None:
         path = self.options.output_directory / f"{self.options.label}-{self.name}.json.gz"
@@ -135,12 +146,12 @@ class Host:
             sleep_until(options.end_time)
         self.save_result(result | {"samples": samples})
 
-    def poll_status(self) -> None:
+    def poll_repair(self) -> None:
         sleep_until(self.options.fault_time - 1)
         polls = []
         while time.time() < self.options.end_time:
-            status = self.cluster.api.get("/v1/status")
-            polls.append({"time": time.time(), "health": status["health"], "disk_counts": status["disk_counts"]})
+            degraded_count = self.cluster.api.get("/v1/repair")["degraded_ranges"]
+            polls.append({"time": time.time(), "degraded_ranges": degraded_count})
             time.sleep(SAMPLE_INTERVAL_SECONDS)
         self.save_result({"polls": polls})
 
@@ -163,6 +174,20 @@ class Host:
                           "end_time": after["time"], "host_busy_fraction": (
                               (after["host_busy_seconds"] - before["host_busy_seconds"])
                               / (after["time"] - before["time"]))})
+
+    def restart_processes(self) -> None:
+        """Kills all of this host's processes at fault_time, and starts them at end_time. Guests reconnect at once."""
+        pids = {path.stem: int(path.read_text()) for path in self.directory.glob("*.pid") if path.stem != "guests"}
+        commands = {name: Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] for name, pid in pids.items()}
+        sleep_until(self.options.fault_time)
+        for pid in pids.values():
+            os.kill(pid, signal.SIGKILL)
+        sleep_until(self.options.end_time)
+        for name, command in commands.items():
+            self.start_process(name, *command)
+        if (self.directory / "hot.uris").exists():
+            self.open_load("hot").verify_volumes("--span", "4K", "--timeout", START_TIMEOUT_SECONDS)
+            print(f"all volumes answered after {time.time() - self.options.end_time:.1f} s")
 
     def verify_volumes(self) -> None:
         for name in ("hot", "cold"):
@@ -201,11 +226,12 @@ def print_report(options: argparse.Namespace) -> None:
         print(format_latencies(hosts, hosts[0]["end_time"] - 10, hosts[0]["end_time"] - 1))
         return
     polls = next(result["polls"] for result in results if "polls" in result)
-    failed_polls = [poll for poll in polls if poll["disk_counts"]["failed"] > polls[0]["disk_counts"]["failed"]]
-    healthy_time = next((poll["time"] for poll in failed_polls if poll["health"] == "ok"), float("inf"))
+    degraded_time = next(poll["time"] for poll in polls if poll["time"] > fault_time and poll["degraded_ranges"])
+    healthy_time = next((poll["time"] for poll in polls if poll["time"] > degraded_time and not poll["degraded_ranges"]),
+                        math.inf)
     print(f"Before the fault: {format_latencies(hosts, fault_time - 5, fault_time - 1)}\n"
           f"During the rebuild: {format_latencies(hosts, fault_time, min(healthy_time, polls[-1]['time']))}\n"
-          f"Status showed the failure after {failed_polls[0]['time'] - fault_time:.2f} s.")
+          f"The leader had degraded ranges after {degraded_time - fault_time:.2f} s.")
     print(format_breakdown({name: series for result in results for name, series in result.get("samples", {}).items()},
                            fault_time, healthy_time))
 
@@ -223,7 +249,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--victim", help="the host whose first disk fails in this measurement")
     for name, default, description in (
             ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"), ("gateways", 32, "per host"),
-            ("volumes", 25, "per gateway"), ("volume-mib", 4, "the size of each"),
+            ("volumes", 25, "per gateway"), ("total-volumes", 0, "of all hosts, including the loaders'"),
+            ("cold-rate", 8, "writes of 4 MiB per second; a failing disk's machine gets an eighth of all hosts' bytes"),
             ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),
             ("iops", 6000, "of this host"), ("bandwidth-divisor", 0, "of the reference hardware; 0 is unthrottled"),
             ("fault-time", 0, "a Unix time"), ("end-time", 0, "a Unix time")):
@@ -232,8 +259,8 @@ def create_parser() -> argparse.ArgumentParser:
 
 
 STEPS = {step.__name__.replace("_", "-"): step
-         for step in (Host.start_controller, Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_status,
-                      Host.run_load, Host.verify_volumes)}
+         for step in (Host.start_controller, Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_repair,
+                      Host.run_load, Host.restart_processes, Host.verify_volumes)}
 
 
 def main(arguments: list[str]) -> None:

@@ -1,5 +1,7 @@
 """Shows where the time of a rebuild went, from the samples of every machine. See docs/benchmarks.md."""
 
+import bisect
+import itertools
 import math
 import statistics
 from collections import Counter
@@ -9,6 +11,7 @@ from dataclasses import dataclass
 from bench.local_cluster import JsonObject
 
 LAST_MACHINE_COUNT = 5
+QUANTILES = (0, 0.5, 0.9, 1)
 
 
 @dataclass(frozen=True)
@@ -47,7 +50,9 @@ def compute_rate(samples: list[JsonObject], counter: str) -> float:
 
 def classify_receiver(machine: MachineSamples, sample: JsonObject) -> str:
     if sample["repair.reads"]:
-        return "reads wait for its own link" if sample["ingress.waiters"] else "reads wait for senders"
+        # A grant that its sender has not served in time leaves the window, and blocks only that sender's reads.
+        is_window_full = sample["ingress.waiters"] and 2 * sample["ingress.in_flight"] > sample["ingress.window"]
+        return "its link's window is full" if is_window_full else "reads wait for senders"
     if sample["repair.tasks"]:
         return "lists chunks, decodes or writes"
     if sample["repair.written_bytes"] == machine.activity[-1]["repair.written_bytes"]:
@@ -57,7 +62,7 @@ def classify_receiver(machine: MachineSamples, sample: JsonObject) -> str:
 
 def classify_sender(_: MachineSamples, sample: JsonObject) -> str:
     if sample["egress.waiters"]:
-        return "replies wait for its own link"
+        return "its link's window is full"
     if sample["egress.in_flight"]:
         return "sends without a backlog"
     return "only reads or writes disks" if sample["disks.busy"] else "waits for requests or grants"
@@ -99,21 +104,29 @@ def format_usage(machines: list[MachineSamples], start_time: float, end_time: fl
         f"{get_mean(lambda sample: sample['disks.waiters']):.1f} queued operations per machine |"]
 
 
-def format_last_machines(machines: list[MachineSamples], counter: str, fault_time: float,
-                         end_time: float) -> list[str]:
-    def get_relative_bytes(machine: MachineSamples, name: str) -> float:
-        return machine.get_increase(name) / statistics.mean(other.get_increase(name) for other in machines)
+def format_tail_senders(machines: list[MachineSamples], start_time: float, tail_time: float) -> list[str]:
+    """Describes the machines with the longest queue of replies at tail_time, from start_time until then."""
+    def count_queued_replies(machine: MachineSamples) -> int:
+        return int(min(machine.activity, key=lambda sample: abs(sample["time"] - tail_time))["egress.waiters"])
 
+    mean_served_bytes = statistics.mean(machine.get_increase("repair.served_bytes") for machine in machines)
     lines = []
-    for machine in sorted(machines, key=lambda other: other.find_end_time(counter) or 0)[-LAST_MACHINE_COUNT:]:
-        last_time = machine.find_end_time(counter) or fault_time
-        processor = select_samples(machine.processor, fault_time, last_time)
-        lines.append(f"| {machine.name} | {last_time - fault_time:.2f} | "
-                     f"{get_relative_bytes(machine, 'repair.read_bytes'):.2f} | "
-                     f"{get_relative_bytes(machine, 'repair.served_bytes'):.2f} | "
-                     f"{compute_rate(processor, 'runnable_seconds'):.2f} | "
-                     f"{format_states([machine], end_time, last_time, classify_receiver)} |")
+    for machine in sorted(machines, key=count_queued_replies, reverse=True)[:LAST_MACHINE_COUNT]:
+        processor = select_samples(machine.processor, start_time, tail_time)
+        lines.append(f"| {machine.name} | {count_queued_replies(machine)} | "
+                     f"{machine.get_increase('repair.served_bytes') / mean_served_bytes:.2f} | "
+                     f"{compute_rate(select_samples(machine.activity, start_time, tail_time), 'egress.bytes') / 1e6:.1f}"
+                     f" | {compute_rate(processor, 'runnable_seconds'):.2f} | "
+                     f"{compute_rate(processor, 'host_stolen_seconds'):.0%} |")
     return lines
+
+
+def find_progress_time(machines: list[MachineSamples], fraction: float) -> float:
+    """Returns when that fraction of all bytes had been stored."""
+    steps = sorted((later["time"], later["repair.written_bytes"] - earlier["repair.written_bytes"])
+                   for machine in machines for earlier, later in itertools.pairwise(machine.activity))
+    totals = list(itertools.accumulate(size_bytes for _, size_bytes in steps))
+    return float(steps[bisect.bisect_left(totals, max(1, fraction * totals[-1]))][0])
 
 
 def format_breakdown(samples: dict[str, JsonObject], fault_time: float, healthy_time: float) -> str:
@@ -129,15 +142,19 @@ def format_breakdown(samples: dict[str, JsonObject], fault_time: float, healthy_
     received_bytes = [machine.get_increase("repair.read_bytes") for machine in machines]
     served_bytes = [machine.get_increase("repair.served_bytes") for machine in machines]
     start_time, end_time = get_quantile(times[0], 0.5), get_quantile(times[-1], 0.9)
+    byte_times = [find_progress_time(machines, fraction) for fraction in QUANTILES]
     return "\n".join([
-        f"{len(machines)} machines rebuilt {written_bytes / 1e6:.0f} MB from {sum(received_bytes) / 1e6:.0f} MB. Health "
-        f"was ok {healthy_time - fault_time:.2f} s after the fault. The busiest receiver had "
+        f"{len(machines)} machines rebuilt {written_bytes / 1e6:.0f} MB from {sum(received_bytes) / 1e6:.0f} MB, by "
+        f"{healthy_time - fault_time:.2f} s after the fault. The busiest receiver had "
         f"{max(received_bytes) / statistics.mean(received_bytes):.2f} times the mean, and the busiest sender "
         f"{max(served_bytes) / statistics.mean(served_bytes):.2f}.", "",
         "| Seconds after the fault | First | Half | 90% | Last |", "|---|---|---|---|---|",
         *(f"| {name} | " + " | ".join(f"{get_quantile(phase_times, fraction) - fault_time:.2f}"
-                                      for fraction in (0, 0.5, 0.9, 1)) + " |"
-          for name, phase_times in zip(phases, times)), "",
-        "| From the median first task to the 90% | |", "|---|---|", *format_usage(machines, start_time, end_time), "",
-        "| Last machines | Seconds | Received / mean | Sent / mean | Threads that wait for a core | After the 90% |",
-        "|---|---|---|---|---|---|", *format_last_machines(machines, "repair.written_bytes", fault_time, end_time)])
+                                      for fraction in QUANTILES) + " |"
+          for name, phase_times in zip(phases, times)),
+        "| Share of the bytes stored | " + " | ".join(f"{time - fault_time:.2f}" for time in byte_times) + " |", "",
+        "| From the median first task to 90% of the machines | |", "|---|---|",
+        *format_usage(machines, start_time, end_time), "",
+        "| From the median first task to 90% of the bytes | |", "|---|---|", *format_usage(machines, start_time, byte_times[2]), "",
+        "| Longest queues at 90% of the bytes | Replies | Bytes / mean | MB/s sent | Waiting for a core | Stolen |",
+        "|---|---|---|---|---|---|", *format_tail_senders(machines, start_time, byte_times[2])])
