@@ -47,22 +47,25 @@ class Host:
 
     def start_role(self, role: str, name: str, port: int, *arguments: object) -> None:
         self.start_process(name, self.cluster.binary, role, "--config", self.cluster.config_path, "--name", name,
-                           "--listen", f"0.0.0.0:{port}", "--advertise", f"{self.name}:{port}", *arguments)
+                           "--listen", f"{self.options.listen_host}:{port}", "--advertise", f"{self.name}:{port}",
+                           *arguments)
 
     def start_controller(self) -> None:
         hosts = [address.partition(":")[0] for address in self.cluster.cluster_settings["controller_addresses"]]
+        listen_host = self.options.listen_host
         certificates = self.directory / "etcd-certificates"
         self.cluster.run_command("etcd-certificate", certificates)
         tls_options = {"trusted-ca-file": "ca-cert.pem", "cert-file": "server-cert.pem", "key-file": "server-key.pem"}
         self.start_process(
             "etcd", "etcd", "--name", self.name, "--data-dir", self.options.etcd_directory,
-            "--listen-client-urls=https://0.0.0.0:2379", f"--advertise-client-urls=https://{self.name}:2379",
-            "--listen-peer-urls=https://0.0.0.0:2380", f"--initial-advertise-peer-urls=https://{self.name}:2380",
+            f"--listen-client-urls=https://{listen_host}:2379", f"--advertise-client-urls=https://{self.name}:2379",
+            f"--listen-peer-urls=https://{listen_host}:2380",
+            f"--initial-advertise-peer-urls=https://{self.name}:2380",
             "--initial-cluster=" + ",".join(f"{host}=https://{host}:2380" for host in hosts),
             "--quota-backend-bytes=8589934592", "--snapshot-count=10000", "--pre-vote",
             *(f"--{prefix}{option}={certificates / name}" for prefix in ("", "peer-")
               for option, name in tls_options.items()))
-        self.start_role("controller", self.name, 7700, "--api-listen", "0.0.0.0:7701")
+        self.start_role("controller", self.name, 7700, "--api-listen", f"{listen_host}:7701")
 
     def get_disk_path(self, disk_index: int) -> Path:
         return self.directory / "node0" / f"disk{disk_index}"
@@ -206,12 +209,12 @@ def format_latencies(hosts: list[JsonObject], start_time: float, end_time: float
         return list(host["load"]["seconds"][max(0, int(start_time - first_time)):int(end_time - first_time) + 1])
 
     windows = [window for host in hosts for window in list_windows(host)]
-    parts = [f"{sum(window[kind]['count'] for window in windows for kind in ('reads', 'writes')) * len(hosts) // len(windows)}"
-             " IOPS"]
+    request_count = sum(window[kind]["count"] for window in windows for kind in ("reads", "writes"))
+    parts = [f"{request_count * len(hosts) // len(windows)} IOPS"]
     for kind in ("reads", "writes"):
         p50, p99 = ([window[kind][key] / 1000 for window in windows] for key in ("p50_us", "p99_us"))
-        parts.append(f"{kind}: median {statistics.median(p50):.1f} ms, p99 {statistics.median(p99):.1f} ms in the median "
-                     f"second of a host and {max(p99):.0f} ms in the worst")
+        parts.append(f"{kind}: median {statistics.median(p50):.1f} ms, p99 {statistics.median(p99):.1f} ms in the "
+                     f"median second of a host and {max(p99):.0f} ms in the worst")
     return "; ".join(parts)
 
 
@@ -227,8 +230,8 @@ def print_report(options: argparse.Namespace) -> None:
         return
     polls = next(result["polls"] for result in results if "polls" in result)
     degraded_time = next(poll["time"] for poll in polls if poll["time"] > fault_time and poll["degraded_ranges"])
-    healthy_time = next((poll["time"] for poll in polls if poll["time"] > degraded_time and not poll["degraded_ranges"]),
-                        math.inf)
+    healthy_time = next((poll["time"] for poll in polls
+                         if poll["time"] > degraded_time and not poll["degraded_ranges"]), math.inf)
     print(f"Before the fault: {format_latencies(hosts, fault_time - 5, fault_time - 1)}\n"
           f"During the rebuild: {format_latencies(hosts, fault_time, min(healthy_time, polls[-1]['time']))}\n"
           f"The leader had degraded ranges after {degraded_time - fault_time:.2f} s.")
@@ -240,6 +243,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m bench.multi_host", description=__doc__)
     parser.add_argument("step", choices=[*STEPS, "report"])
     parser.add_argument("--host", help="the name by which the other machines reach this one")
+    parser.add_argument("--listen-host", default="0.0.0.0", help="the IP address on which the processes listen")
     parser.add_argument("--directory", type=Path, help="has the files that `strew init` wrote, and gets the disks")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--etcd-directory", type=Path, help="for etcd's data, on a disk")
@@ -248,8 +252,9 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--victims", default="", help="the hosts whose first disks will fail, comma-separated")
     parser.add_argument("--victim", help="the host whose first disk fails in this measurement")
     for name, default, description in (
-            ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"), ("gateways", 32, "per host"),
-            ("volumes", 25, "per gateway"), ("total-volumes", 0, "of all hosts, including the loaders'"),
+            ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"),
+            ("gateways", 24, "per host"), ("volumes", 25, "per gateway"),
+            ("total-volumes", 0, "of all hosts, including the loaders'"),
             ("cold-rate", 8, "writes of 4 MiB per second; a failing disk's machine gets an eighth of all hosts' bytes"),
             ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),
             ("iops", 6000, "of this host"), ("bandwidth-divisor", 0, "of the reference hardware; 0 is unthrottled"),

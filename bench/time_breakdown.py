@@ -83,8 +83,8 @@ def format_usage(machines: list[MachineSamples], start_time: float, end_time: fl
     def get_mean_rate(series: list[list[JsonObject]], counter: str) -> float:
         return statistics.mean(compute_rate(machine_samples, counter) for machine_samples in series)
 
-    def get_mean(get_value: Callable[[JsonObject], float]) -> float:
-        return statistics.mean(map(get_value, samples)) if samples else 0
+    def get_mean(field: str, convert: Callable[[int], float] = float) -> float:
+        return statistics.fmean(convert(sample[field]) for sample in samples) if samples else 0
 
     return [
         f"| Receiving side | {format_states(machines, start_time, end_time, classify_receiver)} |",
@@ -95,28 +95,28 @@ def format_usage(machines: list[MachineSamples], start_time: float, end_time: fl
         f"{get_mean_rate(processors, 'host_stolen_seconds'):.0%} is stolen |",
         f"| Link, without small requests | in {get_mean_rate(activities, 'ingress.bytes') / 1e6:.1f} MB/s, out "
         f"{get_mean_rate(activities, 'egress.bytes') / 1e6:.1f} MB/s; windows of "
-        f"{get_mean(lambda sample: sample['ingress.window']) / 1024:.0f} and "
-        f"{get_mean(lambda sample: sample['egress.window']) / 1024:.0f} KiB; paced "
-        f"{get_mean(lambda sample: sample['ingress.paced_rate'] > 0):.0%} and "
-        f"{get_mean(lambda sample: sample['egress.paced_rate'] > 0):.0%} of the time |",
+        f"{get_mean('ingress.window') / 1024:.0f} and "
+        f"{get_mean('egress.window') / 1024:.0f} KiB; paced "
+        f"{get_mean('ingress.paced_rate', bool):.0%} and "
+        f"{get_mean('egress.paced_rate', bool):.0%} of the time |",
         f"| Disks | {get_mean_rate(activities, 'disks.bytes') / 1e6:.1f} MB/s per machine; busy "
-        f"{get_mean(lambda sample: sample['disks.busy'] / max(1, sample['disks.open'])):.0%} of the time, with "
-        f"{get_mean(lambda sample: sample['disks.waiters']):.1f} queued operations per machine |"]
+        f"{get_mean('disks.busy') / max(1, get_mean('disks.open')):.0%} of the time, with "
+        f"{get_mean('disks.waiters'):.1f} queued operations per machine |"]
 
 
 def format_tail_senders(machines: list[MachineSamples], start_time: float, tail_time: float) -> list[str]:
     """Describes the machines with the longest queue of replies at tail_time, from start_time until then."""
     def count_queued_replies(machine: MachineSamples) -> int:
-        return int(min(machine.activity, key=lambda sample: abs(sample["time"] - tail_time))["egress.waiters"])
+        return int(min((abs(sample["time"] - tail_time), sample["egress.waiters"]) for sample in machine.activity)[1])
 
     mean_served_bytes = statistics.mean(machine.get_increase("repair.served_bytes") for machine in machines)
     lines = []
     for machine in sorted(machines, key=count_queued_replies, reverse=True)[:LAST_MACHINE_COUNT]:
         processor = select_samples(machine.processor, start_time, tail_time)
+        sent_rate = compute_rate(select_samples(machine.activity, start_time, tail_time), "egress.bytes")
         lines.append(f"| {machine.name} | {count_queued_replies(machine)} | "
                      f"{machine.get_increase('repair.served_bytes') / mean_served_bytes:.2f} | "
-                     f"{compute_rate(select_samples(machine.activity, start_time, tail_time), 'egress.bytes') / 1e6:.1f}"
-                     f" | {compute_rate(processor, 'runnable_seconds'):.2f} | "
+                     f"{sent_rate / 1e6:.1f} | {compute_rate(processor, 'runnable_seconds'):.2f} | "
                      f"{compute_rate(processor, 'host_stolen_seconds'):.0%} |")
     return lines
 
@@ -155,6 +155,7 @@ def format_breakdown(samples: dict[str, JsonObject], fault_time: float, healthy_
         "| Share of the bytes stored | " + " | ".join(f"{time - fault_time:.2f}" for time in byte_times) + " |", "",
         "| From the median first task to 90% of the machines | |", "|---|---|",
         *format_usage(machines, start_time, end_time), "",
-        "| From the median first task to 90% of the bytes | |", "|---|---|", *format_usage(machines, start_time, byte_times[2]), "",
+        "| From the median first task to 90% of the bytes | |", "|---|---|",
+        *format_usage(machines, start_time, byte_times[2]), "",
         "| Longest queues at 90% of the bytes | Replies | Bytes / mean | MB/s sent | Waiting for a core | Stolen |",
         "|---|---|---|---|---|---|", *format_tail_senders(machines, start_time, byte_times[2])])

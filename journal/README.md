@@ -59,6 +59,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Resuming guests](design/resuming-guests.md)
 - [Scheduling background work on disks and links](design/scheduler.md)
 - [Several latency threads in a node, without a hop](design/latency-threads.md)
+- [Reading around a machine at half the speed](design/slow-senders.md)
 - [Slow clients](design/slow-clients.md)
 - [Small pieces, stale windows and hedge storms](design/piece-size.md)
 - [Snapshots and clones](design/snapshots.md)
@@ -91,6 +92,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Measurements
 
+- [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md)
 - [Performance of 0.2.0](measurements/performance-0.2.0.md)
 - [A node with full catalogs](measurements/full-catalogs.md)

@@ -85,9 +85,12 @@ class ThrottledProcess : public SimulatedProcess {
     return {link_.outbound.enqueue(now(), 0), link_.inbound.enqueue(now(), 0)};
   }
 
+  void set_link_bandwidth(uint64_t bytes_per_second) { own_link_bandwidth_ = bytes_per_second; }
+
  private:
   Hardware& hardware_;
-  EmulatedLink link_{hardware_.link_bandwidth};
+  std::atomic<uint64_t> own_link_bandwidth_ = 0;
+  EmulatedLink link_{hardware_.link_bandwidth, &own_link_bandwidth_};
 };
 
 template <typename Settings>
@@ -145,6 +148,10 @@ class Model {
     const double divisor = options_.get("divisor", 10);
     hardware_.link_bandwidth = static_cast<uint64_t>(1250e6 / divisor);
     hardware_.disk_bandwidth = static_cast<uint64_t>(250e6 / divisor);
+    for (size_t index = 1; index <= options_.get("slow_machines", 0); ++index) {
+      nodes_[nodes_.size() - index]->set_link_bandwidth(
+          std::llround(1250e6 / divisor * options_.get("slow_percent", 50) / 100));
+    }
     is_loading_.set();
     simulator_.run_for(1500ms);
 
@@ -173,12 +180,13 @@ class Model {
     const auto written_bytes = static_cast<double>(simulator_.get_event_count("repair.written_bytes"));
     const double factor = 8e12 / written_bytes * static_cast<double>(nodes_.size()) / 200 / divisor;
     fmt::print(
-        "{}: {:.3f} s, projected {:.0f} s (middle half {:.0f} s), read {:.2f} x, {} hedges; p50 / p99 reads {}, "
+        "{}: {:.3f} s, projected {:.0f} s (middle half {:.0f} s), read {:.2f} x, {} hedges, {} slow; p50 / p99 reads "
+        "{}, "
         "writes {} (middle half {})\n",
         variant, seconds, seconds * factor, steady_seconds * factor,
         static_cast<double>(simulator_.get_event_count("repair.read_bytes")) / written_bytes,
-        simulator_.get_event_count("repair.read_hedged"), format_percentiles(latencies_[0]),
-        format_percentiles(latencies_[1]), steady_latencies);
+        simulator_.get_event_count("repair.read_hedged"), simulator_.get_event_count("controller.machine_slow"),
+        format_percentiles(latencies_[0]), format_percentiles(latencies_[1]), steady_latencies);
     if (options_.get("trace_ms", 0) == 0) return;
     fmt::print("{}", trace_);
     for (const auto& [name, count] : simulator_.get_event_counts()) {

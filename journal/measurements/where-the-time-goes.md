@@ -4,4 +4,82 @@
 
 On one host, 14 machines share a processor, and 4 gateways batch what 1,600 would not. What limits a rebuild on 200 machines with 2,400 disks, 1,600 real gateways
 and 40,000 volumes: the start, the processor, the links, the busiest sender, or the coordination? At which load does that cluster break? The smallest cluster that
-answers is the full one. A cluster of 14 nodes checks the scripts first.
+answers is the full one. A cluster of 14 nodes checked the scripts first.
+
+## Method
+
+88c12dd with the `activity` log line, and [`bench.multi_host`](../../docs/benchmarks.md#separate-machines). 243 AMD EPYC VMs with 1,152 cores: 200 nodes of 4 cores (the two
+with a failing disk had 8), 40 gateway hosts and 3 controllers of 8 cores. TLS everywhere, 3 etcd members on disks, the nodes' 12 disks on tmpfs, and the full map of 960,000 ranges.
+Every node was sampled 20 times a second. The VMs are joined by tunnels that use their own cores, a bare round trip takes 3 ms or more, and processors differ by up to 2.
+So these runs judge neither 10 ms nor the real rate. Each figure is one run.
+
+**It is full size in machines, disks, ranges and volumes, and not in three things:**
+
+- The dead disk held 10.2 GB instead of 8 TB, since a VM has no more room. Fixed times therefore weigh 16 times as much in run A as in a rebuild of 88 s.
+- The load came through 320 gateways, on 1,600 of the 41,680 volumes, and 80 further gateways read the data that was being rebuilt. 1,680 gateways did not survive their fill (below).
+- The rebuilds ran beside 6,000 and 60,000 IOPS. The full 300,000 ran without a rebuild.
+
+## The table
+
+| | A: links of 25 MB/s, disks of 5 MB/s, 6,000 IOPS | B: unthrottled, 60,000 IOPS |
+|---|---|---|
+| **Fault until no range is degraded** | **14.9 s** | **10.3 s** |
+| **The limit** | **5.6 s**: 2.75 x 10.16 GB over 200 links, without the clients' bytes | **at most 3.9 s**: the same bytes at the 35.5 MB/s that the mean machine moved until 90% of the bytes. The tunnels' own limit was not measured. |
+| Time over the limit | 2.7 | at least 2.6 |
+| The leader knows of the failure | 0.10 s | 0.07 s |
+| A machine has its first task: half; 90%; last | 0.54; 0.59; 0.81 s | 0.46; 0.50; 0.55 s |
+| It has read its last source for others | 10.9; 12.2; 13.0 s | 8.4; 8.9; 9.0 s |
+| It has stored its last fragment | 12.5; 13.7; 14.9 s | 7.8; 9.1; 10.3 s |
+| **Share of the bytes stored** | **5.2; 8.8; 14.9 s** | **3.0; 5.0; 10.3 s** |
+| Until 90% of the machines, as receivers | Own link's window full 63%, waiting for senders 25%, finished 12%, listing, decoding or writing 1% | 50%, 32%, 18%, 0% |
+| The same, as senders | Sending without a backlog 52%, own window full 22%, waiting for requests 18%, only on disks 8% | 46%, 17%, 36%, 0% |
+| The same, computing | 0.48 of 4 cores; 0.33 threads wait for a core; with the tunnels the VM is 30% busy | 0.61; 0.48; 42% |
+| The same, sending | 12.2 MB/s, or 49% of the link | 19.0 MB/s |
+| The same, on disk | Busy 33% of the time | 0% |
+| Until 90% of the bytes | Own window full 91%; 18.9 MB/s, or 76% of the link; disks busy 50% | 85%; 35.5 MB/s |
+| Bytes read per byte | 3.16 | 3.21 |
+| Busiest receiver; busiest sender, over the mean | 1.06; 1.14 | 1.10; 1.17 |
+| Reads before the fault: median; p99 | 4.9; 28 ms | 7.3; 24 ms |
+| Reads during the rebuild | 13; 37 ms, and 411 ms in the worst second of a host | 8.1; 33 ms, and 242 ms |
+| Writes before the fault | 6.4; 15 ms | 14; 36 ms |
+| Writes during the rebuild | 20; 45 ms, and 332 ms | 17; 45 ms, and 557 ms |
+
+A latency is that of the median second of the median host. No request failed, and no read was wrong. A final read of every block was right on 36 hosts. On the other 4 it had not
+ended after 45 s, and had found nothing wrong. A few machines were already avoided as slow, which explains the reads above 2.75.
+
+## Why the last ones were last
+
+**Slower machines, for which all others waited.** The last tenth of the bytes took 41% and 52% of the time. The usual quantiles of machines hide that: half of the machines
+finished late, because nearly each had one or two ranges with a fragment on one of the same few senders, and a Clay repair needs all 11 survivors.
+
+| At 90% of the bytes | Queued replies | Its bytes over the mean | It sent, MB/s | Stolen processor time |
+|---|---|---|---|---|
+| A: the mean machine | 10 | 1 | 18.9 | 5% |
+| A: the first | 478 | 0.97 | 10.3 | 48% |
+| A: the second | 409 | 0.93 | 9.8 | 43% |
+| A: the third to fifth | 169 to 258 | 1.01 to 1.10 | 15 to 17 | 32 to 39% |
+| B: the mean machine | 9 | 1 | 35.3 | 4% |
+| B: the first three | 480 to 561 | 0.94 to 1.01 | 14 to 25 | 27 to 45% |
+
+They had no more work, and no fault. They were half as fast, and the detector names only a machine that is three times as slow. The busiest sender's 1.14, which was the
+expected cause of the tail, did not matter beside them. Their queues stood out from the second second on. [Slow senders](../design/slow-senders.md) is the change that followed.
+
+The rest of A's 9.3 s over the limit: 0.5 s until the first task, 0.8 s for the reads above 2.75, and about 2 s because the links were 76% busy, at the smallest window.
+The processor was never the limit of the mean machine.
+
+## Pushing it until it broke
+
+| Load | Result | Cause |
+|---|---|---|
+| 300,000 IOPS of 4 to 16 KiB through 320 gateways, for 10 s | All were served. Reads 17 ms, p99 51 ms; writes 41 ms, p99 102 ms; 8.6 s in the worst second of one host | Not profiled. The gateway hosts were 43% busy. |
+| Creating 40,000 volumes | 170 a second beside 1,680 gateways, and 240 beside 80. The leader's thread was saturated. | Half of the first: each reply about one volume listed all gateways. |
+| 40,000 guests attach | 50 s, with the leader's thread at 0.95 | Afterwards, about 40% of it copied sweep records for the nodes. The stand-ins of `bench.control_plane` had shown less. |
+| 1,600 gateways write their first chunks at once | Most writes failed for minutes, in both attempts | 40 gateways of 820 MB exceeded a host's 32 GB, although each had allocated 100 MB; the rest was huge pages. The tunnels also dropped most attempts to open the 320,000 connections. The first attempt also had 4 GB of writes in flight per host, which was a mistake of the benchmark. |
+| All 1,680 gateways are killed, and return within about 8 s | The 28 that returned first were given 1,600 journals, 57 each. Only 35 went to their own gateway. | A mass absence waited for returning gateways only at the start of a leader's term. |
+| The leader is saturated while hosts swap | Gateways that were alive were taken over | Not separated from the hosts' lack of memory. |
+| All writes go to ranges on two machines | Both were avoided as slow, and then caught up at 27 MB/s | Their links. The benchmark's fill is now paced. |
+
+## Mistakes
+
+The runs took 530 core-hours, of which the table needed about 120. The scripts had been checked with one gateway host and 14 nodes, which showed neither the memory of a gateway
+with 200 nodes nor the leader's rate. A cluster of 200 one-core nodes and two gateway hosts would have shown both.

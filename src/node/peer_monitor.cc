@@ -23,8 +23,11 @@ constexpr Duration kMaxStandbyBackoff = 30s;
 wire::TransferReport PeerMonitor::take_report() {
   repair_.move_observations_to(report_);
   report_.set_scheduling_delay_us(scheduling_delay_ / 1us);
-  const uint64_t sent_bytes = rpc_.get_link().egress.get_completed_bytes();
-  report_.set_paced_sent_bytes(sent_bytes - std::exchange(reported_sent_bytes_, sent_bytes));
+  const TrafficScheduler::Activity egress = rpc_.get_link().egress.get_activity();
+  report_.set_paced_sent_bytes(egress.completed_bytes - std::exchange(reported_sent_bytes_, egress.completed_bytes));
+  // Payloads also wait for a peer that has stalled, but then little is in flight.
+  report_.set_is_egress_saturated(egress.waiting_bytes > egress.window_bytes &&
+                                  2 * egress.in_flight_bytes > egress.window_bytes);
   return std::exchange(report_, {});
 }
 

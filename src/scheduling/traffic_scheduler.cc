@@ -1,6 +1,7 @@
 #include "scheduling/traffic_scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/scope_exit.h"
 
@@ -90,7 +91,10 @@ TrafficScheduler::Activity TrafficScheduler::get_activity() const {
                     .window_bytes = estimator_.get_window_bytes(),
                     .completed_bytes = completed_bytes_,
                     .paced_bytes_per_second = static_cast<uint64_t>(estimator_.get_pacer().get_bytes_per_second())};
-  for (const IntrusiveList<Request>& queue : queues_) activity.waiter_count += std::ranges::distance(queue);
+  for (const Request& request : queues_ | std::views::join) {
+    ++activity.waiter_count;
+    activity.waiting_bytes += request.max_bytes;
+  }
   return activity;
 }
 

@@ -88,6 +88,7 @@ class TrafficScheduler {
   struct Activity {
     size_t in_flight_bytes = 0;
     size_t waiter_count = 0;
+    size_t waiting_bytes = 0;
     size_t window_bytes = 0;
     uint64_t completed_bytes = 0;
     uint64_t paced_bytes_per_second = 0;  // 0 while nothing is paced.
@@ -106,7 +107,6 @@ class TrafficScheduler {
 
   void set_piece_floor(size_t size);
   size_t get_piece_bytes() const;
-  uint64_t get_completed_bytes() const { return completed_bytes_; }
   Activity get_activity() const;
 
  private:
@@ -135,12 +135,12 @@ class TrafficScheduler {
 
   Executor& executor_;  // Only its clock is used.
   std::atomic<uint64_t> next_sequence_ = 0;
-  std::atomic<uint64_t> completed_bytes_ = 0;
   std::atomic<size_t> unaccounted_client_bytes_ = 0;
   std::atomic<size_t> in_flight_bytes_ = 0;  // Without overdue pieces.
 
   mutable std::mutex mutex_;  // Guards the members below, every Flow, and changes of in_flight_bytes_.
   WindowEstimator estimator_;
+  uint64_t completed_bytes_ = 0;
   std::array<IntrusiveList<Request>, kPriorityCount> queues_;  // Each in order of sequence.
   // How far each class is behind the one that is furthest ahead, in bytes divided by weight.
   std::array<double, kWeightedClassCount> lags_{};

@@ -69,8 +69,12 @@ Json describe_totals(const wire::IoTotals& totals, const RateSum& rates) {
 
 }  // namespace
 
-ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume)
-    : unreported_gateways_(strew::list_unreported_gateways(state)) {
+ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume) {
+  // The listing takes milliseconds with thousands of gateways, and concerns only volumes with recorded clients.
+  const VolumeCatalog::Volume* selected = volume ? state.catalog.find_volume(*volume) : nullptr;
+  if (selected == nullptr || !selected->durable.clients().empty()) {
+    unreported_gateways_ = strew::list_unreported_gateways(state);
+  }
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal)) continue;
     is_complete_ &= journal.clients.is_complete();

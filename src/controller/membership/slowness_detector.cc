@@ -1,6 +1,9 @@
 #include "controller/membership/slowness_detector.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "controller/membership/slow_senders.h"
 
 namespace strew {
 namespace {
@@ -36,6 +39,8 @@ constexpr Duration kDeviceReferenceLifetime = 2s;
 constexpr Duration kMaxHeartbeatAge = 1s;
 // Per heartbeat. The queue of such a device explains a late read, even if its machine's link is idle.
 constexpr Duration kMinBusyDeviceTime = 250ms;
+// Of consecutive heartbeats. The moving average of a machine's rate then shows its capacity.
+constexpr uint32_t kMinSaturatedCount = 4;
 constexpr Duration kMinHoldTime = 2s;
 constexpr Duration kMaxHoldTime = 64s;
 constexpr Duration kUnprovenHoldTime = 60s;
@@ -101,6 +106,9 @@ void SlownessDetector::record_heartbeat(MachineId id, const wire::NodeHeartbeatR
   machine.repair_bytes_per_second =
       (machine.repair_bytes_per_second + static_cast<double>(request.transfers().repair_received_bytes())) /
       (1 + seconds);
+  machine.sent_bytes_per_second =
+      (machine.sent_bytes_per_second + static_cast<double>(request.transfers().paced_sent_bytes())) / (1 + seconds);
+  machine.saturated_count = request.transfers().is_egress_saturated() ? machine.saturated_count + 1 : 0;
   machine.peak_bytes_per_second = std::max(machine.peak_bytes_per_second / (1 + seconds / 2),
                                            moved_bytes / std::max(seconds, to_seconds(kMaxHeartbeatAge) / 2));
   for (auto& [reporter, probe] : machine.probes) {
@@ -254,6 +262,7 @@ void SlownessDetector::evaluate_machines() {
     if (now - machine.heartbeat_time > kMaxHeartbeatAge) {
       machine.peak_bytes_per_second /= 2;
       machine.report_gap_time = now;
+      machine.saturated_count = 0;
     }
     if (machine.probes.size() < kMinReporterCount) continue;
     probe_seconds[id] = compute_median(machine.probes, [](const auto& probe) { return probe.second.seconds; });
@@ -269,13 +278,23 @@ void SlownessDetector::evaluate_machines() {
       .capacity = compute_median(probe_seconds, get_capacity),
       .busy_bytes_per_second = compute_quantile(std::move(rates), 0.75)};
   median_capacity_ = reference.capacity;
+  std::map<MachineId, std::string> slow_senders = find_slow_senders(slow_count);
   for (const auto& entry : probe_seconds) {
     MachineState& machine = machines_.at(entry.first);
     const stored::Machine& record = registry_.get_machines().at(entry.first).record;
     if (record.is_silent() && !machine.period.is_active()) continue;
     std::string cause = find_cause(machine, reference);
+    if (!machine.period.is_active()) machine.saturated_bytes_per_second.reset();
+    if (cause.empty() && slow_senders.contains(entry.first)) {
+      cause = std::move(slow_senders.at(entry.first));
+      machine.saturated_bytes_per_second = machine.sent_bytes_per_second;
+    }
     if (cause.empty()) {
-      machine.period.end_if_due(now, kRecoveredFactor * get_capacity(entry) >= reference.capacity);
+      // Probes do not show a factor as small as that of a slow sender.
+      const bool would_delay_repair =
+          machine.saturated_bytes_per_second.value_or(HUGE_VAL) < reference.busy_bytes_per_second;
+      machine.period.end_if_due(now,
+                                !would_delay_repair && kRecoveredFactor * get_capacity(entry) >= reference.capacity);
       continue;
     }
     if (!machine.period.is_active()) {
@@ -286,6 +305,31 @@ void SlownessDetector::evaluate_machines() {
     machine.period.record_evidence(now, std::move(cause));
   }
   adjust_probe_size(reference.probe_seconds);
+}
+
+std::map<MachineId, std::string> SlownessDetector::find_slow_senders(size_t slow_count) const {
+  std::vector<std::pair<double, MachineId>> senders;
+  for (const MachineId id : members_) {
+    const MachineState& machine = machines_.at(id);
+    if (machine.saturated_count < kMinSaturatedCount || machine.period.is_active()) continue;
+    senders.emplace_back(machine.sent_bytes_per_second, id);
+  }
+  if (senders.empty()) return {};
+  const double usual_rate =
+      compute_median(members_, [this](MachineId id) { return machines_.at(id).repair_bytes_per_second; });
+  if (usual_rate < kMinProbeBytes) return {};
+  std::ranges::sort(senders);
+  std::vector<double> rate_fractions;
+  for (const auto& [rate, id] : senders) rate_fractions.push_back(rate / usual_rate);
+  senders.resize(count_senders_to_avoid(rate_fractions, slow_count, members_.size()));
+  std::map<MachineId, std::string> causes;
+  for (const auto& [rate, id] : senders) {
+    causes[id] = fmt::format(
+        "repair waits for it, and it sends {:.1f} MB/s where others send {:.1f}: check its network link and its "
+        "processor load",
+        rate / 1e6, usual_rate / 1e6);
+  }
+  return causes;
 }
 
 // While a probe was under way, the link moved the probe and all other traffic.

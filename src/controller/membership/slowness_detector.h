@@ -70,6 +70,10 @@ class SlownessDetector {
     TimePoint heartbeat_time;
     TimePoint report_gap_time;           // When a heartbeat was last overdue. The rates lack the traffic of a lost one.
     double repair_bytes_per_second = 0;  // Received. The link moves at least this.
+    double sent_bytes_per_second = 0;    // Of large payloads, averaged in the same way.
+    uint32_t saturated_count = 0;        // Consecutive heartbeats with a queue for the outgoing link.
+    // While it is avoided as a slow sender, the rate of its saturated link.
+    std::optional<double> saturated_bytes_per_second;
     // The link moves at most this in either direction. It also counts the devices, which can be ahead of the link.
     double peak_bytes_per_second = 0;
     double scheduling_delay_seconds = 0;
@@ -113,6 +117,8 @@ class SlownessDetector {
 
   void compare_recent_probes();
   void evaluate_machines();
+  // Returns the causes of the machines that a rebuild should read around.
+  std::map<MachineId, std::string> find_slow_senders(size_t slow_count) const;
   double estimate_capacity(const ProbeSample& probe) const;
   // Returns an empty string if there is no evidence.
   std::string find_cause(MachineState& machine, const LinkReference& reference) const;
