@@ -1,5 +1,5 @@
-// An in-memory device that stores only the non-zero part of each sector. The model writes zeros, so a sector holds one
-// checksum, and a fill of 48 GB fits in under 1 GB.
+// An in-memory device that stores only the non-zero part of each sector. Unwritten space and padding take no
+// memory. Chunks are encrypted, so the model needs 12 bytes of memory for each lost byte.
 #pragma once
 
 #include <algorithm>
