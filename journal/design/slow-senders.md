@@ -28,8 +28,8 @@ source and replaced as a target, so only the evidence and the threshold were mis
 ## The rule
 
 A heartbeat says whether more large payloads wait for the node's outgoing link than its window holds, while that window is in use. After 4 such heartbeats in a row, the
-machine's rate is its capacity, and the median of what the machines receive is what it should send. The leader sorts the saturated machines by rate, and avoids as many as
-minimize the formula above divided by the rate of the slowest that remains, if that is 1.25 times as fast as waiting. The busiest sender of a healthy rebuild is saturated too,
+machine's rate is its capacity, and the median of what the machines receive is what it should send. The leader sorts the saturated machines by rate, and avoids further
+ones as long as that makes the rebuild 1.25 times as fast, by the formula above and the rate of the slowest that remains. The plain optimum also avoided a machine at 90% for a gain of 3%. The busiest sender of a healthy rebuild is saturated too,
 but at the full rate. Forty machines with slower links are not avoided, since that would cost more than waiting.
 
 ## Measured

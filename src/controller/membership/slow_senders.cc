@@ -30,9 +30,9 @@ size_t count_senders_to_avoid(std::span<const double> rate_fractions, size_t avo
   };
   size_t best_count = 0;
   for (size_t count = 1; count <= rate_fractions.size(); ++count) {
-    if (estimate_speed(count) > estimate_speed(best_count)) best_count = count;
+    if (estimate_speed(count) > kMinSpeedup * estimate_speed(best_count)) best_count = count;
   }
-  return estimate_speed(best_count) > kMinSpeedup * estimate_speed(0) ? best_count : 0;
+  return best_count;
 }
 
 }  // namespace strew

@@ -320,6 +320,7 @@ std::map<MachineId, std::string> SlownessDetector::find_slow_senders(size_t slow
   if (usual_rate < kMinProbeBytes) return {};
   std::ranges::sort(senders);
   std::vector<double> rate_fractions;
+  rate_fractions.reserve(senders.size());
   for (const auto& [rate, id] : senders) rate_fractions.push_back(rate / usual_rate);
   senders.resize(count_senders_to_avoid(rate_fractions, slow_count, members_.size()));
   std::map<MachineId, std::string> causes;
