@@ -27,8 +27,8 @@ source and replaced as a target, so only the evidence and the threshold were mis
 
 ## The rule
 
-A heartbeat says whether more large payloads wait for the node's outgoing link than its window holds, while that window is in use. After 4 such heartbeats in a row, the
-machine's rate is its capacity, and the median of what the machines receive is what it should send. The leader sorts the saturated machines by rate, and avoids further
+A heartbeat says whether more large payloads wait for the node's outgoing link than its window holds, while that window is in use. After 6 such heartbeats in a row, the
+machine's rate is its capacity, and the median machine's rate is what it should send. The leader sorts the saturated machines by rate, and avoids further
 ones as long as that makes the rebuild 1.25 times as fast, by the formula above and the rate of the slowest that remains. The plain optimum also avoided a machine at 90% for a gain of 3%. The busiest sender of a healthy rebuild is saturated too,
 but at the full rate. Forty machines with slower links are not avoided, since that would cost more than waiting.
 
@@ -46,6 +46,9 @@ Its limit is 14.2 s. One run each, before encryption and machine sets.
 
 One slow machine now costs 1.21 times the healthy rebuild, which is the formula's figure, instead of 1.46. The first version released a machine after 2 s, because probes prove a machine
 fast at half of the others' capacity. It now stays avoided while the others receive more than it could send, or for a minute.
+
+An independent reading then found two ways to name a healthy machine, so the table's rule differs from the final one in both. It waited for 4 heartbeats, after which the moving average
+of a machine that had been idle shows only 70%. And it compared large replies that were sent with all that were received. The final rule names a machine 1 s later, and was not measured again.
 
 The first attempt to measure showed no effect at all: with 4 disks per machine, the disks were the limit. A simulation test failed for a similar reason. Its chunks of 512 KiB have
 replies of 16 KiB, which bypass the link's scheduler, so no link was ever saturated. **A rebuild of short chunks therefore has only the older evidence.** The tests use scripted heartbeats.

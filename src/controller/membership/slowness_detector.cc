@@ -39,8 +39,9 @@ constexpr Duration kDeviceReferenceLifetime = 2s;
 constexpr Duration kMaxHeartbeatAge = 1s;
 // Per heartbeat. The queue of such a device explains a late read, even if its machine's link is idle.
 constexpr Duration kMinBusyDeviceTime = 250ms;
-// Of consecutive heartbeats. The moving average of a machine's rate then shows its capacity.
-constexpr uint32_t kMinSaturatedCount = 4;
+// Of consecutive heartbeats. The moving average of a machine's rate then shows 87% of its capacity, even if it
+// was idle before.
+constexpr uint32_t kMinSaturatedCount = 6;
 constexpr Duration kMinHoldTime = 2s;
 constexpr Duration kMaxHoldTime = 64s;
 constexpr Duration kUnprovenHoldTime = 60s;
@@ -315,9 +316,11 @@ std::map<MachineId, std::string> SlownessDetector::find_slow_senders(size_t slow
     senders.emplace_back(machine.sent_bytes_per_second, id);
   }
   if (senders.empty()) return {};
-  const double usual_rate =
-      compute_median(members_, [this](MachineId id) { return machines_.at(id).repair_bytes_per_second; });
-  if (usual_rate < kMinProbeBytes) return {};
+  const auto compute_median_rate = [this](double MachineState::* rate) {
+    return compute_median(members_, [&](MachineId id) { return machines_.at(id).*rate; });
+  };
+  const double usual_rate = compute_median_rate(&MachineState::sent_bytes_per_second);
+  if (std::min(usual_rate, compute_median_rate(&MachineState::repair_bytes_per_second)) < kMinProbeBytes) return {};
   std::ranges::sort(senders);
   std::vector<double> rate_fractions;
   rate_fractions.reserve(senders.size());

@@ -63,7 +63,7 @@ class SlowSenderDetectionTest : public ControllerTest {
 
 TEST_F(SlowSenderDetectionTest, SaturatedMachineAtHalfTheRateIsAvoidedUntilTheRebuildEnds) {
   set_traffic(nodes[5], kUsualBytes / 2, true);
-  simulator.run_for(3s);
+  simulator.run_for(4s);
   EXPECT_THAT(get_problems(), testing::ContainsRegex("machine n5 is slow.*where others send"));
 
   set_traffic(nodes[5], 0, false);
@@ -81,6 +81,12 @@ TEST_F(SlowSenderDetectionTest, MachineWithLessWorkOrABriefQueueIsNotSlow) {
     set_traffic(nodes[5], kUsualBytes / 4, round % 2 == 0);
     simulator.run_for(1200ms);
   }
+  EXPECT_EQ(count_events("machine_slow"), 0);
+}
+
+TEST_F(SlowSenderDetectionTest, RepliesThatBypassTheSchedulerMakeNoSenderSlow) {
+  for (ScriptedNode& node : nodes) node.heartbeat.mutable_transfers()->set_paced_sent_bytes(kUsualBytes / 3);
+  simulator.run_for(10s);
   EXPECT_EQ(count_events("machine_slow"), 0);
 }
 
