@@ -55,7 +55,7 @@ nothing, and a limit of 256 KiB doubled the bytes at peak. With one node paused,
 | 128 KiB | 9.38 | 10.96 |
 
 With renewals to all 12 members and no 3+9, as in f58c9f2, the sum is 17.1. **The target of 11 is missed by 3%.** A limit of 128 KiB would meet it, but it adds 320 KiB to each such write,
-which is 12 KB per request on average, to save 0.35 messages. The test asserts 11.5.
+which is 12 KB per request on average, to save 0.35 messages. [Fewer probes](sparse-request-cost.md) have since met it.
 
 ## The takeover
 

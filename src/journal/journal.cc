@@ -223,7 +223,10 @@ size_t Journal::send_missing_slices(const std::shared_ptr<Batch>& batch) {
   const size_t attempt_index = std::ranges::find(batch->attempts, lane, &Attempt::lane) - batch->attempts.begin();
   if (attempt_index == batch->attempts.size()) {
     batch->attempts.push_back({.lane = lane});
-    if (batch->size_bytes <= kMaxConfirmingBatchBytes) batch->attempts.back().round = read_barrier_.start_round();
+    if (batch->size_bytes <= kMaxConfirmingBatchBytes) {
+      batch->attempts.back().round = read_barrier_.start_round();
+      batch->attempts.back().probe = prober_.take_due_probe();
+    }
   }
   lane->end_sequence = std::max(lane->end_sequence, batch->sequence + 1);
   const Attempt& attempt = batch->attempts[attempt_index];
@@ -246,6 +249,8 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   *request.mutable_target() = member.target;
   request.set_sequence(batch->sequence);
   request.set_truncation(lanes_.get_truncation());
+  if (const auto& probe = batch->attempts[attempt_index].probe)
+    *request.mutable_renewal() = prober_.make_renewal(*probe, index);
   // The whole batch stays in memory while any slice is outstanding.
   member.outstanding_bytes += batch->size_bytes;
   batch->attempts[attempt_index].outstanding.set(index);
@@ -255,6 +260,9 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   Attempt& attempt = batch->attempts[attempt_index];
   attempt.outstanding.reset(index);
   if (reply) {
+    if (attempt.probe != nullptr && reply->body.has_renewal()) {
+      prober_.record_acceptance(*attempt.probe, index, request.renewal(), reply->body.renewal());
+    }
     record_durable_slice(*batch, attempt, index, reply->body.machine());
   } else {
     lanes_.report_failure(lane, index, reply.error().code);

@@ -61,7 +61,8 @@ class Journal {
  private:
   struct Attempt {
     std::shared_ptr<Lane> lane;
-    std::optional<uint64_t> round;  // Of the read barrier.
+    std::optional<uint64_t> round;             // Of the read barrier.
+    std::shared_ptr<LaneProber::Probe> probe;  // The appends may carry its renewals.
     FragmentSet outstanding;
     DurableSlices durable;
   };

@@ -60,7 +60,9 @@ struct Lane {
 
   LaneId id{};
   std::array<Member, kFragmentCount> members;
-  uint64_t end_sequence = 0;  // Above every batch that was sent on the lane.
+  uint64_t end_sequence = 0;       // Above every batch that was sent on the lane.
+  uint64_t probed_truncation = 0;  // All members have been told of it.
+  bool is_probe_skipped = false;   // In the current interval.
   bool exceeds_rack_limit = false;
 };
 

@@ -7,28 +7,84 @@ namespace strew {
 namespace {
 
 constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kOfferPeriod = 50ms;  // The end of each interval.
+constexpr uint64_t kIntervalsPerIdleProbe = 10;
 
 }  // namespace
 
-Task<> LaneProber::run() {
-  TaskScope renewals(services_.runtime);
-  while (true) {
-    for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) renewals.spawn(probe_lane(lane));
-    const bool is_urgent = !lanes_.has_unexpired_lease() || !lanes_.get_active()->has_write_quorum();
-    co_await sleep_for(is_urgent ? kUrgentRenewalInterval : kRenewalInterval);
+// A member must have answered twice since its disk was opened, because it learns from that which batches it has seen.
+bool LaneProber::is_healthy(const Lane& lane) const {
+  return lanes_.count_healthy(lane) == kFragmentCount &&
+         std::ranges::all_of(lane.members, [](const Lane::Member& member) {
+           return member.is_reachable && member.lease_start && member.lease_start->open_id == member.open_id;
+         });
+}
+
+bool LaneProber::is_idle(const Lane& lane) const {
+  return &lane != lanes_.get_active().get() && lane.end_sequence <= lane.probed_truncation &&
+         std::ranges::all_of(lanes_.get_all(), [&](const std::shared_ptr<Lane>& other) { return is_healthy(*other); });
+}
+
+void LaneProber::copy_failure_to_skipped_lanes(const wire::DiskInfo& failed_disk, ErrorCode code) {
+  const bool is_machine_failure = code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
+  for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) {
+    for (Lane::Member& member : lane->members) {
+      const wire::DiskInfo* disk = member.find_disk(services_.view);
+      if (!lane->is_probe_skipped || disk == nullptr) continue;
+      if (disk->id() != failed_disk.id() && !(is_machine_failure && disk->machine() == failed_disk.machine())) continue;
+      member.is_reachable = false;
+      member.unhealthy_until = services_.runtime.now() + kUnhealthyPeriod;
+    }
   }
 }
 
+Task<> LaneProber::run() {
+  TaskScope renewals(services_.runtime);
+  for (uint64_t interval_index = 0;; ++interval_index) {
+    const std::shared_ptr<Probe> carried = std::exchange(carried_probe_, nullptr);
+    for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) {
+      lane->is_probe_skipped = interval_index % kIntervalsPerIdleProbe != 0 && is_idle(*lane);
+      if (carried != nullptr && carried->lane == lane && carried->accepted.all()) {
+        services_.runtime.count_event("journal.probe_carried");
+      } else if (!lane->is_probe_skipped) {
+        renewals.spawn(probe_lane(lane));
+      }
+    }
+    if (!lanes_.has_unexpired_lease() || !lanes_.get_active()->has_write_quorum()) {
+      co_await sleep_for(kUrgentRenewalInterval);
+      continue;
+    }
+    co_await sleep_for(kRenewalInterval - kOfferPeriod);
+    is_probe_offered_ = true;
+    co_await sleep_for(kOfferPeriod);
+    is_probe_offered_ = false;
+  }
+}
+
+LaneProber::Probe LaneProber::start_probe(std::shared_ptr<Lane> lane) const {
+  Probe probe{std::move(lane), services_.runtime.now(), lanes_.get_truncation()};
+  std::ranges::transform(probe.lane->members, probe.member_start_times.begin(), &Lane::Member::latest_time);
+  return probe;
+}
+
+std::shared_ptr<LaneProber::Probe> LaneProber::take_due_probe() {
+  if (!std::exchange(is_probe_offered_, false)) return nullptr;
+  return carried_probe_ = std::make_shared<Probe>(start_probe(lanes_.get_active()));
+}
+
+wire::RenewLeaseRequest LaneProber::make_renewal(const Probe& probe, size_t index) const {
+  const Lane::Member& member = probe.lane->members[index];
+  wire::RenewLeaseRequest request;
+  *request.mutable_target() = member.target;
+  request.set_truncation(lanes_.get_truncation());
+  request.set_open_id(member.open_id);
+  request.set_unsent_sequence(probe.lane->end_sequence);
+  return request;
+}
+
 Task<> LaneProber::probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstanding_count) {
-  const TimePoint start_time = services_.runtime.now();
+  Probe probe = start_probe(lane);
   const uint64_t round = barrier_.start_round();
-  size_t success_count = 0;
-  std::array<std::optional<MemberTime>, kFragmentCount> start_times;
-  std::ranges::transform(lane->members, start_times.begin(), &Lane::Member::latest_time);
-  const auto extend_lease = [&] {
-    lanes_.extend_lease(start_time);
-    for (size_t index = 0; index < kFragmentCount; ++index) lane->members[index].lease_start = start_times[index];
-  };
   TaskScope calls(services_.runtime);
   for (size_t index = 0; index < kFragmentCount; ++index) {
     if (lane->members[index].outstanding_renewal_count >= max_outstanding_count) continue;
@@ -36,39 +92,48 @@ Task<> LaneProber::probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstandi
       Lane::Member& member = lane->members[index];
       const wire::DiskInfo* disk = member.find_disk(services_.view);
       if (disk == nullptr) co_return;
-      wire::RenewLeaseRequest request;
-      *request.mutable_target() = member.target;
-      request.set_truncation(lanes_.get_truncation());
-      request.set_open_id(member.open_id);
-      request.set_unsent_sequence(lane->end_sequence);
+      const wire::RenewLeaseRequest request = make_renewal(probe, index);
       ++member.outstanding_renewal_count;
       const auto reply =
           co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
       --member.outstanding_renewal_count;
-      if (start_time >= member.probe_time) {
-        member.probe_time = start_time;
-        record_probe(*lane, index, request, reply);
+      if (reply) {
+        record_acceptance(probe, index, request, reply->body);
+        co_return barrier_.record_acceptances(round, probe.accepted.count());
       }
-      if (!reply) co_return lanes_.report_failure(*lane, index, reply.error().code);
-      if (++success_count == kLeaseQuorum) extend_lease();
-      barrier_.record_acceptances(round, success_count);
+      if (probe.start_time >= member.probe_time) {
+        member.probe_time = probe.start_time;
+        member.is_reachable = false;
+      }
+      if (disk = member.find_disk(services_.view); disk != nullptr)
+        copy_failure_to_skipped_lanes(*disk, reply.error().code);
+      lanes_.report_failure(*lane, index, reply.error().code);
     });
   }
   co_await calls.join();
-  if (success_count >= kWriteQuorum) lanes_.record_write_quorum();
 }
 
-void LaneProber::record_probe(Lane& lane, size_t index, const wire::RenewLeaseRequest& request,
-                              const Result<Message<wire::RenewLeaseResponse>>& reply) {
+void LaneProber::record_acceptance(Probe& probe, size_t index, const wire::RenewLeaseRequest& request,
+                                   const wire::RenewLeaseResponse& reply) {
+  Lane& lane = *probe.lane;
+  probe.accepted.set(index);
+  if (probe.accepted.count() == kLeaseQuorum) {
+    lanes_.extend_lease(probe.start_time);
+    for (size_t other = 0; other < kFragmentCount; ++other)
+      lane.members[other].lease_start = probe.member_start_times[other];
+  }
+  if (probe.accepted.count() == kWriteQuorum) lanes_.record_write_quorum();
+  if (probe.accepted.all()) lane.probed_truncation = std::max(lane.probed_truncation, probe.truncation);
   Lane::Member& member = lane.members[index];
-  member.is_reachable = reply.has_value();
-  if (!reply) return;
-  member.latest_time.emplace(reply->body);
-  member.is_damaged = reply->body.is_damaged();
-  if (member.open_id == reply->body.open_id()) return;
+  if (probe.start_time < member.probe_time) return;
+  member.probe_time = probe.start_time;
+  member.is_reachable = true;
+  member.latest_time.emplace(reply);
+  member.is_damaged = reply.is_damaged();
+  if (member.open_id == reply.open_id()) return;
   // A first reply says nothing about the batches that were sent before its request.
   lanes_.record_reopening(member, member.open_id == 0 ? request.unsent_sequence() : lane.end_sequence);
-  member.open_id = reply->body.open_id();
+  member.open_id = reply.open_id();
 }
 
 }  // namespace strew

@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kEvacuationLaneCount = 6;
 // As for a range, no grace period applies from this many unavailable members on.
 constexpr size_t kUrgentUnavailableCount = 3;
-constexpr Duration kUnhealthyPeriod = 1s;
 
 // So many unreachable machines indicate a network or power fault, for which nothing is repaired.
 bool is_mass_outage(const ClusterView& view) {

@@ -19,6 +19,7 @@
 namespace strew {
 
 inline constexpr size_t kPreferredLaneCount = 3;
+inline constexpr Duration kUnhealthyPeriod = 1s;  // After a failed request.
 
 class LaneSet {
  public:

@@ -250,8 +250,13 @@ Result<Disk*> DiskService::check_lane_member(const wire::LaneTarget& target) con
 Task<Result<Message<wire::AppendSliceResponse>>> DiskService::append_slice(Message<wire::AppendSliceRequest> request) {
   CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_lane_member(request.body.target()));
   disk->get_scheduler().record_journal_append();
-  CO_RETURN_IF_ERROR(co_await disk->get_lanes().append(request.body, flatten(request.payload)));
   Message<wire::AppendSliceResponse> response;
+  if (request.body.has_renewal()) {
+    *request.body.mutable_renewal()->mutable_target() = request.body.target();
+    if (auto renewal = disk->get_lanes().renew_lease(request.body.renewal()))
+      *response.body.mutable_renewal() = *renewal;
+  }
+  CO_RETURN_IF_ERROR(co_await disk->get_lanes().append(request.body, flatten(request.payload)));
   response.body.set_machine(std::to_underlying(disk->get_machine()));
   co_return response;
 }

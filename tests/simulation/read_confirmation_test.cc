@@ -71,6 +71,29 @@ TEST_F(ReadConfirmationTest, ReadSendsFiveRenewals) {
   EXPECT_EQ(count_min_renewals([&] { EXPECT_EQ(read_at_owner(), 'a'); }), 5);
 }
 
+TEST_F(ReadConfirmationTest, IdleLanesAreProbedRarelyUntilAMemberOfTheActiveLaneFails) {
+  crash_gateway(1);
+  const auto count_renewals_per_second = [&] {
+    simulator.run_for(5s);
+    const uint64_t initial_count = get_renewal_count();
+    simulator.run_for(10s);
+    return (get_renewal_count() - initial_count) / 10;
+  };
+  EXPECT_THAT(count_renewals_per_second(), testing::AllOf(testing::Ge(27), testing::Le(30)));
+  crash_nodes({0});
+  EXPECT_GE(count_renewals_per_second(), 3 * 11 * 2);
+}
+
+TEST_F(ReadConfirmationTest, AppendsThatCarryTheProbesKeepTheLease) {
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_TRUE(owner.run(session->write(kBlockBytes, make_block('b'))));
+    simulator.run_for(10ms);
+  }
+  EXPECT_GE(owner.get_event_count("journal.probe_carried"), 9);
+  EXPECT_EQ(read_at_owner(), 'a');
+  EXPECT_EQ(owner.get_event_count("journal.renewal_outside_lease"), 0);
+}
+
 TEST_F(ReadConfirmationTest, ReadThatArrivesWithAWriteSendsNoRenewal) {
   const auto write_and_read = [&]() -> Task<> {
     TaskScope write(owner);

@@ -56,7 +56,7 @@ TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
   const double appends = divide_by_requests(monitor.get_request_count(kAppendSlice.number) - initial_append_count);
   const double renewals = divide_by_requests(monitor.get_request_count(kRenewLease.number) - initial_renewal_count);
   fmt::print("appends_per_request={:.2f} renewals_per_request={:.2f}\n", appends, renewals);
-  EXPECT_LT(appends + renewals, 11.5);
+  EXPECT_LT(appends + renewals, 11);
 }
 
 }  // namespace
