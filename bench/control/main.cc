@@ -93,7 +93,7 @@ Task<> run_role(LinuxRuntime& runtime, const json& options) {
   if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, options));
   const Fleet fleet{
       runtime,
-      {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).front(), Encryption::kAlways},
+      {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).active, Encryption::kAlways},
       options.at("controller_addresses"),
       options.at("machines"),
       options.at("state_directory")};

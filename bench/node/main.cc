@@ -52,7 +52,7 @@ class NodeDriver {
       : options_(options),
         context_{
             runtime,
-            {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).front(), Encryption::kNever},
+            {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).active, Encryption::kNever},
             options.at("node_address"),
             options.at("code") == "clay" ? Code::kClay : Code::kReedSolomon} {}
 

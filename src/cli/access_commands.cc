@@ -106,7 +106,8 @@ Result<> write_volume_credentials(const Config& config, const AccessOptions& opt
   if (!credential) return make_error(ErrorCode::kUnavailable, "the controller's reply has no valid username");
   const std::string username = credential->get_username();
   ASSIGN_OR_RETURN(TlsCredentials certificate,
-                   derive_client_authority(config).issue_credentials({.common_name = username, .is_client = true}));
+                   derive_client_authority(credential->choose_cluster_key(config.cluster_key.get_keys()))
+                       .issue_credentials({.common_name = username, .is_client = true}));
   ASSIGN_OR_RETURN(certificate.ca_pem, load_server_authorities(config));
   RETURN_IF_ERROR(write_certificate_files(directory, "client", certificate));
   RETURN_IF_ERROR(
@@ -136,7 +137,9 @@ Result<Json> create_etcd_certificate(const Config& config, const std::string& ou
     ASSIGN_OR_RETURN(const Address address, parse_http_endpoint(url));
     request.hosts.push_back(address.host);
   }
-  ASSIGN_OR_RETURN(const TlsCredentials credentials, derive_etcd_authority(config).issue_credentials(request));
+  ASSIGN_OR_RETURN(TlsCredentials credentials,
+                   derive_etcd_authority(config.cluster_key.get_keys().active).issue_credentials(request));
+  credentials.ca_pem = join_authorities(config, derive_etcd_authority);
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(output_directory));
   RETURN_IF_ERROR(write_certificate_files(directory, "server", credentials));
   return Json{{"directory", directory}, {"hosts", request.hosts}};

@@ -41,11 +41,12 @@ Result<Json> parse_response(const HttpRequest& request, const HttpResponse& resp
 
 ApiClient::ApiClient(const Config& config, Duration timeout)
     : addresses_(config.api_addresses),
-      token_(config.api_token.empty() ? derive_api_token(config.cluster_key) : config.api_token),
+      token_(config.api_token.empty() ? derive_api_token(config.cluster_key.get_keys().active) : config.api_token),
       timeout_(timeout),
       is_encrypted_(is_api_encrypted(config)),
       ca_pem_(is_encrypted_ ? load_server_authorities(config) : ""),
-      http_({.ca_pem = ca_pem_.value_or("")}) {}
+      http_({.ca_pem = ca_pem_.value_or("")}),
+      access_status_(config.api_token.empty() ? config.key_status : Result<>()) {}
 
 Result<Json> ApiClient::call(const std::string& method, const std::string& path, const Json& body) {
   const HttpRequest request{
@@ -79,6 +80,7 @@ Result<Json> ApiClient::call_for_volume(const std::string& method, std::string_v
 
 Result<std::string> ApiClient::find_address() {
   if (addresses_.empty()) return make_error(ErrorCode::kInvalidArgument, "cluster.api_addresses is not set");
+  RETURN_IF_ERROR(access_status_);
   RETURN_IF_ERROR(ca_pem_);
   std::string causes;
   for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {

@@ -44,6 +44,7 @@ class ApiClient {
   Result<std::string> ca_pem_;
   size_t address_index_ = 0;
   HttpClient http_;
+  Result<> access_status_;
 };
 
 }  // namespace strew

@@ -101,9 +101,12 @@ bool serve_dashboard(const httplib::Request& request, httplib::Response& respons
 // Protobuf string fields must be valid UTF-8.
 bool is_utf8(const std::string& text) { return Json::parse(serialize_json(text), nullptr, false) == text; }
 
-bool has_authorization(const httplib::Request& request, const std::string& expected) {
+bool has_derived_token(const httplib::Request& request, const KeySet& keys, decltype(derive_api_token) derive_token) {
   const std::string actual = request.get_header_value("Authorization");
-  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+  return std::ranges::any_of(keys.list_keys(), [&](const Secret& key) {
+    const std::string expected = fmt::format("{}{}", kBearerPrefix, derive_token(key));
+    return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+  });
 }
 
 std::optional<std::string> hash_named_token(const httplib::Request& request) {
@@ -153,12 +156,7 @@ Task<bool> probe_peer(std::shared_ptr<Mailbox> mailbox, std::shared_ptr<HttpPeer
 class ApiServer::State : public std::enable_shared_from_this<State> {
  public:
   State(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses)
-      : runtime_(runtime),
-        authorization_("Bearer " + derive_api_token(key)),
-        read_only_authorization_("Bearer " + derive_read_only_api_token(key)),
-        rpc_(runtime, key),
-        controller_(rpc_, controller_addresses),
-        scope_(runtime) {}
+      : runtime_(runtime), rpc_(runtime, key), controller_(rpc_, controller_addresses), scope_(runtime) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -168,12 +166,17 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
     if (parsed.is_unix())
       return make_error(ErrorCode::kInvalidArgument, "the API address {} is not HOST:PORT", address);
-    std::optional<TlsContext> tls_context;
     if (credentials) {
-      ASSIGN_OR_RETURN(tls_context, TlsContext::create_https_server(*credentials));
+      ASSIGN_OR_RETURN(tls_context_, TlsContext::create_https_server(*credentials));
     }
     configure_server();
-    return listener_.listen(address, tls_context, *server_, runtime_.get_logger().name());
+    return listener_.listen(address, tls_context_, *server_, runtime_.get_logger().name());
+  }
+
+  Result<> set_credentials(const TlsCredentials& credentials) {
+    ASSIGN_OR_RETURN(const TlsContext context, TlsContext::create_https_server(credentials));
+    if (tls_context_) tls_context_->replace_with(context);
+    return {};
   }
 
  private:
@@ -199,8 +202,9 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
 
   // The library applies its size limit neither to chunked nor to decompressed bodies, so both are refused.
   bool admit_request(const httplib::Request& request, httplib::Response& response) const {
-    const bool is_read_only = has_authorization(request, read_only_authorization_);
-    if (!is_read_only && !has_authorization(request, authorization_) && !hash_named_token(request)) {
+    const KeySet keys = rpc_.get_cluster_key().get_keys();
+    const bool is_read_only = has_derived_token(request, keys, derive_read_only_api_token);
+    if (!is_read_only && !has_derived_token(request, keys, derive_api_token) && !hash_named_token(request)) {
       set_error(response, kUnauthorized, "the bearer token is missing or does not match this cluster's key");
     } else if (is_read_only && request.method != "GET") {
       set_error(response, kForbidden, "the bearer token is read-only, and allows only GET requests");
@@ -321,8 +325,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   }
 
   LinuxRuntime& runtime_;
-  const std::string authorization_;
-  const std::string read_only_authorization_;
+  std::optional<TlsContext> tls_context_;
   RpcClient rpc_;
   ControllerClient controller_;
   std::atomic<bool> is_stopping_ = false;
@@ -337,6 +340,8 @@ ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::ve
     : state_(std::make_shared<State>(runtime, key, controller_addresses)) {}
 
 ApiServer::~ApiServer() = default;
+
+Result<> ApiServer::set_credentials(const TlsCredentials& credentials) { return state_->set_credentials(credentials); }
 
 Result<> ApiServer::listen(const std::string& address, const std::optional<TlsCredentials>& credentials) {
   return state_->listen(address, credentials);

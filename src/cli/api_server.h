@@ -23,6 +23,8 @@ class ApiServer {
 
   // Called at most once. With credentials, it serves only HTTPS.
   Result<> listen(const std::string& address, const std::optional<TlsCredentials>& credentials = {});
+  // For the later connections, if it listens with TLS.
+  Result<> set_credentials(const TlsCredentials& credentials);
 
  private:
   class State;

@@ -24,9 +24,16 @@ Result<> read_certificate_files(const Config& config, const CertificateFiles& fi
 
 }  // namespace
 
-CertificateAuthority derive_client_authority(const Config& config) { return {config.cluster_key.bytes, "Strew CA"}; }
+CertificateAuthority derive_client_authority(const Secret& cluster_key) { return {cluster_key, "Strew CA"}; }
 
-CertificateAuthority derive_etcd_authority(const Config& config) { return {config.cluster_key.bytes, "Strew etcd CA"}; }
+CertificateAuthority derive_etcd_authority(const Secret& cluster_key) { return {cluster_key, "Strew etcd CA"}; }
+
+std::string join_authorities(const Config& config, AuthorityDerivation derive_authority) {
+  std::string pem;
+  for (const Secret& key : config.cluster_key.get_keys().list_keys())
+    pem += derive_authority(key).get_certificate_pem();
+  return pem;
+}
 
 bool is_api_encrypted(const Config& config) {
   if (config.cluster_key.encryption != Encryption::kRemote) return config.cluster_key.encryption == Encryption::kAlways;
@@ -36,7 +43,8 @@ bool is_api_encrypted(const Config& config) {
   });
 }
 
-Result<TlsCredentials> load_server_credentials(const Config& config, const std::vector<std::string>& addresses) {
+Result<TlsCredentials> load_server_credentials(const Config& config, const Secret& issuer_key,
+                                               const std::vector<std::string>& addresses) {
   // These also serve clients of a unix socket or a tunnel.
   std::set<std::string> hosts = {"localhost", "127.0.0.1", "::1"};
   for (const std::string& text : addresses) {
@@ -44,8 +52,9 @@ Result<TlsCredentials> load_server_credentials(const Config& config, const std::
     if (!address.is_unix() && !address.is_wildcard()) hosts.insert(address.host);
   }
   ASSIGN_OR_RETURN(TlsCredentials credentials,
-                   derive_client_authority(config).issue_credentials(
-                       {.common_name = "Strew server", .hosts = {hosts.begin(), hosts.end()}}));
+                   derive_client_authority(issuer_key)
+                       .issue_credentials({.common_name = "Strew server", .hosts = {hosts.begin(), hosts.end()}}));
+  credentials.ca_pem = join_authorities(config, derive_client_authority);
   RETURN_IF_ERROR(read_certificate_files(config, config.server_files, "tls", credentials));
   return credentials;
 }
@@ -55,15 +64,17 @@ Result<std::string> load_server_authorities(const Config& config) {
     return make_error(ErrorCode::kInvalidArgument,
                       "without the cluster key, tls.ca_file must name the output of `strew ca-certificate`");
   }
-  std::string derived_pem = config.key_status ? derive_client_authority(config).get_certificate_pem() : "";
+  std::string derived_pem = config.key_status ? join_authorities(config, derive_client_authority) : "";
   if (config.server_files.ca_file.empty()) return derived_pem;
   ASSIGN_OR_RETURN(const std::string file_pem, read_text_file(config.directory / config.server_files.ca_file));
   return derived_pem + file_pem;
 }
 
 Result<TlsCredentials> load_etcd_client_credentials(const Config& config) {
-  ASSIGN_OR_RETURN(TlsCredentials credentials, derive_etcd_authority(config).issue_credentials(
-                                                   {.common_name = "Strew controller", .is_client = true}));
+  ASSIGN_OR_RETURN(TlsCredentials credentials,
+                   derive_etcd_authority(config.cluster_key.get_keys().get_oldest())
+                       .issue_credentials({.common_name = "Strew controller", .is_client = true}));
+  credentials.ca_pem = join_authorities(config, derive_etcd_authority);
   if (!config.etcd_files.ca_file.empty()) {
     ASSIGN_OR_RETURN(credentials.ca_pem, read_text_file(config.directory / config.etcd_files.ca_file));
   }

@@ -10,15 +10,19 @@
 namespace strew {
 
 // For gateways, the HTTP API and the clients of volumes.
-CertificateAuthority derive_client_authority(const Config& config);
+CertificateAuthority derive_client_authority(const Secret& cluster_key);
 // For etcd's members and for the controllers as its clients.
-CertificateAuthority derive_etcd_authority(const Config& config);
+CertificateAuthority derive_etcd_authority(const Secret& cluster_key);
+using AuthorityDerivation = CertificateAuthority (*)(const Secret& cluster_key);
+// Returns the certificates of the authorities of all keys.
+std::string join_authorities(const Config& config, AuthorityDerivation derive_authority);
 
 // The same for all controllers and commands, so that a command never has to probe with its token.
 bool is_api_encrypted(const Config& config);
 
 // For a gateway or the HTTP API that clients reach at addresses. Its ca_pem verifies the certificates of volumes.
-Result<TlsCredentials> load_server_credentials(const Config& config, const std::vector<std::string>& addresses);
+Result<TlsCredentials> load_server_credentials(const Config& config, const Secret& issuer_key,
+                                               const std::vector<std::string>& addresses);
 // Returns the PEM certificates with which clients verify those servers.
 Result<std::string> load_server_authorities(const Config& config);
 

@@ -10,6 +10,7 @@
 #include "cli/key_file.h"
 #include "cli/quantities.h"
 #include "erasure/geometry.h"
+#include "protocol/key_methods.h"
 #include "runtime/linux/address.h"
 
 namespace strew {
@@ -263,8 +264,9 @@ Result<Config> parse_config(std::string_view text, std::string_view source_name)
 }
 
 Result<> load_cluster_keys(Config& config) {
-  ASSIGN_OR_RETURN(config.cluster_keys, read_key_file(config.directory / config.key_file));
-  config.cluster_key.bytes = config.cluster_keys.front();
+  ASSIGN_OR_RETURN(const KeySet keys, read_key_file(config.directory / config.key_file));
+  config.key_ring = std::make_shared<KeyRing>(keys, get_gateway_key_policy());
+  config.cluster_key.ring = config.key_ring.get();
   return {};
 }
 
@@ -275,7 +277,11 @@ Result<Config> load_config(const Path& path, const std::string& api_token) {
   config.api_token = api_token;
   config.key_status = load_cluster_keys(config);
   if (api_token.empty()) RETURN_IF_ERROR(Result<>(config.key_status));
-  if (!config.key_status) {
+  if (config.cluster_key.get_keys().gateway_key_id != GatewayKeyId{}) {
+    config.key_status =
+        make_error(ErrorCode::kPermissionDenied, "{} is a gateway key, and this needs the cluster key{}",
+                   config.key_file, api_token.empty() ? ", or for most commands a token in STREW_TOKEN" : "");
+  } else if (!config.key_status) {
     config.key_status.error().message.insert(0, "this command needs the cluster key, and not only a token: ");
   }
   return config;

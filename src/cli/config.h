@@ -57,16 +57,17 @@ struct Config {
   CertificateFiles etcd_files;
   LocalSettings local;
 
-  Path directory;                    // Of the config file. Relative paths start there.
-  ClusterKey cluster_key;            // Its bytes are the first of cluster_keys.
-  std::vector<Secret> cluster_keys;  // The lines of key_file.
-  Result<> key_status;               // Why cluster_keys is empty, for a command that has an api_token instead.
+  Path directory;  // Of the config file. Relative paths start there.
+  ClusterKey cluster_key;
+  std::shared_ptr<KeyRing> key_ring;  // That of cluster_key, from key_file. The copies of a config share it.
+  Result<> key_status;                // Why there is no cluster key: a token or a gateway key is used instead.
   std::string api_token;
 };
 
 // source_name is for error messages.
 Result<Config> parse_config(std::string_view text, std::string_view source_name);
-// Reads the config file and its key file. With an api_token, a failure of the latter only sets key_status.
+// Reads the config file and its key file. With an api_token, a failure of the latter only sets key_status, as a
+// gateway key does.
 Result<Config> load_config(const Path& path, const std::string& api_token = "");
 Result<> load_cluster_keys(Config& config);
 // Settings that have their default value appear as comments.

@@ -1,6 +1,7 @@
 #include "cli/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -31,13 +32,17 @@ Result<std::string> read_text_file(const Path& path) {
   return text;
 }
 
-Result<> write_text_file(const Path& path, std::string_view text, Durability durability) {
+Result<> write_text_file(const Path& path, std::string_view text, Durability durability, FileAccess access) {
   std::string temporary_path = path.native() + ".XXXXXX";
   const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) return make_system_error(ErrorCode::kIo, "create", path.native());
   const bool is_synced = durability == Durability::kSynced;
+  struct stat previous{};
+  const bool keeps_access = access == FileAccess::kKept && ::stat(path.c_str(), &previous) == 0;
   errno = ENOSPC;  // The cause of a short write, which does not set errno.
-  if (::write(file.get(), text.data(), text.size()) != std::ssize(text) || (is_synced && ::fsync(file.get()) != 0) ||
+  if ((keeps_access && (::fchown(file.get(), previous.st_uid, previous.st_gid) != 0 ||
+                        ::fchmod(file.get(), previous.st_mode & (S_IRWXU | S_IRWXG)) != 0)) ||
+      ::write(file.get(), text.data(), text.size()) != std::ssize(text) || (is_synced && ::fsync(file.get()) != 0) ||
       ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     const int error_number = errno;
     ::unlink(temporary_path.c_str());

@@ -11,16 +11,18 @@ namespace strew {
 Result<> create_key_file(const Path& path);
 // Both refuse a file to which users outside its owner and group have access.
 Result<std::string> read_private_file(const Path& path);
-// Returns at least one key, the active one first.
-Result<std::vector<Secret>> read_key_file(const Path& path);
-// Opens the file of the data keys, and adds the wrapping keys of cluster_keys.
-Result<std::shared_ptr<DataKeyStore>> open_data_key_file(const Path& path, const std::vector<Secret>& cluster_keys);
+Result<KeySet> read_key_file(const Path& path);
+// An existing file keeps its owner and its mode.
+Result<> write_key_file(const Path& path, const KeySet& keys);
+Secret generate_key();
+// Opens the file of the data keys, and adds the wrapping keys of keys.
+Result<std::shared_ptr<DataKeyStore>> open_data_key_file(const Path& path, const KeySet& keys);
 
 std::string encode_secret(const Secret& secret);
 
 // The token does not reveal the key.
-std::string derive_api_token(const ClusterKey& key);
+std::string derive_api_token(const Secret& cluster_key);
 // It allows only GET requests, and does not reveal the other token.
-std::string derive_read_only_api_token(const ClusterKey& key);
+std::string derive_read_only_api_token(const Secret& cluster_key);
 
 }  // namespace strew

@@ -10,6 +10,7 @@
 #include "cli/attachment_commands.h"
 #include "cli/gateway_commands.h"
 #include "cli/init_command.h"
+#include "cli/key_commands.h"
 #include "cli/key_file.h"
 #include "cli/local/local_commands.h"
 #include "cli/loss_commands.h"
@@ -70,6 +71,7 @@ class CommandLine {
     add_placement_commands();
     add_upgrade_commands();
     add_token_commands();
+    add_key_commands();
     add_inspection_commands();
     add_setup_commands();
     add_role_commands();
@@ -519,6 +521,17 @@ class CommandLine {
     list.add_option("--since", audit_.max_age, "Only the recent ones, such as 24h")->type_name("DURATION");
   }
 
+  void add_key_commands() {
+    CLI::App& key = *add_command(app_, "key", "Rotate the cluster key while the cluster runs").require_subcommand(0, 1);
+    add_command(key, "add", "Step 1: add a new key to the key file", bind_cluster_key(add_cluster_key, format_));
+    add_command(key, "activate", "Step 2: use the new key", bind_cluster_key(activate_cluster_key, key_.force, format_))
+        .add_flag("--force", key_.force, "Also if some processes lack it; they are then cut off");
+    add_command(key, "retire", "Step 3: remove the previous key",
+                bind_cluster_key(retire_cluster_key, key_.force, format_))
+        .add_flag("--force", key_.force, "Also if processes or credentials still need it; they are then refused");
+    add_command(key, "status", "Show which keys the processes have", bind_config(show_key_status, format_));
+  }
+
   void add_inspection_commands() {
     add_command(app_, "status", "Show the health of the cluster", bind_config(show_status, format_));
     add_command(app_, "df", "Show what the space is used for", bind_config(show_space, format_));
@@ -555,13 +568,13 @@ class CommandLine {
                 bind_cluster_key(write_etcd_certificate, access_.directory, format_))
         .add_option("DIR", access_.directory, "Where to write ca-cert.pem, server-cert.pem and server-key.pem")
         ->required();
-    add_command(app_, "api-token", "Print the bearer token of the HTTP API",
-                bind_cluster_key([this](const Config& config) {
-                  const std::string token = is_token_read_only_ ? derive_read_only_api_token(config.cluster_key)
-                                                                : derive_api_token(config.cluster_key);
-                  fmt::print("{}\n", format_ == OutputFormat::kJson ? serialize_json({{"token", token}}) : token);
-                  return Result<>();
-                }))
+    add_command(
+        app_, "api-token", "Print the bearer token of the HTTP API", bind_cluster_key([this](const Config& config) {
+          const Secret key = config.cluster_key.get_keys().active;
+          const std::string token = is_token_read_only_ ? derive_read_only_api_token(key) : derive_api_token(key);
+          fmt::print("{}\n", format_ == OutputFormat::kJson ? serialize_json({{"token", token}}) : token);
+          return Result<>();
+        }))
         .add_flag("--read-only", is_token_read_only_, "The token for monitoring, which can change nothing");
   }
 
@@ -571,6 +584,17 @@ class CommandLine {
     gateway.require_subcommand(0, 1);
     add_command(gateway, "list", "List the gateways", bind_config(list_gateways, format_))
         .preparse_callback(make_listen_optional);
+    CLI::App& key =
+        add_command(gateway, "key", "Write a revocable key file for one gateway, which opens neither the API nor etcd",
+                    bind_cluster_key(write_gateway_key, key_, format_));
+    key.preparse_callback(make_listen_optional);
+    key.add_option("NAME", key_.gateway_name, "The name of the gateway")->transform(make_label_transform())->required();
+    key.add_option("FILE", key_.path, "It takes the place of cluster.key on that machine")->required();
+    add_command(gateway, "revoke", "Refuse a gateway's key from now on", bind_config(revoke_gateway_key, key_, format_))
+        .preparse_callback(make_listen_optional)
+        ->add_option("NAME", key_.gateway_name, "A name from `strew key status`")
+        ->transform(make_label_transform())
+        ->required();
     add_command(gateway, "remove", "Forget a retired gateway", bind_config(remove_gateway, gateway_name_, format_))
         .preparse_callback(make_listen_optional)
         ->add_option("NAME", gateway_name_, "A name from `strew gateway list`")
@@ -583,7 +607,9 @@ class CommandLine {
       return command.add_option(option, field, description)->type_name("ADDRESS");
     };
     const auto add_role = [&](const char* name, const char* description, auto function) -> CLI::App& {
-      CLI::App& command = add_command(app_, name, description, bind_cluster_key(function, role_));
+      CLI::App& command =
+          add_command(app_, name, description,
+                      function == run_gateway ? bind_config(function, role_) : bind_cluster_key(function, role_));
       command.add_option("--name", role_.name, "Unique among the processes of this role [default: the host name]");
       add_address(command, "--listen", role_.listen_address, "HOST:PORT for the cluster's own traffic")->required();
       add_address(command, "--advertise", role_.advertised_address, "Where others connect [default: --listen]");
@@ -661,6 +687,7 @@ class CommandLine {
   VhostOptions vhost_;
   InitOptions init_;
   TokenOptions token_;
+  KeyOptions key_;
   AuditOptions audit_;
   RoleOptions role_;
   std::vector<std::string> completed_words_;

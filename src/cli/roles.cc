@@ -17,6 +17,7 @@
 #include "cli/gateway_threads.h"
 #include "cli/iteration_profile.h"
 #include "cli/key_file.h"
+#include "cli/key_watcher.h"
 #include "cli/node_state.h"
 #include "controller/controller.h"
 #include "erasure/self_test.h"
@@ -72,9 +73,28 @@ Result<Settings> complete_settings(Settings settings, const Config& config, cons
   settings.controller_addresses = config.controller_addresses;
   if (!options.state_directory.empty()) {
     ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.state_directory));
-    ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(directory / "data-keys", config.cluster_keys));
+    ASSIGN_OR_RETURN(settings.data_key_store,
+                     open_data_key_file(directory / "data-keys", config.cluster_key.get_keys()));
   }
   return settings;
+}
+
+Result<> check_cluster_key(const Config& config, std::string_view option_name) {
+  if (config.key_status) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} needs the cluster key, from which the clients' credentials derive, but {} is a gateway key",
+                    option_name, config.key_file);
+}
+
+Result<TlsContext> create_nbd_tls_context(const Config& config, const RoleOptions& options) {
+  RETURN_IF_ERROR(check_cluster_key(config, "--nbd-tls"));
+  // Guests trust only the previous authority until their credentials are replaced.
+  const std::string& address =
+      options.nbd_advertised_address.empty() ? options.nbd_listen_address : options.nbd_advertised_address;
+  ASSIGN_OR_RETURN(const TlsCredentials credentials,
+                   load_server_credentials(config, config.cluster_key.get_keys().get_oldest(),
+                                           {address, options.nbd_listen_address}));
+  return TlsContext::create_server(credentials);
 }
 
 Result<> configure_nbd(GatewaySettings& settings, const Config& config, const RoleOptions& options) {
@@ -90,9 +110,7 @@ Result<> configure_nbd(GatewaySettings& settings, const Config& config, const Ro
       settings.nbd_advertised_address,
       choose_advertised_address(options.nbd_listen_address, options.nbd_advertised_address, "--nbd-advertise"));
   if (!options.requires_nbd_tls) return {};
-  ASSIGN_OR_RETURN(const TlsCredentials credentials,
-                   load_server_credentials(config, {settings.nbd_advertised_address, settings.nbd_listen_address}));
-  ASSIGN_OR_RETURN(settings.nbd.tls_context, TlsContext::create_server(credentials));
+  ASSIGN_OR_RETURN(settings.nbd.tls_context, create_nbd_tls_context(config, options));
   settings.nbd_advertised_address.insert(0, kTlsAddressPrefix);
   return {};
 }
@@ -137,7 +155,7 @@ Result<std::optional<TlsCredentials>> load_api_credentials(const Config& config,
   if (is_api_encrypted(config)) {
     std::vector<std::string> addresses = config.api_addresses;
     addresses.push_back(listen_address);
-    return load_server_credentials(config, addresses);
+    return load_server_credentials(config, config.cluster_key.get_keys().active, addresses);
   }
   if (parsed.is_loopback() || config.cluster_key.encryption == Encryption::kNever) return std::nullopt;
   return make_error(ErrorCode::kInvalidArgument,
@@ -263,6 +281,10 @@ class GatewayProcess {
     if (!threads_.join(index, runtime->get(), &gateway)) return {};
     TaskScope signal_scope(**runtime);
     if (index == 0) signal_scope.spawn(forward_signals(**runtime));
+    if (index == 0) {
+      signal_scope.spawn(watch_key_file(**runtime, config_, threads_.get_settings(0).data_key_store,
+                                        [this] { return reload_certificates(); }));
+    }
     TaskScope vhost_scope(**runtime);
     if (!options_.vhost_directory.empty()) vhost_scope.spawn(threads_.serve_vhost(index, options_.vhost_directory));
     const auto shut_down = [&] {
@@ -273,6 +295,14 @@ class GatewayProcess {
     const auto wait_for_stop = [&]() -> Task<> { co_await states_[index].should_stop.wait(); };
     return (*runtime)->run_until_complete(supervise_role(**runtime, gateway.run(), wait_for_stop(), shut_down,
                                                          /*notifies_systemd=*/index == 0));
+  }
+
+  Result<> reload_certificates() {
+    std::optional<TlsContext> shared_context = threads_.get_settings(0).nbd.tls_context;
+    if (!shared_context) return {};
+    ASSIGN_OR_RETURN(const TlsContext context, create_nbd_tls_context(config_, options_));
+    shared_context->replace_with(context);
+    return {};
   }
 
   Task<> forward_signals(LinuxRuntime& runtime) {
@@ -314,6 +344,8 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();
   is_block_cache_enabled = true;
+  TaskScope key_watch(*runtime);
+  key_watch.spawn(watch_key_file(*runtime, config, settings.data_key_store));
   Node node(*runtime, std::move(settings));
   TaskScope heap_collection(*runtime);
   heap_collection.spawn(collect_worker_heaps(*runtime));
@@ -328,6 +360,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
 }
 
 Result<> run_gateway(const Config& config, const RoleOptions& options) {
+  if (config.key_ring == nullptr) return config.key_status;
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
   if (settings.name.contains('/')) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -343,6 +376,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   settings.has_client_processes = true;
   if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
+  if (!options.nvme_listen_address.empty()) RETURN_IF_ERROR(check_cluster_key(config, "--nvme-listen"));
   RETURN_IF_ERROR(configure_nvme(settings.nvme, options));
   if (!options.vhost_directory.empty()) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));
@@ -361,7 +395,7 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   // Without this file, cluster.key would be the only way to the data key.
   if (settings.data_key_store == nullptr) {
     const Path path = config.directory / ("data-keys-" + absl::StrReplaceAll(settings.name, {{"/", "-"}}));
-    ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(path, config.cluster_keys));
+    ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(path, config.cluster_key.get_keys()));
   }
   ASSIGN_OR_RETURN(const auto api_credentials, load_api_credentials(config, options.api_listen_address));
   ASSIGN_OR_RETURN(const TlsCredentials etcd_credentials, load_etcd_client_credentials(config));
@@ -370,6 +404,14 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   delay_page_release();
   EtcdStore metadata(*runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = etcd_credentials});
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
+  const auto reload_certificates = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const TlsCredentials client_credentials, load_etcd_client_credentials(config));
+    metadata.set_credentials(client_credentials);
+    ASSIGN_OR_RETURN(const auto server_credentials, load_api_credentials(config, options.api_listen_address));
+    return server_credentials ? api.set_credentials(*server_credentials) : Result<>();
+  };
+  TaskScope key_watch(*runtime);
+  key_watch.spawn(watch_key_file(*runtime, config, settings.data_key_store, reload_certificates));
   Controller controller(*runtime, metadata, std::move(settings));  // Its threads also connect for the API server.
   RETURN_IF_ERROR(api.listen(options.api_listen_address, api_credentials));
   return runtime->run_until_complete(supervise_role(*runtime, controller.run(), wait_for_termination(*runtime)));

@@ -5,10 +5,13 @@
 #include "cli/api_client.h"
 #include "cli/quantities.h"
 #include "controller/keys/token_table.h"
+#include "controller/text.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
 namespace {
+
+constexpr size_t kMaxShownUserBytes = 32;
 
 // Adds the column `time` to a table.
 void print_timed_rows(OutputFormat format, Json rows, const char* seconds_field,
@@ -16,6 +19,7 @@ void print_timed_rows(OutputFormat format, Json rows, const char* seconds_field,
   for (Json& row : rows) {
     if (format == OutputFormat::kJson || !row.is_object()) break;
     row["time"] = fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(get_count(row, seconds_field))));
+    row["user"] = truncate_text(get_text(row, "user"), kMaxShownUserBytes);
     if (get_field(row, "token") == "") row["token"] = "(cluster key)";
   }
   print_rows(format, rows, field_names);

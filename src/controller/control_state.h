@@ -63,7 +63,8 @@ struct ControlState {
   LogReplicator replicator{runtime, rpc, store, registry, nodes};
   StateVerifier verifier{runtime, store, replicator};
   HolderManager holders{runtime, store, registry, disks, nodes, replicator};
-  DataKeyTable data_keys{runtime, settings, store, registry};
+  GatewayKeyTable gateway_keys{runtime, store};
+  DataKeyTable data_keys{runtime, settings, store, registry, gateway_keys};
   FailureDetector detector;
   SlownessDetector slowness{runtime, registry};
   SweepRecordTable sweep_records;

@@ -75,6 +75,7 @@ class Controller::State {
     Message<wire::ProbeControllerResponse> response;
     response.body.set_name(settings_.name);
     response.body.set_version(get_version());
+    *response.body.mutable_keys() = make_key_report(settings_.cluster_key);
     *response.body.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
     co_return response;
   }

@@ -140,6 +140,7 @@ Task<> LeaderTerm::verify_and_lead() {
   while (!has_map()) co_await sleep_for(kMapPollInterval);
   map_created_.set();
   tasks_.spawn(api::complete_deletions(state_));
+  tasks_.spawn(state_.data_keys.run());
   (void)co_await state_.holders.run();
 }
 
@@ -190,6 +191,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.store.open(std::move(decoded.stored)));
   if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
+  CO_RETURN_IF_ERROR(co_await state_.gateway_keys.load());
   CO_RETURN_IF_ERROR(co_await state_.data_keys.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));
   state_.losses.index_losses();

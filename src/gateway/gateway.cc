@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "chunk/chunk_client.h"
+#include "chunk/peer_keys.h"
 #include "gateway/nvme/attached_subsystems.h"
 #include "gateway/nvme/nvme_server.h"
 #include "gateway/routing/forwarding_service.h"
@@ -100,6 +101,8 @@ Task<> Gateway::Components::own_journals() {
 
 Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWrapper& wrap_store)
     : components_(std::make_unique<Components>(runtime, std::move(settings), wrap_store)) {
+  components_->rpc.set_peer_key_source(
+      std::bind_front(fetch_peer_key, std::ref(components_->rpc), std::cref(components_->view)));
   add_gateway_handlers(components_->server, components_->owner, components_->router);
   components_->server.add_handler(kCheckCredentials,
                                   std::bind_front(&VolumeAccess::confirm_revocation, &components_->access));

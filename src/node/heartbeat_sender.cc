@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "protocol/conversions.h"
+#include "protocol/key_methods.h"
 #include "protocol/membership_methods.h"
 
 namespace strew {
@@ -98,6 +99,7 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   request.set_start_id(start_id_);
   request.set_rack(settings_.rack);
   request.set_version(get_version());
+  *request.mutable_keys() = make_key_report(settings_.cluster_key);
   *request.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
   disks_.get_eraser().fill_heartbeat(request);
   request.set_cluster_id(cluster_id);

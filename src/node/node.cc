@@ -2,6 +2,7 @@
 
 #include "chunk/map_relay.h"
 #include "chunk/node_relay.h"
+#include "chunk/peer_keys.h"
 #include "node/control_log/control_log_service.h"
 #include "node/disk_service.h"
 #include "node/disk_set.h"
@@ -116,6 +117,7 @@ Task<Result<>> Node::run() {
   state.server.add_handler(kLocateVolume, make_query_relay(state.controller, kLocateVolume));
   state.server.add_handler(kLocateSnapshots, make_query_relay(state.controller, kLocateSnapshots));
   state.server.add_handler(kCheckCredentials, make_query_relay(state.controller, kCheckCredentials));
+  state.server.add_handler(kGetPeerKey, std::bind_front(serve_peer_key, std::cref(state.settings.cluster_key)));
   state.server.add_handler(kRelayToGateway, std::bind_front(&State::relay_to_gateway, &state));
   state.server.add_handler(kEcho, [](auto request) -> Task<Result<Message<wire::Empty>>> { co_return request; });
   CO_RETURN_IF_ERROR(state.server.listen(state.settings.listen_address));

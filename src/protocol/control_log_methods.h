@@ -1,6 +1,7 @@
 // The RPC methods of control_log.proto, which states their contracts.
 #pragma once
 
+#include "protocol/common.pb.h"
 #include "protocol/control_log.pb.h"
 #include "rpc/message.h"
 

@@ -9,6 +9,9 @@ DataKeyClient::DataKeyClient(RpcClient& rpc, ControllerClient& controller, std::
       controller_(controller),
       store_(store ? std::move(store) : std::make_shared<DataKeyStore>()),
       background_syncs_(rpc.get_runtime()) {
+  if (KeyRing* ring = rpc_.get_cluster_key().ring) {
+    for (const GatewayKeyId id : store_->list_revocations()) ring->revoke_gateway_key(id);
+  }
   const std::vector<DataKeyCopy> copies = store_->list_copies();
   for (const DataKeyCopy& copy : copies) {
     if (copy.cluster_id == copies.back().cluster_id) (void)ring_.add_key(copy.key);
@@ -35,10 +38,12 @@ Task<> DataKeyClient::fetch_controller_copy() {
 }
 
 Task<Result<>> DataKeyClient::exchange_keys(bool is_from_controller) {
-  const WrappingKey wrapping_key = WrappingKey::derive_from(rpc_.get_cluster_key().bytes);
+  const KeySet keys = rpc_.get_cluster_key().get_keys();
+  const WrappingKey wrapping_key = WrappingKey::derive_from(keys.active);
   CO_RETURN_IF_ERROR(store_->add_wrapping_key(wrapping_key));
   wire::SyncDataKeysRequest request;
   request.set_wrapping_key_id(wrapping_key.id);
+  request.set_gateway_key_id(std::to_underlying(keys.gateway_key_id));
   request.set_is_from_controller(is_from_controller);
   for (const DataKeyCopy& copy : store_->list_copies()) {
     *request.add_copies() = wrapping_key.wrap_key(copy.key, copy.cluster_id);
@@ -51,6 +56,12 @@ Task<Result<>> DataKeyClient::exchange_keys(bool is_from_controller) {
       rpc_.get_runtime().get_logger().warn("data_key_not_stored cause={:?}", stored.error().message);
     }
     CO_RETURN_IF_ERROR(wrapped.key_id() == reply.keys(0).key_id() ? ring_.set_current_key(key) : ring_.add_key(key));
+  }
+  for (const uint32_t id : reply.revoked_gateway_key_ids()) {
+    if (KeyRing* ring = rpc_.get_cluster_key().ring) ring->revoke_gateway_key(GatewayKeyId{id});
+    if (const Result<> stored = store_->add_revocation(GatewayKeyId{id}); !stored) {
+      rpc_.get_runtime().get_logger().warn("revocation_not_stored cause={:?}", stored.error().message);
+    }
   }
   digest_ = reply.digest();
   logged_failure_.clear();

@@ -1,4 +1,5 @@
 // Keeps a process's DataKeyRing equal to the leader's keys, and returns the keys that a leader lacks.
+// The same call brings the revocations of gateway keys.
 #pragma once
 
 #include <memory>

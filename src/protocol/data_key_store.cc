@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view kKeyFileHeader = "strew-data-keys 1";
 constexpr std::string_view kWrappingKeyLine = "wrapping-key";
 constexpr std::string_view kDataKeyLine = "data-key";
+constexpr std::string_view kRevocationLine = "revoked-gateway-key";
 constexpr size_t kWrappedKeyBytes = sizeof(Secret) + 8;
 
 // Returns nothing if the integrity check of an unwrapping fails.
@@ -62,6 +63,17 @@ wire::WrappedDataKey WrappingKey::wrap_key(const DataKey& key, const std::string
   return wrapped;
 }
 
+Result<DataKey> WrappingKey::unwrap_key(const wire::WrappedDataKey& wrapped) const {
+  const std::optional<std::string> plaintext =
+      wrapped.ciphertext().size() == kWrappedKeyBytes
+          ? run_key_wrap(*this, wrapped.cluster_id(), to_bytes(wrapped.ciphertext()), false)
+          : std::nullopt;
+  if (plaintext) {
+    if (const DataKey key(copy_to_secret(*plaintext)); key.id == DataKeyId{wrapped.key_id()}) return key;
+  }
+  return make_error(ErrorCode::kCorrupt, "the wrapped data key {:08x} fails its integrity check", wrapped.key_id());
+}
+
 Result<> DataKeyStore::load_file(std::string_view text) {
   const std::scoped_lock lock(mutex_);
   size_t line_number = 0;
@@ -91,9 +103,13 @@ Result<> DataKeyStore::load_line(std::string_view line) {
     wrapping_keys_.emplace_back(copy_to_secret(value));
     return {};
   }
+  if (kind == kRevocationLine && value.size() == sizeof(GatewayKeyId)) {
+    revoked_ids_.insert(GatewayKeyId{boost::endian::load_big_u32(to_bytes(value).data())});
+    return {};
+  }
   wire::WrappedDataKey wrapped;
   if (kind != kDataKeyLine || !wrapped.ParseFromString(value)) {
-    return make_error(ErrorCode::kCorrupt, "it is neither a {} nor a {}", kWrappingKeyLine, kDataKeyLine);
+    return make_error(ErrorCode::kCorrupt, "its kind is unknown, or its value is not of that kind");
   }
   ASSIGN_OR_RETURN(const DataKey key, unwrap_key(wrapped));
   copies_.push_back({key, wrapped.cluster_id()});
@@ -122,6 +138,19 @@ Result<> DataKeyStore::add_copy(const wire::WrappedDataKey& wrapped) {
   return append_line(kDataKeyLine, wrapped.SerializeAsString());
 }
 
+Result<> DataKeyStore::add_revocation(GatewayKeyId id) {
+  const std::scoped_lock lock(mutex_);
+  if (revoked_ids_.contains(id)) return {};
+  std::array<uint8_t, sizeof(id)> value{};
+  boost::endian::store_big_u32(value.data(), std::to_underlying(id));
+  return append_line(kRevocationLine, to_string_view(value));
+}
+
+std::set<GatewayKeyId> DataKeyStore::list_revocations() const {
+  const std::scoped_lock lock(mutex_);
+  return revoked_ids_;
+}
+
 Result<WrappingKey> DataKeyStore::get_wrapping_key(uint32_t id) const {
   const std::scoped_lock lock(mutex_);
   const auto key = std::ranges::find(wrapping_keys_, id, &WrappingKey::id);
@@ -131,14 +160,7 @@ Result<WrappingKey> DataKeyStore::get_wrapping_key(uint32_t id) const {
 
 Result<DataKey> DataKeyStore::unwrap_key(const wire::WrappedDataKey& wrapped) const {
   ASSIGN_OR_RETURN(const WrappingKey wrapping_key, get_wrapping_key(wrapped.wrapping_key_id()));
-  const std::optional<std::string> secret =
-      wrapped.ciphertext().size() == kWrappedKeyBytes
-          ? run_key_wrap(wrapping_key, wrapped.cluster_id(), to_bytes(wrapped.ciphertext()), false)
-          : std::nullopt;
-  if (secret) {
-    if (const DataKey key(copy_to_secret(*secret)); key.id == DataKeyId{wrapped.key_id()}) return key;
-  }
-  return make_error(ErrorCode::kCorrupt, "the wrapped data key {:08x} fails its integrity check", wrapped.key_id());
+  return wrapping_key.unwrap_key(wrapped);
 }
 
 std::vector<DataKeyCopy> DataKeyStore::list_copies() const {

@@ -14,6 +14,7 @@
 
 #include "protocol/data_key.h"
 #include "protocol/key_service.pb.h"
+#include "rpc/key_ring.h"
 
 namespace strew {
 
@@ -22,6 +23,7 @@ struct WrappingKey {
   explicit WrappingKey(const Secret& key_secret);
 
   wire::WrappedDataKey wrap_key(const DataKey& key, const std::string& cluster_id) const;
+  Result<DataKey> unwrap_key(const wire::WrappedDataKey& wrapped) const;
 
   Secret secret;
   uint32_t id;
@@ -43,15 +45,17 @@ class DataKeyStore {
 
   // Precedes all other calls. Returns kCorrupt for a damaged file.
   Result<> load_file(std::string_view text);
-  // These two change nothing if the file cannot be written.
+  // These three change nothing if the file cannot be written.
   Result<> add_wrapping_key(const WrappingKey& key);
   Result<> add_copy(const wire::WrappedDataKey& wrapped);
+  Result<> add_revocation(GatewayKeyId id);
 
   // Both return kNotFound without the wrapping key.
   Result<WrappingKey> get_wrapping_key(uint32_t id) const;
   Result<DataKey> unwrap_key(const wire::WrappedDataKey& wrapped) const;
   // Oldest first. A directory that is used again has those of earlier clusters too.
   std::vector<DataKeyCopy> list_copies() const;
+  std::set<GatewayKeyId> list_revocations() const;
 
  private:
   Result<> load_line(std::string_view line);
@@ -62,6 +66,7 @@ class DataKeyStore {
   std::string text_;
   std::vector<WrappingKey> wrapping_keys_;
   std::vector<DataKeyCopy> copies_;
+  std::set<GatewayKeyId> revoked_ids_;
 };
 
 }  // namespace strew

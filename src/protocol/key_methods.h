@@ -7,5 +7,9 @@
 namespace strew {
 
 inline constexpr Method<wire::SyncDataKeysRequest, wire::SyncDataKeysResponse> kSyncDataKeys{740};
+inline constexpr Method<wire::GetPeerKeyRequest, wire::GetPeerKeyResponse> kGetPeerKey{741};
+
+wire::KeyReport make_key_report(const ClusterKey& key);
+GatewayKeyPolicy get_gateway_key_policy();
 
 }  // namespace strew

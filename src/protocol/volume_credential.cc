@@ -22,8 +22,18 @@ std::optional<VolumeCredential> VolumeCredential::parse_username(std::string_vie
 
 std::string VolumeCredential::get_username() const { return fmt::format("{}{}-{:016x}", kUsernamePrefix, volume, id); }
 
+uint64_t VolumeCredential::make_id(uint32_t random_bits, const ClusterKey& cluster_key) {
+  return uint64_t{random_bits} << 32 | compute_key_id(cluster_key.get_keys().active);
+}
+
+Secret VolumeCredential::choose_cluster_key(const KeySet& keys) const {
+  if (!keys.other) return keys.active;
+  const Secret& newest_key = keys.is_other_next ? *keys.other : keys.active;
+  return compute_key_id(newest_key) == get_key_id(id) ? newest_key : keys.get_oldest();
+}
+
 Secret VolumeCredential::derive_key(const ClusterKey& cluster_key) const {
-  return derive_secret(cluster_key.bytes, "strew volume key v1:" + get_username());
+  return derive_secret(choose_cluster_key(cluster_key.get_keys()), "strew volume key v1:" + get_username());
 }
 
 bool VolumeCredential::is_valid_for(const wire::VolumeRecord& record) const {

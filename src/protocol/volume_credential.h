@@ -21,6 +21,10 @@ struct VolumeCredential {
   static std::optional<VolumeCredential> parse_username(std::string_view username);
 
   std::string get_username() const;
+  // The low half of an ID names the cluster key at its issue. Any other ID belongs to the oldest key.
+  static uint64_t make_id(uint32_t random_bits, const ClusterKey& cluster_key);
+  static uint32_t get_key_id(uint64_t id) { return static_cast<uint32_t>(id); }
+  Secret choose_cluster_key(const KeySet& keys) const;
   Secret derive_key(const ClusterKey& cluster_key) const;
   bool is_valid_for(const wire::VolumeRecord& record) const;
   // For a credential that was valid at revocation_count. The record may be older than the credential.

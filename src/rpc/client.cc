@@ -57,6 +57,8 @@ struct Connection {
   FrameStream stream;
   std::optional<Error> failure;  // Set during the backoff that follows a failure to connect.
   TimePoint handshake_end_time = kNoDeadline;
+  std::optional<ConnectionKey> key;  // Set by the handshake.
+  bool needs_cluster_key = false;    // It has had a call that no gateway serves.
   uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
   Condition call_started;
@@ -146,19 +148,25 @@ struct RpcClient::State {
     return entry == pool.end() ? nullptr : entry->second;
   }
 
-  Task<Result<std::unique_ptr<Socket>>> open_socket(const std::string& address, Channel channel) {
+  struct KeyedSocket {
+    std::unique_ptr<Socket> socket;
+    ConnectionKey key;
+  };
+
+  Task<Result<KeyedSocket>> open_socket(const std::string& address, Channel channel) {
     Thread& thread =
         Executor::get_current_thread_index() == 0 ? runtime.choose_bulk_thread() : runtime.get_current_thread();
     const TimePoint deadline = runtime.now() + settings.handshake_timeout;
-    return thread.run([this, address, channel, deadline]() -> Task<Result<std::unique_ptr<Socket>>> {
+    return thread.run([this, address, channel, deadline]() -> Task<Result<KeyedSocket>> {
       std::shared_ptr<Semaphore>& slots = tls_slots[Executor::get_current_thread_index()];
       if (slots == nullptr) slots = std::make_shared<Semaphore>(kMaxTlsHandshakesPerThread);
       const HandshakeLimits limits{deadline, settings.handshake_timeout, slots};
       CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket,
                           co_await await_with_deadline(runtime.connect(address), deadline));
-      CO_RETURN_IF_ERROR(co_await authenticate_as_client(runtime, socket, key, channel, limits));
+      CO_ASSIGN_OR_RETURN(const ConnectionKey connection_key,
+                          co_await authenticate_as_client(runtime, socket, key, channel, limits, peer_key_source));
       co_await socket->release_thread();
-      co_return socket;
+      co_return KeyedSocket{std::move(socket), connection_key};
     });
   }
 
@@ -215,6 +223,9 @@ struct RpcClient::State {
     });
 
     auto socket = co_await open_socket(address, channel);
+    if (socket && socket->key.peer_id != GatewayKeyId{} && connection.needs_cluster_key) {
+      socket = make_error(ErrorCode::kUnauthenticated, "it has only a gateway key");
+    }
     if (!socket) {
       runtime.count_event("rpc.connect_failed");
       connection.failure = {ErrorCode::kUnavailable,
@@ -224,7 +235,8 @@ struct RpcClient::State {
       co_return;
     }
     connection.handshake_end_time = runtime.now();
-    const Error cause = co_await exchange_frames(connection, std::move(*socket));
+    connection.key = socket->key;
+    const Error cause = co_await exchange_frames(connection, std::move(socket->socket));
     if (cause.code == ErrorCode::kInvalidArgument) {
       runtime.get_logger().warn("rpc_response_malformed address={:?} error={:?}", address, cause.message);
     }
@@ -233,9 +245,27 @@ struct RpcClient::State {
         {ErrorCode::kUnavailable, fmt::format("the connection to {} failed: {}", address, cause.message)});
   }
 
+  // A connection with a key that is no longer active finishes its calls, and closes when it has been idle.
+  bool has_outdated_key(Connection& connection) const {
+    const uint64_t generation = key.get_generation();
+    if (!connection.key || std::exchange(connection.key->generation, generation) == generation) return false;
+    return connection.key->own_key != key.get_keys().active || key.is_revoked(connection.key->peer_id);
+  }
+
+  // Before the handshake has ended, run_connection makes the check instead.
+  Result<> check_server_key(Connection& connection, uint16_t method_number) const {
+    if (key.ring == nullptr || (connection.key && connection.key->peer_id == GatewayKeyId{}) ||
+        key.ring->get_policy().may_serve(method_number)) {
+      return {};
+    }
+    connection.needs_cluster_key = true;
+    if (!connection.key) return {};
+    return make_error(ErrorCode::kUnavailable, "a gateway key does not serve RPC method {}", method_number);
+  }
+
   Result<Connection*> open_connection(const std::string& address, Channel channel) {
     Connection* connection = find_connection(address, channel);
-    if (connection == nullptr || connection->stream.is_closed()) {
+    if (connection == nullptr || connection->stream.is_closed() || has_outdated_key(*connection)) {
       get_scope().spawn(run_connection(address, channel));
       connection = find_connection(address, channel);
     }
@@ -248,6 +278,7 @@ struct RpcClient::State {
   Runtime& runtime;
   ClusterKey key;
   RpcSettings settings;
+  PeerKeySource peer_key_source;
   std::array<std::array<Pool, kChannelCount>, kMaxThreadCount> pools;
   // Shared by all connections, because the payload pacer orders responses by it.
   std::atomic<uint32_t> next_call_id = 0;
@@ -305,6 +336,12 @@ const LinkScheduler& RpcClient::get_link() const { return *state_->settings.link
 
 const ClusterKey& RpcClient::get_cluster_key() const { return state_->key; }
 
+void RpcClient::set_peer_key_source(PeerKeySource source) {
+  state_->peer_key_source = [&runtime = state_->runtime, owned = std::move(source)](KeySet keys, GatewayKeyId id) {
+    return runtime.get_main_thread().run([owned, keys, id] { return owned(keys, id); });
+  };
+}
+
 Runtime& RpcClient::get_runtime() const { return state_->runtime; }
 
 Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const std::string& address,
@@ -318,6 +355,7 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
   for (bool is_resend = false;; is_resend = true) {
     CO_ASSIGN_OR_RETURN(Connection * connection,
                         state_->open_connection(is_resend ? resend_address : address, channel));
+    CO_RETURN_IF_ERROR(state_->check_server_key(*connection, method_number));
     const FrameHeader header{.type = FrameType::kRequest,
                              .priority = options.priority,
                              .is_bulk = options.channel == Channel::kBulk,

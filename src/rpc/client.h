@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "rpc/handshake.h"
 #include "rpc/message.h"
 #include "rpc/settings.h"
 #include "runtime/runtime.h"
@@ -58,6 +59,8 @@ class RpcClient {
   const LinkScheduler& get_link() const;
   Runtime& get_runtime() const;
   const ClusterKey& get_cluster_key() const;
+  // Precedes the first call. source runs on the main thread.
+  void set_peer_key_source(PeerKeySource source);
 
  private:
   struct State;

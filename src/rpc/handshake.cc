@@ -20,8 +20,9 @@ constexpr size_t kChannelOffset = kTlsFlagOffset + 1;
 constexpr size_t kMinVersionOffset = kChannelOffset + 1;
 constexpr size_t kMaxVersionOffset = kMinVersionOffset + 1;
 static_assert(kMaxClusterVersion < UINT8_MAX);
-constexpr size_t kNonceOffset = kMaxVersionOffset + 1;
-constexpr size_t kNonceBytes = 16;
+constexpr size_t kGatewayKeyOffset = kMaxVersionOffset + 1;
+constexpr size_t kNonceOffset = kGatewayKeyOffset + sizeof(GatewayKeyId);
+constexpr size_t kNonceBytes = 12;
 constexpr size_t kGreetingBytes = kNonceOffset + kNonceBytes;
 constexpr size_t kProofBytes = sizeof(Secret);
 constexpr char kTlsIdentity[] = "strew";
@@ -57,6 +58,8 @@ Buffer make_greeting(Runtime& runtime, const Socket& socket, const ClusterKey& k
   const ClusterVersionInterval versions = get_offered_versions(runtime);
   greeting.data()[kMinVersionOffset] = versions.min;
   greeting.data()[kMaxVersionOffset] = versions.max;
+  boost::endian::store_little_u32(greeting.data() + kGatewayKeyOffset,
+                                  std::to_underlying(key.get_keys().gateway_key_id));
   runtime.fill_secure_random(greeting.span().subspan(kNonceOffset));
   return greeting;
 }
@@ -91,18 +94,36 @@ struct Greetings {
   bool has_flag(uint8_t flag) const {
     return ((server.data()[kTlsFlagOffset] | client.data()[kTlsFlagOffset]) & flag) != 0;
   }
-  Secret derive_value(const ClusterKey& key, std::string_view purpose) const {
-    return derive_secret(key.bytes,
+  Secret derive_value(std::string_view purpose) const {
+    return derive_secret(shared_key,
                          fmt::format("{}{}{}", purpose, to_string_view(server.span()), to_string_view(client.span())));
   }
 
   Buffer server;
   Buffer client;
+  Secret shared_key{};
+  ConnectionKey key;
 };
+
+Result<GatewayKeyId> read_peer_id(const ClusterKey& key, const Buffer& greeting) {
+  const GatewayKeyId id{boost::endian::load_little_u32(greeting.data() + kGatewayKeyOffset)};
+  if (id == GatewayKeyId{} || (key.ring != nullptr && !key.is_revoked(id))) return id;
+  return make_error(ErrorCode::kUnauthenticated, "the peer's gateway key {:08x} is revoked", std::to_underlying(id));
+}
+
+// Returns nothing for a client that has to fetch the key.
+std::optional<Secret> derive_shared_key(const KeySet& keys, const Secret& own_key, GatewayKeyId peer_id,
+                                        bool is_server) {
+  if (keys.gateway_key_id == GatewayKeyId{}) return derive_gateway_key(own_key, peer_id);
+  if (peer_id == GatewayKeyId{}) return own_key;
+  if (is_server || peer_id == keys.gateway_key_id) return derive_peer_key(own_key, peer_id);
+  return std::nullopt;
+}
 
 Result<> check_proof(const Buffer& actual, const Secret& expected) {
   if (CRYPTO_memcmp(actual.data(), expected.data(), kProofBytes) == 0) return {};
-  return make_error(ErrorCode::kUnauthenticated, "authentication failed: the peer has a different cluster key");
+  return make_error(ErrorCode::kUnauthenticated,
+                    "authentication failed: the peer has a different cluster key, or a gateway key is revoked");
 }
 
 TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket, const Greetings& greetings) {
@@ -115,16 +136,43 @@ TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket, const 
 }
 
 Task<Result<Greetings>> exchange_proofs_as_client(Runtime& runtime, Socket* socket, const ClusterKey& key,
-                                                  Channel channel) {
+                                                  Channel channel, PeerKeySource fetch_peer_key) {
   Greetings greetings;
   CO_ASSIGN_OR_RETURN(greetings.server, co_await receive_greeting(*socket));
+  greetings.key.generation = key.get_generation();
+  const KeySet keys = key.get_keys();
+  greetings.key.own_key = keys.active;
+  CO_ASSIGN_OR_RETURN(greetings.key.peer_id, read_peer_id(key, greetings.server));
+  if (const std::optional<Secret> shared_key = derive_shared_key(keys, keys.active, greetings.key.peer_id, false)) {
+    greetings.shared_key = *shared_key;
+  } else if (fetch_peer_key) {
+    CO_ASSIGN_OR_RETURN(greetings.shared_key, co_await fetch_peer_key(keys, greetings.key.peer_id));
+  } else {
+    co_return make_error(ErrorCode::kUnauthenticated, "both ends have gateway keys, and no node can introduce them");
+  }
   greetings.client = make_greeting(runtime, *socket, key, channel);
-  CO_RETURN_IF_ERROR(
-      co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value(key, "client"))}));
+  CO_RETURN_IF_ERROR(co_await socket->send({greetings.client, Buffer::copy_from(greetings.derive_value("client"))}));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
-  CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive_value(key, "server")));
+  CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive_value("server")));
   CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.server));
   co_return greetings;
+}
+
+// Sets the keys of greetings to those that the proof was made with.
+Result<> find_client_key(const ClusterKey& key, const Buffer& proof, Greetings& greetings) {
+  greetings.key.generation = key.get_generation();
+  ASSIGN_OR_RETURN(greetings.key.peer_id, read_peer_id(key, greetings.client));
+  const KeySet keys = key.get_keys();
+  Result<> verified;
+  for (const Secret& own_key : keys.list_keys()) {
+    const std::optional<Secret> shared_key = derive_shared_key(keys, own_key, greetings.key.peer_id, true);
+    if (!shared_key) abort_on_violation("a server derives every shared key");
+    greetings.key.own_key = own_key;
+    greetings.shared_key = *shared_key;
+    verified = check_proof(proof, greetings.derive_value("client"));
+    if (verified) break;
+  }
+  return verified;
 }
 
 Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* socket, const ClusterKey& key) {
@@ -132,10 +180,10 @@ Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* sock
   CO_RETURN_IF_ERROR(co_await socket->send({greetings.server}));
   CO_ASSIGN_OR_RETURN(greetings.client, co_await receive_greeting(*socket));
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
-  const Result<> verified = check_proof(proof, greetings.derive_value(key, "client"));
+  const Result<> verified = find_client_key(key, proof, greetings);
   // A proof of zeros lets the client report the cause of the refusal.
   CO_RETURN_IF_ERROR(
-      co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value(key, "server") : Secret{})}));
+      co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value("server") : Secret{})}));
   CO_RETURN_IF_ERROR(verified);
   CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.client));
   co_return greetings;
@@ -151,33 +199,34 @@ Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string addr
   co_return parse_versions(greeting);
 }
 
-Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
-                                      Channel channel, HandshakeLimits limits) {
-  CO_ASSIGN_OR_RETURN(const Greetings greetings,
-                      co_await await_with_deadline(exchange_proofs_as_client(runtime, socket.get(), key, channel),
-                                                   limits.proof_deadline));
-  if (!greetings.has_flag(kRequiresTls)) co_return {};
+Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket,
+                                                   const ClusterKey& key, Channel channel, HandshakeLimits limits,
+                                                   PeerKeySource fetch_peer_key) {
+  CO_ASSIGN_OR_RETURN(
+      const Greetings greetings,
+      co_await await_with_deadline(exchange_proofs_as_client(runtime, socket.get(), key, channel, fetch_peer_key),
+                                   limits.proof_deadline));
+  if (!greetings.has_flag(kRequiresTls)) co_return greetings.key;
   TaskScope slot(co_await get_executor());
   if (limits.tls_slots != nullptr) slot.spawn(hold_tls_slot(co_await limits.tls_slots->acquire()));
-  const Secret tls_key = greetings.derive_value(key, "tls");
-  co_return co_await await_with_deadline(
-      wrap_in_tls(runtime, socket, greetings).handshake_as_client(kTlsIdentity, tls_key),
-      runtime.now() + limits.tls_timeout);
+  const Secret tls_key = greetings.derive_value("tls");
+  CO_RETURN_IF_ERROR(
+      co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_client(kTlsIdentity, tls_key),
+                                   runtime.now() + limits.tls_timeout));
+  co_return greetings.key;
 }
 
-Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
-                                             HandshakeLimits limits) {
+Task<Result<AuthenticatedClient>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket,
+                                                         const ClusterKey& key, HandshakeLimits limits) {
   CO_ASSIGN_OR_RETURN(
       const Greetings greetings,
       co_await await_with_deadline(exchange_proofs_as_server(runtime, socket.get(), key), limits.proof_deadline));
-  const auto channel = static_cast<Channel>(greetings.client.data()[kChannelOffset]);
-  if (!greetings.has_flag(kRequiresTls)) co_return channel;
-  const auto find_key = [tls_key = greetings.derive_value(key, "tls")](std::string_view /*identity*/) {
-    return tls_key;
-  };
+  const AuthenticatedClient client{static_cast<Channel>(greetings.client.data()[kChannelOffset]), greetings.key};
+  if (!greetings.has_flag(kRequiresTls)) co_return client;
+  const auto find_key = [tls_key = greetings.derive_value("tls")](std::string_view /*identity*/) { return tls_key; };
   CO_RETURN_IF_ERROR(co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_server(find_key),
                                                   runtime.now() + limits.tls_timeout));
-  co_return channel;
+  co_return client;
 }
 
 }  // namespace strew

@@ -3,7 +3,8 @@
 //
 // Invariants:
 // - The server reveals nothing derived from the key, and parses no TLS, before the client has proved that it knows it.
-// - The proofs cover both ends' TLS flags and cluster versions, so nothing between them can change one.
+// - The proofs cover both ends' TLS flags, cluster versions and gateway key IDs, so nothing between them can change
+// one.
 // - Peers connect only if they have a cluster version in common.
 #pragma once
 
@@ -32,11 +33,19 @@ struct HandshakeLimits {
   std::shared_ptr<Semaphore> tls_slots;
 };
 
+// Returns derive_peer_key for the server's gateway key, which a client with a gateway key cannot compute itself.
+using PeerKeySource = std::function<Task<Result<Secret>>(KeySet own_keys, GatewayKeyId server_id)>;
+
+struct AuthenticatedClient {
+  Channel channel;
+  ConnectionKey key;
+};
+
 // For an encrypted connection, both replace socket with a TlsSocket that owns it. They return kTimeout at a limit.
-Task<Result<>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
-                                      Channel channel = Channel::kForeground, HandshakeLimits limits = {});
-// Returns the client's channel.
-Task<Result<Channel>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket, const ClusterKey& key,
-                                             HandshakeLimits limits = {});
+Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket,
+                                                   const ClusterKey& key, Channel channel = Channel::kForeground,
+                                                   HandshakeLimits limits = {}, PeerKeySource fetch_peer_key = {});
+Task<Result<AuthenticatedClient>> authenticate_as_server(Runtime& runtime, std::unique_ptr<Socket>& socket,
+                                                         const ClusterKey& key, HandshakeLimits limits = {});
 
 }  // namespace strew

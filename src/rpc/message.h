@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/buffer.h"
-#include "runtime/tls/credentials.h"
+#include "rpc/key_ring.h"
 
 namespace strew {
 
@@ -17,11 +17,16 @@ enum class Encryption : uint8_t { kRemote, kAlways, kNever };
 
 // Both ends of every connection prove that they know it, and derive the connection's TLS key from it.
 struct ClusterKey {
-  Secret bytes{};
+  KeySet get_keys() const { return ring != nullptr ? ring->get_keys() : KeySet{fixed_key}; }
+  uint64_t get_generation() const { return ring != nullptr ? ring->get_generation() : 0; }
+  bool is_revoked(GatewayKeyId id) const { return ring != nullptr && ring->is_revoked(id); }
+
+  Secret fixed_key{};  // Only without a ring.
   Encryption encryption = Encryption::kRemote;
   // TLS also encrypts payloads that are ciphertext. That gives recorded traffic forward secrecy against a later theft
   // of the data key. It is off because it makes a repair 5 to 15% costlier (journal/design/encryption-at-rest.md).
   bool has_double_encryption = false;
+  KeyRing* ring = nullptr;  // It outlives every user of this object.
 };
 
 // Ties a method number to its protobuf request and response types.

@@ -36,8 +36,8 @@ Task<> RpcServer::start_connection(std::unique_ptr<Socket> socket) {
   Result<AuthenticatedSocket> client = co_await authenticate_client(std::move(socket));
   if (!client) co_return log_protocol_error(client.error());
   const size_t thread_index = choose_thread_index(client->channel);
-  if (thread_index == 0) co_return co_await serve_connection(std::move(client->socket));
-  runtime_.get_thread(thread_index).spawn([this, owned = std::move(client->socket)]() mutable {
+  if (thread_index == 0) co_return co_await serve_connection(std::move(*client));
+  runtime_.get_thread(thread_index).spawn([this, owned = std::move(*client)]() mutable {
     return serve_connection(std::move(owned));
   });
 }
@@ -52,13 +52,15 @@ size_t RpcServer::choose_thread_index(Channel channel) {
   return thread_count == 0 ? 0 : 1 + bulk_connection_count_++ % thread_count;
 }
 
-Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
+Task<> RpcServer::serve_connection(AuthenticatedSocket client) {
   Executor& executor = co_await get_executor();
   const auto connection = std::make_shared<ServerConnection>(runtime_, executor, *settings_.link, budget_);
+  connection->key = client.key;
   TaskScope monitor(executor);
   monitor.spawn(monitor_connection(*connection));
   log_protocol_error(co_await connection->stream.run(
-      std::move(socket), [&](Frame& frame) { return dispatch_frame(connection, frame); }, settings_.max_unsent_bytes));
+      std::move(client.socket), [&](Frame& frame) { return dispatch_frame(connection, frame); },
+      settings_.max_unsent_bytes));
   for (ServerCall& call : connection->calls) call.cancel();
 }
 
@@ -78,9 +80,10 @@ Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std:
     result = co_await runtime_.choose_bulk_thread().run(
         [this, owned = std::move(socket)]() mutable -> Task<Result<AuthenticatedSocket>> {
           const HandshakeLimits limits{.proof_deadline = runtime_.now() + settings_.handshake_timeout};
-          CO_ASSIGN_OR_RETURN(const Channel channel, co_await authenticate_as_server(runtime_, owned, key_, limits));
+          CO_ASSIGN_OR_RETURN(const AuthenticatedClient client,
+                              co_await authenticate_as_server(runtime_, owned, key_, limits));
           co_await owned->release_thread();
-          co_return AuthenticatedSocket{std::move(owned), channel};
+          co_return AuthenticatedSocket{std::move(owned), client.channel, client.key};
         });
     ended.set();
   });
@@ -122,6 +125,7 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& conn
   const FrameHeader& header = frame.header;
   FrameStream& stream = connection->stream;
   if (stream.is_closed()) return make_error(ErrorCode::kClosed, "the connection is closed");
+  if (connection->key.generation != key_.get_generation()) RETURN_IF_ERROR(check_connection_key(*connection));
   ServerCall* call = connection->find_bulk_call(header.call_id);
   if (header.type == FrameType::kCancel) {
     stream.get_pacer().stop_receiving(header.call_id);
@@ -134,6 +138,10 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& conn
       return make_error(ErrorCode::kInvalidArgument, "call ID {} is already in use", header.call_id);
     }
     call->deliver_payload(std::move(frame.payload));
+  } else if (connection->key.peer_id != GatewayKeyId{} && !key_.ring->get_policy().may_call(header.code)) {
+    runtime_.count_event("rpc.method_denied");
+    stream.append_error(header.call_id, {ErrorCode::kPermissionDenied,
+                                         fmt::format("a gateway key does not allow RPC method {}", header.code)});
   } else if (const auto dispatcher = dispatchers_.find(header.code); dispatcher != dispatchers_.end()) {
     TaskScope& scope = Executor::get_current_thread_index() == 0 ? scope_ : runtime_.get_current_thread().get_scope();
     scope.spawn(dispatcher->second(connection, frame));
@@ -142,6 +150,12 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& conn
                         {ErrorCode::kInvalidArgument, fmt::format("the peer has no RPC method {}", header.code)});
   }
   return {};
+}
+
+Result<> RpcServer::check_connection_key(ServerConnection& connection) const {
+  connection.key.generation = key_.get_generation();
+  if (key_.get_keys().contains(connection.key.own_key) && !key_.is_revoked(connection.key.peer_id)) return {};
+  return make_error(ErrorCode::kUnauthenticated, "the connection's key is retired or revoked");
 }
 
 bool RpcServer::is_log_allowed() {

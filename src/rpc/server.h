@@ -58,6 +58,7 @@ class RpcServer {
   struct AuthenticatedSocket {
     std::unique_ptr<Socket> socket;
     Channel channel;
+    ConnectionKey key;
   };
 
   template <typename Request, typename Response>
@@ -100,12 +101,13 @@ class RpcServer {
   }
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);
-  Task<> serve_connection(std::unique_ptr<Socket> socket);
+  Task<> serve_connection(AuthenticatedSocket client);
   Task<> start_connection(std::unique_ptr<Socket> socket);
   size_t choose_thread_index(Channel channel);
   Task<Result<AuthenticatedSocket>> authenticate_client(std::unique_ptr<Socket> socket);
   Task<> monitor_connection(ServerConnection& connection);
   Result<> dispatch_frame(const std::shared_ptr<ServerConnection>& connection, Frame& frame);
+  Result<> check_connection_key(ServerConnection& connection) const;
   bool is_log_allowed();
   void log_refusal(const FrameHeader& request, const RequestDemand& demand, const Error& error);
   void log_protocol_error(const Error& error);

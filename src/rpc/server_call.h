@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "rpc/frame_stream.h"
+#include "rpc/key_ring.h"
 #include "rpc/request_budget.h"
 
 namespace strew {
@@ -80,6 +81,7 @@ struct ServerConnection {
   RequestBudget& budget;
   RequestBudget::Account account;
   FrameStream stream;
+  ConnectionKey key;
   IntrusiveList<ServerCall> calls;
   absl::flat_hash_map<uint32_t, ServerCall*> bulk_calls;  // Those whose payloads may be paced.
 };

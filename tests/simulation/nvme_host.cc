@@ -121,7 +121,7 @@ Task<Result<uint16_t>> NvmeHostQueue::connect_queue(nvme::ChapNames names, uint1
                                                              nvme::ChapNegotiation{.proposal_count = 1}, proposal)));
   const nvme::ChapMessage response{
       .prefix = {std::to_underlying(nvme::ChapMessageType::kReply)},
-      .value = compute_chap_response(kSimulatedClusterKey, ChapRole::kHost, names, challenge)};
+      .value = compute_chap_response(kSimulatedClusterKey.fixed_key, ChapRole::kHost, names, challenge)};
   CO_ASSIGN_OR_RETURN(const nvme::ChapMessage outcome,
                       co_await exchange_chap_messages(join_structures(response, Secret())));
   STREW_CHECK(outcome.prefix.get_type() == nvme::ChapMessageType::kControllerSuccess);

@@ -9,6 +9,7 @@
 #include "controller/http/command_routes.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/health.h"
+#include "controller/http/key_api.h"
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/recovery_api.h"
@@ -98,6 +99,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path == "/v1/gateways") co_return describe_gateways(state);
   if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
   if (path == "/v1/upgrade") co_return co_await handle_upgrade_query(state);
+  if (path == "/v1/keys") co_return co_await handle_key_query(state);
   if (path == "/v1/tokens") co_return describe_tokens(state);
   if (path == "/v1/audit") co_return describe_audit_entries(state, request);
   if (path == "/v1/losses") co_return describe_losses(state);

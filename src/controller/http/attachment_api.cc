@@ -94,12 +94,14 @@ const wire::HostAttachment* find_attached_host(const wire::VolumeRecord& record,
 Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, const Json& body) {
   const wire::VolumeRecord& record = volume.get_record();
   wire::HostAttachment attachment;
+  attachment.set_secret_key_id(compute_key_id(state.settings.cluster_key.get_keys().active));
   ASSIGN_OR_RETURN(*attachment.mutable_host_nqn(), get_host_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_unauthenticated_address(), get_address_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_portals(), get_requested_portals(state, body));
   if (const wire::HostAttachment* existing = find_attached_host(record, attachment.host_nqn())) {
     if (existing->unauthenticated_address() == attachment.unauthenticated_address() &&
         (attachment.portals().empty() || std::ranges::equal(attachment.portals(), existing->portals()))) {
+      if (existing->secret_key_id() != attachment.secret_key_id()) state.credentials.renew_secrets(volume, attachment);
       return {};
     }
     return make_error(ErrorCode::kConflict, "host {} is attached to volume {} with other options: detach it first",
@@ -161,7 +163,7 @@ Task<Result<Json>> handle_attach_request(ControlState& state, Command& command) 
   }
   const auto format_secret = [&](ChapRole role) {
     if (!attachment->unauthenticated_address().empty()) return std::string();
-    return format_chap_secret(derive_chap_secret(state.settings.cluster_key, role, host_nqn));
+    return format_chap_secret(derive_chap_secret(state.settings.cluster_key.get_keys().active, role, host_nqn));
   };
   Json description = describe_attachment(record, *attachment);
   description.update({{"volume", record.name()},

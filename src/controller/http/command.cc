@@ -146,7 +146,9 @@ Result<std::string> Command::renew_binding() {
 std::vector<std::string> Command::list_object_keys() const {
   using Scope = CommandRoute::Scope;
   std::vector<std::string> keys;
-  if (route_.pattern.starts_with("/v1/tokens")) return {"token/" + get_name_field(body_).value_or(parameters_.name)};
+  if (route_.pattern.starts_with("/v1/tokens") || route_.pattern.starts_with("/v1/gateway-keys")) {
+    return {"secret/" + get_name_field(body_).value_or(parameters_.name)};
+  }
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));

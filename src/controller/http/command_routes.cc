@@ -7,6 +7,7 @@
 #include "controller/http/attachment_api.h"
 #include "controller/http/credential_api.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/key_api.h"
 #include "controller/http/limits_api.h"
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
@@ -111,6 +112,8 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
       {"POST", "/v1/tokens", {"name", "role"}, kNone, handle_token_creation},
       {"DELETE", "/v1/tokens/NAME", {}, kNone, handle_token_revocation},
+      {"POST", "/v1/gateway-keys", {"name"}, kNone, handle_gateway_key_issue},
+      {"DELETE", "/v1/gateway-keys/NAME", {}, kNone, handle_gateway_key_revocation},
   };
   return routes;
 }

@@ -11,7 +11,7 @@ namespace {
 Result<> issue_credential(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
   ASSIGN_OR_RETURN(const std::optional<bool> only_if_none, get_boolean_field(command.get_body(), "only_if_none"));
   if (only_if_none == true && !volume.get_record().credential_ids().empty()) return {};
-  return state.credentials.issue_credential(volume);
+  return state.credentials.issue_credential(volume, state.settings.cluster_key);
 }
 
 Result<> revoke_credentials(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {

@@ -5,70 +5,23 @@
 #include <ranges>
 
 #include "base/version.h"
-#include "protocol/conversions.h"
-#include "protocol/view_methods.h"
+#include "controller/http/process_list.h"
 
 namespace strew::api {
 namespace {
 
-constexpr Duration kVersionProbeTimeout = 2s;
 constexpr size_t kMaxNamedBlockerCount = 10;
-
-struct VersionedProcess {
-  std::string role;
-  std::string name;
-  std::string version;  // Empty until it has reported in this term.
-  ClusterVersionInterval cluster_versions;
-};
-using VersionedProcesses = std::vector<VersionedProcess>;
-
-// Those that hold data or may write it, also if they are silent. Any other is checked when it registers.
-VersionedProcesses list_nodes_and_gateways(const ControlState& state) {
-  VersionedProcesses processes;
-  const auto is_failed = [&](DiskId id) { return state.registry.get_disks().at(id).is_failed(); };
-  for (const auto& [id, machine] : state.registry.get_machines()) {
-    if (machine.record.is_silent() && std::ranges::all_of(machine.disks, is_failed)) continue;
-    processes.push_back({"node", machine.record.name(), machine.version, from_wire(machine.record.cluster_versions())});
-  }
-  for (const auto& [id, journal] : state.journals.get_journals()) {
-    if (!journal.is_open()) continue;
-    const std::string& name = journal.record.gateway_name();
-    processes.push_back({"gateway", name.substr(0, name.find('/')), journal.report ? journal.report->version() : "",
-                         from_wire(journal.record.cluster_versions())});
-  }
-  return processes;
-}
-
-VersionedProcess describe_leader(const ControlState& state) {
-  return {"controller", state.settings.name, get_version(), state.runtime.get_version_gate().get_supported_versions()};
-}
-
-// A controller that does not answer is left out. If it is too old, it stops when it reads the leader key.
-Task<VersionedProcesses> probe_controllers(ControlState& state) {
-  VersionedProcesses controllers = {describe_leader(state)};
-  TaskScope probes(state.runtime);
-  for (const std::string& address : state.settings.controller_addresses) {
-    probes.spawn([&]() -> Task<> {
-      const auto reply = co_await state.rpc.call(kProbeController, address, {}, {.timeout = kVersionProbeTimeout});
-      if (!reply) co_return;
-      controllers.push_back(
-          {"controller", reply->body.name(), reply->body.version(), from_wire(reply->body.cluster_versions())});
-    });
-  }
-  co_await probes.join();
-  co_return controllers;
-}
 
 // It holds only until the next suspension, because a process may register then.
 struct UpgradeAssessment {
-  UpgradeAssessment(const ControlState& state, const VersionedProcesses& controllers)
+  UpgradeAssessment(const ControlState& state, const ReportedProcesses& controllers)
       : processes(list_nodes_and_gateways(state)),
         active_version(state.registry.get_active_version()),
         target_version(active_version) {
     processes.insert(processes.end(), controllers.begin(), controllers.end());
-    for (const VersionedProcess& process : processes)
+    for (const ReportedProcess& process : processes)
       target_version = std::max(target_version, process.cluster_versions.max);
-    for (const VersionedProcess& process : processes) {
+    for (const ReportedProcess& process : processes) {
       if (!process.cluster_versions.contains(target_version)) blockers.insert(process.role + " " + process.name);
     }
   }
@@ -80,16 +33,16 @@ struct UpgradeAssessment {
                        omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
   }
 
-  VersionedProcesses processes;
+  ReportedProcesses processes;
   ClusterVersion active_version;
   ClusterVersion target_version;
   std::set<std::string> blockers;
 };
 
-Json describe_upgrade(const ControlState& state, const VersionedProcesses& controllers) {
+Json describe_upgrade(const ControlState& state, const ReportedProcesses& controllers) {
   const UpgradeAssessment upgrade(state, controllers);
   std::map<std::tuple<std::string, ClusterVersion, ClusterVersion, std::string>, std::set<std::string>> names_by_group;
-  for (const auto& [role, name, version, cluster_versions] : upgrade.processes) {
+  for (const auto& [role, name, version, cluster_versions, keys] : upgrade.processes) {
     names_by_group[{role, cluster_versions.max, cluster_versions.min, version}].insert(name);
   }
   Json groups = Json::array();
@@ -113,12 +66,13 @@ Json describe_upgrade(const ControlState& state, const VersionedProcesses& contr
 }  // namespace
 
 Task<Result<Json>> handle_upgrade_query(ControlState& state) {
-  const VersionedProcesses controllers = co_await probe_controllers(state);
+  const ReportedProcesses controllers = co_await probe_controllers(state);
   co_return describe_upgrade(state, controllers);
 }
 
+// A controller that does not answer is left out. If it is too old, it stops when it reads the leader key.
 Task<Result<Json>> handle_upgrade_finalization(ControlState& state, Command& command) {
-  const VersionedProcesses controllers = co_await probe_controllers(state);
+  const ReportedProcesses controllers = co_await probe_controllers(state);
   const auto finalize_upgrade = [&]() -> Result<> {
     const UpgradeAssessment upgrade(state, controllers);
     if (upgrade.is_pending() && !upgrade.blockers.empty()) {
@@ -135,7 +89,7 @@ Task<Result<Json>> handle_upgrade_finalization(ControlState& state, Command& com
 std::vector<std::string> list_upgrade_notices(const ControlState& state) {
   std::vector<std::string> notices = state.versions.list_incompatible_processes();
   const UpgradeAssessment upgrade(state, {describe_leader(state)});
-  const auto has_other_version = [](const VersionedProcess& process) {
+  const auto has_other_version = [](const ReportedProcess& process) {
     return !process.version.empty() && process.version != get_version();
   };
   if (upgrade.is_pending()) {

@@ -7,24 +7,57 @@ namespace {
 
 constexpr char kDataKeysKey[] = "data-keys";
 constexpr Duration kFirstHoldersTimeout = 750ms;
+constexpr Duration kKeyChangePollInterval = 250ms;
 constexpr Duration kFirstHoldersPollInterval = 10ms;
 
 }  // namespace
 
 DataKeyTable::DataKeyTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
-                           const DiskRegistry& registry)
+                           const DiskRegistry& registry, const GatewayKeyTable& gateway_keys)
     : runtime_(runtime),
       settings_(settings),
       store_(store),
       registry_(registry),
+      gateway_keys_(gateway_keys),
       key_store_(settings.data_key_store ? settings.data_key_store : std::make_shared<DataKeyStore>()) {}
 
 Task<Result<>> DataKeyTable::load() {
-  CO_RETURN_IF_ERROR(key_store_->add_wrapping_key(WrappingKey::derive_from(settings_.cluster_key.bytes)));
+  for (const Secret& key : settings_.cluster_key.get_keys().list_keys()) {
+    CO_RETURN_IF_ERROR(key_store_->add_wrapping_key(WrappingKey::derive_from(key)));
+  }
   CO_ASSIGN_OR_RETURN(const auto records, co_await store_.load<stored::DataKeys>(kDataKeysKey));
   if (!records.empty()) record_ = records.front();
+  if (KeyRing* ring = settings_.cluster_key.ring) {
+    for (const uint32_t id : gateway_keys_.get_revoked_ids()) ring->revoke_gateway_key(GatewayKeyId{id});
+  }
   unwrap_keys();
   co_return {};
+}
+
+Task<> DataKeyTable::run() {
+  KeyRing* ring = settings_.cluster_key.ring;
+  if (ring == nullptr) co_return;
+  std::optional<KeySet> stored_keys;
+  for (size_t applied_count = 0;; co_await sleep_for(kKeyChangePollInterval)) {
+    // A revocation cannot be undone, so it waits for its commit.
+    if (const size_t count = gateway_keys_.get_revoked_ids().size();
+        applied_count < count && co_await store_.sync(kHolderQuorumTimeout)) {
+      while (applied_count < count)
+        ring->revoke_gateway_key(GatewayKeyId{gateway_keys_.get_revoked_ids()[applied_count++]});
+    }
+    const KeySet keys = ring->get_keys();
+    if (keys == stored_keys || record_.keys().empty() || store_.get_holders().disks().empty()) continue;
+    unwrap_keys();
+    if (co_await store_keys()) stored_keys = keys;
+  }
+}
+
+Result<WrappingKey> DataKeyTable::find_caller_key(const wire::SyncDataKeysRequest& request) const {
+  for (const Secret& key : settings_.cluster_key.get_keys().list_keys()) {
+    const auto wrapping_key = WrappingKey::derive_from(derive_gateway_key(key, GatewayKeyId{request.gateway_key_id()}));
+    if (wrapping_key.id == request.wrapping_key_id()) return wrapping_key;
+  }
+  return make_error(ErrorCode::kUnauthenticated, "the leader lacks key {:08x}", request.wrapping_key_id());
 }
 
 void DataKeyTable::unwrap_keys() {
@@ -67,13 +100,19 @@ bool DataKeyTable::add_wrappings(const WrappingKey& wrapping_key) {
 
 Task<Result<>> DataKeyTable::store_keys() {
   STREW_CHECK(!store_.get_holders().disks().empty());
-  const WrappingKey wrapping_key = WrappingKey::derive_from(settings_.cluster_key.bytes);
-  if (add_wrappings(wrapping_key)) store_.stage_put(kDataKeysKey, record_);
+  const KeySet keys = settings_.cluster_key.get_keys();
+  std::set<uint32_t> wrapping_key_ids;
+  for (const Secret& key : keys.list_keys()) {
+    const WrappingKey wrapping_key = WrappingKey::derive_from(key);
+    wrapping_key_ids.insert(wrapping_key.id);
+    if (add_wrappings(wrapping_key)) store_.stage_put(kDataKeysKey, record_);
+  }
   CO_RETURN_IF_ERROR(check_unwrapped());
   const stored::DataKeys durable_record = record_;
   CO_RETURN_IF_ERROR(co_await store_.sync(kHolderQuorumTimeout));
+  if (keys != settings_.cluster_key.get_keys()) co_return {};  // The call for the newer keys removes the others.
   const auto is_replaced = [&](const wire::WrappedDataKey& wrapped) {
-    return wrapped.wrapping_key_id() != wrapping_key.id;
+    return !wrapping_key_ids.contains(wrapped.wrapping_key_id());
   };
   bool is_changed = false;
   for (int index = 0; index < durable_record.keys_size(); ++index) {
@@ -88,7 +127,7 @@ Task<Result<>> DataKeyTable::store_keys() {
 }
 
 Task<Result<wire::SyncDataKeysResponse>> DataKeyTable::sync_keys(const wire::SyncDataKeysRequest& request) {
-  CO_ASSIGN_OR_RETURN(const WrappingKey caller_key, key_store_->get_wrapping_key(request.wrapping_key_id()));
+  CO_ASSIGN_OR_RETURN(const WrappingKey caller_key, find_caller_key(request));
   for (const TimePoint deadline = runtime_.now() + kFirstHoldersTimeout; store_.get_holders().disks().empty();) {
     if (runtime_.now() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "the data key waits for the holders of the control state");
@@ -101,7 +140,7 @@ Task<Result<wire::SyncDataKeysResponse>> DataKeyTable::sync_keys(const wire::Syn
   }
   for (const wire::WrappedDataKey& wrapped : request.copies()) {
     if (wrapped.cluster_id() != cluster_id || unwrapped_keys_.contains(wrapped.key_id())) continue;
-    const Result<DataKey> key = key_store_->unwrap_key(wrapped);
+    const Result<DataKey> key = caller_key.unwrap_key(wrapped);
     if (!key) continue;
     runtime_.count_event("controller.data_key_returned");
     adopt_key(*key);
@@ -118,6 +157,8 @@ Task<Result<wire::SyncDataKeysResponse>> DataKeyTable::sync_keys(const wire::Syn
   for (const stored::DataKeys::Key& entry : record_.keys()) {
     *response.add_keys() = caller_key.wrap_key(unwrapped_keys_.at(entry.id()), cluster_id);
   }
+  response.mutable_revoked_gateway_key_ids()->Add(gateway_keys_.get_revoked_ids().begin(),
+                                                  gateway_keys_.get_revoked_ids().end());
   response.set_digest(get_digest());
   co_return response;
 }
@@ -129,7 +170,7 @@ std::vector<std::string> DataKeyTable::list_key_ids() const {
 }
 
 uint64_t DataKeyTable::get_digest() const {
-  uint64_t digest = 0;
+  uint64_t digest = gateway_keys_.get_revocation_digest();
   for (const auto& [id, key] : unwrapped_keys_) digest += id;
   return digest;
 }
@@ -140,7 +181,7 @@ Result<> DataKeyTable::check_unwrapped() const {
     return make_error(ErrorCode::kConflict,
                       "data key {:08x} is wrapped by cluster key {:08x}, which the leader lacks: add the previous key "
                       "as a second line to the controllers' cluster.key, or restore a data-keys file to a state "
-                      "directory, and restart that process",
+                      "directory and restart that process",
                       entry.id(), entry.wrappings().empty() ? 0 : entry.wrappings(0).wrapping_key_id());
   }
   return {};

@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "controller/keys/gateway_key_table.h"
 #include "controller/membership/disk_registry.h"
 #include "controller/settings.h"
 #include "controller/store/leader_store.h"
@@ -17,18 +18,23 @@ namespace strew {
 
 class DataKeyTable {
  public:
-  DataKeyTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, const DiskRegistry& registry);
+  DataKeyTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, const DiskRegistry& registry,
+               const GatewayKeyTable& gateway_keys);
 
   Task<Result<>> load();
+  // Follows the changes of the cluster key, and applies revocations to this process. Precondition: the state is
+  // current.
+  Task<> run();
   Task<Result<wire::SyncDataKeysResponse>> sync_keys(const wire::SyncDataKeysRequest& request);
   // As hexadecimal digits, the current one first.
   std::vector<std::string> list_key_ids() const;
-  // It changes when a key is added or unwrapped.
+  // It changes when a key is added or unwrapped, and when a gateway key is revoked.
   uint64_t get_digest() const;
   // Returns kConflict, with the remedy, if a stored key cannot be unwrapped.
   Result<> check_unwrapped() const;
 
  private:
+  Result<WrappingKey> find_caller_key(const wire::SyncDataKeysRequest& request) const;
   void unwrap_keys();
   void adopt_key(const DataKey& key);
   bool add_wrappings(const WrappingKey& wrapping_key);
@@ -38,6 +44,7 @@ class DataKeyTable {
   const ControllerSettings& settings_;
   LeaderStore& store_;
   const DiskRegistry& registry_;
+  const GatewayKeyTable& gateway_keys_;
   const std::shared_ptr<DataKeyStore> key_store_;
   stored::DataKeys record_;
   std::map<uint32_t, DataKey> unwrapped_keys_;  // By ID. Each is in record_.

@@ -176,6 +176,7 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
   Machine& machine = register_machine(request);
   machine.unusable_devices.clear();
   machine.version = request.version();
+  machine.keys = request.keys();
   machine.erasures.assign(request.erasures().begin(), request.erasures().end());
   for (const wire::DiskErasure& erasure : request.erasures()) {
     const Disk* disk = find_disk(erasure.uuid());

@@ -57,6 +57,7 @@ class DiskRegistry {
     std::map<std::string, DiskId> removed_disks_by_path;
     std::string version;  // Both as of its latest heartbeat in this term.
     std::vector<wire::DiskErasure> erasures;
+    wire::KeyReport keys;
   };
 
   DiskRegistry(Runtime& runtime, LeaderStore& store, DiskTable& table)

@@ -14,13 +14,14 @@ uint64_t CredentialCatalog::generate_id() {
   return std::bit_cast<uint64_t>(random_bytes);
 }
 
-Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume) {
+Result<> CredentialCatalog::issue_credential(const VolumeCatalog::Volume& volume, const ClusterKey& cluster_key) {
   if (volume.get_record().credential_ids_size() >= kMaxCredentialsPerVolume) {
     return make_error(ErrorCode::kConflict, "volume {} has the maximum of {} credentials; revoke one",
                       volume.get_record().name(), kMaxCredentialsPerVolume);
   }
+  const uint64_t id = VolumeCredential::make_id(static_cast<uint32_t>(generate_id()), cluster_key);
   catalog_.change_volume(volume.get_id(),
-                         [&](stored::Volume& durable) { durable.mutable_record()->add_credential_ids(generate_id()); });
+                         [&](stored::Volume& durable) { durable.mutable_record()->add_credential_ids(id); });
   runtime_.get_logger().info("credential_issued volume={}", volume.get_id());
   return {};
 }
@@ -47,6 +48,14 @@ Result<> CredentialCatalog::attach_host(const VolumeCatalog::Volume& volume, wir
   catalog_.change_settings(volume.get_id(),
                            [&](wire::VolumeRecord& record) { *record.add_host_attachments() = attachment; });
   return {};
+}
+
+void CredentialCatalog::renew_secrets(const VolumeCatalog::Volume& volume, const wire::HostAttachment& renewed) {
+  catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
+    for (wire::HostAttachment& attachment : *durable.mutable_record()->mutable_host_attachments()) {
+      if (attachment.host_nqn() == renewed.host_nqn()) attachment.set_secret_key_id(renewed.secret_key_id());
+    }
+  });
 }
 
 void CredentialCatalog::detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn) {

@@ -14,11 +14,13 @@ class CredentialCatalog {
   CredentialCatalog(Runtime& runtime, const LeaderStore& store, VolumeCatalog& catalog)
       : runtime_(runtime), store_(store), catalog_(catalog) {}
 
-  Result<> issue_credential(const VolumeCatalog::Volume& volume);
+  Result<> issue_credential(const VolumeCatalog::Volume& volume, const ClusterKey& cluster_key);
   // Revokes one credential, or without credential_id all of them.
   void revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id);
   // Sets the ID and the fence count of the attachment, whose host must not have one.
   Result<> attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment);
+  // Copies the secret_key_id of renewed to the attachment of its host.
+  void renew_secrets(const VolumeCatalog::Volume& volume, const wire::HostAttachment& renewed);
   // Removes the attachment of one host, if it has one, or without host_nqn all of them.
   void detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn);
 

@@ -13,7 +13,7 @@ bool is_id_listed(Bytes ids, size_t id_count, uint8_t id) {
 
 }  // namespace
 
-Secret compute_chap_response(const ClusterKey& cluster_key, ChapRole role, const ChapNames& names,
+Secret compute_chap_response(const Secret& cluster_key, ChapRole role, const ChapNames& names,
                              const ChapMessage& challenge) {
   std::string input(to_string_view(challenge.value));
   input += to_string_view(get_structure_bytes(challenge.sequence));
@@ -75,17 +75,20 @@ void Authenticator::accept_reply(Bytes message) {
     return fail_transaction(Explanation::kPayload, "the reply is too short");
   }
   ChapMessage reply = load_structure<ChapMessage>(message);
-  const Secret expected = compute_chap_response(cluster_key_, ChapRole::kHost, names_, challenge);
-  if (reply.value_bytes != expected.size() ||
-      CRYPTO_memcmp(reply.value.data(), expected.data(), expected.size()) != 0) {
-    return fail_transaction(Explanation::kFailed, "the secret is wrong");
-  }
+  // During a rotation, a host has the secrets of either cluster key.
+  const std::vector<Secret> keys = cluster_key_.get_keys().list_keys();
+  const auto key = std::ranges::find_if(keys, [&](const Secret& candidate) {
+    const Secret expected = compute_chap_response(candidate, ChapRole::kHost, names_, challenge);
+    return reply.value_bytes == expected.size() &&
+           CRYPTO_memcmp(reply.value.data(), expected.data(), expected.size()) == 0;
+  });
+  if (key == keys.end()) return fail_transaction(Explanation::kFailed, "the secret is wrong");
   is_authenticated_ = true;
   ChapMessage success{.prefix = {std::to_underlying(ChapMessageType::kControllerSuccess), 0, transaction_id_}};
   if (reply.selector != 0) {
     reply.value = load_structure<Secret>(message.subspan(sizeof(reply)));
     success.selector = 1;
-    success.value = compute_chap_response(cluster_key_, ChapRole::kController, names_, reply);
+    success.value = compute_chap_response(*key, ChapRole::kController, names_, reply);
   }
   output_ = Buffer::copy_from(get_structure_bytes(success));
 }

@@ -64,7 +64,7 @@ struct ChapNames {
 };
 
 // The response of role to the value and sequence of challenge.
-Secret compute_chap_response(const ClusterKey& cluster_key, ChapRole role, const ChapNames& names,
+Secret compute_chap_response(const Secret& cluster_key, ChapRole role, const ChapNames& names,
                              const ChapMessage& challenge);
 
 class Authenticator {

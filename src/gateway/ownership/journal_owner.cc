@@ -3,6 +3,7 @@
 #include "base/version.h"
 #include "gateway/ownership/volume_moves.h"
 #include "protocol/journal_methods.h"
+#include "protocol/key_methods.h"
 #include "protocol/volume_methods.h"
 #include "volume/index/volume_loader.h"
 
@@ -224,6 +225,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_term(term_);
   request.set_catalog_cursor(catalog_cursor_);
   request.set_version(get_version());
+  *request.mutable_keys() = make_key_report(services_.rpc.get_cluster_key());
   request.set_active_cluster_version(services_.runtime.get_version_gate().get_active_version());
   meter_.fill_heartbeat(request);
   // Traffic is sent once, so it waits here during an outage of the controllers.

@@ -109,6 +109,11 @@ class EtcdStore::Client {
  public:
   explicit Client(EtcdSettings settings) : settings_(std::move(settings)) {}
 
+  void set_credentials(const TlsCredentials& credentials) {
+    const std::scoped_lock lock(mutex_);
+    credentials_ = credentials;
+  }
+
   // etcd's gateway encodes a response on one core, so the keys after the first page are divided among several requests.
   Result<std::vector<MetadataEntry>> list(const std::string& prefix) {
     Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string(1, '\0') : prefix)},
@@ -266,9 +271,10 @@ class EtcdStore::Client {
 
   std::unique_ptr<HttpClient> acquire_http_client() {
     const std::scoped_lock lock(mutex_);
-    if (idle_clients_.empty()) return std::make_unique<HttpClient>(settings_.tls_credentials);
+    if (idle_clients_.empty()) return std::make_unique<HttpClient>(credentials_);
     std::unique_ptr<HttpClient> http = std::move(idle_clients_.back());
     idle_clients_.pop_back();
+    http->set_credentials(credentials_);
     return http;
   }
 
@@ -280,6 +286,7 @@ class EtcdStore::Client {
   const EtcdSettings settings_;
   std::atomic<size_t> endpoint_index_ = 0;
   std::mutex mutex_;
+  TlsCredentials credentials_ = settings_.tls_credentials;
   std::vector<std::unique_ptr<HttpClient>> idle_clients_;
 };
 
@@ -292,6 +299,11 @@ EtcdStore::EtcdStore(LinuxRuntime& runtime, EtcdSettings settings)
     settings.endpoints = {endpoint};
     member_clients_[endpoint] = std::make_shared<Client>(settings);
   }
+}
+
+void EtcdStore::set_credentials(const TlsCredentials& credentials) {
+  client_->set_credentials(credentials);
+  for (const auto& [endpoint, member_client] : member_clients_) member_client->set_credentials(credentials);
 }
 
 // Members diverge if a majority has lost its data and forms a new cluster, which the others take for their own.

@@ -42,6 +42,8 @@ class EtcdStore final : public MetadataStore {
   Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
   Task<std::vector<ProbeResult>> probe_members() override;
+  // For the later requests.
+  void set_credentials(const TlsCredentials& credentials);
 
  private:
   class Client;

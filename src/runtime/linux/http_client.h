@@ -31,6 +31,8 @@ class HttpClient {
   // For https, it trusts only credentials.ca_pem, and presents the certificate if there is one.
   explicit HttpClient(TlsCredentials credentials = {});
 
+  // A connection is reused only with the credentials that opened it.
+  void set_credentials(const TlsCredentials& credentials) { credentials_ = credentials; }
   // Returns kUnavailable or kTimeout if no response arrives, and kNoSpace if it exceeds max_response_bytes.
   Result<HttpResponse> send(const HttpRequest& request);
   // False only if the last request certainly did not reach the server.

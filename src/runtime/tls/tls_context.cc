@@ -51,12 +51,17 @@ void capture_traffic_secret(const SSL* ssl, const char* line) {
 
 }  // namespace
 
-TlsContext::TlsContext(int min_version) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  STREW_CHECK(context_ != nullptr);
+TlsContext::TlsContext(int min_version) {
+  versions_->current = versions_->all.emplace_back(SSL_CTX_new(TLS_method()), SSL_CTX_free).get();
+  STREW_CHECK(get() != nullptr);
   configure_protocol(get(), min_version);
   SSL_CTX_set_keylog_callback(get(), capture_traffic_secret);
   // The trust store starts empty, so by default this refuses every peer that does not use the pre-shared key.
   SSL_CTX_set_verify(get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+}
+
+void TlsContext::replace_with(const TlsContext& other) {
+  versions_->current = versions_->all.emplace_back(other.versions_->all.back()).get();
 }
 
 TlsContext TlsContext::create_without_certificate() { return TlsContext(TLS1_3_VERSION); }

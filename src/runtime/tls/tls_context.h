@@ -1,4 +1,4 @@
-// The TLS configuration that connections share. It is immutable, so several threads may use it.
+// The TLS configuration that connections share. Several threads may use it.
 //
 // Invariant: a handshake succeeds only if the peer proves a pre-shared key or presents a trusted certificate. There is
 // no session resumption, renegotiation or early data.
@@ -6,7 +6,9 @@
 
 #include <openssl/types.h>
 
+#include <atomic>
 #include <memory>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/tls/credentials.h"
@@ -22,12 +24,19 @@ class TlsContext {
   // For HTTPS, whose clients authenticate with a token instead. It is the one exception to the invariant.
   static Result<TlsContext> create_https_server(const TlsCredentials& credentials);
 
-  SSL_CTX* get() const { return context_.get(); }
+  SSL_CTX* get() const { return versions_->current; }
+  // Gives the later connections of this context, and of its copies, the configuration of other. For one thread only.
+  void replace_with(const TlsContext& other);
 
  private:
   explicit TlsContext(int min_version);
 
-  std::shared_ptr<SSL_CTX> context_;
+  struct Versions {
+    std::atomic<SSL_CTX*> current;
+    std::vector<std::shared_ptr<SSL_CTX>> all;  // Another thread may just have read an earlier one.
+  };
+
+  std::shared_ptr<Versions> versions_ = std::make_shared<Versions>();
 };
 
 // Selects the protocol versions and ciphers, and installs the certificate.

@@ -34,7 +34,7 @@ class ApiServerTest : public LinuxTest {
   }
 
   ClusterKey key{{1}};
-  std::string authorization = "Authorization: Bearer " + derive_api_token(key);
+  std::string authorization = "Authorization: Bearer " + derive_api_token(key.fixed_key);
   ReservedPort rpc_port;
   ReservedPort api_port;
   std::vector<wire::ApiRequest> requests;
@@ -45,7 +45,7 @@ class ApiServerTest : public LinuxTest {
 
 TEST_F(ApiServerTest, MissingAndWrongTokensNeverReachTheLeader) {
   EXPECT_EQ(post("/v1/volumes", "{}", {}), 401);
-  EXPECT_EQ(post("/v1/volumes", "{}", {"Authorization: Bearer " + derive_api_token(ClusterKey{{2}})}), 401);
+  EXPECT_EQ(post("/v1/volumes", "{}", {"Authorization: Bearer " + derive_api_token(Secret{2})}), 401);
   EXPECT_EQ(post("/v1/volumes", "{}", {authorization + "0"}), 401);
   EXPECT_THAT(requests, testing::IsEmpty());
 }

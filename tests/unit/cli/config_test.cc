@@ -92,7 +92,7 @@ TEST(ConfigTest, AcceptsAByteOrderMarkAndCrlf) {
   ASSERT_TRUE(write_text_file(directory.get_path("cluster.key"), "\xef\xbb\xbf" + std::string(64, 'A') + "\r\n"));
   const Config config = get_value(load_config(directory.get_path("strew.toml")));
   EXPECT_THAT(config.controller_addresses, testing::ElementsAre("a:1"));
-  EXPECT_THAT(config.cluster_key.bytes, testing::Each(0xaa));
+  EXPECT_THAT(config.cluster_key.get_keys().active, testing::Each(0xaa));
 }
 
 TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
@@ -100,7 +100,7 @@ TEST(KeyFileTest, IsPrivateAndNeverReplaced) {
   const std::string path = directory.get_path("key");
   ASSERT_TRUE(create_key_file(path));
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
-  const std::vector<Secret> key = get_value(read_key_file(path));
+  const KeySet key = get_value(read_key_file(path));
   ASSERT_TRUE(create_key_file(path));
   EXPECT_EQ(get_value(read_key_file(path)), key);
   std::filesystem::permissions(path, std::filesystem::perms{0644});

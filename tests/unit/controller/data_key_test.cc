@@ -25,7 +25,7 @@ class DataKeyTest : public ControllerTest {
   }
   DataKeyCopy make_copy(uint8_t value) { return {DataKey(Secret{value}), nodes.front().reply->cluster_id()}; }
 
-  const WrappingKey caller_key = WrappingKey::derive_from(ClusterKey().bytes);
+  const WrappingKey caller_key = WrappingKey::derive_from(ClusterKey().fixed_key);
   DataKeyStore caller_store;
 };
 

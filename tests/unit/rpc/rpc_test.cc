@@ -119,7 +119,8 @@ TEST_F(RpcTest, TlsHandshakeWaitsForASlotBeyondTheHandshakeTimeout) {
   EXPECT_TRUE(client_process.run([&]() -> Task<Result<>> {
     std::unique_ptr<Socket> socket = (co_await client_process.connect(kAddress)).value();
     const HandshakeLimits limits{client_process.now() + timeout, timeout, slots};
-    co_return co_await authenticate_as_client(client_process, socket, key, Channel::kForeground, limits);
+    CO_RETURN_IF_ERROR(co_await authenticate_as_client(client_process, socket, key, Channel::kForeground, limits));
+    co_return {};
   }));
   EXPECT_GT(simulator.get_time(), 2 * timeout);
 }

@@ -83,7 +83,11 @@ class TlsTest : public testing::Test {
       CO_RETURN_IF_ERROR(co_await authenticate_as_server(process, server, server_key));
       co_return {};
     };
-    const auto results = run_both(authenticate_as_client(process, client, client_key), run_server());
+    const auto run_client = [&]() -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await authenticate_as_client(process, client, client_key));
+      co_return {};
+    };
+    const auto results = run_both(run_client(), run_server());
     EXPECT_EQ(results[0].has_value(), results[1].has_value());
     return results[1].has_value();
   }
