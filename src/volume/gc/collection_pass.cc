@@ -140,7 +140,15 @@ uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   has_remainder_only_ = true;
   const bool should_round =
       !can_use_reserve && can_leave_remainder_ && (has_stepped_ || live_blocks >= chunk_blocks / 2);
-  return should_round ? live_blocks - live_blocks % (chunk_blocks / 2) : live_blocks;
+  if (!should_round) return live_blocks;
+  // A victim with a remainder frees nothing, so the step must not write more blocks than the others free.
+  const uint64_t rounded_blocks = live_blocks - live_blocks % (chunk_blocks / 2);
+  uint64_t freed_blocks = 0;
+  for (uint64_t index = 0, moved_blocks = 0; index < live_extents_.size(); ++index) {
+    moved_blocks += count_extent_blocks(live_extents_[index]);
+    if (moved_blocks <= rounded_blocks) freed_blocks += victims_[index].chunk.block_count;
+  }
+  return freed_blocks >= rounded_blocks ? rounded_blocks : live_blocks;
 }
 
 Task<CollectionPass::Step> CollectionPass::take_step() {
