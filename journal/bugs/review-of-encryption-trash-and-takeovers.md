@@ -16,7 +16,7 @@ the code read the diffs, and built the states below on real processes. No person
 | Clones | `volume clone VOLUME SNAPSHOT`, without a new name, cloned the present content. | Fixed: it is refused. |
 | Machine sets | After a change of leader, the conversion reported its end while all copies still ran, and left 364 sets for a target of 261. | Fixed |
 | Gateway keys | The allow-list had a method that only the controller calls. | Fixed |
-| Gateway keys and the key ring | By reading: the vectored read needs an entry in the allow-list, and the secrets of NVMe hosts derive from the cluster key. | Reported before those features met |
+| Gateway keys and the key ring | By reading: the vectored read needs an entry in the allow-list, and the secrets of NVMe hosts derive from the cluster key. | Fixed before those features met. The fixes were not tried here. |
 | Slow senders | By reading: the moving average, and a median in other units, could name a healthy machine. | Fixed |
 | Health | After 5 erased machines and the deletion of all damaged volumes, health stayed `degraded` for over 40 s in one run, and for 13 s in another. | Not examined. It errs on the safe side. |
 
@@ -41,7 +41,7 @@ the code read the diffs, and built the states below on real processes. No person
 
 ## History checks
 
-All passed. The first column gives `--seed`. Each run took 2 to 8 minutes on 3 cores of a busy host.
+All of these passed. The first column gives `--seed`. Each run took 2 to 8 minutes on 3 cores of a busy host.
 
 | `tests.system.independent.driver` | Binary and settings | Operations |
 |---|---|---|
@@ -53,7 +53,9 @@ All passed. The first column gives `--seed`. Each run took 2 to 8 minutes on 3 c
 | 27106 | 3b314fff | 195,172 |
 | 27107 | On-demand takeovers and probes in appends before their merge, 9 scenarios | 198,768 |
 
-`tests.system.acceptance.driver --seed 27201 --duration 120` passed on 40c1310a.
+`tests.system.acceptance.driver --seed 27201 --duration 120` passed on 40c1310a. **`--seed 27202 --duration 60` failed on 6139349b**, with one violation of
+"status reports an outage that no client had", and none of a rule about data. That sample took 6.3 s and spanned a partition of the leader, which answered `unavailable` with the problem
+"health is unknown", as [the API](../../docs/api.md) describes. `check_false_outages` does not read `unknown_fields`, so this is probably a gap in the rule. The rule is unchanged.
 
 ## Changed tests
 
