@@ -79,6 +79,32 @@ The processor was never the limit of the mean machine.
 | The leader is saturated while hosts swap | Gateways that were alive were taken over | Not separated from the hosts' lack of memory. |
 | All writes go to ranges on two machines | Both were avoided as slow, and then caught up at 27 MB/s | Their links. The benchmark's fill is now paced. |
 
+## One host, after encryption at rest
+
+3b314fff with the sampler, on an idle 32-core EPYC VM without AVX-512. Three runs of each profile: the first with `--breakdown`, the second under `perf`.
+
+| | `full-rate` | `quarter-rate` |
+|---|---|---|
+| Projected, s | 329, 335, 354 | 142, 136, 153 |
+| The first run's transfer; its limit, by the links | 1.91 s; 0.51 s | 3.29 s; 2.04 s |
+| First task: half; 90%; last | 0.02; 0.03; 0.03 s | 0.02; 0.03; 0.03 s |
+| Last fragment stored | 1.82; 1.86; 1.89 s | 2.85; 3.08; 3.24 s |
+| Share of the bytes stored | 1.02; 1.71; 1.89 s | 1.50; 2.67; 3.24 s |
+| Receivers, until 90% of the bytes | Waiting for senders 75%, own window full 23% | **Own window full 97%** |
+| Links | 370 of 1,250 MB/s, with windows of 8 MiB, never paced | 224 of 312 MB/s, **paced 89% of the time** |
+| Computing | 1.6 cores per node; the host is 85% busy | 1.4 cores; 76% |
+| Disks busy | 41% | 53% |
+| Nodes' CPU seconds per GB read, clients included | 4.5 to 5.0 | 6.7 to 7.1 |
+| Reads: median; worst second's p99, ms | 3.3 to 4.6; 14 to 18 | 2.9 to 3.3; 10 to 12 |
+| Writes | 5.8 to 7.4; 21 to 27 | 5.2 to 6.0; 20.5 |
+| Largest shares of all 32 cores | Idle 20%, GMAC 8%, the kernel's copies 13%, wake-ups and switches 6%, decode 5%, `memmove` 2%, CRC 2% | Idle 21%, wake-ups and switches 10%, the kernel's copies 7%, GMAC 5%, decode 2% |
+
+Neither has a tail worth moving: the last tenth of the bytes takes 10% and 18% of the time.
+
+- **`full-rate` is busy.** The passes over bytes take 30 of the 80 busy points, and no other symbol takes 1. The rest is the work per piece, per disk read and per client request, so only fewer and larger operations can halve it.
+- **`quarter-rate` waits for its own schedulers.** The pacer does engage, which [was in doubt](first-gains-of-0.3.0.md). But the links move 72% of their rate, where it aims at 93% with the clients' bytes, and the median read is
+  still 3 ms. Its smaller pieces also cost half as much again per byte, and one thread per node waits for a core although a quarter of the host is idle. Whether the pacer's capacity is too low, or late threads lose their slots, was not separated.
+
 ## Mistakes
 
 The runs took 530 core-hours, of which the table needed about 120. The scripts had been checked with one gateway host and 14 nodes, which showed neither the memory of a gateway
