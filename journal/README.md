@@ -251,6 +251,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Repaired journal corruption blocked a later takeover](bugs/repaired-journal-corruption-blocked-a-takeover.md)
 - [Repeated changes of leader stopped the scrub](bugs/leader-changes-stopped-the-scrub.md)
 - [Replies lost at a shutdown, and timeouts of forwarded writes](bugs/shutdown-and-forwarded-timeouts.md)
+- [Review of combined features](bugs/review-of-combined-features.md)
 - [Review of encryption, the trash, NVMe/TCP and on-demand takeovers](bugs/review-of-encryption-trash-and-takeovers.md)
 - [Revoked credentials work on a gateway that was cut off](bugs/revoked-credentials-on-a-cut-off-gateway.md)
 - [Rolled-back disks made a takeover discard an acknowledged write](bugs/rolled-back-disks-discarded-a-write.md)
