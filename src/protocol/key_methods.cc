@@ -52,6 +52,7 @@ bool may_gateway_serve(uint16_t method_number) {
   switch (method_number) {
     case kForward.number:
     case kListChunks.number:
+    case kLocateVolume.number:
     case kLocateSnapshots.number:
     case kCaptureSnapshot.number:
     case kFlattenVolume.number:

@@ -192,3 +192,17 @@ def test_gateways_with_own_keys_forward_without_controllers_until_one_is_revoked
             assert handle.pread(4, 3 * MIB) == b"last"
         assert [(key["name"], key["is_revoked"]) for key in cluster.query_object("key", "status")["gateway_keys"]
                 if key["is_revoked"]] == [("gateway0", True)]
+
+
+def test_forwarder_with_a_gateway_key_accepts_a_connection_in_a_control_outage(start_cluster):
+    cluster = start_cluster(gateway_count=2)
+    with contextlib.ExitStack() as stack:
+        for name in ("gateway0", "gateway1"):
+            stack.enter_context(move_process(cluster, name, make_hypervisor(cluster, name)))
+        owner = connect_nbd(cluster.create_volume("vm1", 4 * MIB, "gateway0"))
+        owner.pwrite(b"journaled", 0)
+        uri = cluster.get_uri("vm1", "gateway1")
+        connect_nbd(uri).shutdown()
+        assert cluster.query_object("volume", "show", "vm1")["gateway"] == "gateway0"
+        cluster.kill_processes(CONTROLLERS)
+        assert connect_nbd(uri).pread(9, 0) == b"journaled"
