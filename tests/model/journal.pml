@@ -222,7 +222,7 @@ c_code { static int compare_columns(const void* left, const void* right) { retur
 /* The decision: journal/recovery/recovery_decision.cc */
 
 /* A removed disk is final without a fence. Progress: a lane blocks no takeover if DATA_COUNT members have answered, or if
- * none is silent. */
+ * none is silent. They must also deny the lease, which follows from that except in a code with as many parity as data members. */
 inline check_fenced() {
   result = true;
   needs_lease_wait = false;
@@ -238,7 +238,8 @@ inline check_fenced() {
     is_given_up = silent_count == 0;
 #endif
     result = result && (!HAS(recovered_lanes, each_lane) || count >= FENCE_QUORUM || is_given_up);
-    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || count >= DATA_COUNT || silent_count == 0)
+    is_within_bound = is_within_bound && (!HAS(recovered_lanes, each_lane) || silent_count == 0 ||
+                                          (count >= DATA_COUNT && count > MEMBER_COUNT - LEASE_QUORUM))
   }
 #if defined(WEAKEN_REMOVED_DISK_IS_NOT_COUNTED)
   result = result && !needs_lease_wait;
