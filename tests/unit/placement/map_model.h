@@ -51,6 +51,7 @@ class MapModel {
 
   DiskId add_disk(MachineId machine) {
     const uint32_t number = std::to_underlying(machine);
+    last_machine_ = std::max(last_machine_, number);
     const uint64_t weight = shape_.has_mixed_weights ? kDiskBytes / 2 * (2 + hash_pair(number, 1) % 3) : kDiskBytes;
     const RackId rack{shape_.rack_count == 0 ? 0 : number % shape_.rack_count + 1};
     disks_.push_back({DiskId{static_cast<uint32_t>(disks_.size() + 1)}, machine, weight, rack});
