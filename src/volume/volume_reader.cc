@@ -13,6 +13,8 @@ constexpr size_t kMaxConcurrentExtents = 64;
 constexpr size_t kMaxExtentsPerAttempt = 256;
 constexpr size_t kMaxAllocationSources = 16384;
 constexpr Duration kRetryDelay = 100ms;
+// Above the timeouts of a direct read and of the reconstructions that replace it.
+constexpr Duration kMaxUnqueuedAttemptTime = 22s;
 
 using Sources = absl::InlinedVector<BlockSource, 2>;
 
@@ -49,9 +51,15 @@ Task<Result<BufferChain>> read_source(Volume& volume, BlockSource source, TimePo
   if (const auto* block = std::get_if<RecoveredBlock>(&source))
     co_return co_await read_recovered_source(volume, *block, deadline);
   const Extent& extent = std::get<Extent>(source);
-  while (true) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const TimePoint start_time = volume.get_runtime().now();
     Result<BufferChain> data = co_await read_extent(volume, extent);
     if (data) co_return data;
+    // Only queues that advance keep one attempt for that long, and overload must not leave a read without retries.
+    if (is_first_attempt && volume.get_runtime().now() - start_time > kMaxUnqueuedAttemptTime) {
+      volume.get_runtime().count_event("volume.read_timeout_restarted");
+      deadline = std::max(deadline, volume.get_runtime().now() + kMaxUnqueuedAttemptTime);
+    }
     CO_RETURN_IF_ERROR(co_await volume.wait_until_readable(extent.blocks, deadline));
     Sources current = find_sources(volume, extent.blocks);
     if (!std::holds_alternative<Extent>(current.front()) || std::get<Extent>(current.front()) != extent) {
