@@ -113,7 +113,8 @@ class Controller::State {
     if (const Result<> result = std::exchange(recovery_result_, {}); !result && !options.should_reload) {
       co_return make_error(ErrorCode::kConflict, "cannot recover: {}", result.error().message);
     }
-    if (!pending_recovery_ && options.should_reload && is_leader()) {
+    // The leader may have changed since the request that asked for the reload.
+    if (!pending_recovery_ && is_leader() && (options.should_reload || leading_standby_->is_copy_used())) {
       term_->end({ErrorCode::kUnavailable, "the operator has asked for etcd to be read again"});
     } else if (!pending_recovery_ && (!term_ || !term_->is_loading())) {
       auto reply = co_await serve_request(kApi, std::move(request));
@@ -146,6 +147,7 @@ class Controller::State {
     runtime_.get_logger().info("term_started term={} control_version={}", leadership.record.term(),
                                leadership.record.control_version());
     term_.emplace(runtime_, settings_, metadata_, rpc_, nodes_, leadership);
+    leading_standby_ = &standby;
     const ScopeExit destroy_term([this] { term_.reset(); });
     TaskScope scope(runtime_);
     if (settings_.controller_addresses.size() > 1) scope.spawn(resign_when_isolated());
@@ -170,7 +172,8 @@ class Controller::State {
   std::optional<api::RecoveryOptions> pending_recovery_;
   Result<> recovery_result_;  // An error is kept until one request has returned it.
   bool may_resign_ = true;
-  std::optional<LeaderTerm> term_;  // Destroyed before the server, whose handlers wait for it.
+  const Standby* leading_standby_ = nullptr;  // Valid while term_ exists.
+  std::optional<LeaderTerm> term_;            // Destroyed before the server, whose handlers wait for it.
   WorkerThreads threads_{runtime_, kHandshakeThreadCount};
 };
 

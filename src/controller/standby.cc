@@ -47,6 +47,7 @@ Task<Result<DecodedState>> Standby::take_state(Leadership leadership) {
   if (state_) CO_RETURN_IF_ERROR(co_await advance_state(leadership));
   if (state_ && check_state_integrity(leadership.record, state_->stored.image)) {
     runtime_.count_event("controller.standby_state_used");
+    is_copy_used_ = true;
     co_return *std::exchange(state_, std::nullopt);
   }
   state_.reset();

@@ -32,6 +32,8 @@ class Standby {
   bool has_state() const { return state_.has_value(); }
   // Requires that this controller has just written leadership.
   Task<Result<DecodedState>> take_state(Leadership leadership);
+  // Whether take_state() has returned the copy, which does not show a corruption of the store without a write.
+  bool is_copy_used() const { return is_copy_used_; }
 
  private:
   Task<Result<DecodedState>> load_state();
@@ -45,6 +47,7 @@ class Standby {
   MetadataStore& metadata_;
   std::optional<DecodedState> state_;
   bool is_taken_ = false;
+  bool is_copy_used_ = false;
   Semaphore mutex_{1};
 };
 

@@ -52,6 +52,18 @@ TEST_F(StandbyTest, NewLeaderHasTheLastChangesWithoutLoadingTheState) {
   EXPECT_THAT(call_api("GET", "/v1/volumes/deleted"), has_error_code(ErrorCode::kNotFound));
 }
 
+TEST_F(StandbyTest, RecoveryIsNotCompleteByACopyThatHidesACorruptionOfEtcd) {
+  create_volume("a");
+  simulator.run_for(1s);
+  SimulatedMetadataStore::Snapshot corrupt_state = metadata.take_snapshot();
+  corrupt_state.entries.erase(list_keys("volume/").at(0).key);
+  metadata.restore_snapshot(std::move(corrupt_state));
+  replace_leader();
+  ASSERT_EQ(count_events("standby_state_used"), 1);
+  EXPECT_EQ(call_api("POST", "/v1/recovery", nlohmann::json::object()).value().at("is_complete"), false);
+  EXPECT_TRUE(simulator.run_until([this] { return count_events("metadata_rolled_back") > 0; }, 10s));
+}
+
 TEST_F(StandbyTest, CopyDoesNotHideAKeyThatWasDeletedFromEtcd) {
   create_volume("a");
   simulator.run_for(1s);
