@@ -14,9 +14,11 @@ from bench.local_cluster import KIB, LocalCluster, open_processes, wait_until
 
 def read_cpu_seconds(stat_path: Path) -> float:
     """Returns user and system time. A process or thread that has exited counts as 0."""
-    if not stat_path.exists():
+    try:
+        fields = stat_path.read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
         return 0
-    return sum(map(int, stat_path.read_text().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def sum_cpu_seconds(pids: Iterable[int]) -> float:
