@@ -106,6 +106,8 @@ def test_df_counts_each_block_once_by_its_use(cluster):
 def test_entry_expires_and_frees_its_space(start_cluster, retention):
     cluster = start_cluster(settings=[f"controller.trash_retention={retention}"])
     create_written_volume(cluster, "vm", os.urandom(MIB), 32 * MIB)
+    wait_until(lambda: max(disk["used_bytes"] for disk in cluster.get_disks().values()) >= MIB,
+               "a heartbeat has reported the volume's chunks")
     assert ("trash_entry" in cluster.query_object("volume", "delete", "vm")) == (retention != "0")
     wait_for_free_disks(cluster)
     assert list_trash_names(cluster) == []
