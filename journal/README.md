@@ -77,6 +77,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The disk format](design/disk-format.md)
 - [The io_uring runtime and the etcd client](design/linux-runtime.md)
 - [The leader admits bounded work](design/leader-admission.md)
+- [The leader and the gateways at 1,000 machines](design/thousand-machines.md). **Not in the product**
 - [The load generator](design/load-generator.md)
 - [The model of the journal protocol](design/protocol-model.md)
 - [The order of `make test`](design/test-scheduling.md)
@@ -114,6 +115,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Bugs and reviews
 
+- [What the first full test run found after encryption, the trash and NVMe/TCP](bugs/failures-after-encryption-and-the-trash.md)
 - [The hedge budget never refilled](bugs/hedge-budget-never-refilled.md)
 - [Status counted what it had not verified](bugs/status-before-a-first-answer.md)
 - [`loss list` omitted a new clone of a damaged snapshot](bugs/clone-of-a-damaged-snapshot-was-not-listed.md)

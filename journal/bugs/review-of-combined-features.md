@@ -6,7 +6,7 @@ It found no lost data and no wrong data.
 
 ## Finding: a gateway key prevents new forwarded connections in a control outage
 
-While no controller answers, a gateway that has forwarded a volume sends `kLocateVolume` to the volume's owner. At 15bd6ac1, `may_gateway_serve` lacks that method, so the call is refused
+While no controller answers, a gateway that has forwarded a volume sends `kLocateVolume` to the volume's owner. At 15bd6ac1, `may_gateway_serve` lacks that method (since added, with a test in `test_key_rotation.py`), so the call is refused
 if the owner has a gateway key. That breaks the promise of [guarantees.md](../../docs/guarantees.md) that such a gateway accepts connections. The test of gateway keys connects before its outage.
 
 1. Start two gateways, each with a key from `strew gateway key`. Write to a volume at the first, and keep that connection.
