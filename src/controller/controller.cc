@@ -22,6 +22,8 @@ namespace {
 
 // A leader without any node heartbeat, or without a quorum of holders, for this long may be partitioned, and resigns.
 constexpr Duration kIsolationTimeout = 10s;
+// Controllers with a copy of a large state win each election, so a recovery would otherwise end their terms in turn.
+constexpr Duration kRejectedCopyDelay = 2min;
 // All nodes and gateways connect at once when the leader changes.
 constexpr size_t kHandshakeThreadCount = 3;
 
@@ -52,7 +54,10 @@ class Controller::State {
     for (;;) {
       Standby standby(runtime_, metadata_);
       TaskScope following(runtime_);
-      following.spawn(standby.run());
+      following.spawn([&]() -> Task<> {
+        if (std::exchange(has_rejected_copy_, false)) co_await sleep_for(kRejectedCopyDelay);
+        co_await standby.run();
+      });
       CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election_.campaign([&] { return standby.has_state(); }));
       const Error cause = co_await lead(std::move(leadership), standby);
       runtime_.get_logger().warn("term_ended cause=\"{}\"", cause.message);
@@ -115,6 +120,7 @@ class Controller::State {
     }
     // The leader may have changed since the request that asked for the reload.
     if (!pending_recovery_ && is_leader() && (options.should_reload || leading_standby_->is_copy_used())) {
+      has_rejected_copy_ = !options.should_reload;
       term_->end({ErrorCode::kUnavailable, "the operator has asked for etcd to be read again"});
     } else if (!pending_recovery_ && (!term_ || !term_->is_loading())) {
       auto reply = co_await serve_request(kApi, std::move(request));
@@ -172,6 +178,7 @@ class Controller::State {
   std::optional<api::RecoveryOptions> pending_recovery_;
   Result<> recovery_result_;  // An error is kept until one request has returned it.
   bool may_resign_ = true;
+  bool has_rejected_copy_ = false;  // A recovery request has ended the last term, which had started from a copy.
   const Standby* leading_standby_ = nullptr;  // Valid while term_ exists.
   std::optional<LeaderTerm> term_;            // Destroyed before the server, whose handlers wait for it.
   WorkerThreads threads_{runtime_, kHandshakeThreadCount};
