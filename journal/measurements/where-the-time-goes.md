@@ -105,6 +105,19 @@ Neither has a tail worth moving: the last tenth of the bytes takes 10% and 18% o
 - **`quarter-rate` waits for its own schedulers.** The pacer does engage, which [was in doubt](first-gains-of-0.3.0.md). But the links move 72% of their rate, where it aims at 93% with the clients' bytes, and the median read is
   still 3 ms. Its smaller pieces also cost half as much again per byte, and one thread per node waits for a core although a quarter of the host is idle. Whether the pacer's capacity is too low, or late threads lose their slots, was not separated.
 
+### Beside 0.2.0
+
+7c6b2bf alternated with f58c9f2, which had this release's scripts, on one such VM. Runs are in order, and every answer was right.
+
+| | f58c9f2 | 7c6b2bf |
+|---|---|---|
+| Time that the VM waited for its host, s | 8, 8, 10 | 19, 5, 184 |
+| `full-rate`, projected, s | 376, 382, 399 | 342, 334, 477 |
+| Its worst second's p99 of reads; writes, ms | 13; 19, 12; 18, 12; 18 | 21; 32, 13; 18, 38; 48 |
+| `bench.single_node --cores 8 --seconds 6 --baseline-seconds 2 --iops 1000 --unthrottled`, GB/s | 1.85, 1.92, 1.90 | 2.21, 2.40, 2.21 |
+| Its CPU s/GB | 3.15, 3.17, 3.14 | 2.62, 2.52, 2.59 |
+| Its append p99, ms | 13.2, 15.3, 13.3 | 5.9, 5.3, 5.8 |
+
 ## Mistakes
 
 The runs took 530 core-hours, of which the table needed about 120. The scripts had been checked with one gateway host and 14 nodes, which showed neither the memory of a gateway
