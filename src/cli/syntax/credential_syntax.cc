@@ -1,0 +1,44 @@
+#include "cli/key_commands.h"
+#include "cli/syntax/command_groups.h"
+#include "cli/token_commands.h"
+
+namespace strew {
+
+void add_token_commands(CommandLine& cli) {
+  auto& token_options = cli.get_options<TokenOptions>();
+  auto& audit_options = cli.get_options<AuditOptions>();
+  CLI::App& token = cli.add_group("token", "Manage the named tokens of the API");
+  CLI::App& create = cli.add_command(token, "create", "Print a new token, for STREW_TOKEN or the HTTP API",
+                                     cli.bind_config(create_token, token_options, cli.get_format()));
+  create.add_option("NAME", token_options.name, "Names it in the audit list")->required();
+  create.add_option("--role", token_options.role, "read changes nothing; volumes manages volumes and snapshots")
+      ->type_name("read|volumes|admin")
+      ->required();
+  cli.add_command(token, "list", "List the tokens", cli.bind_config(list_tokens, cli.get_format()));
+  cli.add_command(token, "revoke", "Refuse a token from now on",
+                  cli.bind_config(revoke_token, token_options, cli.get_format()))
+      .add_option("NAME", token_options.name, "A name from `strew token list`")
+      ->required();
+  CLI::App& audit = cli.add_group("audit", "Show who changed what");
+  CLI::App& list = cli.add_command(audit, "list", "List the latest changes through the API, oldest first",
+                                   cli.bind_config(list_audit_entries, audit_options, cli.get_format()));
+  list.add_option("--volume", audit_options.volume_name, "Only those of volumes that had this name")->type_name("NAME");
+  list.add_option("--since", audit_options.max_age, "Only the recent ones, such as 24h")->type_name("DURATION");
+}
+
+void add_key_commands(CommandLine& cli) {
+  auto& key_options = cli.get_options<KeyOptions>();
+  CLI::App& key = cli.add_group("key", "Rotate the cluster key while the cluster runs");
+  cli.add_command(key, "add", "Step 1: add a new key to the key file",
+                  cli.bind_cluster_key(add_cluster_key, cli.get_format()));
+  cli.add_command(key, "activate", "Step 2: use the new key",
+                  cli.bind_cluster_key(activate_cluster_key, key_options.force, cli.get_format()))
+      .add_flag("--force", key_options.force, "Also if some processes lack it; they are then cut off");
+  cli.add_command(key, "retire", "Step 3: remove the previous key",
+                  cli.bind_cluster_key(retire_cluster_key, key_options.force, cli.get_format()))
+      .add_flag("--force", key_options.force, "Also if processes or credentials still need it; they are then refused");
+  cli.add_command(key, "status", "Show which keys the processes have",
+                  cli.bind_config(show_key_status, cli.get_format()));
+}
+
+}  // namespace strew
