@@ -31,7 +31,8 @@ async def record_sample(session):
         # The progress may be from before a failure that status shows.
         repair = (await session.query_json("repair", "status"))[0] or repair
     session.append_event("sample", start=start, end=session.get_time(), health=status["health"],
-                         problems=status["problems"], term=status["term"],
+                         problems=status["problems"], unknown_fields=status["unknown_fields"],
+                         leader=status["leader"], term=status["term"],
                          tolerated_failure_count=status["tolerated_failure_count"],
                          progress=repair["progress"], repair_state=repair["state"],
                          rebalance_state=repair["rebalance_state"],

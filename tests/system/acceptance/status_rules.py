@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 from tests.system.acceptance.availability_rules import DETECTION_SECONDS
 from tests.system.acceptance.record import FAULT_MARGIN_SECONDS, WRITE_COMMANDS
@@ -11,6 +12,8 @@ WAIT_REPORT_SECONDS = 5
 FAILURE_REPORT_SECONDS = (2, 4)
 # A gateway that is writable again reports that within this time.
 RECOVERY_REPORT_SECONDS = 5
+# A leader is new for 4 s, and may be cut off until 3 s after the machines have reconnected.
+RECONNECT_SECONDS = 5
 # Two rounds of probes, of which each can time out for two members.
 PROCESS_DETECTION_SECONDS = 10
 PROCESS_PROBLEMS = {"gateway": "gateway {} is silent", "controller": "the controller at", "etcd": "the etcd member at"}
@@ -46,11 +49,25 @@ def is_outage_disproved(record, start, end):
     return has_both_sides and all(write.result == "ok" and write.end - write.start < 1 for write in nearby)
 
 
+def may_leader_lack_heartbeats(record, sample):
+    """Whether the leader of `sample` is new, or a fault may have cut it off from the machines."""
+    start = sample.start - RECONNECT_SECONDS
+    previous_samples = list_samples(record, -math.inf, start)
+    is_new = not previous_samples or previous_samples[-1].term != sample.term
+    return is_new or any(fault.target == sample.leader for fault in record.find_faults(start, sample.end, "controller"))
+
+
 def check_false_outages(record, report):
-    """Health denies writes only near a write that failed or took over a second."""
+    """Health denies writes only near a write that failed or took over a second, or is unknown for a listed cause."""
     for sample in record.samples:
-        if sample.health not in ("ok", "degraded") and is_outage_disproved(record, sample.start, sample.end):
+        if sample.health in ("ok", "degraded") or not is_outage_disproved(record, sample.start, sample.end):
+            continue
+        if "health" not in sample.unknown_fields:
             report.add_violation("status reports an outage that no client had", f"at {sample.start}: {sample.problems}")
+        elif may_leader_lack_heartbeats(record, sample):
+            report.figures["samples of a new or cut-off leader with unknown health"] += 1
+        else:
+            report.add_violation("health is unknown without a cause", f"at {sample.start}: {sample.problems}")
 
 
 def check_stopped_processes(record, report):

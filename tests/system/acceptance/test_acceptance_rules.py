@@ -28,7 +28,7 @@ def make_sample(start, health="ok", failed_id=None, written=(), read=(), **field
                   repair_read_bytes=dict(read).get(index, 0)) for index in range(1, 13)]
     return "sample", dict(start=start, end=start, health=health, repair_state="idle", rebalance_state="idle",
                           disks=disks, stored_bytes={}, problems=[], term=1, tolerated_failure_count=0,
-                          progress=1) | fields
+                          progress=1, unknown_fields=[], leader="c0") | fields
 
 
 def stop_machines(count):
@@ -160,6 +160,8 @@ def test_repair_rules(expected, kind, changes):
 FAST_WRITES = [make_request("write", start, start + 0.1) for start in (47, 49, 50.5)]
 REBUILDS = [f"disk {disk_id} has failed: its fragments are not all rebuilt yet" for disk_id in (1, 2)]
 GATEWAY_PROBLEMS = ["gateway g is silent"]
+UNKNOWN_HEALTH = [*FAST_WRITES, make_sample(1), make_sample(50, "unavailable", unknown_fields=["health"])]
+LEADER_PARTITION = [Fault("partition", "controller", "c0", 40, 48)]
 
 
 @pytest.mark.parametrize("expected, faults, events", [
@@ -169,6 +171,12 @@ GATEWAY_PROBLEMS = ["gateway g is silent"]
     ("", [], [make_request("read", 40, 60), make_sample(50, problems=GATEWAY_PROBLEMS)]),
     ("no client had", [], [*FAST_WRITES, make_sample(50, "read_only")]),
     ("", [], [*FAST_WRITES, make_request("write", 40, 47), make_sample(50, "read_only")]),
+    ("no client had", LEADER_PARTITION, [*FAST_WRITES, make_sample(50, "unavailable", unknown_fields=["free_bytes"])]),
+    ("", LEADER_PARTITION, UNKNOWN_HEALTH),
+    ("", [], [make_sample(0, term=0), *FAST_WRITES, UNKNOWN_HEALTH[-1]]),
+    ("unknown without a cause", [], UNKNOWN_HEALTH),
+    ("unknown without a cause", [Fault("partition", "controller", "c0", 30, 40)], UNKNOWN_HEALTH),
+    ("unknown without a cause", [Fault("partition", "controller", "c1", 40, 60)], UNKNOWN_HEALTH),
     ("stopped process", [Fault("kill", "etcd", "etcd0", 0, 100)], [make_sample(1), make_sample(50)]),
     ("", [Fault("kill", "etcd", "etcd0", 0, 100)], [make_sample(1), make_sample(50, term=2)]),
     ("", [Fault("pause", "gateway", "g", 0, 100)], [make_sample(1), make_sample(50, problems=GATEWAY_PROBLEMS)]),
