@@ -55,7 +55,8 @@ All of these passed. The first column gives `--seed`. Each run took 2 to 8 minut
 
 `tests.system.acceptance.driver --seed 27201 --duration 120` passed on 40c1310a. **`--seed 27202 --duration 60` failed on 6139349b**, with one violation of
 "status reports an outage that no client had", and none of a rule about data. That sample took 6.3 s and spanned a partition of the leader, which answered `unavailable` with the problem
-"health is unknown", as [the API](../../docs/api.md) describes. `check_false_outages` does not read `unknown_fields`, so this is probably a gap in the rule. The rule is unchanged.
+"health is unknown", as [the API](../../docs/api.md) describes. `check_false_outages` does not read `unknown_fields`, so the rule was wrong: the manual promises the worst case in an unknown field, and a cut-off
+leader cannot know better. The rule now reads `unknown_fields`. So that "unknown" cannot hide a false outage, it is a violation too, unless the term is new or that leader had a fault within 5 s.
 
 ## Changed tests
 
@@ -66,6 +67,6 @@ All of these passed. The first column gives `--seed`. Each run took 2 to 8 minut
 | Takeover tests that lost their mark as expected failures | Stricter |
 | `RandomFullClusterTest` after a snapshot's deletion | Stricter for fragments. Weaker in that journal batches that are sealed meanwhile are free, and their number has no bound. |
 | Tests that search disks for client data now decrypt them | As strict |
-| The packet capture in `test_encryption.py` was not edited | Weaker: fragments are ciphertext, so the absence of the content no longer proves TLS between a gateway and a node. |
+| The packet capture in `test_encryption.py` was not edited | Weaker: fragments are ciphertext, so the absence of the content no longer proves TLS between a gateway and a node. It now parses the records of each RPC stream, and fails if only nodes and gateways have `encryption = "never"`. |
 | Deletions pass `--permanent`; refusals to delete a snapshot with clones became checks of the clones' content | As strict |
 | The gateway key test uses the file of `strew gateway key`; sweep pages are decoded first; new return types | As strict |

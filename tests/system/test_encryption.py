@@ -1,12 +1,14 @@
 """A deployment with default settings on addresses beyond loopback, inside a network namespace of its own."""
 
 import contextlib
+import re
 import subprocess
 import sys
 
 import pytest
 
 from bench.local_cluster import MIB, wait_until
+from packet_capture import TLS_APPLICATION_DATA, list_record_types, reassemble_rpc_streams
 from support import run_in_background, run_tool
 
 # With this route every connection has another source than its destination, as between two machines.
@@ -27,6 +29,7 @@ CONTENT = b"confidential content of a volume"
 
 class Namespace:
     def __init__(self, stack, log_directory):
+        self.pids = {}
         self._stack = stack
         self._log_directory = log_directory
         holder = stack.enter_context(run_in_background("unshare", "--user", "--map-root-user", "--net", "sh", "-c",
@@ -36,7 +39,8 @@ class Namespace:
 
     def start_process(self, name, *command):
         log_file = self._stack.enter_context((self._log_directory / f"{name}.log").open("w"))
-        self._stack.enter_context(run_in_background(*self._prefix, *command, stdout=log_file, stderr=log_file))
+        process = run_in_background(*self._prefix, *command, stdout=log_file, stderr=log_file)
+        self.pids[name] = self._stack.enter_context(process).pid
 
     def try_command(self, *command):
         return subprocess.run([*self._prefix, *map(str, command)], capture_output=True, text=True, timeout=120)
@@ -89,6 +93,9 @@ def test_nothing_crosses_the_network_in_clear_and_every_port_needs_its_own_key(n
     namespace.run_command("nbdcopy", image_path, uri)
     namespace.run_command("nbdcopy", uri.split("?")[0] + f"?tls-certificates={credentials}", copy_path)
     run_tool("cmp", image_path, copy_path)
+    connections = namespace.run_command("ss", "--tcp", "--numeric", "--processes", "dport", ":7702")
+    gateway_ports = {int(port) for port in re.findall(rf":(\d+) .*:7702 .*pid={namespace.pids['gateway']},",
+                                                      connections)}
     namespace.run_command(*strew, "verify")
 
     token = run_tool(*strew, "api-token").strip()
@@ -122,6 +129,11 @@ def test_nothing_crosses_the_network_in_clear_and_every_port_needs_its_own_key(n
     assert b"STREWRPC" in packets and b"NBDMAGIC" in packets
     assert [text for text in (CONTENT, VOLUME_NAME.encode(), token.encode(), volume_key.encode(), b"/v3/kv/", b"node11")
             if text in packets] == []
+    # A gateway sends ciphertext to nodes even without TLS, so only the framing shows that those connections have it.
+    encrypted_ports = {(source_port, destination_port)
+                       for (_, source_port, _, destination_port), stream in reassemble_rpc_streams(packets).items()
+                       if TLS_APPLICATION_DATA in list_record_types(stream)}
+    assert any({(port, 7702), (7702, port)} <= encrypted_ports for port in gateway_ports)
 
 
 def test_roles_refuse_to_listen_beyond_loopback_without_tls_unless_told(namespace, strew_binary, data_directory):
