@@ -4,7 +4,7 @@ Each part had passed its own tests. Together, at 15bd6ac1, five tests failed. Tw
 
 | Failure | Cause | Change |
 |---|---|---|
-| Seed 51: no controller led after `strew recover` had succeeded | etcd lost a key without a write. The leader reloaded and saw it, but a standby took over before the next poll. Its copy was intact, so it answered that the recovery was complete. The next full load found the damage again. | A leader that started from a standby's copy reads etcd again before it answers a recovery request. An independent reading found that standbys with a large state would then take turns for ever, so such a controller makes no new copy for 2 minutes. That case has no test. |
+| Seed 51: no controller led after `strew recover` had succeeded | etcd lost a key without a write. The leader reloaded and saw it, but a standby took over before the next poll. Its copy was intact, so it answered that the recovery was complete. The next full load found the damage again. | A leader that started from a standby's copy reads etcd again before it answers a recovery request. An independent reading found that standbys with a large state would then take turns for ever, so such a controller makes no new copy for 2 minutes. `StandbyTest.RecoveryCompletesAlthoughStandbysHaveCopiesOfALargeState` fails without that delay. |
 | `OverloadOfOneGatewayTest.SmallRequestsKeepTheirThroughput/Disks`, seed 2: a read failed | Its fragment was absent, and the reconstruction waited in the queues of several disks for 28 s before four calls timed out. The read's 25 s were over, so it was never retried. | A read whose first attempt takes over 22 s is retried for 22 s more. Why four calls got no answer within 5 s from disks that made progress was not examined. |
 | The model's `kept_batches`: `is_fence_blocked` | The progress property had become "3 answers of 6 suffice" in a scaled code whose released fence needs 4. | The answers must also deny the lease, as before that change. For 8+4 both statements are the same. |
 | `MachineSetsTest.ReplacementMachineTakesTheVacantSlots` under AddressSanitizer | The test's model did not count a machine that `add_disk` introduced. | It does. |

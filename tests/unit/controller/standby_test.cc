@@ -1,4 +1,5 @@
 #include "chunk/cluster_view.h"
+#include "protocol/volume_constants.h"
 #include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
@@ -62,6 +63,28 @@ TEST_F(StandbyTest, RecoveryIsNotCompleteByACopyThatHidesACorruptionOfEtcd) {
   ASSERT_EQ(count_events("standby_state_used"), 1);
   EXPECT_EQ(call_api("POST", "/v1/recovery", nlohmann::json::object()).value().at("is_complete"), false);
   EXPECT_TRUE(simulator.run_until([this] { return count_events("metadata_rolled_back") > 0; }, 10s));
+}
+
+// The load of this state is estimated at 2 s, so a controller that has a copy wins each election.
+TEST_F(StandbyTest, RecoveryCompletesAlthoughStandbysHaveCopiesOfALargeState) {
+  start_gateway("g0");
+  const std::string root(kMaxCatalogRootBytes, 'r');
+  for (size_t index = 0; index < 66 * kMiB / root.size(); ++index) {
+    const uint32_t volume = create_volume(fmt::format("v{}", index));
+    ASSERT_TRUE(move_volume(1, volume, 0, 0, 1));
+    ASSERT_TRUE(move_volume(1, volume, 1, 1, 0, root));
+  }
+  const uint64_t first_term_count = count_events("term_started");
+  ASSERT_EQ(call_api("POST", "/v1/recovery", {{"reload", true}}).value().at("is_complete"), false);
+  // The interval lets the controller whose term has just ended load a new copy.
+  bool is_complete = false;
+  for (int request_count = 0; request_count < 10 && !is_complete; ++request_count) {
+    simulator.run_for(8s);
+    is_complete = call_api("POST", "/v1/recovery", nlohmann::json::object()).value().at("is_complete");
+  }
+  EXPECT_TRUE(is_complete);
+  EXPECT_GE(count_events("standby_state_used"), 2);
+  EXPECT_LE(count_events("term_started") - first_term_count, controllers.size() + 1);
 }
 
 TEST_F(StandbyTest, CopyDoesNotHideAKeyThatWasDeletedFromEtcd) {
