@@ -15,7 +15,8 @@ from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, wait_until
 from bench.process_metrics import read_peak_memory_bytes, read_thread_cpu_seconds, sum_cpu_seconds
 from bench.stand_in_cluster import StandInCluster, create_stand_in_cluster
 
-STAND_IN_EVENTS = ("view.received_bytes", "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
+STAND_IN_EVENTS = ("view.received_bytes", "view.relayed_bytes",
+                   "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
                    "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "gateway.volume_lookup",
                    "gateway.client_record_late", "node.lookup_relayed")
 CONTROLLER_EVENTS = ("term_started", "disk_suspicion_changed")
@@ -29,13 +30,21 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--snapshots", type=int, default=8, help="of each volume")
     parser.add_argument("--root-bytes", type=int, default=1024, help="of each volume and snapshot")
     parser.add_argument("--etcd-members", type=int, default=3, choices=(1, 3, 5))
+    parser.add_argument("--encryption", default="always", choices=("always", "never"),
+                        help="never spares a small host the handshakes, but then gives no headline figure")
     parser.add_argument("--seconds", type=float, default=20, help="of each steady state")
     parser.add_argument("--timeout", type=float, default=300, help="the seconds that each phase may take")
     parser.add_argument("--repeats", type=int, default=3, help="of all phases")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES), help="of each repeat")
     parser.add_argument("--controller-cpus", metavar="LIST", help="pins the controllers, as taskset --cpu-list does")
     parser.add_argument("--other-cpus", metavar="LIST", help="pins etcd and the stand-ins")
+    parser.add_argument("--stand-in-hosts", nargs="+", default=[], metavar="HOST:PORT",
+                        help="each runs bench.stand_in_host, and this host then runs only the controllers and etcd")
+    parser.add_argument("--host", default="127.0.0.1", help="the address at which the stand-ins reach this host")
+    parser.add_argument("--key-file", type=Path, help="the cluster key that the stand-in hosts have")
     options = parser.parse_args()
+    if options.stand_in_hosts and not options.key_file:
+        parser.error("--stand-in-hosts needs --key-file")
     options.gateways = 8 * options.machines
     options.volumes = options.volumes or 200 * options.machines
     return options
@@ -111,7 +120,7 @@ def measure_disk_failure(cluster: StandInCluster) -> dict[str, float]:
     repaired_count = cluster.read_event_counts()["node.range_repaired"]
     with report_phase(cluster, "disk_failure") as figures:
         start_time = time.monotonic()
-        cluster.send_signal("nodes0", signal.SIGUSR1)
+        cluster.signal_stand_ins("nodes0", signal.SIGUSR1)
         wait_for_count(cluster, "node.range_repaired", repaired_count + 1)
         wait_until(lambda: cluster.api.get("/v1/repair")["degraded_ranges"] == 0, "all ranges are committed",
                    cluster.options.timeout)
@@ -142,14 +151,15 @@ def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals
 
 
 def measure_power_loss(cluster: StandInCluster) -> dict[str, float]:
-    cluster.send_signal("nodes", signal.SIGUSR2)
-    for role in ("controller", "gateways", "etcd"):
-        cluster.kill_processes(role)
+    cluster.signal_stand_ins("nodes", signal.SIGUSR2)
+    cluster.kill_processes("controller")
+    cluster.kill_gateways()
+    cluster.kill_processes("etcd")
     with report_phase(cluster, "power_loss") as figures:
         start_time = time.monotonic()
         cluster.start_etcd()
         cluster.start_controllers()
-        cluster.send_signal("nodes", signal.SIGUSR2)
+        cluster.signal_stand_ins("nodes", signal.SIGUSR2)
         cluster.start_stand_ins("gateways", cluster.options.gateways)
         for name, event, count in (("first_journal", "gateway.journal_opened", 1),
                                    ("last_journal", "gateway.journal_opened", cluster.options.gateways),

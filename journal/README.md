@@ -13,6 +13,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A rebuild at the real rate](design/bulk-threads.md). **Partly superseded** by [latency-threads](design/latency-threads.md)
 - [A rebuild that cannot fit](design/repair-headroom.md)
 - [Balanced machine sets](design/machine-sets.md)
+- [The leader and the gateways at 1,000 machines](design/thousand-machines.md)
 - [A repair task's result is counted](design/repair-completion.md)
 - [A status that agrees with clients](design/status.md)
 - [An upgraded cluster ends without plaintext](design/plaintext-migration.md)
@@ -77,7 +78,6 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The disk format](design/disk-format.md)
 - [The io_uring runtime and the etcd client](design/linux-runtime.md)
 - [The leader admits bounded work](design/leader-admission.md)
-- [The leader and the gateways at 1,000 machines](design/thousand-machines.md). **Not in the product**
 - [The load generator](design/load-generator.md)
 - [The model of the journal protocol](design/protocol-model.md)
 - [The order of `make test`](design/test-scheduling.md)

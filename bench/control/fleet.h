@@ -6,7 +6,6 @@
 
 namespace strew::control_bench {
 
-using node_bench::get_loopback_address;
 using node_bench::get_value_or_abort;
 
 struct Fleet {
@@ -15,6 +14,7 @@ struct Fleet {
   std::vector<std::string> controller_addresses;
   uint32_t machine_count;
   std::string state_directory;
+  std::string node_host;  // The address of this host.
 };
 
 // What the gateways of one process share, since a map and connections to all nodes for each would not fit on a host.

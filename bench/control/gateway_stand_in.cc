@@ -137,16 +137,17 @@ Task<> GatewayStandIn::follow_view() {
 }
 
 Task<> GatewayStandIn::discard_view_changes() {
-  for (ViewFeed feed(controller_);;) {
-    if (const auto reply = co_await feed.fetch_next_reply()) {
-      runtime_.count_event("view.received_bytes", reply->changes().size());
-      feed.advance_past(*reply);
+  while (true) {
+    if (const auto reply = co_await feed_.fetch_next_reply()) {
+      runtime_.count_event(reply->relayed_disk_cursor() != 0 ? "view.relayed_bytes" : "view.received_bytes",
+                           reply->changes().size());
+      feed_.advance_past(*reply);
       if (!reply->relay_routes().empty()) co_await view_.wait_until_loaded();
-      feed.skip_ranges(reply->relayed_version());
+      feed_.skip_ranges(reply->relayed_version());
       if (reply->has_more()) continue;
       if (!reply->is_deferred()) view_loaded_.set();
     }
-    co_await sleep_for(controller_.get_poll_interval());
+    co_await feed_.wait_until_poll_is_due();
   }
 }
 
@@ -171,7 +172,7 @@ wire::GatewayHeartbeatRequest GatewayStandIn::make_heartbeat(const wire::Gateway
   totals.mutable_reads()->mutable_bucket_counts()->Resize(kLatencyBucketBounds.size() + 1, 1000 * report_number_);
   *totals.mutable_writes() = totals.reads();
   if (runtime_.now() < next_rate_time_ && !request.has_all_clients()) return request;
-  next_rate_time_ = runtime_.now() + 1s;
+  next_rate_time_ = runtime_.now() + std::max<Duration>(1s, controller_.get_volume_report_interval());
   for (const uint32_t volume : volumes_) {
     wire::VolumeClients& clients = *request.add_clients();
     clients.set_volume(volume);
@@ -192,9 +193,23 @@ wire::GatewayHeartbeatRequest GatewayStandIn::make_heartbeat(const wire::Gateway
   return request;
 }
 
+Task<Result<wire::GatewayHeartbeatResponse>> GatewayStandIn::send_heartbeat(wire::GatewayHeartbeatRequest request) {
+  const ViewFeed::Poll poll =
+      has_view_ ? view_.begin_poll(*request.mutable_view()) : feed_.begin_poll(*request.mutable_view());
+  auto reply = co_await controller_.call(kGatewayHeartbeat, std::move(request), kHeartbeatTimeout);
+  if (!reply || !reply->has_view()) co_return reply;
+  if (has_view_) {
+    view_.finish_poll(poll, reply->view());
+  } else if (feed_.finish_poll(poll, reply->view())) {
+    runtime_.count_event("view.received_bytes", reply->view().changes().size());
+    feed_.advance_past(reply->view());
+  }
+  co_return reply;
+}
+
 Task<> GatewayStandIn::send_heartbeats() {
   for (wire::GatewayHeartbeatResponse previous;; co_await sleep_for(controller_.get_poll_interval())) {
-    const auto reply = co_await controller_.call(kGatewayHeartbeat, make_heartbeat(previous), kHeartbeatTimeout);
+    const auto reply = co_await send_heartbeat(make_heartbeat(previous));
     if (has_error(reply, ErrorCode::kFenced)) co_return runtime_.count_event("gateway.fenced");
     if (!reply) continue;
     last_contact_time_ = runtime_.now();

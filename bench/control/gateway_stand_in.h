@@ -2,8 +2,8 @@
 // leader at their real rates and sizes, but has no journal and no index. Lookups, client records, moves and damage
 // reports run the gateway's own code. After a restart all guests connect at once, before the view is loaded.
 //
-// Only the first of a process keeps a view. The others discard the changes that the leader sends, and do not fetch
-// those that nodes relay.
+// Only the first of a process keeps a view. The others discard the changes that the leader sends and the relayed disk
+// table, and do not fetch the pages of the map.
 #pragma once
 
 #include <set>
@@ -33,6 +33,7 @@ class GatewayStandIn {
   Task<Result<bool>> open_session(uint32_t volume);
   Task<> follow_view();
   Task<> discard_view_changes();
+  Task<Result<wire::GatewayHeartbeatResponse>> send_heartbeat(wire::GatewayHeartbeatRequest request);
   Task<> send_heartbeats();
   wire::GatewayHeartbeatRequest make_heartbeat(const wire::GatewayHeartbeatResponse& previous_reply);
   Task<> refresh_lanes();
@@ -50,6 +51,7 @@ class GatewayStandIn {
   RpcClient rpc_{runtime_, fleet_.key};
   ControllerClient controller_{rpc_, fleet_.controller_addresses};
   ClusterView& view_;
+  ViewFeed feed_{shared_.node_rpc, controller_};  // Unless has_view_.
   TakeoverListings listings_;
   VolumeLocator locator_{runtime_, shared_.node_rpc, controller_, view_, listings_};
   ClientRegistry clients_{runtime_, controller_, settings_};

@@ -91,12 +91,13 @@ Task<> play_gateways(const Fleet& fleet, const json& options) {
 
 Task<> run_role(LinuxRuntime& runtime, const json& options) {
   if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, options));
-  const Fleet fleet{
-      runtime,
-      {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).active, Encryption::kAlways},
-      options.at("controller_addresses"),
-      options.at("machines"),
-      options.at("state_directory")};
+  const Fleet fleet{runtime,
+                    {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).active,
+                     options.at("encryption") == "never" ? Encryption::kNever : Encryption::kAlways},
+                    options.at("controller_addresses"),
+                    options.at("machines"),
+                    options.at("state_directory"),
+                    options.at("node_host")};
   TaskScope printer(runtime);
   printer.spawn(print_event_counts(runtime));
   Task<> play = options.at("role") == "nodes" ? play_nodes(runtime, fleet, options) : play_gateways(fleet, options);

@@ -52,7 +52,7 @@ void add_function(RpcServer& server, Method<Request, Response> method, auto func
 
 NodeStandIn::NodeStandIn(const Fleet& fleet, uint32_t index, uint32_t port) : fleet_(fleet) {
   heartbeat_.set_machine_name(fmt::format("machine{}", index));
-  heartbeat_.set_address(get_loopback_address(port));
+  heartbeat_.set_address(fmt::format("{}:{}", fleet.node_host, port));
   heartbeat_.set_rack(fmt::format("rack{}", index % 20));
   heartbeat_.set_version(get_version());
   for (uint32_t disk_index = 0; disk_index < node_bench::kDiskCount; ++disk_index) {

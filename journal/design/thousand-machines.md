@@ -1,7 +1,5 @@
 # The leader and the gateways at 1,000 machines
 
-**These changes are not in the product.** They were built and measured once, and left out because no run at 1,000 machines had completed, and the last of them had no independent reading.
-
 ## Problem
 
 1,000 machines have 12,000 disks, 4.8 million ranges, 8,000 gateways and 200,000 volumes. Several costs grew with the product of two of those.

@@ -12,21 +12,27 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxPagesInFlight = 8;
+constexpr Duration kSharedLoadPollInterval = 10ms;
 
 }  // namespace
 
 ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc, ControllerClient& controller,
-                         std::shared_ptr<DataKeyStore> data_key_store)
-    : runtime_(runtime), rpc_(rpc), controller_(controller), data_keys_(rpc, controller, std::move(data_key_store)) {}
+                         std::shared_ptr<DataKeyStore> data_key_store, std::shared_ptr<SharedMap> map)
+    : runtime_(runtime),
+      rpc_(rpc),
+      controller_(controller),
+      map_(map ? std::move(map) : std::make_shared<SharedMap>()),
+      data_keys_(rpc, controller, std::move(data_key_store)) {}
 
 Task<> ClusterView::run() {
+  while (!loads_map_ && !map_->is_complete()) co_await sleep_for(kSharedLoadPollInterval);
   bool was_current = true;
   while (true) {
     const Result<> result = co_await refresh();
     if (!result) runtime_.count_event("view.poll_failed");
     if (!result && was_current) runtime_.get_logger().warn("cluster_view_stale error={:?}", result.error().message);
     was_current = result.has_value();
-    co_await sleep_for(controller_.get_poll_interval());
+    co_await feed_.wait_until_poll_is_due();
   }
 }
 
@@ -46,18 +52,35 @@ Task<Result<>> ClusterView::refresh() {
   co_return last_fetch_result_;
 }
 
+ViewFeed::Poll ClusterView::begin_poll(wire::GetClusterViewRequest& request) {
+  share_range_version();
+  return feed_.begin_poll(request);
+}
+
+void ClusterView::finish_poll(const ViewFeed::Poll& poll, const wire::GetClusterViewResponse& reply) {
+  const bool is_fetching = last_finished_fetch_ != started_fetch_count_;
+  if (is_fetching || !feed_.finish_poll(poll, reply)) return;
+  last_fetch_result_ = apply_reply(reply);
+  if (!last_fetch_result_) return;
+  if (reply.has_data_key_digest()) data_keys_.start_sync(reply.data_key_digest());
+  refresh_time_ = std::max(refresh_time_, poll.start_time);
+}
+
+void ClusterView::share_range_version() { feed_.skip_ranges(map_->merge_fetched_version(feed_.get_range_version())); }
+
 const wire::DiskInfo* ClusterView::find_disk(DiskId id) const {
   const auto entry = disks_.find(id);
   return entry == disks_.end() ? nullptr : &entry->second;
 }
 
-void ClusterView::apply_range(const Range& range) { map_.apply(range); }
+void ClusterView::apply_range(const Range& range) { map_->apply(range); }
 
 // Fragments keep moving while only this process is cut off from the controllers. So from the second failure on, the
 // changes come through a node. The result stays that of the direct call.
 Task<Result<>> ClusterView::fetch_changes() {
   Result<> direct_result;
   while (true) {
+    share_range_version();
     Result<wire::GetClusterViewResponse> fetched;
     if (direct_result) fetched = co_await feed_.fetch_next_reply();
     if (!fetched) direct_result = std::unexpected(fetched.error());
@@ -68,11 +91,7 @@ Task<Result<>> ClusterView::fetch_changes() {
     }
     if (!fetched) co_return direct_result;
     const wire::GetClusterViewResponse& reply = *fetched;
-    CO_RETURN_IF_ERROR(apply_changes(reply.changes()));
-    feed_.advance_past(reply);
-    runtime_.get_version_gate().record_active_version(reply.active_cluster_version());
-    journals_per_disk_ = static_cast<double>(reply.journal_count() * kFragmentCount) /
-                         static_cast<double>(std::max(up_disk_count_, kFragmentCount));
+    CO_RETURN_IF_ERROR(apply_reply(reply));
     if (reply.is_deferred()) co_return make_error(ErrorCode::kBusy, "the leader is sending the view to other gateways");
     if (!reply.relay_routes().empty()) CO_RETURN_IF_ERROR(co_await fetch_relayed_pages(reply));
     if (reply.has_more()) continue;
@@ -82,7 +101,7 @@ Task<Result<>> ClusterView::fetch_changes() {
     }
     break;
   }
-  if (map_.is_complete()) is_loaded_.set();
+  if (map_->is_complete()) is_loaded_.set();
   co_return direct_result;
 }
 
@@ -112,7 +131,18 @@ Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewRespon
   }
   co_await fetches.join();
   feed_.skip_ranges(complete_version);
+  share_range_version();
   co_return result;
+}
+
+Result<> ClusterView::apply_reply(const wire::GetClusterViewResponse& reply) {
+  RETURN_IF_ERROR(apply_changes(reply.changes()));
+  feed_.advance_past(reply);
+  share_range_version();
+  runtime_.get_version_gate().record_active_version(reply.active_cluster_version());
+  journals_per_disk_ = static_cast<double>(reply.journal_count() * kFragmentCount) /
+                       static_cast<double>(std::max(up_disk_count_, kFragmentCount));
+  return {};
 }
 
 Result<> ClusterView::apply_changes(const std::string& encoded_changes) {
@@ -126,7 +156,7 @@ Result<> ClusterView::apply_changes(const std::string& encoded_changes) {
   }
   for (const wire::Range& message : changes.ranges()) {
     ASSIGN_OR_RETURN(const Range range, from_wire(message));
-    map_.apply(range);
+    map_->apply(range);
   }
   return {};
 }

@@ -25,7 +25,9 @@ Task<Result<wire::GetMapPageResponse>> fetch_map_page(RpcClient& rpc, Controller
 }
 
 Task<Result<Message<wire::GetMapPageResponse>>> MapRelay::get_page(Message<wire::GetMapPageRequest> request) {
-  const PageKey key{get_control_epoch(request.body.term()), request.body.after_version(), request.body.last_version()};
+  const wire::GetMapPageRequest& body = request.body;
+  const PageKey key{body.disk_cursor() != 0 ? body.term() : get_control_epoch(body.term()), body.after_version(),
+                    body.last_version(), body.disk_cursor()};
   const auto [entry, is_new] = pages_.try_emplace(key, std::make_shared<Page>());
   const std::shared_ptr<Page> page = entry->second;
   if (is_new) tasks_.spawn(cache_page(key, std::move(request.body)));

@@ -1,5 +1,5 @@
-// Passes pages of the placement map from the leader through nodes to gateways (GetMapPageRequest in
-// view_service.proto).
+// Passes pages of the placement map, and the disk table, from the leader through nodes to gateways (GetMapPageRequest
+// in view_service.proto).
 #pragma once
 
 #include <map>
@@ -24,7 +24,8 @@ class MapRelay {
   Task<Result<Message<wire::GetMapPageResponse>>> get_page(Message<wire::GetMapPageRequest> request);
 
  private:
-  using PageKey = std::tuple<uint64_t, uint64_t, uint64_t>;  // Epoch, after_version and last_version.
+  // Epoch, after_version, last_version and 0; or term, 0, 0 and disk_cursor.
+  using PageKey = std::tuple<uint64_t, uint64_t, uint64_t, uint64_t>;
   struct Page {
     Result<wire::GetMapPageResponse> content;
     Event fetched;

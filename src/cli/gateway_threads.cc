@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "chunk/shared_map.h"
 #include "gateway/nvme/nvme_server.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_connection.h"
@@ -34,12 +35,14 @@ Result<std::string> add_to_port(const std::string& address, uint32_t increment) 
 
 Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySettings& settings, uint32_t thread_count) {
   std::vector<GatewaySettings> threads(thread_count, settings);
+  const auto shared_map = std::make_shared<SharedMap>();
   rlimit descriptor_limit{.rlim_cur = RLIM_INFINITY};
   ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   // The other half is for the connections to nodes and controllers.
   const size_t max_connection_count = std::max<size_t>(descriptor_limit.rlim_cur / 2 / thread_count, 1);
   for (uint32_t index = 0; index < thread_count; ++index) {
     GatewaySettings& thread = threads[index];
+    thread.shared_map = shared_map;
     thread.volume.index_memory_bytes /= thread_count;
     thread.volume.cache_memory_bytes /= thread_count;
     thread.nbd.admission.memory_bytes /= thread_count;

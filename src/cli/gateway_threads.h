@@ -1,7 +1,8 @@
 // The threads of a gateway process. Each runs a whole Gateway, with its own runtime, journal and RPC port.
 //
-// They share only this object. The first thread accepts the TCP connections, and moves each one to its volume's thread
-// when the client names the volume. That choice affects only speed: any thread can forward to the volume's owner.
+// They share only this object and the placement map. The first thread accepts the TCP connections, and moves each one
+// to its volume's thread when the client names the volume. That choice affects only speed: any thread can forward to
+// the volume's owner.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -78,7 +78,7 @@ struct ControlState {
   VersionMonitor versions{runtime, registry, journals};
   LossCatalog losses;
   PlacementService placement;
-  ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement.ranges_per_page};
+  ViewPublisher view{runtime, store.get_term(), disks, placement, settings.placement};
   ControlPlaneMonitor control_plane;
   CommandLog command_log{runtime, store};
   CommandOrder command_order;

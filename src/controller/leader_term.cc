@@ -370,17 +370,23 @@ Task<Result<wire::GetSweepRecordsResponse>> LeaderTerm::handle(const wire::GetSw
 }
 
 Task<Result<wire::Empty>> LeaderTerm::handle(const wire::PublishSweepRecordsRequest& request) {
+  state_.sweep_records.renew_window(runtime_.now(),
+                                    runtime_.generate_random() % (uint64_t{state_.catalog.get_last_volume_id()} + 1));
   for (const wire::SweepRecord& record : request.records()) {
     if (state_.catalog.find_volume(VolumeId{record.volume()}) != nullptr) state_.sweep_records.publish_record(record);
   }
   co_return wire::Empty();
 }
 
-Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClusterViewRequest& request) {
+wire::GetClusterViewResponse LeaderTerm::get_view_changes(const wire::GetClusterViewRequest& request) {
   wire::GetClusterViewResponse response = state_.view.get_changes(request, state_.journals.get_journals().size());
   response.set_active_cluster_version(state_.registry.get_active_version());
   response.set_data_key_digest(state_.data_keys.get_digest());
-  co_return response;
+  return response;
+}
+
+Task<Result<wire::GetClusterViewResponse>> LeaderTerm::handle(const wire::GetClusterViewRequest& request) {
+  co_return get_view_changes(request);
 }
 
 Task<Result<wire::GetMapPageResponse>> LeaderTerm::handle(const wire::GetMapPageRequest& request) {
@@ -410,8 +416,11 @@ Task<Result<wire::JournalRecord>> LeaderTerm::handle(const wire::UpdateLanesRequ
 
 Task<Result<wire::GatewayHeartbeatResponse>> LeaderTerm::handle(wire::GatewayHeartbeatRequest& request) {
   const ClusterVersion known_version = request.active_cluster_version();
+  const std::unique_ptr<wire::GetClusterViewRequest> poll(request.release_view());
   auto response = state_.journals.apply_gateway_heartbeat(std::move(request));
-  if (response) restore_active_version(known_version);
+  if (!response) co_return response;
+  restore_active_version(known_version);
+  if (poll && poll->term() == state_.store.get_term()) *response->mutable_view() = get_view_changes(*poll);
   co_return response;
 }
 

@@ -98,6 +98,7 @@ class LeaderTerm {
   Task<Result<>> wait_for_verified_state(const wire::ApiRequest& request);
   bool is_new_cluster() const;
   bool are_journals_encrypted() const;
+  wire::GetClusterViewResponse get_view_changes(const wire::GetClusterViewRequest& request);
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
   Task<> verify_and_lead();
   Result<> admit_node_version(const wire::NodeHeartbeatRequest& request);

@@ -37,7 +37,7 @@ struct Gateway::Components {
                            .request_memory_bytes = settings.nbd.admission.memory_bytes};
   RpcClient rpc{runtime, settings.cluster_key, rpc_settings};
   ControllerClient controller{rpc, settings.controller_addresses};
-  ClusterView view{runtime, rpc, controller, settings.data_key_store};
+  ClusterView view{runtime, rpc, controller, settings.data_key_store, settings.shared_map};
   ChunkClient chunks{runtime, rpc, controller, view, settings.chunk_client};
   std::unique_ptr<ChunkStore> wrapped_chunks;
   ClusterServices services{runtime, rpc, controller, view, wrapped_chunks ? *wrapped_chunks : chunks};

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kRateWindow = 1s;
 // A failure or a refusal is reported for this long.
 constexpr Duration kFailureReportPeriod = 5s;
+constexpr double kMinReportedWaitSeconds = 0.5;
+
+bool has_problem(const wire::VolumeClients& report) {
+  return std::ranges::any_of(std::array{&report.reads(), &report.writes()}, [](const wire::IoRates* rates) {
+    return rates->recent_failure_count() != 0 || rates->longest_wait_seconds() >= kMinReportedWaitSeconds;
+  });
+}
 
 }  // namespace
 
@@ -157,21 +164,23 @@ void IoMeter::close_window() {
   for (const VolumeId id : std::exchange(active_volumes_, {})) {
     VolumeClients& clients = volumes_.at(id);
     add_traffic(id, clients);
+    const bool had_problem = has_problem(clients.report);
     clients.is_active = take_rates(clients.reads, *clients.report.mutable_reads());
     clients.is_active |= take_rates(clients.writes, *clients.report.mutable_writes());
     if (clients.is_active) active_volumes_.insert(id);
-    unreported_volumes_.insert(id);
+    (had_problem || has_problem(clients.report) ? unreported_volumes_ : volumes_with_new_rates_).insert(id);
     if (!clients.is_active && clients.report.connection_count() == 0) volumes_.erase(id);
   }
 }
 
-void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request) {
+void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request, bool includes_rates) {
   changed_.reset();
   if (runtime_.now() - window_start_ >= kRateWindow) close_window();
   *request.mutable_io_totals() = totals_;
   if (runtime_.now() - refusal_time_ < kFailureReportPeriod) request.set_connection_refusal(refusal_cause_);
   request.set_client_report_number(++report_number_);
   request.set_has_all_clients(std::exchange(needs_all_clients_, false));
+  if (includes_rates) unreported_volumes_.merge(std::exchange(volumes_with_new_rates_, {}));
   const std::set<VolumeId> unreported = std::exchange(unreported_volumes_, {});
   if (request.has_all_clients()) {
     for (const auto& [id, clients] : volumes_) *request.add_clients() = clients.report;

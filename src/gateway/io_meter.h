@@ -21,7 +21,8 @@ class IoMeter {
   // Called when a client connection cannot be accepted.
   void record_refusal(std::string cause);
   // Adds the volumes whose figures have changed, so that an idle one causes no traffic.
-  void fill_heartbeat(wire::GatewayHeartbeatRequest& request);
+  // Without includes_rates, a volume whose only change is its rates waits for a later heartbeat.
+  void fill_heartbeat(wire::GatewayHeartbeatRequest& request, bool includes_rates = true);
   // Adds the traffic of each volume that no earlier call has added.
   void take_traffic(wire::GatewayHeartbeatRequest& request);
   // The next heartbeat lists every volume.
@@ -61,6 +62,7 @@ class IoMeter {
   std::map<VolumeId, VolumeClients> volumes_;  // Those with a connection.
   std::set<VolumeId> active_volumes_;          // Those whose figures the next window may change.
   std::set<VolumeId> unreported_volumes_;
+  std::set<VolumeId> volumes_with_new_rates_;
   std::map<VolumeId, wire::VolumeTraffic> unreported_traffic_;
   uint64_t report_number_ = 0;
   bool needs_all_clients_ = true;

@@ -13,6 +13,8 @@
 
 namespace strew {
 
+class SharedMap;
+
 class DataKeyStore;
 
 struct GatewaySettings {
@@ -26,6 +28,7 @@ struct GatewaySettings {
   std::string nbd_advertised_address;
   ClusterKey cluster_key;
   std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
+  std::shared_ptr<SharedMap> shared_map;         // Of all threads. Null for its own.
   std::vector<std::string> controller_addresses;
   // How long a write is retried before it fails with a retryable error.
   Duration write_timeout = 20s;

@@ -60,9 +60,15 @@ Task<> Sweeper::run() {
   }
 }
 
+Task<Result<wire::GetSweepRecordsResponse>> Sweeper::fetch_page(wire::GetSweepRecordsRequest request) {
+  CO_ASSIGN_OR_RETURN(auto page, co_await controller_.call(kGetSweepRecords, std::move(request)));
+  if (page.MergeFromString(std::exchange(*page.mutable_encoded_records(), {}))) co_return page;
+  co_return make_error(ErrorCode::kInvalidArgument, "encoded_records of a page of sweep records is malformed");
+}
+
 Task<> Sweeper::pull_urgent_records(SweepBatch& batch) {
   for (bool has_more = true; has_more && batch.get_size_bytes() < kMaxUrgentBytes;) {
-    auto page = co_await controller_.call(kGetSweepRecords, urgent_position_);
+    auto page = co_await fetch_page(urgent_position_);
     if (!page) co_return;
     urgent_position_.set_term(page->term());
     urgent_position_.set_cursor(page->cursor());
@@ -81,7 +87,7 @@ Task<Result<>> Sweeper::advance_rotation(SweepBatch& batch) {
   wire::GetSweepRecordsRequest request;
   request.set_first_volume(start_volume);
   for (int wrap_count = 0; batch.get_size_bytes() < end_bytes; request.set_first_volume(rotation_volume_)) {
-    CO_ASSIGN_OR_RETURN(auto page, co_await controller_.call(kGetSweepRecords, request));
+    CO_ASSIGN_OR_RETURN(auto page, co_await fetch_page(request));
     rotation_volume_ = page.has_more() && !page.records().empty() ? page.records().rbegin()->volume() + 1 : 1;
     wrap_count += rotation_volume_ <= request.first_volume() ? 1 : 0;
     co_await batch.add_page(std::move(page));

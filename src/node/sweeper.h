@@ -20,6 +20,7 @@ class Sweeper {
 
  private:
   bool has_nearly_full_disk() const;
+  Task<Result<wire::GetSweepRecordsResponse>> fetch_page(wire::GetSweepRecordsRequest request);
   Task<> pull_urgent_records(SweepBatch& batch);
   Task<Result<>> advance_rotation(SweepBatch& batch);
 

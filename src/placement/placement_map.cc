@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/result.h"
+
 namespace strew {
 
 bool PlacementMap::apply(const Range& range) {
@@ -50,6 +52,7 @@ std::vector<Range> PlacementMap::list_ranges(RingPosition position, size_t max_c
 }
 
 std::vector<Range> PlacementMap::list_ranges_since(uint64_t version, size_t max_count) const {
+  STREW_CHECK(has_version_index_);
   std::vector<Range> ranges;
   for (auto next = slots_by_version_.upper_bound({version, UINT32_MAX});
        next != slots_by_version_.end() && ranges.size() < max_count; ++next) {
@@ -60,7 +63,9 @@ std::vector<Range> PlacementMap::list_ranges_since(uint64_t version, size_t max_
 
 Range PlacementMap::load_range(uint32_t slot) const {
   const Entry& entry = entries_[slot];
-  Range range{.first = entry.first, .last = entry.last, .version = entry.version, .layout = entry.layout};
+  Range range{.first = entry.first, .last = entry.last, .version = entry.version};
+  std::ranges::transform(entry.layout, range.layout.begin(), [](uint16_t id) { return DiskId{id}; });
+  if (entry.layout.front() == kWideLayout) range.layout = wide_layouts_by_slot_.at(slot);
   const auto homes = former_homes_by_slot_.find(slot);
   if (homes != former_homes_by_slot_.end()) range.former_homes = homes->second;
   return range;
@@ -73,9 +78,14 @@ void PlacementMap::insert_range(const Range& range, RingPosition first, RingPosi
   }
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
-  entries_[slot] = {first, last, range.version, range.layout};
+  Entry& entry = entries_[slot] = {first, last, range.version, {kWideLayout}};
+  if (std::ranges::max(range.layout) < DiskId{kWideLayout}) {
+    std::ranges::transform(range.layout, entry.layout.begin(), [](DiskId id) { return static_cast<uint16_t>(id); });
+  } else {
+    wide_layouts_by_slot_.emplace(slot, range.layout);
+  }
   slots_by_last_.emplace_hint(slots_by_last_.end(), last, slot);
-  slots_by_version_.emplace_hint(slots_by_version_.end(), range.version, slot);
+  if (has_version_index_) slots_by_version_.emplace_hint(slots_by_version_.end(), range.version, slot);
   if (!range.former_homes.empty()) former_homes_by_slot_.emplace(slot, range.former_homes);
   covered_position_count_ += uint64_t{last} - first + 1;
 }
@@ -85,6 +95,7 @@ void PlacementMap::erase_range(uint32_t slot) {
   slots_by_last_.erase(entry.last);
   slots_by_version_.erase({entry.version, slot});
   former_homes_by_slot_.erase(slot);
+  wide_layouts_by_slot_.erase(slot);
   covered_position_count_ -= uint64_t{entry.last} - entry.first + 1;
   free_slots_.push_back(slot);
 }

@@ -20,6 +20,12 @@ namespace strew {
 
 class PlacementMap {
  public:
+  // The orders in which ranges can be listed. That by version takes a third more memory.
+  enum class Order : uint8_t { kPosition, kPositionAndVersion };
+
+  PlacementMap() = default;
+  explicit PlacementMap(Order order) : has_version_index_(order == Order::kPositionAndVersion) {}
+
   // Stores range wherever the map has nothing, or a lower version. Returns whether anything changed.
   bool apply(const Range& range);
 
@@ -43,18 +49,21 @@ class PlacementMap {
     RingPosition first;
     RingPosition last;
     uint64_t version;
-    Layout layout;
+    std::array<uint16_t, kFragmentCount> layout;  // Begins with kWideLayout if the range is in wide_layouts_by_slot_.
   };
+  static constexpr uint16_t kWideLayout = UINT16_MAX;
 
   Range load_range(uint32_t slot) const;
   void insert_range(const Range& range, RingPosition first, RingPosition last);
   void erase_range(uint32_t slot);
 
+  bool has_version_index_ = true;
   std::deque<Entry> entries_;  // Indexed by slot.
   std::vector<uint32_t> free_slots_;
   absl::btree_map<RingPosition, uint32_t> slots_by_last_;
   absl::btree_set<std::pair<uint64_t, uint32_t>> slots_by_version_;
   absl::btree_map<uint32_t, std::vector<FormerHome>> former_homes_by_slot_;
+  absl::btree_map<uint32_t, Layout> wide_layouts_by_slot_;  // Those with a disk ID of kWideLayout or more.
   uint64_t covered_position_count_ = 0;
   uint64_t version_ = 0;
 };

@@ -14,6 +14,9 @@ constexpr uint32_t kAssumedJournalCount = 2048;
 constexpr Duration kPollIntervalPerJournal = 250us;
 constexpr Duration kMinPollInterval = 250ms;
 constexpr Duration kMaxPollInterval = 1s;
+constexpr Duration kVolumeReportIntervalPerJournal = 1250us;
+constexpr Duration kMinVolumeReportInterval = 1s;
+constexpr Duration kMaxVolumeReportInterval = 10s;
 // Below the idle timeout of a connection, so that a new leader needs no handshakes.
 constexpr Duration kProbeInterval = 20s;
 constexpr Duration kProbeTimeout = 1s;
@@ -39,6 +42,11 @@ ControllerClient::ControllerClient(RpcClient& rpc, const std::vector<std::string
 
 Duration ControllerClient::get_poll_interval() const {
   return std::clamp(journal_count_ * kPollIntervalPerJournal, kMinPollInterval, kMaxPollInterval);
+}
+
+Duration ControllerClient::get_volume_report_interval() const {
+  const Duration interval = journal_count_ * kVolumeReportIntervalPerJournal;
+  return interval <= kMinVolumeReportInterval ? 0s : std::min(interval, kMaxVolumeReportInterval);
 }
 
 Task<Result<Semaphore::Permit>> ControllerClient::admit_call(RequestPolicy policy, Duration timeout) {

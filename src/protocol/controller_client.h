@@ -64,6 +64,8 @@ class ControllerClient {
   void set_journal_count(uint32_t journal_count) { journal_count_ = journal_count; }
   // The time between a gateway's heartbeats, and between its polls of the cluster view.
   Duration get_poll_interval() const;
+  // The least time between a gateway's reports of a volume's rates, traffic and usage. 0 in a small cluster.
+  Duration get_volume_report_interval() const;
 
  private:
   struct Peer {

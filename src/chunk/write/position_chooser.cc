@@ -109,7 +109,7 @@ Result<WriteTarget> PositionChooser::choose_target(wire::TrafficClass traffic_cl
   }
   if (search.get_healthy_range_count() == 0) search.consider_position(state.last_position);
   if (!search.has_target()) {
-    const PlacementMap& map = context_.view.get_map();
+    const SharedMap& map = context_.view.get_map();
     const auto first =
         static_cast<RingPosition>(map.get_range_count() > kMaxScannedRangeCount ? runtime.generate_random() : 0);
     for (const Range& range : map.list_ranges(first, kMaxScannedRangeCount)) search.consider_range(range);

@@ -9,6 +9,7 @@ namespace strew {
 namespace {
 
 constexpr Duration kPlanningInterval = 250ms;
+constexpr Duration kPlanningIntervalPerDisk = 80us;
 constexpr Duration kDropInterval = 2s;
 // A disk whose appends fail for this long is replaced, and is not chosen for as long again.
 constexpr Duration kCopyFailureTimeout = 10s;
@@ -57,7 +58,12 @@ Task<Result<>> HolderManager::run() {
       continue;
     }
     if (!current.empty()) drop_unused_copies();
-    co_await replicator_.get_progress_condition().wait(runtime_.now() + kPlanningInterval);
+    if (planned != current) {
+      co_await replicator_.get_progress_condition().wait(runtime_.now() + kPlanningInterval);
+    } else {
+      // A plan examines every disk, and each commit is progress.
+      co_await sleep_for(std::max(kPlanningInterval, kPlanningIntervalPerDisk * std::ssize(registry_.get_disks())));
+    }
   }
 }
 

@@ -313,6 +313,10 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   if (journal->report && get_silence(*journal) >= settings_.takeover_timeout) {
     absences_.record_return(detector_.get_observed_time(), /*has_reported=*/true);
   }
+  // A gateway that is up cannot have been removed.
+  const bool is_registered = is_gateway_up(*journal) && journal->report &&
+                             journal->report->nbd_address() == request.nbd_address() &&
+                             journal->report->nvme_address() == request.nvme_address();
   journal->heartbeat_at = detector_.get_observed_time();
   const bool has_written =
       journal->report && request.io_totals().writes().size_bytes() > journal->report->io_totals().writes().size_bytes();
@@ -329,7 +333,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   request.clear_clients();
   request.clear_traffic();
   journal->report = request;
-  if (!request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
+  if (!is_registered && !request.nbd_address().empty() && request.nbd_address().size() <= kMaxTextBytes) {
     save_gateway(journal->record.gateway_name(), gateways_[journal->record.gateway_name()].id(),
                  journal->record.address(), request.nbd_address(), request.nvme_address());
   }
@@ -344,8 +348,11 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
     has_changes |= catalog_.has_changes(id, request.catalog_cursor());
   }
   response.set_has_catalog_changes(has_changes);
-  for (const wire::Lane& lane : journal->record.lanes()) {
-    if (exceeds_rack_limit(lane)) response.add_lanes_over_rack_limit(lane.id());
+  if (const std::pair inputs(disks_.get_change_count(), journal->record.revision()); journal->rack_check != inputs) {
+    for (const wire::Lane& lane : journal->record.lanes()) {
+      if (exceeds_rack_limit(lane)) response.add_lanes_over_rack_limit(lane.id());
+    }
+    if (response.lanes_over_rack_limit().empty()) journal->rack_check = inputs;
   }
   response.set_needs_all_clients(!journal->clients.is_complete());
   if (request.is_writable()) {

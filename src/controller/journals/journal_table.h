@@ -33,6 +33,8 @@ class JournalTable {
     std::optional<Duration> located_at;   // A lookup of a volume has last returned its gateway.
     Duration assigned_at{};               // Its recoverer.
     uint64_t takeover_count = 0;          // Of other gateways' journals by this one.
+    // The disks' change count and the revision at which no lane exceeded the rack limit.
+    std::pair<uint64_t, uint64_t> rack_check;
 
     JournalId get_id() const { return JournalId{record.id()}; }
     bool is_open() const { return record.state() == wire::JOURNAL_OPEN; }

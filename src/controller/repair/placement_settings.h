@@ -12,6 +12,9 @@ struct PlacementSettings {
 
   // The ranges in one stored page, and in one reply to a gateway.
   uint32_t ranges_per_page = 4096;
+  // Nodes relay the disk table if the leader would otherwise send more disks than this, were all gateways as far
+  // behind.
+  uint64_t max_direct_disk_count = 4'000'000;
   // The pages are rewritten once the log holds a quarter as many ranges as the map, within these limits.
   uint64_t min_log_range_count = 8192;
   uint64_t max_log_range_count = 262'144;

@@ -82,14 +82,16 @@ Task<> RepairScanner::scan() {
   };
 
   is_scanning_ = true;
+  const bool checks_all_racks = has_rack_limit_changed();
   was_rack_limit_in_force_ = rack_limit_.is_in_force();
   ScanResult result;
   size_t unreadable_count = 0;
   co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
-    check_rack_limit(range);
     uint8_t range_flags = 0;
     for (const DiskId disk : range.layout) range_flags |= get_flags(disk);
     for (const FormerHome& home : range.former_homes) range_flags |= get_flags(home.disk);
+    // It costs more than the rest of the pass. note_layout() covers the ranges that have moved.
+    if (range_flags != 0 || checks_all_racks || !ranges_over_rack_limit_.empty()) check_rack_limit(range);
     if (range_flags == 0) {
       result.has_writable_range = true;
       return;

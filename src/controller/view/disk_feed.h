@@ -17,6 +17,9 @@ class DiskFeed {
   // Does nothing if only used_bytes has changed, within one step.
   void publish_disk(wire::DiskInfo disk);
 
+  uint64_t get_cursor() const { return cursor_; }
+  size_t get_id_limit() const { return publications_.size(); }
+
   // Both return ascending disk IDs.
   std::vector<uint32_t> list_changed_disks(uint64_t cursor) const;
   std::vector<uint32_t> list_differing_disks(const google::protobuf::RepeatedField<uint64_t>& digests) const;

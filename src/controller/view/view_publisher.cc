@@ -17,6 +17,9 @@ constexpr uint64_t kEncodingCost = 4;
 constexpr uint64_t kRecentPageCount = 16;
 // Relays are used if the leader would otherwise send more ranges than this, were all gateways as far behind.
 constexpr uint64_t kMaxDirectRangeCount = 4'000'000;
+// A relay sends the whole disk table, so it is not used for less than this part.
+constexpr size_t kRelayedDiskTableDivisor = 8;
+constexpr Duration kRelayedDiskCursorLifetime = 1s;
 // A gateway connects to one machine of each group. It is the square root of the largest cluster.
 constexpr size_t kRelayGroupCount = 32;
 
@@ -39,6 +42,7 @@ wire::GetClusterViewResponse ViewPublisher::get_changes(const wire::GetClusterVi
   const DiskFeed& feed = disks_.get_feed();
   const std::vector<uint32_t> disk_ids =
       has_cursor ? feed.list_changed_disks(request.disk_cursor()) : feed.list_differing_disks(request.disk_digests());
+  if (relay_disks(request, disk_ids.size(), response)) return response;
   response.set_is_deferred(!admit_entries(disk_ids.size()));
   if (response.is_deferred()) return response;
   feed.fill_response(disk_ids, response);
@@ -46,7 +50,50 @@ wire::GetClusterViewResponse ViewPublisher::get_changes(const wire::GetClusterVi
   return response;
 }
 
+// Returns whether the response now refers the gateway to a relay.
+bool ViewPublisher::relay_disks(const wire::GetClusterViewRequest& request, size_t disk_count,
+                                wire::GetClusterViewResponse& response) {
+  const DiskFeed& feed = disks_.get_feed();
+  if (!request.accepts_relayed_disks() ||
+      disk_count * std::max(1U, response.journal_count()) <= max_direct_disk_count_ ||
+      disk_count * kRelayedDiskTableDivisor < feed.get_id_limit()) {
+    return false;
+  }
+  if (runtime_.now() >= relayed_disk_expiry_) {
+    relayed_disk_expiry_ = runtime_.now() + kRelayedDiskCursorLifetime;
+    relayed_disk_cursor_ = feed.get_cursor();
+  }
+  // A gateway's table must never become older.
+  if (request.term() == term_ && request.disk_cursor() >= relayed_disk_cursor_) return false;
+  response.set_relayed_disk_cursor(relayed_disk_cursor_);
+  response.set_has_more(true);
+  update_relay_groups();
+  if (relay_groups_.empty()) return true;
+  ++route_count_;
+  fill_route(relay_groups_[route_count_ % relay_groups_.size()], route_count_ / relay_groups_.size(),
+             *response.mutable_disk_route());
+  return true;
+}
+
+Result<wire::GetMapPageResponse> ViewPublisher::get_disk_table(const wire::GetMapPageRequest& request) {
+  if (request.term() != term_) {
+    return make_error(ErrorCode::kBusy, "the disk table of term {} is gone in term {}", request.term(), term_);
+  }
+  const std::vector<uint32_t> disk_ids = disks_.get_feed().list_changed_disks(0);
+  if (!admit_entries(disk_ids.size())) {
+    return make_error(ErrorCode::kBusy, "the leader is sending the view to other gateways");
+  }
+  wire::GetClusterViewResponse table;
+  table.set_term(term_);
+  disks_.get_feed().fill_response(disk_ids, table);
+  runtime_.count_event("controller.disk_table_sent");
+  wire::GetMapPageResponse response;
+  response.set_disk_table(table.SerializeAsString());
+  return response;
+}
+
 Result<wire::GetMapPageResponse> ViewPublisher::get_map_page(const wire::GetMapPageRequest& request) {
+  if (request.disk_cursor() != 0) return get_disk_table(request);
   const PlacementMap& map = placement_.stage_map();
   if (request.last_version() > map.get_version() || request.after_version() >= request.last_version()) {
     return make_error(ErrorCode::kInvalidArgument, "the versions in ({}, {}] are no whole page of a map of version {}",
@@ -104,23 +151,29 @@ void ViewPublisher::encode_recent_ranges(const PlacementMap& map) {
   }
 }
 
+void ViewPublisher::update_relay_groups() {
+  if (std::exchange(relay_change_count_, disks_.get_change_count()) == disks_.get_change_count()) return;
+  std::set<MachineId> up_machines;
+  for (const auto& [id, disk] : disks_.get_disks()) {
+    if (disk.state == wire::DISK_UP && !disk.is_slow) up_machines.insert(up_machines.end(), disk.machine);
+  }
+  relay_groups_.assign(kRelayGroupCount, {});
+  for (const MachineId id : up_machines) relay_groups_[std::to_underlying(id) % kRelayGroupCount].push_back(id);
+  std::erase(relay_groups_, std::vector<MachineId>());
+}
+
+void ViewPublisher::fill_route(const std::vector<MachineId>& group, uint64_t number,
+                               wire::GetClusterViewResponse::RelayRoute& route) const {
+  const size_t index = number % group.size();
+  if (index != 0) route.add_addresses(disks_.get_machine(group[index]).address);
+  route.add_addresses(disks_.get_machine(group.front()).address);
+}
+
 void ViewPublisher::add_relay_routes(wire::GetClusterViewResponse& response) {
-  if (std::exchange(relay_change_count_, disks_.get_change_count()) != disks_.get_change_count()) {
-    std::set<MachineId> up_machines;
-    for (const auto& [id, disk] : disks_.get_disks()) {
-      if (disk.state == wire::DISK_UP && !disk.is_slow) up_machines.insert(up_machines.end(), disk.machine);
-    }
-    relay_groups_.assign(kRelayGroupCount, {});
-    for (const MachineId id : up_machines) relay_groups_[std::to_underlying(id) % kRelayGroupCount].push_back(id);
-    std::erase(relay_groups_, std::vector<MachineId>());
-  }
+  update_relay_groups();
   ++route_count_;
-  for (const std::vector<MachineId>& group : relay_groups_) {
-    wire::GetClusterViewResponse::RelayRoute& route = *response.add_relay_routes();
-    const size_t index = route_count_ % group.size();
-    if (index != 0) route.add_addresses(disks_.get_machine(group[index]).address);
-    route.add_addresses(disks_.get_machine(group.front()).address);
-  }
+  for (const std::vector<MachineId>& group : relay_groups_)
+    fill_route(group, route_count_, *response.add_relay_routes());
   if (relay_groups_.empty()) response.add_relay_routes();  // An empty route leads to the leader.
 }
 

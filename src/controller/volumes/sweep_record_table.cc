@@ -5,7 +5,6 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMaxRecordBytes = 4 * kGiB;  // A live chunk takes about one byte.
 constexpr size_t kPageBytes = 16 * kKiB;
 constexpr size_t kMaxRecentDeletionCount = 4096;
 
@@ -18,25 +17,41 @@ void add_deleted_run(uint32_t first, uint32_t last, wire::GetSweepRecordsRespons
   response.add_deleted_volume_runs(last);
 }
 
-// Returns the size of the record.
-size_t add_record(const wire::SweepRecord& record, wire::GetSweepRecordsResponse& response) {
-  *response.add_records() = record;
-  return record.ByteSizeLong();
+// Returns the entry of a container, which is not empty, that is last in cyclic order from start.
+auto find_last_from(const auto& container, uint32_t start) {
+  const auto first = container.lower_bound(start);
+  return std::prev(first == container.begin() ? container.end() : first);
 }
 
 }  // namespace
 
+void SweepRecordTable::renew_window(TimePoint now, uint32_t start_volume) {
+  if (now < window_expiry_) return;
+  window_expiry_ = now + kWindowLifetime;
+  window_start_ = start_volume;
+}
+
 void SweepRecordTable::publish_record(const wire::SweepRecord& record) {
+  const size_t live_chunk_count = count_live_chunks(record);
   if (const auto found = records_by_volume_.find(record.volume()); found != records_by_volume_.end()) {
-    const wire::SweepRecord& held = found->second.message;
-    if (record.watermark() < held.watermark()) return;
-    if (record.watermark() == held.watermark() && count_live_chunks(record) > count_live_chunks(held)) return;
+    const Record& held = found->second;
+    if (record.watermark() < held.watermark) return;
+    if (record.watermark() == held.watermark && live_chunk_count > held.live_chunk_count) return;
     drop_record(record.volume());
   }
-  if (!record.is_routine()) urgent_volumes_by_cursor_[++last_cursor_] = record.volume();
-  records_by_volume_[record.volume()] = {record, record.is_routine() ? 0 : last_cursor_};
-  record_bytes_ += record.ByteSizeLong();
-  while (record_bytes_ > kMaxRecordBytes) drop_record(records_by_volume_.begin()->first);
+  wire::GetSweepRecordsResponse page;
+  *page.add_records() = record;
+  const Record& stored = records_by_volume_[record.volume()] = {
+      page.SerializeAsString(), record.watermark(), live_chunk_count, record.is_routine() ? 0 : ++last_cursor_};
+  if (record.is_routine()) {
+    routine_volumes_.insert(record.volume());
+  } else {
+    urgent_records_[stored.cursor] = stored.encoded;
+  }
+  for (record_bytes_ += stored.encoded.size(); record_bytes_ > max_bytes_;) {
+    drop_record(routine_volumes_.empty() ? find_last_from(records_by_volume_, window_start_)->first
+                                         : *find_last_from(routine_volumes_, window_start_));
+  }
 }
 
 void SweepRecordTable::add_deleted_volumes(uint32_t first, uint32_t last) {
@@ -64,11 +79,10 @@ wire::GetSweepRecordsResponse SweepRecordTable::get_page(uint64_t cursor) const 
       add_deleted_run(deletion->first, deletion->last, response);
     }
   }
-  auto entry = urgent_volumes_by_cursor_.upper_bound(cursor);
-  for (size_t page_bytes = 0; entry != urgent_volumes_by_cursor_.end() && page_bytes < kPageBytes; ++entry) {
-    page_bytes += add_record(records_by_volume_.at(entry->second).message, response);
-  }
-  response.set_has_more(entry != urgent_volumes_by_cursor_.end());
+  std::string& records = *response.mutable_encoded_records();
+  auto entry = urgent_records_.upper_bound(cursor);
+  while (entry != urgent_records_.end() && records.size() < kPageBytes) records += (entry++)->second;
+  response.set_has_more(entry != urgent_records_.end());
   response.set_cursor(response.has_more() ? entry->first - 1 : last_cursor_);
   if (!records_by_volume_.empty()) response.set_last_volume(records_by_volume_.rbegin()->first);
   return response;
@@ -76,10 +90,9 @@ wire::GetSweepRecordsResponse SweepRecordTable::get_page(uint64_t cursor) const 
 
 wire::GetSweepRecordsResponse SweepRecordTable::get_rotation_page(uint32_t first_volume) const {
   wire::GetSweepRecordsResponse response;
+  std::string& records = *response.mutable_encoded_records();
   auto entry = records_by_volume_.lower_bound(first_volume);
-  for (size_t page_bytes = 0; entry != records_by_volume_.end() && page_bytes < kPageBytes; ++entry) {
-    page_bytes += add_record(entry->second.message, response);
-  }
+  while (entry != records_by_volume_.end() && records.size() < kPageBytes) records += (entry++)->second.encoded;
   response.set_has_more(entry != records_by_volume_.end());
   const uint32_t last_volume = response.has_more() ? std::prev(entry)->first : UINT32_MAX;
   for (auto run = deleted_runs_.lower_bound(first_volume); run != deleted_runs_.end() && run->first <= last_volume;
@@ -91,8 +104,9 @@ wire::GetSweepRecordsResponse SweepRecordTable::get_rotation_page(uint32_t first
 
 void SweepRecordTable::drop_record(uint32_t volume) {
   const auto record = records_by_volume_.extract(volume);
-  urgent_volumes_by_cursor_.erase(record.mapped().cursor);
-  record_bytes_ -= record.mapped().message.ByteSizeLong();
+  urgent_records_.erase(record.mapped().cursor);
+  routine_volumes_.erase(volume);
+  record_bytes_ -= record.mapped().encoded.size();
 }
 
 }  // namespace strew

@@ -227,9 +227,13 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
   request.set_version(get_version());
   *request.mutable_keys() = make_key_report(services_.rpc.get_cluster_key());
   request.set_active_cluster_version(services_.runtime.get_version_gate().get_active_version());
-  meter_.fill_heartbeat(request);
+  const TimePoint now = services_.runtime.now();
+  const Duration report_interval = services_.controller.get_volume_report_interval();
+  const bool includes_rates = now >= next_rate_time_;
+  if (includes_rates) next_rate_time_ = now + report_interval;
+  meter_.fill_heartbeat(request, includes_rates);
   // Traffic is sent once, so it waits here during an outage of the controllers.
-  if (services_.runtime.now() - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval())
+  if (includes_rates && now - last_heartbeat_time_ < 2 * services_.controller.get_poll_interval())
     meter_.take_traffic(request);
   // The volumes are reported round-robin, so that a heartbeat does not block the event loop.
   const VolumeMap& volumes = engine_.get_volumes();
@@ -241,8 +245,10 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     if (volume->get_phase() != Volume::Phase::kServing) continue;
     const std::optional<VolumeUsage> usage = find_usage(*volume);
     const std::optional<uint32_t> client_flag = volume->get_client_flag();
-    const VolumeReport report(usage, client_flag);
-    if (std::exchange(volume_reports_[id], report) == report) continue;
+    VolumeReport& last = volume_reports_[id];
+    const bool is_usage_due = usage != last.usage && (!last.usage || now >= last.time + report_interval);
+    if (!is_usage_due && client_flag == last.client_flag) continue;
+    last = {usage, client_flag, now};
     if (client_flag) {
       wire::GatewayHeartbeatRequest::ClientFlag& flag = *request.add_client_flags();
       flag.set_volume(std::to_underlying(id));
@@ -283,8 +289,11 @@ Task<> JournalOwner::send_heartbeats() {
   while (true) {
     // A gateway that only the controller can reach falls silent, so that another one takes its volumes.
     if (!lanes.is_isolated()) {
+      wire::GatewayHeartbeatRequest request = make_heartbeat();
+      const ViewFeed::Poll poll = services_.view.begin_poll(*request.mutable_view());
       const Result<wire::GatewayHeartbeatResponse> response =
-          co_await services_.controller.call(kGatewayHeartbeat, make_heartbeat(), kHeartbeatTimeout);
+          co_await services_.controller.call(kGatewayHeartbeat, std::move(request), kHeartbeatTimeout);
+      if (response && response->has_view()) services_.view.finish_poll(poll, response->view());
       if (response) apply_heartbeat(*response);
       if (!response) volume_reports_.clear();
       if (has_error(response, ErrorCode::kFenced)) lanes.fence();

@@ -115,7 +115,12 @@ class JournalOwner {
   uint64_t catalog_cursor_ = 0;
   TimePoint open_time_ = services_.runtime.now();
   TimePoint last_heartbeat_time_;
-  using VolumeReport = std::pair<std::optional<VolumeUsage>, std::optional<uint32_t>>;  // With the client flag.
+  struct VolumeReport {
+    std::optional<VolumeUsage> usage;
+    std::optional<uint32_t> client_flag;
+    TimePoint time;
+  };
+  TimePoint next_rate_time_ = TimePoint::min();
   std::map<VolumeId, VolumeReport> volume_reports_;
   VolumeId last_usage_volume_{};
   Event catalog_changed_;

@@ -101,9 +101,13 @@ bool SweepPublisher::is_send_due(Publication& publication) {
     record.set_is_routine(true);
     publication.is_sent = false;
   }
+  // The leader of a very large cluster keeps only a changing part of the records.
+  if (record.is_routine() && now - publication.send_time >= context_.settings.sweep_interval)
+    publication.is_sent = false;
   TimePoint& next_send_time = record.is_routine() ? next_routine_time_ : next_urgent_time_;
   if (publication.is_sent || now < next_send_time) return false;
   next_send_time = std::max(next_send_time, now - kInterval) + kSendTimePerByte * record.ByteSizeLong();
+  publication.send_time = now;
   return true;
 }
 

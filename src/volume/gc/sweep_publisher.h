@@ -4,7 +4,8 @@
 // and a successor writes only chunks of a higher epoch.
 //
 // An owner's first record and one that follows a missed delete are urgent. A new leader gets the latest records again,
-// without a scan. Urgent and routine records each have their own rate limit.
+// without a scan, and so does each leader once in sweep_interval. Urgent and routine records each have their own rate
+// limit.
 #pragma once
 
 #include <map>
@@ -30,6 +31,7 @@ class SweepPublisher {
     bool had_uncommitted_chunks = false;
     uint64_t loss_revision = 0;
     bool is_sent = false;
+    TimePoint send_time;
     wire::SweepRecord record;
   };
 

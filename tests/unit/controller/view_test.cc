@@ -1,5 +1,9 @@
+#include <deque>
+#include <ranges>
+
 #include "chunk/cluster_view.h"
 #include "controller/repair/placement_store.h"
+#include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
@@ -31,7 +35,7 @@ class ViewTest : public ControllerTest {
 
 TEST_F(ViewTest, OnlyChangedDisksAreReturnedWithinATermAndAcrossTerms) {
   start_cluster(14, 4);
-  ViewFeed feed(leader_client);
+  ViewFeed feed(client_rpc, leader_client);
   EXPECT_EQ(count_next_disks(feed), 56);
   nodes[1].get_disk().set_used_bytes(4096);
   nodes[2].get_disk().set_used_bytes(kGiB / 2);
@@ -83,6 +87,55 @@ TEST_F(ViewTest, OutdatedPagesAndDeadRelaysGiveTheCurrentMap) {
   EXPECT_GT(simulator.get_event_count("rpc.connect_failed"), failure_count);
 }
 
+TEST_F(ViewTest, RelayedDiskTableIsSentOncePerGroupAndNeverMakesAViewOutdated) {
+  controller_settings.placement.max_direct_disk_count = 20;
+  start_cluster(70, 1);
+  const auto expect_failed_disks = [&](ClusterView& view, int expected_count) {
+    ASSERT_TRUE(client_process.run(view.refresh()));
+    EXPECT_EQ(view.get_disks().size(), 70);
+    EXPECT_EQ(std::ranges::count(std::views::values(view.get_disks()), wire::DISK_FAILED, &wire::DiskInfo::state),
+              expected_count);
+  };
+  const auto shared_map = std::make_shared<SharedMap>();
+  std::deque<ClusterView> views;
+  while (views.size() < 96) {
+    expect_failed_disks(views.emplace_back(client_process, client_rpc, leader_client, nullptr, shared_map), 0);
+  }
+  EXPECT_EQ(count_events("disk_table_sent"), 32);
+  EXPECT_EQ(count_events("map_page_sent"), 35);
+  EXPECT_LT(simulator.get_event_count("view.page_relayed"), 2 * (35 + 96));  // Only the first view loads the map.
+
+  // The relays still have the earlier table, which is now of another term too.
+  for (const bool changes_leader : {false, true}) {
+    nodes[changes_leader ? 1 : 0].get_disk().set_failure("broken");
+    simulator.run_for(500ms);
+    if (changes_leader) restart_controllers();
+    expect_failed_disks(views.emplace_back(client_process, client_rpc, leader_client), changes_leader ? 2 : 1);
+    expect_failed_disks(views.front(), changes_leader ? 2 : 1);
+  }
+}
+
+TEST_F(ViewTest, CarriedPollIsAppliedUnlessAFetchHasOvertakenIt) {
+  start_cluster(14, 1);
+  ClusterView view(client_process, client_rpc, leader_client);
+  expect_current_map(view);
+  const DiskId id{nodes[0].get_disk().id()};
+  for (const bool is_overtaken : {false, true}) {
+    const uint64_t first_bytes = is_overtaken ? kGiB / 2 : kGiB / 8;
+    nodes[0].get_disk().set_used_bytes(first_bytes);
+    simulator.run_for(1s);
+    wire::GetClusterViewRequest request;
+    const ViewFeed::Poll poll = view.begin_poll(request);
+    const wire::GetClusterViewResponse reply = call(kGetClusterView, request).value();
+    nodes[0].get_disk().set_used_bytes(first_bytes + kGiB / 8);
+    simulator.run_for(1s);
+    if (is_overtaken) ASSERT_TRUE(client_process.run(view.refresh()));
+    view.finish_poll(poll, reply);
+    EXPECT_EQ(view.find_disk(id)->used_bytes(), first_bytes + (is_overtaken ? kGiB / 8 : 0));
+    EXPECT_EQ(view.get_refresh_time() == poll.start_time, !is_overtaken);
+  }
+}
+
 TEST_F(ViewTest, GatewayOfALargeClusterPollsLessOftenAndQueuesItsVolumeCalls) {
   SimulatedProcess& process = simulator.add_process("c0");
   size_t call_count = 0;
@@ -105,8 +158,10 @@ TEST_F(ViewTest, GatewayOfALargeClusterPollsLessOftenAndQueuesItsVolumeCalls) {
   };
   EXPECT_EQ(count_sent_calls(100), 10);
   EXPECT_EQ(leader_client.get_poll_interval(), 250ms);
+  EXPECT_EQ(leader_client.get_volume_report_interval(), 0s);
   EXPECT_EQ(count_sent_calls(4000), 4);  // Two at a time. The others time out without being sent.
   EXPECT_EQ(leader_client.get_poll_interval(), 1s);
+  EXPECT_EQ(leader_client.get_volume_report_interval(), 5s);
   process.crash();
 }
 

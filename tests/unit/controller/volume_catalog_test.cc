@@ -201,6 +201,34 @@ TEST_F(VolumeCatalogTest, NewLeaderLoadsAndListsALargeCatalog) {
   EXPECT_EQ(nlohmann::json::parse(reply.value().json()).size(), kVolumeCount);
 }
 
+wire::GetSweepRecordsResponse decode_page(wire::GetSweepRecordsResponse page) {
+  EXPECT_TRUE(page.MergeFromString(std::string(page.encoded_records())));
+  return page;
+}
+
+TEST(SweepRecordTableTest, TableBeyondItsLimitOffersEveryVolumeInTurnAndKeepsUrgentRecords) {
+  constexpr uint32_t kVolumeCount = 100;
+  SweepRecordTable table(3'100);
+  TimePoint now;
+  for (const uint32_t start_volume : {1, 90, 40}) {
+    table.renew_window(now += SweepRecordTable::kWindowLifetime, start_volume);
+    table.renew_window(now + 1h, 70);
+    for (uint32_t volume = 1; volume <= kVolumeCount; ++volume) {
+      wire::SweepRecord record = make_sweep_record(volume, 5, 90);
+      record.set_is_routine(volume != 80);
+      table.publish_record(record);
+    }
+    std::set<uint32_t> volumes;
+    const wire::GetSweepRecordsResponse page = decode_page(table.get_rotation_page(1));
+    for (const wire::SweepRecord& record : page.records()) volumes.insert(record.volume());
+    EXPECT_LE(volumes.size(), 31);
+    EXPECT_TRUE(volumes.contains(80));
+    for (uint32_t offset = 0; offset < 25; ++offset) {
+      EXPECT_TRUE(volumes.contains((start_volume + offset - 1) % kVolumeCount + 1)) << start_volume << " + " << offset;
+    }
+  }
+}
+
 TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   SweepRecordTable table;
   for (uint32_t volume = 1; volume <= 10; ++volume) table.publish_record(make_sweep_record(volume, 5, 6'250));
@@ -211,7 +239,7 @@ TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
   wire::GetSweepRecordsResponse page;
   int page_count = 0;
   do {
-    page = table.get_page(page.cursor());
+    page = decode_page(table.get_page(page.cursor()));
     ++page_count;
     for (const wire::SweepRecord& record : page.records()) watermarks.emplace_back(record.volume(), record.watermark());
   } while (page.has_more());
@@ -223,12 +251,12 @@ TEST(SweepRecordTableTest, PagesReturnTheNewestRecordOfEachVolumeOnce) {
 TEST(SweepRecordTableTest, RoutineRecordIsOnlyInTheRotation) {
   SweepRecordTable table;
   table.publish_record(make_sweep_record(1, 5));
-  EXPECT_EQ(table.get_page(0).records_size(), 1);
+  EXPECT_EQ(decode_page(table.get_page(0)).records_size(), 1);
   wire::SweepRecord routine = make_sweep_record(1, 6);
   routine.set_is_routine(true);
   table.publish_record(routine);
-  EXPECT_EQ(table.get_page(0).records_size(), 0);
-  EXPECT_EQ(table.get_rotation_page(1).records().at(0).watermark(), 6);
+  EXPECT_EQ(decode_page(table.get_page(0)).records_size(), 0);
+  EXPECT_EQ(decode_page(table.get_rotation_page(1)).records().at(0).watermark(), 6);
 }
 
 TEST(SweepRecordTableTest, RotationPagesCoverEachRecordAndDeletedRunOnce) {
@@ -237,11 +265,11 @@ TEST(SweepRecordTableTest, RotationPagesCoverEachRecordAndDeletedRunOnce) {
   table.add_deleted_volumes(1, 1);
   table.add_deleted_volumes(5, 8);
   table.add_deleted_volumes(11, 12);
-  const wire::GetSweepRecordsResponse first = table.get_rotation_page(1);
+  const wire::GetSweepRecordsResponse first = decode_page(table.get_rotation_page(1));
   ASSERT_TRUE(first.has_more());
   EXPECT_EQ(first.records().rbegin()->volume(), 4);
   EXPECT_THAT(first.deleted_volume_runs(), ElementsAre(1, 1));
-  const wire::GetSweepRecordsResponse second = table.get_rotation_page(5);
+  const wire::GetSweepRecordsResponse second = decode_page(table.get_rotation_page(5));
   EXPECT_FALSE(second.has_more());
   EXPECT_EQ(second.records_size(), 2);
   EXPECT_THAT(second.deleted_volume_runs(), ElementsAre(5, 8, 11, 12));

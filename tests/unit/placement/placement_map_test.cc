@@ -63,5 +63,22 @@ TEST(PlacementMapTest, FollowerConvergesWhenRangesChangeBetweenPages) {
   EXPECT_EQ(follower.get_range_count(), 4);
 }
 
+TEST(PlacementMapTest, DiskIdsOfAnyWidthSurviveSplitsAndReplacement) {
+  PlacementMap map(PlacementMap::Order::kPosition);
+  uint64_t version = 0;
+  for (const uint32_t id : {65'534U, 65'535U, 65'536U, 1U, UINT32_MAX, 7U}) {
+    for (const size_t index : {0, 11}) {
+      Range range{.first = 0, .last = 99, .version = ++version};
+      range.layout.fill(DiskId{2});
+      range.layout[index] = DiskId{id};
+      map.apply(range);
+      map.apply({.first = 10, .last = 19, .version = ++version});
+      EXPECT_EQ(map.find_range(0)->layout, range.layout);
+      EXPECT_EQ(map.find_range(10)->layout, Layout{});
+      EXPECT_EQ(map.find_range(99)->layout, range.layout);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace strew
