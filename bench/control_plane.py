@@ -15,10 +15,10 @@ from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, wait_until
 from bench.process_metrics import read_peak_memory_bytes, read_thread_cpu_seconds, sum_cpu_seconds
 from bench.stand_in_cluster import StandInCluster, create_stand_in_cluster
 
-STAND_IN_EVENTS = ("view.received_bytes", "view.relayed_bytes",
-                   "node.range_repaired", "gateway.volumes_listed", "gateway.call_failed",
-                   "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused", "gateway.volume_lookup",
-                   "gateway.client_record_late", "node.lookup_relayed")
+STAND_IN_EVENTS = ("view.received_bytes", "view.relayed_bytes", "node.range_repaired", "gateway.volumes_listed",
+                   "gateway.call_failed", "gateway.foreign_takeover", "gateway.fenced", "gateway.guest_refused",
+                   "gateway.volume_lookup", "gateway.client_record_late", "node.lookup_relayed",
+                   "gateway.heartbeat_answered")
 CONTROLLER_EVENTS = ("term_started", "disk_suspicion_changed")
 
 
@@ -38,13 +38,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES), help="of each repeat")
     parser.add_argument("--controller-cpus", metavar="LIST", help="pins the controllers, as taskset --cpu-list does")
     parser.add_argument("--other-cpus", metavar="LIST", help="pins etcd and the stand-ins")
-    parser.add_argument("--stand-in-hosts", nargs="+", default=[], metavar="HOST:PORT",
-                        help="each runs bench.stand_in_host, and this host then runs only the controllers and etcd")
-    parser.add_argument("--host", default="127.0.0.1", help="the address at which the stand-ins reach this host")
-    parser.add_argument("--key-file", type=Path, help="the cluster key that the stand-in hosts have")
     options = parser.parse_args()
-    if options.stand_in_hosts and not options.key_file:
-        parser.error("--stand-in-hosts needs --key-file")
     options.gateways = 8 * options.machines
     options.volumes = options.volumes or 200 * options.machines
     return options
@@ -120,13 +114,23 @@ def measure_disk_failure(cluster: StandInCluster) -> dict[str, float]:
     repaired_count = cluster.read_event_counts()["node.range_repaired"]
     with report_phase(cluster, "disk_failure") as figures:
         start_time = time.monotonic()
-        cluster.signal_stand_ins("nodes0", signal.SIGUSR1)
+        cluster.send_signal("nodes0", signal.SIGUSR1)
         wait_for_count(cluster, "node.range_repaired", repaired_count + 1)
         wait_until(lambda: cluster.api.get("/v1/repair")["degraded_ranges"] == 0, "all ranges are committed",
                    cluster.options.timeout)
         figures["seconds_to_last_commit"] = time.monotonic() - start_time
         time.sleep(cluster.options.seconds / 2)
     return {"disk_failure_seconds": figures["seconds_to_last_commit"]}
+
+
+def measure_overload(cluster: StandInCluster) -> dict[str, float]:
+    """A disk fails while the gateways send their periodic requests at a tenth of the usual intervals."""
+    cluster.send_signal("gateways", signal.SIGUSR1)
+    with report_phase(cluster, "overload"):
+        time.sleep(cluster.options.seconds)
+    seconds = measure_disk_failure(cluster)["disk_failure_seconds"]
+    cluster.send_signal("gateways", signal.SIGUSR1)
+    return {"overloaded_disk_failure_seconds": seconds}
 
 
 def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals) -> dict[str, float]:
@@ -151,15 +155,14 @@ def measure_leader_change(cluster: StandInCluster, signal_number: signal.Signals
 
 
 def measure_power_loss(cluster: StandInCluster) -> dict[str, float]:
-    cluster.signal_stand_ins("nodes", signal.SIGUSR2)
-    cluster.kill_processes("controller")
-    cluster.kill_gateways()
-    cluster.kill_processes("etcd")
+    cluster.send_signal("nodes", signal.SIGUSR2)
+    for role in ("controller", "gateways", "etcd"):
+        cluster.kill_processes(role)
     with report_phase(cluster, "power_loss") as figures:
         start_time = time.monotonic()
         cluster.start_etcd()
         cluster.start_controllers()
-        cluster.signal_stand_ins("nodes", signal.SIGUSR2)
+        cluster.send_signal("nodes", signal.SIGUSR2)
         cluster.start_stand_ins("gateways", cluster.options.gateways)
         for name, event, count in (("first_journal", "gateway.journal_opened", 1),
                                    ("last_journal", "gateway.journal_opened", cluster.options.gateways),
@@ -177,6 +180,7 @@ def measure_power_loss(cluster: StandInCluster) -> dict[str, float]:
 PHASES: dict[str, Callable[[StandInCluster], dict[str, float]]] = {
     "steady-state": measure_steady_state,
     "disk-failure": measure_disk_failure,
+    "overload": measure_overload,
     "killed-leader": lambda cluster: measure_leader_change(cluster, signal.SIGKILL),
     "stopped-leader": lambda cluster: measure_leader_change(cluster, signal.SIGSTOP),
     "power-loss": measure_power_loss,

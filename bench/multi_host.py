@@ -1,23 +1,23 @@
-"""The main job on separate machines. Each subcommand is one step on one host; docs/benchmarks.md has their order."""
+"""Benchmarks on separate machines. Each subcommand is one step on one host; docs/benchmarks.md has their order."""
 
 import argparse
 import contextlib
 import gzip
 import json
 import math
-import os
 import resource
 import signal
 import statistics
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.activity_sampler import SampledNode, read_processor_sample, sample_nodes
+from bench.host_processes import START_TIMEOUT_SECONDS, HostProcesses, sleep_until
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import BINARY_DIRECTORY, MIB, ClusterShape, JsonObject, LocalCluster, wait_until
+from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, JsonObject, wait_until
+from bench.multi_host_control import CONTROL_STEPS, ControlHost
 from bench.rebuild_profiles import SMALL_REQUEST_OPTIONS
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.time_breakdown import format_breakdown
@@ -26,46 +26,10 @@ NODE_PORT = 7702
 FIRST_GATEWAY_PORT = 7710
 LOADER_COUNT = 2
 SAMPLE_INTERVAL_SECONDS = 0.05
-START_TIMEOUT_SECONDS = 300
 
 
-class Host:
-    """One machine's processes. `options.directory` has its copy of the config, its disks and its logs."""
-
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.options = options
-        self.name: str = options.host
-        self.directory: Path = options.directory
-        self.cluster = LocalCluster(options.binary_directory / "strew", self.directory, ClusterShape(), 0)
-
-    def start_process(self, name: str, *command: object) -> None:
-        self.cluster.get_log_path(name).parent.mkdir(exist_ok=True)
-        with self.cluster.get_log_path(name).open("a") as log_file:
-            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log_file,
-                                       stderr=log_file)
-        (self.directory / f"{name}.pid").write_text(str(process.pid))
-
-    def start_role(self, role: str, name: str, port: int, *arguments: object) -> None:
-        self.start_process(name, self.cluster.binary, role, "--config", self.cluster.config_path, "--name", name,
-                           "--listen", f"{self.options.listen_host}:{port}", "--advertise", f"{self.name}:{port}",
-                           *arguments)
-
-    def start_controller(self) -> None:
-        hosts = [address.partition(":")[0] for address in self.cluster.cluster_settings["controller_addresses"]]
-        listen_host = self.options.listen_host
-        certificates = self.directory / "etcd-certificates"
-        self.cluster.run_command("etcd-certificate", certificates)
-        tls_options = {"trusted-ca-file": "ca-cert.pem", "cert-file": "server-cert.pem", "key-file": "server-key.pem"}
-        self.start_process(
-            "etcd", "etcd", "--name", self.name, "--data-dir", self.options.etcd_directory,
-            f"--listen-client-urls=https://{listen_host}:2379", f"--advertise-client-urls=https://{self.name}:2379",
-            f"--listen-peer-urls=https://{listen_host}:2380",
-            f"--initial-advertise-peer-urls=https://{self.name}:2380",
-            "--initial-cluster=" + ",".join(f"{host}=https://{host}:2380" for host in hosts),
-            "--quota-backend-bytes=8589934592", "--snapshot-count=10000", "--pre-vote",
-            *(f"--{prefix}{option}={certificates / name}" for prefix in ("", "peer-")
-              for option, name in tls_options.items()))
-        self.start_role("controller", self.name, 7700, "--api-listen", f"{listen_host}:7701")
+class Host(HostProcesses):
+    """The steps with real nodes and gateways."""
 
     def get_disk_path(self, disk_index: int) -> Path:
         return self.directory / "node0" / f"disk{disk_index}"
@@ -80,7 +44,7 @@ class Host:
             with path.open("wb") as disk_file:
                 disk_file.truncate(self.options.disk_mib * MIB)
         self.start_role("node", self.name, NODE_PORT, "--emulation-file", self.directory / "emulation",
-                        *(f"--disk={path}" for path in paths))
+                        "--rack", self.options.rack, *(f"--disk={path}" for path in paths))
 
     def start_gateway(self, name: str, index: int, *arguments: object) -> None:
         self.start_role("gateway", name, FIRST_GATEWAY_PORT + index, "--nbd-listen",
@@ -111,11 +75,12 @@ class Host:
         gateways = [f"{self.name}-gateway{index}" for index in range(options.gateways)]
         loaders = [f"{self.name}-loader{index}" for index in range(LOADER_COUNT)]
         for index, name in enumerate(loaders, len(gateways)):
-            self.start_gateway(name, index, "--benchmark-disks", ",".join(map(str, disk_ids)))
+            self.start_gateway(name, index, *([f"--benchmark-disks={','.join(map(str, disk_ids))}"] * bool(disk_ids)))
         cold_load = self.create_volumes("cold", loaders, 1, options.cold_mib // LOADER_COUNT)
         fill_options = ("--preset", "fill", "--reconnect", "--timeout", START_TIMEOUT_SECONDS)
         with cold_load.start(*fill_options, "--sizes", "4M", "--depth", 2, "--rate", options.cold_rate) as cold_fill:
-            hot_load = self.create_volumes("hot", gateways, options.volumes, 1)
+            hot_load = self.create_volumes("hot", gateways, options.volumes, options.volume_mib)
+            idle_load = self.create_volumes("idle", gateways, options.idle_volumes, 1)
             print(f"created after {time.monotonic() - start_time:.0f} s", flush=True)
             wait_until(lambda: self.cluster.api.get("/v1/status")["volume_count"] >= options.total_volumes,
                        "all hosts have created their volumes", START_TIMEOUT_SECONDS)
@@ -123,8 +88,10 @@ class Host:
                 self.start_gateway(name, index)
             # Like guests, these idle connections stay open between the measurements.
             self.start_process("guests", self.options.binary_directory / "strew_load", "--rate", 1e-9, "--reconnect",
-                               "--write-percent", 0, "--timeout", START_TIMEOUT_SECONDS, *hot_load.uris)
-            hot_load.run(*fill_options, "--sizes", "512K", "--depth", 1, "--rate", 250)
+                               "--write-percent", 0, "--timeout", START_TIMEOUT_SECONDS, *hot_load.uris,
+                               *idle_load.uris)
+            idle_load.run(*fill_options, "--span", "4K")
+            hot_load.run(*fill_options, "--sizes", "512K", "--depth", 1, "--rate", options.hot_rate)
             print(f"hot volumes filled after {time.monotonic() - start_time:.0f} s", flush=True)
             cold_fill.wait()
             print(f"cold volumes filled after {time.monotonic() - start_time:.0f} s", flush=True)
@@ -138,7 +105,7 @@ class Host:
         divisor = options.bandwidth_divisor
         self.cluster.set_throttle(*(rate // divisor if divisor else 0
                                     for rate in (REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)))
-        node = SampledNode(self.name, int((self.directory / f"{self.name}.pid").read_text()),
+        node = SampledNode(self.name, self.list_running_processes(self.name)[self.name],
                            self.cluster.get_log_path(self.name))
         sleep_until(options.fault_time - 1)
         with sample_nodes([node], SAMPLE_INTERVAL_SECONDS) as samples:
@@ -178,28 +145,42 @@ class Host:
                               (after["host_busy_seconds"] - before["host_busy_seconds"])
                               / (after["time"] - before["time"]))})
 
+    def start_load(self) -> None:
+        """Unlike run_load, it continues in the background, so that faults can be injected between the steps."""
+        (self.directory / "load.json").unlink(missing_ok=True)
+        self.start_process("load", self.options.binary_directory / "strew_load", *SMALL_REQUEST_OPTIONS,
+                           "--state", self.directory / "hot" / "state", "--report", self.directory / "load.json",
+                           "--rate", self.options.iops, "--reconnect", "--timeout", START_TIMEOUT_SECONDS,
+                           *self.open_load("hot").uris)
+        wait_until(lambda: self.get_output_path("load").stat().st_size, "the load runs", START_TIMEOUT_SECONDS)
+
+    def stop_load(self) -> None:
+        self.signal_processes(["load"], signal.SIGTERM)
+        self.wait_for_exits(["load"])
+        report_path = self.directory / "load.json"
+        report = json.loads(report_path.read_text())
+        self.save_result({"load": report, "end_time": report_path.stat().st_mtime})
+        print(f"{report['wrong_block_count']} wrong blocks; failed requests: {report['total']['errors']}")
+        for kind in ("reads", "writes"):
+            total = report["total"][kind]
+            print(f"{total['count']} {kind}: median {total['p50_us'] / 1e3:.1f} ms, p99 {total['p99_us'] / 1e3:.0f} "
+                  f"ms, longest {total['max_us'] / 1e3:.0f} ms")
+        if report["wrong_block_count"]:
+            raise CommandError(f"the load read wrong data: see {self.cluster.get_log_path('load')}")
+
     def restart_processes(self) -> None:
-        """Kills all of this host's processes at fault_time, and starts them at end_time. Guests reconnect at once."""
-        pids = {path.stem: int(path.read_text()) for path in self.directory.glob("*.pid") if path.stem != "guests"}
-        commands = {name: Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] for name, pid in pids.items()}
-        sleep_until(self.options.fault_time)
-        for pid in pids.values():
-            os.kill(pid, signal.SIGKILL)
-        sleep_until(self.options.end_time)
-        for name, command in commands.items():
-            self.start_process(name, *command)
+        """Kills this host's servers at fault_time, if a power cut has not, and starts them at end_time."""
+        self.restart_servers()
         if (self.directory / "hot.uris").exists():
-            self.open_load("hot").verify_volumes("--span", "4K", "--timeout", START_TIMEOUT_SECONDS)
+            # A running load owns the expected contents of the hot volumes.
+            for name in ("idle",) if self.list_running_processes("load") else ("idle", "hot"):
+                self.open_load(name).verify_volumes("--span", "4K", "--timeout", START_TIMEOUT_SECONDS)
             print(f"all volumes answered after {time.time() - self.options.end_time:.1f} s")
 
     def verify_volumes(self) -> None:
         for name in ("hot", "cold"):
             report = self.open_load(name).verify_volumes("--depth", 1 if name == "hot" else 8, "--threads", 4)
             print(name, report["total"]["reads"]["bytes"], "bytes are right")
-
-
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
 
 
 def format_latencies(hosts: list[JsonObject], start_time: float, end_time: float) -> str:
@@ -241,7 +222,7 @@ def print_report(options: argparse.Namespace) -> None:
 
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m bench.multi_host", description=__doc__)
-    parser.add_argument("step", choices=[*STEPS, "report"])
+    parser.add_argument("step", choices=[*STEPS, *CONTROL_STEPS, "report"])
     parser.add_argument("--host", help="the name by which the other machines reach this one")
     parser.add_argument("--listen-host", default="0.0.0.0", help="the IP address on which the processes listen")
     parser.add_argument("--directory", type=Path, help="has the files that `strew init` wrote, and gets the disks")
@@ -250,10 +231,17 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--output-directory", type=Path, help="for the results. `report` searches it for all hosts'")
     parser.add_argument("--label", default="rebuild", help="names one measurement's results")
     parser.add_argument("--victims", default="", help="the hosts whose first disks will fail, comma-separated")
+    parser.add_argument("--rack", default="", help="the label of this node")
+    parser.add_argument("--role", choices=("nodes", "gateways"), help="of the stand-ins")
     parser.add_argument("--victim", help="the host whose first disk fails in this measurement")
     for name, default, description in (
             ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"),
             ("gateways", 24, "per host"), ("volumes", 25, "per gateway"),
+            ("volume-mib", 1, "the size of each of those"), ("hot-rate", 250, "writes of 512 KiB/s that fill them"),
+            ("idle-volumes", 1, "further ones per gateway, which get no load"),
+            ("machines", 1000, "of the whole cluster of stand-ins; each has 8 gateways and 200 volumes"),
+            ("share-index", 0, "which of the equal shares of the stand-ins this host plays"),
+            ("share-count", 1, "the hosts that play that role"), ("snapshots", 8, "of each stand-in's volume"),
             ("total-volumes", 0, "of all hosts, including the loaders'"),
             ("cold-rate", 8, "writes of 4 MiB per second; a failing disk's machine gets an eighth of all hosts' bytes"),
             ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),
@@ -264,8 +252,8 @@ def create_parser() -> argparse.ArgumentParser:
 
 
 STEPS = {step.__name__.replace("_", "-"): step
-         for step in (Host.start_controller, Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_repair,
-                      Host.run_load, Host.restart_processes, Host.verify_volumes)}
+         for step in (Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_repair, Host.run_load,
+                      Host.start_load, Host.stop_load, Host.restart_processes, Host.verify_volumes)}
 
 
 def main(arguments: list[str]) -> None:
@@ -275,7 +263,10 @@ def main(arguments: list[str]) -> None:
         return
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    STEPS[options.step](Host(options))
+    if options.step in STEPS:
+        STEPS[options.step](Host(options))
+    else:
+        CONTROL_STEPS[options.step](ControlHost(options))
 
 
 if __name__ == "__main__":

@@ -1,39 +1,46 @@
-"""Real etcd members and controllers on this host, with nodes and gateways that strew_control_driver plays."""
+"""Real etcd members and controllers on loopback, with nodes and gateways that strew_control_driver plays."""
 
 import argparse
 import contextlib
 import json
 import os
+import signal
 import subprocess
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 from bench.benchmark_cluster import create_data_directory
-from bench.local_cluster import GIB, ApiClient, reserve_ports
-from bench.stand_in_host import NamedProcesses, StandInHost, connect_host
+from bench.local_cluster import GIB, KIB, ApiClient, CommandError, reserve_ports
 
 CONTROLLER_COUNT = 3
 CONTROL_PORT_COUNT = 20
 STAND_INS_PER_PROCESS = {"nodes": 50, "gateways": 500}
 
 
-class StandInCluster(NamedProcesses):
-    def __init__(self, options: argparse.Namespace, directory: Path, base_port: int) -> None:
-        def list_addresses(port_offset: int, count: int, prefix: str = "127.0.0.1") -> list[str]:
-            return [f"{prefix}:{base_port + port_offset + index}" for index in range(count)]
+def read_latest_counts(path: Path) -> dict[str, int]:
+    """`path` has the standard output of a driver."""
+    with path.open("rb") as output:
+        output.seek(max(0, output.seek(0, os.SEEK_END) - 8 * KIB))
+        complete_lines = output.read().split(b"\n")[:-1]
+    return dict(json.loads(complete_lines[-1])) if complete_lines else {}
 
-        super().__init__(directory)
+
+class StandInCluster:
+    def __init__(self, options: argparse.Namespace, directory: Path, base_port: int) -> None:
+        def list_addresses(port_offset: int, count: int, scheme: str = "") -> list[str]:
+            return [f"{scheme}127.0.0.1:{base_port + port_offset + index}" for index in range(count)]
+
         self.options = options
-        self._controller_addresses = list_addresses(0, CONTROLLER_COUNT, options.host)
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._controller_addresses = list_addresses(0, CONTROLLER_COUNT)
         self._api_addresses = list_addresses(5, CONTROLLER_COUNT)
-        self._etcd_endpoints = list_addresses(10, options.etcd_members, "http://127.0.0.1")
-        self._etcd_peer_urls = list_addresses(15, options.etcd_members, "http://127.0.0.1")
+        self._etcd_endpoints = list_addresses(10, options.etcd_members, "http://")
+        self._etcd_peer_urls = list_addresses(15, options.etcd_members, "http://")
         key_path = directory / "cluster.key"
         key_path.touch(0o600)
-        key_path.write_text(options.key_file.read_text() if options.key_file else os.urandom(32).hex())
-        self._hosts = [connect_host(address, key_path) for address in options.stand_in_hosts] or [StandInHost(
-            directory, options.driver, key_path, options.host, base_port + CONTROL_PORT_COUNT, options.other_cpus)]
+        key_path.write_text(os.urandom(32).hex())
         settings = {"controller_addresses": self._controller_addresses, "api_addresses": self._api_addresses,
                     "etcd_endpoints": self._etcd_endpoints, "encryption": options.encryption,
                     "key_file": str(key_path)}
@@ -41,16 +48,19 @@ class StandInCluster(NamedProcesses):
             "[cluster]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             + f"[controller]\ninitial_machine_count = {options.machines}\n")
         self._strew_command = [options.strew, "--config", directory / "strew.toml"]
-        self._driver_options = settings | {
+        self._driver_options = {"config": str(directory / "strew.toml"), "node_host": "127.0.0.1",
+                                "first_node_port": base_port + CONTROL_PORT_COUNT} | {
             name: getattr(options, name) for name in ("machines", "gateways", "volumes", "snapshots", "root_bytes")}
         token, certificate = (subprocess.check_output([*self._strew_command, command], text=True)
                               for command in ("api-token", "ca-certificate"))
-        uses_tls = options.encryption == "always"
-        self.api = ApiClient(self._api_addresses, token.strip(), certificate if uses_tls else None)
+        self.api = ApiClient(self._api_addresses, token.strip(),
+                             certificate if options.encryption == "always" else None)
 
     def _start_process(self, name: str, *command: object) -> None:
-        cpus = self.options.controller_cpus if name.startswith("controller") else self.options.other_cpus
-        self.start_process(name, cpus, *command)
+        if cpus := self.options.controller_cpus if name.startswith("controller") else self.options.other_cpus:
+            command = ("taskset", "--cpu-list", cpus, *command)
+        with (self.directory / f"{name}.out").open("wb") as output, (self.directory / f"{name}.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=output, stderr=log)
 
     def start_etcd(self) -> None:
         members = ",".join(f"etcd{index}={url}" for index, url in enumerate(self._etcd_peer_urls))
@@ -73,30 +83,33 @@ class StandInCluster(NamedProcesses):
         subprocess.run([self.options.driver, json.dumps(self._driver_options | {"role": "catalog"})], check=True)
 
     def start_stand_ins(self, role: str, count: int) -> None:
-        """Each stand-in has the same host at every start."""
-        step = min(STAND_INS_PER_PROCESS[role], -(-count // len(self._hosts)))
-        for number, first_index in enumerate(range(0, count, step)):
-            indexes = list(range(first_index, min(count, first_index + step)))
-            self._hosts[number % len(self._hosts)].start_stand_ins(role, indexes, self._driver_options)
+        for first_index in range(0, count, STAND_INS_PER_PROCESS[role]):
+            indexes = list(range(first_index, min(count, first_index + STAND_INS_PER_PROCESS[role])))
+            self._start_process(f"{role}{first_index}", self.options.driver,
+                                json.dumps(self._driver_options | {"role": role, "indexes": indexes}))
 
-    def signal_stand_ins(self, name_prefix: str, signal_number: int) -> None:
-        for host in self._hosts:
-            host.send_signal(name_prefix, int(signal_number))
+    def list_processes(self, name_prefix: str) -> list[str]:
+        return [name for name in self.processes if name.startswith(name_prefix)]
 
-    def kill_gateways(self) -> None:
-        for host in self._hosts:
-            host.kill_processes("gateways")
+    def send_signal(self, name_prefix: str, signal_number: signal.Signals) -> None:
+        for name in self.list_processes(name_prefix):
+            self.processes[name].send_signal(signal_number)
 
-    def finish_run(self) -> None:
-        self.kill_processes("")
-        for host in self._hosts:
-            with contextlib.suppress(OSError):
-                host.finish_run()
+    def kill_processes(self, name_prefix: str) -> None:
+        self.send_signal(name_prefix, signal.SIGKILL)
+        for name in self.list_processes(name_prefix):
+            self.processes.pop(name).wait()
 
     def read_event_counts(self) -> Counter[str]:
-        """Sums the latest counts of the running stand-ins. Raises an error if any process has exited."""
-        self.check_running()
-        return sum((Counter(json.loads(host.encode_event_counts())) for host in self._hosts), Counter[str]())
+        """Sums the latest counts of the running stand-ins. Raises CommandError if any process has exited."""
+        counts: Counter[str] = Counter()
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                log_tail = (self.directory / f"{name}.log").read_text()[-2000:]
+                raise CommandError(f"{name} exited with status {process.returncode}:\n{log_tail}")
+        for name in self.list_processes("nodes") + self.list_processes("gateways"):
+            counts.update(read_latest_counts(self.directory / f"{name}.out"))
+        return counts
 
     def is_standby_ready(self, name: str) -> bool:
         return " standby_ready " in (self.directory / f"{name}.log").read_text().rpartition(" process_started ")[2]
@@ -113,4 +126,4 @@ def create_stand_in_cluster(options: argparse.Namespace) -> Iterator[StandInClus
         try:
             yield cluster
         finally:
-            cluster.finish_run()
+            cluster.kill_processes("")

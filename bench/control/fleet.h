@@ -21,6 +21,7 @@ struct Fleet {
 struct SharedGatewayState {
   RpcClient node_rpc;
   std::optional<ClusterView> view;  // The first gateway keeps it current.
+  uint32_t rate_factor = 1;         // Divides the intervals of the periodic requests.
 };
 
 }  // namespace strew::control_bench

@@ -172,7 +172,7 @@ wire::GatewayHeartbeatRequest GatewayStandIn::make_heartbeat(const wire::Gateway
   totals.mutable_reads()->mutable_bucket_counts()->Resize(kLatencyBucketBounds.size() + 1, 1000 * report_number_);
   *totals.mutable_writes() = totals.reads();
   if (runtime_.now() < next_rate_time_ && !request.has_all_clients()) return request;
-  next_rate_time_ = runtime_.now() + std::max<Duration>(1s, controller_.get_volume_report_interval());
+  next_rate_time_ = runtime_.now() + std::max<Duration>(1s, controller_.get_volume_report_interval()) / shared_.rate_factor;
   for (const uint32_t volume : volumes_) {
     wire::VolumeClients& clients = *request.add_clients();
     clients.set_volume(volume);
@@ -208,11 +208,13 @@ Task<Result<wire::GatewayHeartbeatResponse>> GatewayStandIn::send_heartbeat(wire
 }
 
 Task<> GatewayStandIn::send_heartbeats() {
-  for (wire::GatewayHeartbeatResponse previous;; co_await sleep_for(controller_.get_poll_interval())) {
+  for (wire::GatewayHeartbeatResponse previous;;
+       co_await sleep_for(controller_.get_poll_interval() / shared_.rate_factor)) {
     const auto reply = co_await send_heartbeat(make_heartbeat(previous));
     if (has_error(reply, ErrorCode::kFenced)) co_return runtime_.count_event("gateway.fenced");
     if (!reply) continue;
     last_contact_time_ = runtime_.now();
+    runtime_.count_event("gateway.heartbeat_answered");
     if (previous.term() != 0 && previous.term() != reply->term()) runtime_.count_event("gateway.term_changed");
     if (reply->has_catalog_changes()) catalog_changed_.set();
     for (const wire::JournalRecord& record : reply->journals_to_recover()) {
@@ -231,7 +233,7 @@ Task<> GatewayStandIn::refresh_lanes() {
     request.set_revision(journal_.revision());
     request.set_truncation(journal_.truncation() + 1);
     journal_ = co_await call_until_answered(kUpdateLanes, request);
-    co_await sleep_for(kLaneRefreshInterval);
+    co_await sleep_for(kLaneRefreshInterval / shared_.rate_factor);
   }
 }
 

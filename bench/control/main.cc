@@ -1,4 +1,4 @@
-// Fills the volume catalog, or plays some of the nodes or gateways of a large cluster. bench/control_plane.py starts it
+// Fills the volume catalog, or plays some of the nodes or gateways of a large cluster. The benchmarks start it
 // with its options as JSON. While it plays, it prints its event counts as a line of JSON every 50 ms.
 #include <deque>
 #include <iostream>
@@ -6,7 +6,8 @@
 
 #include "bench/control/gateway_stand_in.h"
 #include "bench/control/node_stand_in.h"
-#include "cli/key_file.h"
+#include "cli/certificates.h"
+#include "cli/config.h"
 #include "controller/volumes/volume_catalog.h"
 #include "runtime/linux/etcd_store.h"
 #include "runtime/linux/process_setup.h"
@@ -48,8 +49,9 @@ stored::Volume make_volume(uint32_t id, const json& options) {
   return volume;
 }
 
-Task<Result<>> fill_catalog(LinuxRuntime& runtime, const json& options) {
-  EtcdStore metadata(runtime, {.endpoints = options.at("etcd_endpoints")});
+Task<Result<>> fill_catalog(LinuxRuntime& runtime, const Config& config, const json& options) {
+  CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, load_etcd_client_credentials(config));
+  EtcdStore metadata(runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = credentials});
   Election election(runtime, metadata, "benchmark");
   CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election.campaign());
   LeaderStore store(runtime, metadata, std::move(leadership));
@@ -80,28 +82,27 @@ Task<> play_nodes(LinuxRuntime& runtime, const Fleet& fleet, const json& options
   }
 }
 
-Task<> play_gateways(const Fleet& fleet, const json& options) {
+// SIGUSR1 makes the gateways send ten times as many requests, until the next one.
+Task<> play_gateways(LinuxRuntime& runtime, const Fleet& fleet, const json& options) {
   SharedGatewayState shared{.node_rpc = {fleet.runtime, fleet.key}};
   std::deque<GatewayStandIn> gateways;
   TaskScope starts(fleet.runtime);
   const WorkerThreads handshake_threads(fleet.runtime, 2);
   for (const uint32_t index : options.at("indexes")) starts.spawn(gateways.emplace_back(fleet, shared, index).run());
-  co_await starts.join();
+  while (true) {
+    (void)co_await runtime.wait_for_signal(block_fault_signals());
+    shared.rate_factor = shared.rate_factor == 1 ? 10 : 1;
+  }
 }
 
 Task<> run_role(LinuxRuntime& runtime, const json& options) {
-  if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, options));
-  const Fleet fleet{runtime,
-                    {get_value_or_abort(read_key_file(options.at("key_file").get<std::string>())).active,
-                     options.at("encryption") == "never" ? Encryption::kNever : Encryption::kAlways},
-                    options.at("controller_addresses"),
-                    options.at("machines"),
-                    options.at("state_directory"),
+  const Config config = get_value_or_abort(load_config(options.at("config").get<std::string>()));
+  if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, config, options));
+  const Fleet fleet{runtime, config.cluster_key, config.controller_addresses, options.at("machines"), config.directory,
                     options.at("node_host")};
   TaskScope printer(runtime);
   printer.spawn(print_event_counts(runtime));
-  Task<> play = options.at("role") == "nodes" ? play_nodes(runtime, fleet, options) : play_gateways(fleet, options);
-  co_await play;
+  co_await (options.at("role") == "nodes" ? play_nodes : play_gateways)(runtime, fleet, options);
 }
 
 }  // namespace

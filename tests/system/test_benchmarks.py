@@ -3,15 +3,13 @@
 A benchmark fails by itself on a client error or a wrong read.
 """
 
-import contextlib
 import json
 import os
-import subprocess
 import sys
 
 import pytest
 
-from bench.local_cluster import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, reserve_ports
+from bench.local_cluster import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT
 from support import run_tool
 
 SMALL_CLIENT_OPTIONS = "--disk-mib 256 --gateways 2 --seconds 1"
@@ -112,21 +110,3 @@ def test_control_plane_benchmark_reports_worst_figures(run_benchmark):
     output, results = run_benchmark("control_plane", "--machines 14 --repeats 1 --seconds 1")
     assert "seconds_from_kill_to_answer" in output
     assert all(results[name] > 0 for name in ("power_loss_seconds", "leader_change_seconds", "leader_thread_cores"))
-
-
-@pytest.mark.long
-def test_control_plane_benchmark_runs_its_stand_ins_on_other_hosts(run_benchmark, tmp_path):
-    key_path = tmp_path / "cluster.key"
-    key_path.touch(0o600)
-    key_path.write_text(os.urandom(32).hex())
-    with reserve_ports(2) as port, contextlib.ExitStack() as stack:
-        addresses = [f"127.0.0.1:{port + index}" for index in range(2)]
-        for address in addresses:
-            host = stack.enter_context(subprocess.Popen(
-                [sys.executable, "-m", "bench.stand_in_host", "--listen", address, "--key-file", key_path,
-                 "--data-directory", tmp_path, "--node-ports", "7"], cwd=REPOSITORY_ROOT, stdout=subprocess.PIPE))
-            stack.callback(host.terminate)
-            assert host.stdout.readline() == b"listening\n"
-        _, results = run_benchmark("control_plane", "--machines 14 --repeats 1 --seconds 1 --phases power-loss "
-                                   f"--key-file {key_path} --stand-in-hosts {' '.join(addresses)}")
-    assert results["power_loss_seconds"] > 0
