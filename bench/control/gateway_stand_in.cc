@@ -172,7 +172,8 @@ wire::GatewayHeartbeatRequest GatewayStandIn::make_heartbeat(const wire::Gateway
   totals.mutable_reads()->mutable_bucket_counts()->Resize(kLatencyBucketBounds.size() + 1, 1000 * report_number_);
   *totals.mutable_writes() = totals.reads();
   if (runtime_.now() < next_rate_time_ && !request.has_all_clients()) return request;
-  next_rate_time_ = runtime_.now() + std::max<Duration>(1s, controller_.get_volume_report_interval()) / shared_.rate_factor;
+  next_rate_time_ =
+      runtime_.now() + std::max<Duration>(1s, controller_.get_volume_report_interval()) / shared_.rate_factor;
   for (const uint32_t volume : volumes_) {
     wire::VolumeClients& clients = *request.add_clients();
     clients.set_volume(volume);

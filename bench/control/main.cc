@@ -98,8 +98,8 @@ Task<> play_gateways(LinuxRuntime& runtime, const Fleet& fleet, const json& opti
 Task<> run_role(LinuxRuntime& runtime, const json& options) {
   const Config config = get_value_or_abort(load_config(options.at("config").get<std::string>()));
   if (options.at("role") == "catalog") co_return get_value_or_abort(co_await fill_catalog(runtime, config, options));
-  const Fleet fleet{runtime, config.cluster_key, config.controller_addresses, options.at("machines"), config.directory,
-                    options.at("node_host")};
+  const Fleet fleet{runtime,          config.cluster_key,     config.controller_addresses, options.at("machines"),
+                    config.directory, options.at("node_host")};
   TaskScope printer(runtime);
   printer.spawn(print_event_counts(runtime));
   co_await (options.at("role") == "nodes" ? play_nodes : play_gateways)(runtime, fleet, options);

@@ -90,9 +90,13 @@ void reserve_huge_page_heap(size_t size_bytes) {
   const auto address = reinterpret_cast<uintptr_t>(mapping);
   char* start = static_cast<char*>(mapping) + (round_up(address, kAlignmentBytes) - address);
   ::madvise(start, size_bytes, MADV_HUGEPAGE);
-  mi_manage_os_memory(start, size_bytes, /*is_committed=*/true, /*is_large=*/false, /*is_zero=*/true, /*numa_node=*/-1);
+  mi_manage_os_memory(start, size_bytes, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true, /*numa_node=*/-1);
+  mi_option_set(mi_option_eager_commit_delay, 0);
   start_background_thread([=] { maintain_heap({start, size_bytes}); });
 }
+
+// mimalloc takes the first eager_commit_delay segments of a thread from no arena that is marked as large.
+void use_small_pages_for_new_threads() { mi_option_set(mi_option_eager_commit_delay, 1); }
 
 // One cached block or one empty page keeps a whole segment in its thread's heap. So does a buffer that another thread
 // has freed, until the owner collects it.
@@ -144,6 +148,7 @@ void delay_page_release() {}
 void reserve_buffer_pool(size_t /*size_bytes*/, size_t /*resident_bytes*/) {}
 Task<> release_free_pages(Runtime& /*runtime*/) { co_return; }
 void reserve_huge_page_heap(size_t /*size_bytes*/) {}
+void use_small_pages_for_new_threads() {}
 
 #endif
 

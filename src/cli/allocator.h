@@ -13,6 +13,9 @@ void delay_page_release();
 // Serves the next allocations from transparent huge pages that only release_free_pages returns. A thread makes them
 // resident up to 96 MiB ahead of their use. If the address space cannot be mapped, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
+// Keeps the first 32 MiB of each later thread out of that heap, where they would all become resident. Call it once the
+// event loops have started: the threads that resolve names, read keys or answer HTTP allocate a few KiB each.
+void use_small_pages_for_new_threads();
 
 // Asks the thread of reserve_huge_page_heap to return the free memory of the process to the kernel, except 60 MiB.
 Task<> release_free_pages(Runtime& runtime);

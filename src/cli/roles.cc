@@ -279,6 +279,7 @@ class GatewayProcess {
     Gateway gateway(**runtime, threads_.get_settings(index));
     states_[index].runtime = runtime->get();
     if (!threads_.join(index, runtime->get(), &gateway)) return {};
+    use_small_pages_for_new_threads();
     TaskScope signal_scope(**runtime);
     if (index == 0) signal_scope.spawn(forward_signals(**runtime));
     if (index == 0) {

@@ -79,7 +79,7 @@ class LinuxRuntime : public Runtime {
   spdlog::logger logger_;
   PollPolicy poll_policy_;
   Function iteration_observer_;
-  Semaphore lookup_slots_{4};  // Each thread that resolves a host name takes its own 32 MiB segment of the heap.
+  Semaphore lookup_slots_{4};  // Bounds the threads that resolve host names.
   TaskScope scope_{*this};
   std::array<std::unique_ptr<WorkerLoop>, kMaxThreadCount> worker_loops_;  // By thread index.
 };
