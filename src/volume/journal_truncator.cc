@@ -19,6 +19,12 @@ constexpr Duration kIntervalPerVolume = 4us;
 constexpr Duration kMaxInterval = 100ms;
 constexpr Duration kFailureDelay = 100ms;
 
+// The memtable of a recovered volume is only in its former journal until its adoption appends it.
+uint64_t get_appended_memtable_bytes(const Volume& volume) {
+  if (volume.get_needed_sequence() == kNoSequence || volume.is_memtable_deferred()) return 0;
+  return volume.get_state().get_memtable().size() * kBlockBytes;
+}
+
 }  // namespace
 
 void JournalTruncator::notify_growth() {
@@ -30,10 +36,8 @@ void JournalTruncator::update_budget() {
   // limit, so the limit grows by twice those memtables, with their headers and padding.
   uint64_t adopted_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
-    if (volume->get_phase() != Volume::Phase::kRecovered || volume->get_needed_sequence() == kRecoveredSequence ||
-        volume->is_memtable_deferred())
-      continue;
-    adopted_bytes += volume->get_state().get_memtable().size() * kBlockBytes;
+    if (volume->get_phase() == Volume::Phase::kRecovered && volume->get_needed_sequence() != kRecoveredSequence)
+      adopted_bytes += get_appended_memtable_bytes(*volume);
   }
   context_.journal_budget.update_limits(
       {.disk_capacity_bytes = context_.journal.get_lanes().get_min_disk_capacity(),
@@ -52,7 +56,7 @@ uint64_t JournalTruncator::truncate() {
   uint64_t memtable_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
     watermark = std::min(watermark, volume->get_needed_sequence());
-    if (!volume->is_memtable_deferred()) memtable_bytes += volume->get_state().get_memtable().size() * kBlockBytes;
+    memtable_bytes += get_appended_memtable_bytes(*volume);
   }
   if (watermark > context_.journal.get_lanes().get_truncation()) {
     context_.journal.truncate(watermark);

@@ -247,5 +247,30 @@ TEST_F(WriteAfterUndecidedBatchTest, IsListedWhileItIsTentative) {
   EXPECT_FALSE(read_block(kRecovererIndex, kLaterBlock));
 }
 
+// The memtables together are several times the journal's limit, and only two fit the recoverer's memory.
+TEST(ManyTakeoversTest, MemtablesThatWaitForMemoryDoNotDelayTheFlushOfAdoptedOnes) {
+  constexpr size_t kOwnerCount = 16;
+  ClusterSettings settings = make_on_demand_settings(256 * kMiB);
+  settings.gateway_count = kOwnerCount + 1;
+  settings.volume_count = kOwnerCount;
+  settings.gateway.volume.journal.max_length_bytes = 4 * kWriteCount * kWriteBlocks * kBlockBytes;
+  settings.gateway.volume.journal.max_low_rate_data_bytes = 0;
+  settings.gateway.volume.journal.max_adopted_bytes *= 2;
+  SessionCluster sessions(get_test_seed(), settings);
+  ASSERT_TRUE(is_success(sessions.bring_up()));
+  for (size_t volume = 0; volume < kOwnerCount; ++volume) {
+    SimulatedProcess& owner = sessions.get_gateway(volume);
+    const std::unique_ptr<Session> session = sessions.open_session(owner, volume).value();
+    const Buffer data = SessionCluster::make_block('a', kWriteBlocks);
+    for (uint64_t index = 0; index < kWriteCount; ++index)
+      ASSERT_TRUE(owner.run(session->write(index * data.size(), data)));
+  }
+  ASSERT_EQ(sessions.simulator.get_event_count("flush.blocks_written"), 0);
+  for (size_t index = 0; index < kOwnerCount; ++index) sessions.crash_gateway(index);
+  EXPECT_TRUE(sessions.simulator.run_until(
+      [&] { return sessions.simulator.get_event_count("volume.adopted") == kOwnerCount; }, 120s));
+  EXPECT_TRUE(is_success(sessions.cluster.check_no_violation()));
+}
+
 }  // namespace
 }  // namespace strew

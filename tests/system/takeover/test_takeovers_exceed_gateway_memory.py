@@ -9,7 +9,7 @@ from bench.local_cluster import GIB, KIB, MIB, wait_until
 from bench.process_metrics import read_peak_memory_bytes
 from cluster_control import list_nodes
 from inspection import find_log_events
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from takeover_steps import count_deleted_journals
 from volume_io import assert_content, make_data
@@ -22,8 +22,7 @@ WRITE_BYTES = 256 * KIB  # The largest that goes through the journal.
 
 @pytest.mark.long
 @pytest.mark.parametrize(("machine_count", "stopped_nodes", "late_nodes"), [
-    pytest.param(12, [], [], id="with_write_quorum",
-                 marks=mark_known_defect("adoptions stall until gateway.idle_timeout", depends_on_timing=True)),
+    pytest.param(12, [], [], id="with_write_quorum"),
     pytest.param(12, [], list_nodes(0, 3), id="without_write_quorum"),
     pytest.param(13, list_nodes(3, 6), list_nodes(0, 3), id="undecided")])
 def test_takeover_of_24_journals_stays_within_the_gateway_memory(start_cluster, machine_count, stopped_nodes,
