@@ -15,3 +15,4 @@ Each part had passed its own tests. Together, at 15bd6ac1, five tests failed. Tw
 The long test `test_takeover_of_24_journals_stays_within_the_gateway_memory[with_write_quorum]` then timed out after 400 s, in its only run, and its case without a quorum needed 370 s. The gateway decided all 24 journals of
 120 MiB within 70 s. It finished 9 takeovers in the first seconds, and 9 more exactly 5 minutes later, which is `gateway.idle_timeout`. So an adoption probably waits for memory or journal space that only the flush of an
 idle volume frees. The cause is not confirmed, and neither is whether a client's write waits as long. The case is marked as a known defect, with its workload and limits unchanged.
+[The cause was found later](side-effects-of-faster-takeovers.md).

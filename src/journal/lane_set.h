@@ -44,6 +44,10 @@ class LaneSet {
   void extend_lease(TimePoint send_time) { lease_expiry_ = std::max(lease_expiry_, send_time + kLeaseDuration); }
   // It permits no read by itself: see ReadBarrier.
   bool has_unexpired_lease() const { return services_.runtime.now() < lease_expiry_ && !fenced_.is_set(); }
+  // Otherwise a takeover may have begun, since it does not wait for the lease to expire.
+  bool has_recent_lease() const {
+    return has_unexpired_lease() && services_.runtime.now() < lease_expiry_ - kLeaseDuration + kRenewalReportPeriod;
+  }
   void record_write_quorum() { write_quorum_time_ = services_.runtime.now(); }
   // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts
   // healthy.

@@ -6,13 +6,12 @@
 
 #include "base/version.h"
 #include "protocol/conversions.h"
+#include "protocol/journal_quorums.h"
 #include "protocol/key_methods.h"
 #include "protocol/membership_methods.h"
 
 namespace strew {
 namespace {
-
-constexpr Duration kRenewalReportPeriod = 1s;
 
 bool belongs_to_other_cluster(const Disk& disk, std::string_view cluster_id) {
   const Superblock* superblock = disk.find_superblock();

@@ -14,6 +14,8 @@ namespace strew {
 // A lease starts when a renewal is sent that kLeaseQuorum members of one lane accept.
 inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr size_t kLeaseQuorum = 8;
+// A node reports each renewal for this long, and the leader replaces no silent owner whose renewals are reported.
+inline constexpr Duration kRenewalReportPeriod = 1s;
 // A lane with this many fenced members gives no lease.
 inline constexpr size_t kLeaseFenceQuorum = kFragmentCount + 1 - kLeaseQuorum;
 

@@ -41,6 +41,27 @@ TEST_P(PauseDuringReleaseTest, BufferedWriteDoesNotReplaceNewerData) {
 
 INSTANTIATE_TEST_SUITE_P(PauseDuration, PauseDuringReleaseTest, testing::Values(4500ms, 40s));
 
+// The parameter shifts the partition against the owner's renewals and the forwarder's refreshes of its route.
+class ReplacedOwnerTest : public SessionFixture, public testing::WithParamInterface<int> {
+ protected:
+  ReplacedOwnerTest() : SessionFixture({.gateway_count = 3}) {}
+};
+
+TEST_P(ReplacedOwnerTest, ForwardedWriteGoesToTheNewOwnerBeforeTheFormerLeaseExpires) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a'));
+  const std::array sessions{open_session(get_gateway(1), 0).value(), open_session(get_gateway(2), 0).value()};
+  const uint64_t old_journal = locate_volume(0).journal();
+  simulator.run_for(std::chrono::milliseconds(GetParam()));
+  partition_from_controllers(get_gateway(0));
+  for (const ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode))
+    simulator.get_network().partition(get_gateway(0), node.process);
+  while (locate_volume(0).journal() == old_journal) simulator.run_for(20ms);
+  for (size_t index = 0; index < sessions.size(); ++index)
+    EXPECT_TRUE(is_success(get_gateway(index + 1).run(sessions[index]->write(0, make_block('b')))));
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMilliseconds, ReplacedOwnerTest, testing::Range(0, 1000, 200));
+
 // The client continues on a session that is already open, as multipath does.
 class DeadForwarderTest : public HandoffTest {
  protected:

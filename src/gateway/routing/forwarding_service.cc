@@ -174,7 +174,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
     }
     reply.body.set_token(owned->issue_token(body.session(), credential, body.offset(), body.size_bytes()));
     reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
-    reply.body.set_has_expired_lease(!volume.get_context().journal.get_lanes().has_unexpired_lease());
+    reply.body.set_may_be_replaced(!volume.get_context().journal.get_lanes().has_recent_lease());
     reply.body.set_clock_ns(now.time_since_epoch().count());
     co_return reply;
   }

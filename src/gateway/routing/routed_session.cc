@@ -92,7 +92,7 @@ Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline)
       // After a pause, the volume may have another owner, and a session that opens here would end at once.
       Journal& journal = destination.local->get_volume().get_context().journal;
       const TimePoint check_deadline = runtime_.now() + kOwnershipCheckTimeout;
-      if (!journal.get_lanes().has_unexpired_lease() && check_deadline < deadline) {
+      if (!journal.get_lanes().has_recent_lease() && check_deadline < deadline) {
         const Result<> confirmed = co_await journal.get_read_barrier().confirm_ownership(check_deadline);
         if (has_error(confirmed, ErrorCode::kSessionEnded)) {
           co_await sleep_for(kFencedOwnerRetryDelay);
@@ -459,7 +459,7 @@ Task<Result<wire::ForwardResponse>> RoutedSession::fetch_token(std::string addre
   CO_ASSIGN_OR_RETURN(auto token, co_await forward_query(address, std::move(request), runtime_.now() + kTokenTimeout));
   if (route_->waits_without_limit) deadline = runtime_.now() + kUnlimitedTimeout;  // The reply may have changed it.
   // A write to a replaced owner would have an unknown outcome, which ends the session.
-  if (token.body.has_expired_lease()) {
+  if (token.body.may_be_replaced()) {
     route_->needs_lookup = true;
     const Result<Destination> destination = co_await router_.find_destination(*route_, deadline);
     if (destination && destination->remote_address != address) {
