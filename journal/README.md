@@ -7,6 +7,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A cache of the blocks that clones share](design/block-cache.md)
 - [A change of a volume's record waits for its owner](design/confirmed-record-changes.md)
 - [A fast cipher under TLS 1.3](design/cipher.md)
+- [A GHASH kernel for processors without AVX-512](design/ghash.md)
 - [Encryption at rest, and payloads that skip the TLS cipher](design/encryption-at-rest.md)
 - [A flag in the root replaces the relay of client records](design/client-flag.md)
 - [A gateway whose clock stops](design/suspended-clocks.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)

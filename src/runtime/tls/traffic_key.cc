@@ -59,6 +59,14 @@ struct TrafficKey::State {
   Nonce base_nonce;
   uint64_t record_count;
   Secret secret;
+  Ghash::Block counter_block;  // Of the tag that ghash_ is computing.
+
+  // Returns input XOR the encryption of block.
+  Ghash::Block add_encrypted_block(const Ghash::Block& input, const Ghash::Block& block) const {
+    Ghash::Block output{};
+    IMB_AES128_CFB_ONE(get_manager(), output.data(), input.data(), block.data(), key.expanded_keys, output.size());
+    return output;
+  }
 };
 
 bool TrafficKey::is_supported() { return get_manager() != nullptr; }
@@ -77,6 +85,7 @@ void TrafficKey::derive_key() {
   OPENSSL_cleanse(key.data(), key.size());
   expand_label(state_->secret, "tls13 iv", state_->base_nonce);
   state_->record_count = 0;
+  ghash_.reset();
 }
 
 void TrafficKey::update_secret() {
@@ -122,16 +131,24 @@ bool TrafficKey::finish_decryption(const Tag& tag) {
 
 void TrafficKey::start_gmac() {
   const Nonce nonce = take_nonce();
-  IMB_AES128_GMAC_INIT(get_manager(), &state_->key, &state_->record, nonce.data(), nonce.size());
+  if (Ghash::list_vector_sizes().empty()) {
+    return IMB_AES128_GMAC_INIT(get_manager(), &state_->key, &state_->record, nonce.data(), nonce.size());
+  }
+  boost::endian::store_big_u32(std::ranges::copy(nonce, state_->counter_block.data()).out, 1);
+  if (ghash_ != nullptr) return STREW_CHECK(ghash_->is_empty());
+  Ghash::Block hash_key = state_->add_encrypted_block({}, {});
+  ghash_ = std::make_unique<Ghash>(hash_key, Ghash::list_vector_sizes().front());
+  OPENSSL_cleanse(hash_key.data(), hash_key.size());
 }
 
 void TrafficKey::extend_gmac(Bytes bytes) {
+  if (ghash_ != nullptr) return ghash_->extend(bytes);
   IMB_AES128_GMAC_UPDATE(get_manager(), &state_->key, &state_->record, bytes.data(), bytes.size());
 }
 
 // The parts of a Clay repair's read can be as short as 8 KiB, so the prefetches run ahead into the next one.
 void TrafficKey::extend_gmac_with_prefetch(const BufferChain& parts) {
-  constexpr size_t kStepBytes = 3072;  // Four iterations of the widest kernel.
+  constexpr size_t kStepBytes = 3072;  // A multiple of the step of every kernel.
   const auto* next_part = parts.begin();
   size_t next_offset = 0;
   const auto prefetch_bytes = [&](size_t size) {
@@ -157,6 +174,7 @@ void TrafficKey::extend_gmac_with_prefetch(const BufferChain& parts) {
 }
 
 TrafficKey::Tag TrafficKey::finish_gmac() {
+  if (ghash_ != nullptr) return state_->add_encrypted_block(ghash_->finish(), state_->counter_block);
   Tag tag{};
   IMB_AES128_GMAC_FINALIZE(get_manager(), &state_->key, &state_->record, tag.data(), kTagBytes);
   return tag;

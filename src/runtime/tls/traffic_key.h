@@ -1,5 +1,5 @@
 // The AES-128-GCM key and the record sequence number of one direction of a TLS 1.3 connection (RFC 8446, sections 5.3,
-// 7.2 and 7.3). The cipher is libipsec-mb's, which uses VAES where the processor has it.
+// 7.2 and 7.3). The cipher is libipsec-mb's, which uses VAES where the processor has it. Ghash replaces its GMAC.
 //
 // Invariant: no nonce is used twice, because the object cannot be copied and each record advances the sequence number.
 #pragma once
@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "runtime/tls/credentials.h"
+#include "runtime/tls/ghash.h"
 
 namespace strew {
 
@@ -52,6 +53,8 @@ class TrafficKey {
   Nonce take_nonce();
 
   std::unique_ptr<State> state_;
+  // Null until the key's first integrity-only record, and on a processor without VPCLMULQDQ.
+  std::unique_ptr<Ghash> ghash_;
 };
 
 }  // namespace strew
