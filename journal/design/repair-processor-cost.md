@@ -44,6 +44,20 @@ The general schedule repairs a codeword with about 160 kernel calls, through tem
 With cold chunks GFNI moves 1.36 bytes per byte at 12 GB/s, so memory is its limit. The AVX2 loop has not run on a processor without GFNI, where the schedule calls ISA-L and builds its tables for every call.
 Both loops are compared with the schedule for all 12 targets. The self-test at each start and the tests of faulty kernels go through the new one.
 
+### Spills and cache sets
+
+The first AVX2 loop stored all 64 tables to the stack in every iteration, because clang had moved the sums to its end. And the 11 replies of a batch were all aligned to 4 KiB, so the 11 lines of one step were in one set of a level 1 cache with 8 or 12 ways.
+Now an iteration covers a whole aligned line, an empty `asm` fixes the order of the sums, and each reply starts at its own offset.
+
+| One thread of a busy Zen 5 VM, 256 MiB of chunks, the best of 25, two runs, s/GB | GFNI | AVX2 |
+|---|---|---|
+| Before | 0.073, 0.076 | 0.113, 0.126 |
+| Only the offsets | 0.072, 0.080 | 0.125, 0.144 |
+| Only the new loop | 0.087, 0.094 | 0.094, 0.108 |
+| **Both** | 0.068, 0.072 | 0.078, 0.095 |
+
+A third run, while other processes shared the core, gave up to 0.10 and 0.23 in no relation to the variants. GFNI gains nothing that this method can show. The loop's 205 vector operations for each 352 bytes allow about 0.05 s/GB with AVX2.
+
 ## Verifying the sources only after a failed check
 
 A decoded fragment must match its writer's checksums, so verifying 2.75 times as many source bytes serves only to name a corrupt source. The blocks are still in memory then, so nothing is read again,

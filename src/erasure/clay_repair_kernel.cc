@@ -15,8 +15,6 @@ namespace {
 
 #ifdef __x86_64__
 
-constexpr size_t kPrefetchedLineBytes = 64;
-
 struct GfniOperations {
   using Vector = __m512i;
   using Factor = uint64_t;
@@ -31,7 +29,10 @@ struct GfniOperations {
 };
 
 struct Avx2Operations {
-  using Vector = __m256i;
+  // A whole cache line, so that each table and each address is loaded once for it.
+  struct Vector {
+    __m256i halves[2];  // NOLINT(modernize-avoid-c-arrays): std::array drops the vector's alignment.
+  };
   // The products with each value of the low and of the high 4 bits.
   using Factor = std::array<std::array<uint8_t, 16>, 2>;
 
@@ -47,15 +48,24 @@ struct Avx2Operations {
     return tables[factor];
   }
   [[gnu::target("avx2")]] static void add_product(Vector& sum, const Vector& bytes, const Factor& factor) {
-    const Vector mask = _mm256_set1_epi8(0x0f);
+    const __m256i mask = _mm256_set1_epi8(0x0f);
     const auto* tables = reinterpret_cast<const __m128i*>(&factor);
-    sum ^= _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128(tables)), bytes & mask);
-    sum ^= _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128(tables + 1)),
-                               _mm256_srli_epi16(bytes, 4) & mask);
+    const __m256i low_table = _mm256_broadcastsi128_si256(_mm_loadu_si128(tables));
+    const __m256i high_table = _mm256_broadcastsi128_si256(_mm_loadu_si128(tables + 1));
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      sum.halves[half] ^= _mm256_shuffle_epi8(low_table, bytes.halves[half] & mask) ^
+                          _mm256_shuffle_epi8(high_table, _mm256_srli_epi16(bytes.halves[half], 4) & mask);
+      asm("" : "+x"(sum.halves[half]));  // Otherwise clang reorders the sums, and spills their terms.
+    }
   }
   [[gnu::target("avx2")]] static void add_double(Vector& sum, const Vector& bytes) {
-    const Vector overflows = _mm256_cmpgt_epi8(_mm256_setzero_si256(), bytes);
-    sum ^= _mm256_add_epi8(bytes, bytes) ^ (overflows & _mm256_set1_epi8(kFieldPolynomial & 0xff));
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      const __m256i value = bytes.halves[half];
+      const __m256i overflows = _mm256_cmpgt_epi8(_mm256_setzero_si256(), value);
+      sum.halves[half] ^= _mm256_add_epi8(value, value) ^ (overflows & _mm256_set1_epi8(kFieldPolynomial & 0xff));
+    }
   }
 };
 
@@ -82,9 +92,11 @@ template <typename Operations>
   for (size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     const ClayRepairLayer& layer = layers[layer_index];
     const ClayRepairLayer& next_layer = layers[std::min(layer_index + 1, layers.size() - 1)];
-    for (size_t start = 0; start < symbol_bytes; start += sizeof(Vector)) {
-      const size_t offset = std::min(start, symbol_bytes - sizeof(Vector));  // The last two vectors may overlap.
-      if (start % kPrefetchedLineBytes == 0) prefetch_layer(next_layer, start);
+    // The symbols of a full chunk have the same alignment. All vectors but the first and the last follow it.
+    const size_t skew_bytes = reinterpret_cast<uintptr_t>(layer.sources[0]) % sizeof(Vector);
+    for (size_t start = 0; start < symbol_bytes + skew_bytes; start += sizeof(Vector)) {
+      const size_t offset = std::min(start - std::min(start, skew_bytes), symbol_bytes - sizeof(Vector));
+      prefetch_layer(next_layer, offset);
       Vector
           sums[kParityFragmentCount]{};  // NOLINT(modernize-avoid-c-arrays): std::array drops the vector's alignment.
       Vector bytes;

@@ -19,6 +19,17 @@ constexpr size_t kMinCiphertextPieceBytes = 16 * kKiB;
 // A piece waits for about three loop iterations at each end, and a loop delay is half of one.
 constexpr int kLoopDelaysPerEnd = 6;
 
+// A disk takes an aligned payload without a copy. But a repair decodes the same offsets of 11 responses together, and
+// aligned ones would compete for one set of the level 1 cache. Their call IDs are mostly consecutive.
+Buffer allocate_payload(const FrameHeader& header) {
+  constexpr size_t kOffsetCount = 13;
+  constexpr size_t kOffsetStepBytes = 320;
+  const bool is_repair_source = header.type == FrameType::kResponse && header.priority >= Priority::kRepair3Lost &&
+                                header.priority <= Priority::kRepair1Lost;
+  const size_t offset = is_repair_source ? header.call_id % kOffsetCount * kOffsetStepBytes : 0;
+  return Buffer::allocate_aligned(offset + header.payload_bytes).slice(offset, header.payload_bytes);
+}
+
 }  // namespace
 
 void PayloadPacer::Schedule::start_transfer(Direction& direction, const FrameHeader& header, FlowId flow) {
@@ -155,7 +166,7 @@ Task<> PayloadPacer::grant_payload(IncomingTransfer& transfer) {
   while (transfer.granted_bytes < header.payload_bytes) {
     TrafficScheduler::Permit permit =
         co_await ingress_.scheduler.acquire(schedule.transfer, header.payload_bytes - transfer.granted_bytes);
-    if (transfer.granted_bytes == 0) transfer.message.payload = Buffer::allocate_aligned(header.payload_bytes);
+    if (transfer.granted_bytes == 0) transfer.message.payload = allocate_payload(header);
     append_header(FrameType::kGrant, header.call_id, permit.get_size());
     transfer.granted_bytes += permit.get_size();
     if (schedule.ticket) schedule.ticket->record_service(header.payload_bytes - transfer.granted_bytes);
