@@ -56,7 +56,9 @@ def reserve_ports(port_count: int) -> Iterator[int]:
                 for port in range(base_port, base_port + port_count, PORTS_PER_LOCK):
                     lock_file = locks.enter_context((lock_directory / str(port)).open("w"))
                     fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    socket.create_server(("127.0.0.1", port)).close()  # A cluster outlives a test that is killed.
+                    # A cluster outlives a test that is killed, and io_uring releases a socket after its process's exit.
+                    for locked_port in range(port, port + PORTS_PER_LOCK):
+                        socket.create_server(("127.0.0.1", locked_port)).close()
             except OSError:
                 continue
             yield base_port
