@@ -11,7 +11,7 @@ import numpy
 
 from tests.system.acceptance.availability_rules import find_documented_cause
 from tests.system.acceptance.record import Fault, Record, Request
-from tests.system.independent.history import (
+from tests.system.independent.history_file import (
     ABANDONED, CORRUPT_ID, DISCONNECTED, READ_KINDS, SECTOR_SIZE, ZERO_ID, expand_runs, load_history)
 from tests.system.independent.linearizability import check_linearizability
 

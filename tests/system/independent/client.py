@@ -6,7 +6,7 @@ import time
 
 import nbd
 
-from tests.system.independent.history import (
+from tests.system.independent.history_file import (
     ABANDONED, DISCONNECTED, MIB, SECTOR_SIZE, ZERO_ID, Operation, decode_payload, encode_payload, generate_write_id)
 
 # Above the gateway's read and write timeouts, and above every pause of the fault driver.

@@ -17,7 +17,7 @@ from pathlib import Path
 from tests.system.independent import checker
 from tests.system.independent.cluster import CheckFailure, Cluster
 from tests.system.independent.harness import REPOSITORY_ROOT, Harness
-from tests.system.independent.history import load_history
+from tests.system.independent.history_file import load_history
 from tests.system.independent.scenarios import FAULT_SCENARIOS
 from tests.system.independent.snapshot_scenarios import SNAPSHOT_SCENARIOS, verify_snapshots
 

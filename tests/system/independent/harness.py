@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tests.system.independent.client import BlockingClient
 from tests.system.independent.cluster import CheckFailure, wait_until
-from tests.system.independent.history import HistoryWriter, Window
+from tests.system.independent.history_file import HistoryWriter, Window
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
 VOLUME_SIZES = {"large": "160M", "medium": "64M", "small": "8M"}

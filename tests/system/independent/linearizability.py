@@ -10,7 +10,7 @@ the failure. An abandoned write has no such bound, because the client cannot kno
 import collections
 import math
 
-from tests.system.independent.history import ABANDONED, READ_KINDS, SECTORS_PER_BLOCK, ZERO_ID
+from tests.system.independent.history_file import ABANDONED, READ_KINDS, SECTORS_PER_BLOCK, ZERO_ID
 
 UNOBSERVED_ID = -2
 MAX_STATE_COUNT = 500_000

@@ -10,7 +10,7 @@ import signal
 import time
 
 from tests.system.independent.client import RECONNECT_DELAY_SECONDS, BlockingClient, Connection, poll_connections
-from tests.system.independent.history import MIB, SECTOR_SIZE, SECTORS_PER_BLOCK, HistoryWriter
+from tests.system.independent.history_file import MIB, SECTOR_SIZE, SECTORS_PER_BLOCK, HistoryWriter
 
 CONNECTIONS_PER_URI = 2
 QUEUE_DEPTH = 4

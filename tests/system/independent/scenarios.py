@@ -10,7 +10,7 @@ from pathlib import Path
 from tests.system.independent.client import BlockingClient
 from tests.system.independent.cluster import DISK_GRACE_SECONDS, MACHINE_GRACE_SECONDS, CheckFailure, wait_until
 from tests.system.independent.fair_share import MAX_SHARE_RATIO, Rebuild, list_lost_fragments
-from tests.system.independent.history import DISCONNECTED, MIB, SECTOR_SIZE
+from tests.system.independent.history_file import DISCONNECTED, MIB, SECTOR_SIZE
 
 ALL_ERRORS = ("ENOSPC", "EIO", DISCONNECTED)
 

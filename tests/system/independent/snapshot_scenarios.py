@@ -11,7 +11,7 @@ import time
 from tests.system.independent.client import BlockingClient
 from tests.system.independent.cluster import wait_until
 from tests.system.independent.harness import VOLUME_SIZES
-from tests.system.independent.history import DISCONNECTED, SECTOR_SIZE, ZERO_ID, Operation, expand_runs
+from tests.system.independent.history_file import DISCONNECTED, SECTOR_SIZE, ZERO_ID, Operation, expand_runs
 
 MAX_SNAPSHOT_COUNT = 5
 

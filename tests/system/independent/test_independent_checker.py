@@ -9,9 +9,9 @@ import time
 import pytest
 
 from tests.system.acceptance.record import Fault
-from tests.system.independent import checker, history
+from tests.system.independent import checker, history_file
 from tests.system.independent.fair_share import FRAGMENT_SIZE, LostFragment, Rebuild
-from tests.system.independent.history import ABANDONED, CORRUPT_ID, DISCONNECTED, MIB, Operation, Window
+from tests.system.independent.history_file import ABANDONED, CORRUPT_ID, DISCONNECTED, MIB, Operation, Window
 from tests.system.independent.linearizability import check_linearizability
 
 
@@ -79,7 +79,7 @@ def is_legal_order(order):
             is_ordered = not later.error or (operation.kind != "read" and not operation.error and overlaps)
             if is_ordered and later.end < operation.start:
                 return False
-        values = history.expand_runs(operation.runs).tolist()
+        values = history_file.expand_runs(operation.runs).tolist()
         sectors = slice(operation.first_sector, operation.first_sector + len(values))
         if operation.kind == "read" and content[sectors] != values:
             return False
@@ -108,13 +108,13 @@ def test_search_agrees_with_enumeration_of_all_orders():
 
 
 def test_each_changed_byte_and_each_wrong_address_decodes_as_corrupt():
-    payload = history.encode_payload(5, 100, 2) + bytes(512)
-    assert history.decode_payload(payload, 100) == [[2, 5], [1, 0]]
-    assert history.decode_payload(payload, 101) == [[2, CORRUPT_ID], [1, 0]]
+    payload = history_file.encode_payload(5, 100, 2) + bytes(512)
+    assert history_file.decode_payload(payload, 100) == [[2, 5], [1, 0]]
+    assert history_file.decode_payload(payload, 101) == [[2, CORRUPT_ID], [1, 0]]
     for offset in range(512, len(payload)):
         changed = bytearray(payload)
         changed[offset] ^= 0x80
-        assert checker.check_contents([make_read(history.decode_payload(changed, 100), 0, 1)]), offset
+        assert checker.check_contents([make_read(history_file.decode_payload(changed, 100), 0, 1)]), offset
 
 
 def test_errors_need_a_fault_and_the_documented_errno():
@@ -212,7 +212,7 @@ def test_refused_write_is_excused_only_by_a_pause_of_its_own_gateway(uri, is_per
 
 def run_checker(operations, node_outages, directory, monkeypatch):
     """`node_outages` has one interval per machine, in the time of the operations."""
-    writer = history.HistoryWriter(directory)
+    writer = history_file.HistoryWriter(directory)
     for operation in operations:
         writer.append(operation)
     offset = time.time() - time.monotonic()
