@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "base/buffer.h"
+#include "base/units.h"
 #include "erasure/matrix_kernel.h"
 #include "erasure/reed_solomon.h"
 
@@ -194,10 +195,10 @@ const ClaySchedule& ClaySchedule::get_encoder() {
 
 void ClaySchedule::run(const SymbolPointers& symbols, size_t symbol_bytes) const {
   const std::vector<VectorExtension>& extensions = list_vector_extensions();
-  if (!single_pass_target_ || extensions.empty() || symbol_bytes < kMinClayRepairSymbolBytes) {
-    return run_steps(symbols, symbol_bytes);
-  }
-  run_single_pass(extensions.front(), symbols, symbol_bytes);
+  if (extensions.empty() || symbol_bytes < kMinClayRepairSymbolBytes) return run_steps(symbols, symbol_bytes);
+  if (this == &get_encoder()) return encode_in_single_pass(extensions.front(), symbols, symbol_bytes);
+  if (single_pass_target_) return run_single_pass(extensions.front(), symbols, symbol_bytes);
+  run_steps(symbols, symbol_bytes);
 }
 
 // In each layer whose pivot is the target, the two other groups decode the uncoupled symbols of its group. The target's
@@ -236,6 +237,50 @@ void ClaySchedule::run_single_pass(VectorExtension extension, const SymbolPointe
     }
   }
   repair_clay_layers(extension, factors, layers, symbol_bytes);
+}
+
+// The partners of a parity symbol are in the same 4 consecutive layers. So the kernel computes their 16 uncoupled
+// symbols, and the 6 pairs among those are coupled while they are in the cache.
+void ClaySchedule::encode_in_single_pass(VectorExtension extension, const SymbolPointers& symbols,
+                                         size_t symbol_bytes) {
+  ClayRepairFactors factors{};
+  for (size_t index = 0; index < kDataFragmentCount; ++index) {
+    for (size_t output = 0; output < kParityFragmentCount; ++output) {
+      factors.source_factors[index][output] = get_decode_factor(kDataFragments, index, kDataFragmentCount + output);
+    }
+  }
+  const auto [own_factor, partner_factor] = get_coupling_coefficients().invert_pair;
+  const std::array pair_coefficients{own_factor, partner_factor, partner_factor, own_factor};
+  const size_t slot_bytes = round_up(symbol_bytes, kCacheLineBytes);
+  const Buffer slots = Buffer::allocate_aligned(kClayGroupSize * kClayGroupSize * slot_bytes);
+  const auto get_stored = [&](Symbol symbol) { return symbols[symbol.fragment][symbol.layer]; };
+  const auto get_uncoupled = [&](Symbol symbol) {
+    const size_t slot = symbol.fragment % kClayGroupSize * kClayGroupSize + symbol.get_digit();
+    return symbol.is_pivot() ? get_stored(symbol) : slots.data() + slot * slot_bytes;
+  };
+  for (size_t first_layer = 0; first_layer < kClayLayerCount; first_layer += kClayGroupSize) {
+    std::array<ClayRepairLayer, kClayGroupSize> layers{};
+    for (size_t layer = first_layer; ClayRepairLayer & operands : layers) {
+      for (size_t index = 0; index < kDataFragmentCount; ++index) {
+        const Symbol symbol{index, layer};
+        operands.sources[index] = get_stored(symbol);
+        operands.partners[index] = symbol.is_pivot() ? nullptr : get_stored(symbol.get_partner());
+      }
+      for (size_t output = 0; output < kParityFragmentCount; ++output) {
+        operands.outputs[output] = get_uncoupled({kDataFragmentCount + output, layer});
+      }
+      ++layer;
+    }
+    repair_clay_layers(extension, factors, layers, symbol_bytes);
+    for (size_t output = 1; output < kParityFragmentCount; ++output) {
+      for (size_t digit = 0; digit < output; ++digit) {
+        const Symbol symbol{kDataFragmentCount + output, first_layer + digit};
+        std::array uncoupled{get_uncoupled(symbol), get_uncoupled(symbol.get_partner())};
+        std::array stored{get_stored(symbol), get_stored(symbol.get_partner())};
+        multiply_matrix(pair_coefficients.data(), uncoupled, stored, symbol_bytes);
+      }
+    }
+  }
 }
 
 void ClaySchedule::run_steps(const SymbolPointers& symbols, size_t symbol_bytes) const {

@@ -40,9 +40,11 @@ class ClaySchedule {
 
   // Requires pointers to symbol_bytes bytes for the source layers and the target layers.
   void run(const SymbolPointers& symbols, size_t symbol_bytes) const;
-  // The two ways in which run works. The second requires that all layers of one target are computed from 11 fragments.
+  // The three ways in which run works. The second requires that all layers of one target are computed from 11
+  // fragments, and the third is that of get_encoder().
   void run_steps(const SymbolPointers& symbols, size_t symbol_bytes) const;
   void run_single_pass(VectorExtension extension, const SymbolPointers& symbols, size_t symbol_bytes) const;
+  static void encode_in_single_pass(VectorExtension extension, const SymbolPointers& symbols, size_t symbol_bytes);
 
  private:
   class Builder;

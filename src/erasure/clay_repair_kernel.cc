@@ -75,7 +75,8 @@ struct Avx2Operations {
   for (size_t index = 0; index < kDataFragmentCount; ++index) {
     __builtin_prefetch(layer.sources[index] + offset, 0, 2);
     if (layer.partners[index] != nullptr) __builtin_prefetch(layer.partners[index] + offset, 0, 2);
-    if (index < layer.siblings.size()) __builtin_prefetch(layer.siblings[index] + offset, 0, 2);
+    if (index < layer.siblings.size() && layer.siblings[index] != nullptr)
+      __builtin_prefetch(layer.siblings[index] + offset, 0, 2);
     if (index < layer.outputs.size()) __builtin_prefetch(layer.outputs[index] + offset, 0, 2);
   }
 }
@@ -115,7 +116,7 @@ template <typename Operations>
       }
 #pragma unroll
       for (size_t output = 0; output < kParityFragmentCount; ++output) {
-        if (output > 0) {
+        if (output > 0 && layer.siblings[output - 1] != nullptr) {
           std::memcpy(&bytes, layer.siblings[output - 1] + offset, sizeof(Vector));
           Operations::add_product(sums[output], bytes, sibling_factor);
         }

@@ -1,4 +1,5 @@
 // The Clay repair of one fragment from the 11 others, in one pass over the symbols and without temporaries.
+// The encoder uses it too, without siblings.
 #pragma once
 
 #include <array>
@@ -14,7 +15,8 @@ struct ClayRepairLayer {
   // The 8 symbols of the two other groups. Each is uncoupled by adding twice its partner, which is null for a pivot.
   std::array<uint8_t*, kDataFragmentCount> sources;
   std::array<uint8_t*, kDataFragmentCount> partners;
-  // The symbols of the 3 other fragments of the target's group. Each is added to one of the outputs 1 to 3.
+  // The symbols of the 3 other fragments of the target's group. Each that is not null is added to one of the
+  // outputs 1 to 3.
   std::array<uint8_t*, kParityFragmentCount - 1> siblings;
   std::array<uint8_t*, kParityFragmentCount> outputs;
 };

@@ -108,6 +108,13 @@ TEST(ClaySinglePass, EqualsTheStepsWithEachExtensionAndWritesOnlyTheTarget) {
         ASSERT_TRUE(actual == expected) << symbol_bytes << " " << target << " " << int{std::to_underlying(extension)};
       }
     }
+    std::vector<uint8_t> expected = initial;
+    ClaySchedule::get_encoder().run_steps(make_pointers(expected), symbol_bytes);
+    for (const VectorExtension extension : list_vector_extensions()) {
+      std::vector<uint8_t> actual = initial;
+      ClaySchedule::encode_in_single_pass(extension, make_pointers(actual), symbol_bytes);
+      ASSERT_TRUE(actual == expected) << symbol_bytes << " " << int{std::to_underlying(extension)};
+    }
   }
 }
 
