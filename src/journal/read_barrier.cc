@@ -2,10 +2,9 @@
 
 namespace strew {
 
-uint64_t ReadBarrier::request_round() {
-  requested_round_ = last_started_round_ + 1;
+void ReadBarrier::request_round(uint64_t round) {
+  requested_round_ = std::max(requested_round_, round);
   round_requested_.notify_all();
-  return requested_round_;
 }
 
 void ReadBarrier::record_acceptances(uint64_t round, size_t member_count, size_t leased_count) {

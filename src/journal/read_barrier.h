@@ -10,6 +10,7 @@
 // - confirmed_round <= last_started_round, and requested_round <= last_started_round + 1.
 #pragma once
 
+#include "base/scope_exit.h"
 #include "journal/lane_set.h"
 
 namespace strew {
@@ -20,13 +21,20 @@ class ReadBarrier {
 
   // Runs read concurrently with its confirmation. Concurrent reads share rounds. The outer error is that of
   // confirm_ownership. The read's own duration extends the deadline, so that a long queue does not use it up.
+  //
+  // A large read takes much longer than a round. So a round is requested only once half of the large reads in flight
+  // lack one, or when one of them has its result.
   template <typename T>
-  Task<Result<Result<T>>> run_read(Task<Result<T>> read, TimePoint deadline) {
+  Task<Result<Result<T>>> run_read(Task<Result<T>> read, TimePoint deadline, bool is_large = false) {
     const TimePoint start_time = runtime_.now();
-    const uint64_t round = request_round();
+    const uint64_t round = last_started_round_ + 1;
+    large_read_count_ += is_large ? 1 : 0;
+    const ScopeExit end_read([&] { large_read_count_ -= is_large ? 1 : 0; });
+    if (!is_large || 2 * ++waiting_large_read_count_ >= large_read_count_) request_round(round);
     Result<T> result = co_await read;
     // kDataLoss describes the volume's content too, and another owner may have overwritten the block.
     if (result || result.error().code == ErrorCode::kDataLoss) {
+      if (is_large) request_round(round);
       deadline += std::min(runtime_.now() - start_time, kNoDeadline - deadline);
       CO_RETURN_IF_ERROR(co_await wait_for_confirmation(round, deadline));
     }
@@ -34,10 +42,16 @@ class ReadBarrier {
   }
   // For a result that is already known. Returns kSessionEnded once the journal is fenced, and kUnavailable at the
   // deadline.
-  Task<Result<>> confirm_ownership(TimePoint deadline) { return wait_for_confirmation(request_round(), deadline); }
+  Task<Result<>> confirm_ownership(TimePoint deadline) {
+    request_round(last_started_round_ + 1);
+    return wait_for_confirmation(requested_round_, deadline);
+  }
 
   // For the senders of rounds.
-  uint64_t start_round() { return ++last_started_round_; }
+  uint64_t start_round() {
+    waiting_large_read_count_ = 0;
+    return ++last_started_round_;
+  }
   // member_count distinct members of the round's lane have accepted it so far, and leased_count of them did so within
   // the lease by their own clocks. Only those count toward a quorum below kLeaseQuorum.
   void record_acceptances(uint64_t round, size_t member_count, size_t leased_count = 0);
@@ -54,7 +68,7 @@ class ReadBarrier {
   void wake_readers() { state_changed_.notify_all(); }
 
  private:
-  uint64_t request_round();
+  void request_round(uint64_t round);
   Task<Result<>> wait_for_confirmation(uint64_t round, TimePoint deadline);
 
   Runtime& runtime_;
@@ -63,6 +77,8 @@ class ReadBarrier {
   uint64_t last_started_round_ = 0;
   uint64_t requested_round_ = 0;
   uint64_t confirmed_round_ = 0;
+  size_t large_read_count_ = 0;
+  size_t waiting_large_read_count_ = 0;  // That have arrived since the last round started.
   Condition round_requested_;
   Condition state_changed_;
 };

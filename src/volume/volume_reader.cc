@@ -12,6 +12,7 @@ constexpr size_t kMaxConcurrentExtents = 64;
 // Bounds the requests of one read, and the time for which it holds the thread.
 constexpr size_t kMaxExtentsPerAttempt = 256;
 constexpr size_t kMaxAllocationSources = 16384;
+constexpr uint64_t kMinLargeReadBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
 // Above the timeouts of a direct read and of the reconstructions that replace it.
 constexpr Duration kMaxUnqueuedAttemptTime = 22s;
@@ -228,8 +229,8 @@ Task<Result<BufferChain>> read_volume(Volume& volume, uint64_t offset, uint64_t 
   Sources sources = find_sources(volume, blocks);
   continue_read_ahead(volume, blocks, sources);
   ReadBarrier& barrier = volume.get_context().journal.get_read_barrier();
-  Result<Result<BufferChain>> confirmed =
-      co_await barrier.run_read(read_sources(volume, std::move(sources), deadline), deadline);
+  Result<Result<BufferChain>> confirmed = co_await barrier.run_read(read_sources(volume, std::move(sources), deadline),
+                                                                    deadline, size_bytes >= kMinLargeReadBytes);
   if (!confirmed) co_return std::unexpected(translate_barrier_error(confirmed.error()));
   CO_ASSIGN_OR_RETURN(BufferChain data, std::move(*confirmed));
   const uint64_t head_bytes = offset % kBlockBytes;
