@@ -58,8 +58,9 @@ class Disk {
     return std::max(find_superblock()->control_version, assignment_.control_version);
   }
   const std::string& get_path() const { return path_; }
-  // Any thread may call these two once the disk is open. has_writable_identity implies check_writable.
+  // Any thread may call these three once the disk is open. Each of the last two implies check_writable.
   MachineId get_machine() const { return machine_; }
+  bool is_writable_as(DiskId id) const { return has_writable_identity(id, writable_identity_.load().incarnation); }
   bool has_writable_identity(DiskId id, uint32_t incarnation) const {
     return id != DiskId{} && writable_identity_.load() == Identity{id, incarnation} && !has_io_failed();
   }

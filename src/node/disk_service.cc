@@ -48,10 +48,23 @@ RequestDemand get_catalog_demand(const Request& request) {
   return {.resource = request.disk()};
 }
 
+Task<Result<Message<wire::WriteFragmentResponse>>> finish_write(Disk& disk, const wire::WriteFragmentRequest& request,
+                                                                Buffer stored, WrittenData written) {
+  CO_RETURN_IF_ERROR(disk.check_writable());
+  FragmentStore& fragments = disk.get_fragments();
+  if (written == nullptr && request.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST)
+    co_await fragments.wait_for_collection();
+  Message<wire::WriteFragmentResponse> response;
+  CO_ASSIGN_OR_RETURN(response.body, co_await fragments.write(request, std::move(stored), std::move(written)));
+  response.body.set_machine(std::to_underlying(disk.get_machine()));
+  co_return response;
+}
+
 }  // namespace
 
 void DiskService::add_handlers(RpcServer& server) {
-  server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this), get_write_demand);
+  server.add_handler(kWriteFragment, std::bind_front(&DiskService::write_fragment, this), get_write_demand,
+                     RpcServer::Affinity::kConnectionThread);
   server.add_handler(kReadFragment, std::bind_front(&DiskService::read_fragment, this), get_read_demand,
                      RpcServer::Affinity::kConnectionThread);
   server.add_handler(kReadBlocks, std::bind_front(&DiskService::read_blocks, this), get_read_blocks_demand,
@@ -71,14 +84,18 @@ void DiskService::add_handlers(RpcServer& server) {
 
 Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
     Message<wire::WriteFragmentRequest> request) {
-  CO_ASSIGN_OR_RETURN(Disk * disk, disks_.find_open_disk(DiskId{request.body.disk()}));
-  CO_RETURN_IF_ERROR(disk->check_writable());
-  if (request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) co_await disk->get_fragments().wait_for_collection();
+  const DiskId id{request.body.disk()};
+  CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(id));
   CO_RETURN_IF_ERROR(check_traffic_class(request.body.traffic_class()));
-  Message<wire::WriteFragmentResponse> response;
-  CO_ASSIGN_OR_RETURN(response.body, co_await disk->get_fragments().write(request.body, flatten(request.payload)));
-  response.body.set_machine(std::to_underlying(disk->get_machine()));
-  co_return response;
+  Buffer stored = flatten(request.payload);
+  WrittenData written;
+  if (Executor::get_current_thread_kind() == ThreadKind::kBulk && disk->is_writable_as(id)) {
+    CO_ASSIGN_OR_RETURN(written, co_await disk->get_fragments().try_write_data(request.body, stored));
+  }
+  co_return co_await runtime_.get_main_thread().run(
+      [disk, body = std::move(request.body), data = std::move(stored), sectors = std::move(written)]() mutable {
+        return finish_write(*disk, body, std::move(data), std::move(sectors));
+      });
 }
 
 // A disk that fails later fails its reads.

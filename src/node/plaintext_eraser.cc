@@ -51,9 +51,9 @@ Task<Result<>> PlaintextEraser::erase_free_space() {
     }
     extent->sector_count = std::min({extent->sector_count, kMaxErasedSectors,
                                      divide_rounding_up(allocator.get_free_sector_count(), kErasedFreeSpaceDivisor)});
+    if (extent->sector_count == 0 || !catalog_.try_withhold_extent(*extent)) continue;  // A fragment took it.
     cursor = extent->get_end_sector();
     const TimePoint start_time = runtime.now();
-    catalog_.withhold_extent(*extent);
     const Result<> erased = co_await erase_extent(*extent, wire::TRAFFIC_SCRUB);
     catalog_.release_withheld_extent(*extent);
     CO_RETURN_IF_ERROR(erased);

@@ -75,6 +75,7 @@ class ExtentSorter {
 Task<Result<>> Catalog::open(size_t disk_index) {
   const Superblock superblock = superblock_.get();
   areas_ = superblock.get_areas();
+  capacity_bytes_ = areas_.data.sector_count * kSectorBytes;
   is_mirroring_ =
       superblock.is_other_log_in_use != 0 || has_space_for_mirror(areas_, superblock.checkpoint.sector_count);
   const size_t thread_count = io_.get_runtime().get_bulk_thread_count();
@@ -365,6 +366,7 @@ Task<Result<>> Catalog::grow_data_area() {
   CO_RETURN_IF_ERROR(co_await superblock_.update(
       [&](Superblock& superblock) { superblock.added_sector_count += added.sector_count; }));
   areas_.data.sector_count += added.sector_count;
+  capacity_bytes_ = areas_.data.sector_count * kSectorBytes;
   allocator_.release({added});
   io_.get_runtime().count_event("disk.grown");
   io_.get_runtime().get_logger().info("disk_grown disk={} capacity_bytes={}", superblock_.get().disk_id,
@@ -405,9 +407,16 @@ uint64_t Catalog::get_plaintext_bytes() const {
   return std::max<uint64_t>(sector_count, superblock_.get().is_free_of_plaintext == 0 ? 1 : 0) * kSectorBytes;
 }
 
-void Catalog::withhold_extent(DiskExtent extent) {
-  allocator_.allocate_extent(extent);
+std::shared_ptr<ExtentReservation> Catalog::reserve_sectors(uint64_t sector_count, uint64_t reserved_bytes) {
+  std::optional<DiskExtents> extents =
+      allocator_.allocate(sector_count, divide_rounding_up(reserved_bytes, kSectorBytes));
+  return extents ? std::make_shared<ExtentReservation>(shared_allocator_, std::move(*extents)) : nullptr;
+}
+
+bool Catalog::try_withhold_extent(DiskExtent extent) {
+  if (!allocator_.try_allocate_extent(extent)) return false;
   releasing_sector_count_ += extent.sector_count;
+  return true;
 }
 
 void Catalog::release_withheld_extent(DiskExtent extent) {

@@ -56,12 +56,14 @@ class Catalog {
   // It is 0 only once the superblock says so.
   uint64_t get_plaintext_bytes() const;
   // Takes free sectors from the allocator for a moment. They still count as free space.
-  void withhold_extent(DiskExtent extent);
+  [[nodiscard]] bool try_withhold_extent(DiskExtent extent);
   void release_withheld_extent(DiskExtent extent);
 
   const CatalogState& get_state() const { return state_; }
   ExtentAllocator& get_allocator() { return allocator_; }
-  uint64_t get_capacity_bytes() const { return areas_.data.sector_count * kSectorBytes; }
+  // Any thread may call these three. reserve_sectors returns null unless reserved_bytes stay free.
+  std::shared_ptr<ExtentReservation> reserve_sectors(uint64_t sector_count, uint64_t reserved_bytes);
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   uint64_t get_free_bytes() const { return allocator_.get_free_sector_count() * kSectorBytes; }
   // The bytes that become free once the records so far are durable and a discard has ended.
   uint64_t get_releasing_bytes() const {
@@ -102,7 +104,9 @@ class Catalog {
   const DiskSettings& settings_;
   DiskAreas areas_;
   CatalogState state_;
-  ExtentAllocator allocator_;
+  std::atomic<uint64_t> capacity_bytes_ = 0;  // Of areas_.data.
+  const std::shared_ptr<ExtentAllocator> shared_allocator_ = std::make_shared<ExtentAllocator>();
+  ExtentAllocator& allocator_ = *shared_allocator_;
   SpaceDiscarder discarder_{io_, allocator_};
   PlaintextMap plaintext_;
   Semaphore plaintext_mutex_{1};  // Held to activate and to deactivate plaintext_.

@@ -4,7 +4,7 @@ namespace strew {
 
 void PlaintextMap::load(const CatalogState& state, const ExtentAllocator& allocator) {
   is_active_ = has_plaintext_lanes_ = true;
-  sectors_ = allocator;
+  sectors_.copy_from(allocator);
   for (const auto& [nonce, segment] : state.segments) add_extents(segment.extents);
   for (const auto& [sequence, segment] : state.control_segments) add_extents(segment.extents);
   state.fragments.visit_from({}, [&](const FragmentEntry& entry) {
@@ -48,7 +48,8 @@ void PlaintextMap::add_extents(const DiskExtents& extents) {
 
 void PlaintextMap::remove_extents(const DiskExtents& extents) {
   for (const DiskExtent& extent : extents) {
-    while (const std::optional<DiskExtent> found = find_extent(extent)) sectors_.allocate_extent(*found);
+    while (const std::optional<DiskExtent> found = find_extent(extent))
+      STREW_CHECK(sectors_.try_allocate_extent(*found));
   }
 }
 

@@ -44,9 +44,8 @@ Task<> SpaceDiscarder::discard_free_space(DiskExtent window) {
     if (max_sector_count < kMinDiscardSectors) co_return;
     extent->sector_count = std::min(extent->sector_count, max_sector_count);
     window = {extent->get_end_sector(), window.get_end_sector() - extent->get_end_sector()};
-    if (extent->sector_count < kMinDiscardSectors) continue;
+    if (extent->sector_count < kMinDiscardSectors || !allocator_.try_allocate_extent(*extent)) continue;
     const TimePoint start_time = runtime.now();
-    allocator_.allocate_extent(*extent);
     withheld_sector_count_ = extent->sector_count;
     const uint64_t discarded_count = co_await io_.discard({*extent});
     allocator_.release({*extent});

@@ -80,8 +80,7 @@ Task<> ControlSegments::reserve_space(uint64_t size_bytes) {
 Task<> ControlSegments::extend_reserve(uint64_t sector_count) {
   ExtentAllocator& allocator = catalog_.get_allocator();
   const uint64_t missing_count = sector_count - std::min(sector_count, count_sectors(reserve_));
-  const DiskExtents added_extents =
-      allocator.allocate(std::min(missing_count, allocator.get_free_sector_count())).value_or(DiskExtents());
+  const DiskExtents added_extents = allocator.allocate_up_to(missing_count, 0).value_or(DiskExtents());
   for (const DiskExtent& extent : added_extents) {
     reserve_.push_back(extent);
     co_await io_.preallocate(extent);

@@ -143,7 +143,7 @@ size_t DiskIo::record_read_error(DiskExtent extent) {
 }
 
 void DiskIo::set_out_of_space(bool is_out_of_space) {
-  if (!std::exchange(is_out_of_space_, is_out_of_space) && is_out_of_space) runtime_.count_event("disk.out_of_space");
+  if (!is_out_of_space_.exchange(is_out_of_space) && is_out_of_space) runtime_.count_event("disk.out_of_space");
 }
 
 Task<Result<>> DiskIo::retry_while_out_of_space(std::function<Task<Result<>>()> start_write) {

@@ -18,7 +18,8 @@
 
 namespace strew {
 
-// Worker threads may call the reads, write and has_failed, and get_status after has_failed has returned true.
+// Worker threads may call the reads, write, is_out_of_space and has_failed, and get_status after has_failed has
+// returned true.
 class DiskIo {
  public:
   // The disk fails at this many disjoint unreadable extents within kReadErrorWindow.
@@ -92,7 +93,7 @@ class DiskIo {
   std::shared_ptr<Semaphore> maintenance_lock_;
   uint64_t sector_count_ = device_->get_size_bytes() / kSectorBytes;
   Result<> status_;
-  bool is_out_of_space_ = false;
+  std::atomic<bool> is_out_of_space_ = false;
   std::atomic<bool> has_failed_ = false;  // Set after status_, which never changes again.
   std::atomic<size_t> operation_count_ = 0;
   std::deque<ReadError> read_errors_;  // Oldest first.

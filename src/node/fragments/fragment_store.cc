@@ -95,23 +95,25 @@ std::optional<FragmentKey> FragmentStore::visit_step(FragmentKey first, RingPosi
   return next && next->chunk_id.position <= last ? next : std::nullopt;
 }
 
-Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::WriteFragmentRequest& request,
-                                                               Buffer stored) {
+Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::WriteFragmentRequest& request, Buffer stored,
+                                                               WrittenData written) {
   CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
   CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk.id, request.fragment_index()));
   if (auto refusal = find_refusal(request)) co_return std::move(*refusal);
 
-  const bool is_repair = is_repair_or_rebalance(request.traffic_class());
   FragmentRecord record{chunk, key.fragment_index, saturate_version(request.range_version())};
-  if (const auto existing = get_index().find(key); is_repair || !existing || existing->is_incomplete) {
-    CO_ASSIGN_OR_RETURN(const auto reservation, co_await write_data(record, stored, request.traffic_class()));
+  if (needs_data(key, request.traffic_class())) {
+    CO_RETURN_IF_ERROR(check_catalog_capacity());
+    if (written == nullptr) {
+      CO_ASSIGN_OR_RETURN(written, co_await allocate_and_write(record, stored, request.traffic_class()));
+    }
     if (get_index().find(key)) CO_RETURN_IF_ERROR(co_await io_.sync());
     if (auto refusal = find_refusal(request)) {
       io_.get_runtime().count_event("fragments.refused_after_write");
       co_return std::move(*refusal);
     }
-    record.extents = reservation->take_extents();
-    if (is_repair) repair_written_bytes_ += stored.size();
+    record.extents = written->take_extents();
+    if (is_repair_or_rebalance(request.traffic_class())) repair_written_bytes_ += stored.size();
     if (request.replaces_corrupt_fragment()) ++checksum_error_count_;
   }
   if (const std::optional<FragmentRecord> existing = get_index().find(key)) {
@@ -126,35 +128,66 @@ Task<Result<wire::WriteFragmentResponse>> FragmentStore::write(const wire::Write
   co_return response;
 }
 
-Task<Result<std::shared_ptr<ExtentReservation>>> FragmentStore::write_data(const FragmentRecord& record, Buffer stored,
-                                                                           wire::TrafficClass traffic_class) {
-  struct DataWrite {
-    DataWrite(ExtentAllocator& allocator, const DiskExtents& extents) : reservation(allocator, extents) {}
+// Leaves each case that needs the main thread's state, or ends in a refusal, to write.
+Task<Result<WrittenData>> FragmentStore::try_write_data(const wire::WriteFragmentRequest& request, Buffer stored) {
+  STREW_CHECK(Executor::get_current_thread_kind() == ThreadKind::kBulk);
+  CO_ASSIGN_OR_RETURN(const Chunk chunk, from_wire(request.chunk()));
+  CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(chunk.id, request.fragment_index()));
+  const wire::TrafficClass traffic_class = request.traffic_class();
+  if (!chunk.is_encrypted() || io_.is_out_of_space() || !needs_data(key, traffic_class)) co_return nullptr;
+  const uint64_t reserved_bytes = traffic_class == wire::TRAFFIC_REPAIR_1_LOST
+                                      ? get_collection_threshold_bytes()
+                                      : get_reserved_bytes(catalog_.get_capacity_bytes(), traffic_class);
+  WrittenData sectors = catalog_.reserve_sectors(count_fragment_sectors(chunk), reserved_bytes);
+  if (sectors == nullptr) co_return nullptr;
+  io_.get_runtime().count_event("fragments.written_on_calling_thread");
+  Thread& thread = io_.get_runtime().get_current_thread();
+  co_return co_await write_data({chunk, key.fragment_index}, std::move(stored), traffic_class, std::move(sectors),
+                                thread, thread.get_scope());
+}
 
-    ExtentReservation reservation;
-    Result<> result;
-    Event finished;
-  };
+// Only repair replaces a complete fragment.
+bool FragmentStore::needs_data(const FragmentKey& key, wire::TrafficClass traffic_class) const {
+  if (is_repair_or_rebalance(traffic_class)) return true;
+  const std::optional<FragmentRecord> existing = get_index().find(key);
+  return !existing || existing->is_incomplete;
+}
+
+Task<Result<WrittenData>> FragmentStore::allocate_and_write(const FragmentRecord& record, Buffer stored,
+                                                            wire::TrafficClass traffic_class) {
   const bool is_plaintext = !record.chunk.is_encrypted();
   PlaintextMap& plaintext = catalog_.get_plaintext_map();
   while (is_plaintext && !plaintext.is_active()) CO_RETURN_IF_ERROR(co_await catalog_.record_plaintext_write());
-  CO_ASSIGN_OR_RETURN(const DiskExtents extents, allocate_fragment(record.chunk, traffic_class));
-  if (is_plaintext) plaintext.add_extents(extents);
+  CO_ASSIGN_OR_RETURN(WrittenData sectors, allocate_fragment(record.chunk, traffic_class));
+  if (is_plaintext) plaintext.add_extents(sectors->get_extents());
+  Runtime& runtime = io_.get_runtime();
+  Thread& thread = stored.size() > kMaxInlineWriteBytes ? runtime.choose_bulk_thread() : runtime.get_main_thread();
+  co_return co_await write_data(record, std::move(stored), traffic_class, std::move(sectors), thread, data_writes_);
+}
+
+// Verifies and writes on thread. A task of scope, which belongs to the caller's thread, holds the sectors meanwhile.
+Task<Result<WrittenData>> FragmentStore::write_data(FragmentRecord record, Buffer stored,
+                                                    wire::TrafficClass traffic_class, WrittenData sectors,
+                                                    Thread& thread, TaskScope& scope) {
+  struct DataWrite {
+    Result<> result;
+    Event finished;
+  };
+  const DiskExtents extents = sectors->get_extents();
+  if (extents.size() > 1) io_.get_runtime().count_event("fragments.split");
   const auto verify_and_write = [=, this]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(verify_stored_fragment(record.chunk, record.fragment_index, stored));
     co_return co_await io_.write(extents, pad_to_sectors(stored), get_owner(record, traffic_class),
                                  WriteMode::kUnsynced);
   };
-  Runtime& runtime = io_.get_runtime();
-  Thread& thread = stored.size() > kMaxInlineWriteBytes ? runtime.choose_bulk_thread() : runtime.get_main_thread();
-  const auto shared = std::make_shared<DataWrite>(catalog_.get_allocator(), extents);
-  data_writes_.spawn([=, &thread]() -> Task<> {
+  const auto shared = std::make_shared<DataWrite>();
+  scope.spawn([verify_and_write, shared, held_sectors = sectors, &thread]() -> Task<> {
     shared->result = co_await thread.run(verify_and_write);
     shared->finished.set();
   });
   co_await shared->finished.wait();
   CO_RETURN_IF_ERROR(shared->result);
-  co_return std::shared_ptr<ExtentReservation>(shared, &shared->reservation);
+  co_return sectors;
 }
 
 std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
@@ -181,9 +214,7 @@ std::optional<Result<wire::WriteFragmentResponse>> FragmentStore::find_refusal(
 // caught up. Only the first write of the queue can time out, so the minimum rate does not depend on the queue's length.
 // A wait without any delete shows that there is no garbage, and repair then uses its reserve at full speed.
 Task<> FragmentStore::wait_for_collection() {
-  const uint64_t capacity_bytes = catalog_.get_capacity_bytes();
-  const uint64_t min_free_bytes =
-      get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) + get_write_headroom_bytes(capacity_bytes);
+  const uint64_t min_free_bytes = get_collection_threshold_bytes();
   const auto should_wait = [&] { return catalog_.get_free_bytes() < min_free_bytes && expects_deletes_; };
   if (!should_wait()) co_return;
   Runtime& runtime = io_.get_runtime();
@@ -199,23 +230,25 @@ Task<> FragmentStore::wait_for_collection() {
   }
 }
 
-Result<DiskExtents> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
+uint64_t FragmentStore::get_collection_threshold_bytes() const {
+  const uint64_t capacity_bytes = catalog_.get_capacity_bytes();
+  return get_reserved_bytes(capacity_bytes, wire::TRAFFIC_CLIENT) + get_write_headroom_bytes(capacity_bytes);
+}
+
+Result<WrittenData> FragmentStore::allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class) {
   if (io_.is_out_of_space()) return make_error(ErrorCode::kNoSpace, "the storage under the sparse disk is full");
-  const uint64_t sector_count = count_fragment_sectors(chunk);
   const uint64_t reserved_bytes = get_reserved_bytes(catalog_.get_capacity_bytes(), traffic_class);
-  if (catalog_.get_free_bytes() < sector_count * kSectorBytes + reserved_bytes) {
-    io_.get_runtime().count_event("fragments.no_space");
-    return make_error(ErrorCode::kNoSpace, "the disk has {} free bytes, of which {} are reserved",
-                      catalog_.get_free_bytes(), reserved_bytes);
-  }
-  if (!catalog_.has_capacity_for_fragment()) {
-    io_.get_runtime().count_event("fragments.catalog_full");
-    return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fragments",
-                      get_index().get_fragment_count());
-  }
-  DiskExtents extents = *catalog_.get_allocator().allocate(sector_count);
-  if (extents.size() > 1) io_.get_runtime().count_event("fragments.split");
-  return extents;
+  if (WrittenData sectors = catalog_.reserve_sectors(count_fragment_sectors(chunk), reserved_bytes)) return sectors;
+  io_.get_runtime().count_event("fragments.no_space");
+  return make_error(ErrorCode::kNoSpace, "the disk has {} free bytes, of which {} are reserved",
+                    catalog_.get_free_bytes(), reserved_bytes);
+}
+
+Result<> FragmentStore::check_catalog_capacity() {
+  if (catalog_.has_capacity_for_fragment()) return {};
+  io_.get_runtime().count_event("fragments.catalog_full");
+  return make_error(ErrorCode::kNoSpace, "the disk's catalog is full with {} fragments",
+                    get_index().get_fragment_count());
 }
 
 Task<Result<StoredBlocks>> FragmentStore::read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,

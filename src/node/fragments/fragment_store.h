@@ -22,6 +22,9 @@ struct StoredBlocks {
   bool is_encrypted = false;
 };
 
+// The sectors of a fragment that has no record yet.
+using WrittenData = std::shared_ptr<ExtentReservation>;
+
 class FragmentStore {
  public:
   FragmentStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
@@ -30,11 +33,14 @@ class FragmentStore {
         settings_(settings),
         tombstones_(settings.tombstone_lifetime, settings.max_tombstone_count) {}
 
-  // Leaves the response's machine unset.
-  Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored);
+  // Leaves the response's machine unset. written is null, or the result of try_write_data for the same arguments.
+  Task<Result<wire::WriteFragmentResponse>> write(const wire::WriteFragmentRequest& request, Buffer stored,
+                                                  WrittenData written = nullptr);
+  // The first half of a write, on the bulk thread that has the data in its cache. Returns null if write must do it.
+  Task<Result<WrittenData>> try_write_data(const wire::WriteFragmentRequest& request, Buffer stored);
   // Delays a repair write, in FIFO order, while the disk is nearly full and GC is freeing space.
   Task<> wait_for_collection();
-  // Bulk threads may call only read and verify_fragment.
+  // Bulk threads may call only try_write_data, read and verify_fragment.
   Task<Result<StoredBlocks>> read(const wire::ReadFragmentRequest& request, const wire::ChunkId& chunk,
                                   const bool* is_cancelled = nullptr);
   Task<Result<StoredBlocks>> read(ChunkId id, uint32_t fragment_index, BlockRuns runs, wire::TrafficClass traffic_class,
@@ -61,11 +67,17 @@ class FragmentStore {
  private:
   // Returns the reply to a write that a fence or a tombstone refuses.
   std::optional<Result<wire::WriteFragmentResponse>> find_refusal(const wire::WriteFragmentRequest& request);
-  Result<DiskExtents> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
+  bool needs_data(const FragmentKey& key, wire::TrafficClass traffic_class) const;
+  // Below this much free space, wait_for_collection may wait.
+  uint64_t get_collection_threshold_bytes() const;
+  Result<> check_catalog_capacity();
+  Result<WrittenData> allocate_fragment(const Chunk& chunk, wire::TrafficClass traffic_class);
   Task<Result<BufferChain>> read_runs(const FragmentRecord& record, const BlockRuns& runs,
                                       wire::TrafficClass traffic_class, const bool* is_cancelled);
-  Task<Result<std::shared_ptr<ExtentReservation>>> write_data(const FragmentRecord& record, Buffer stored,
-                                                              wire::TrafficClass traffic_class);
+  Task<Result<WrittenData>> allocate_and_write(const FragmentRecord& record, Buffer stored,
+                                               wire::TrafficClass traffic_class);
+  Task<Result<WrittenData>> write_data(FragmentRecord record, Buffer stored, wire::TrafficClass traffic_class,
+                                       WrittenData sectors, Thread& thread, TaskScope& scope);
   void delete_chunk(const ChunkId& id);
   Result<> raise_fence(const Range& range);
   void list_range(const Range& range, std::optional<ChunkId> after, wire::FenceRangeResponse& response);

@@ -241,7 +241,8 @@ void LaneLog::allocate_standby(uint64_t min_sector_count) {
   ExtentAllocator& allocator = catalog_.get_allocator();
   const uint64_t sector_count =
       std::min(clamp_segment_sectors(next_segment_sectors_), allocator.get_free_sector_count() / 2);
-  std::optional<DiskExtents> extents = allocator.allocate(std::max(sector_count, min_sector_count));
+  std::optional<DiskExtents> extents =
+      allocator.allocate_up_to(std::max(sector_count, min_sector_count), min_sector_count);
   if (!extents) return;
   const SegmentRecord record{io_.generate_nonce(), false, std::move(*extents)};
   standby_ = Standby{{record.extents, record.nonce}, catalog_.append(record)};
