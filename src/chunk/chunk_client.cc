@@ -38,6 +38,10 @@ Task<RunResults> ChunkClient::read_client_runs(std::span<const ChunkRun> runs) {
   co_return co_await read.read_runs(runs);
 }
 
+Task<Result<BufferChain>> ChunkClient::read_runs_for_gc(Chunk chunk, std::span<const BlockRun> runs) {
+  return components_->reader.read_runs_for_gc(chunk, runs);
+}
+
 void ChunkClient::delete_chunk(const ChunkId& id) {
   components_->context.reporter.cancel_reports(id);
   components_->context.deleter.delete_chunk(id);

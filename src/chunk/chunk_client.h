@@ -21,6 +21,7 @@ class ChunkClient final : public ChunkStore {
   Task<Result<BufferChain>> read_chunk(Chunk chunk, uint32_t first_block, uint32_t block_count,
                                        wire::TrafficClass traffic_class) override;
   Task<RunResults> read_client_runs(std::span<const ChunkRun> runs) override;
+  Task<Result<BufferChain>> read_runs_for_gc(Chunk chunk, std::span<const BlockRun> runs) override;
   void delete_chunk(const ChunkId& id) override;
   void request_check(const ChunkId& id) override;
   bool has_unreported_damage() const override;

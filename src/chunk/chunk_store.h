@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "chunk/codec/fragment_format.h"
 #include "protocol/chunk.h"
 #include "protocol/common.pb.h"
 #include "runtime/task.h"
@@ -40,6 +41,8 @@ class ChunkStore {
                                                wire::TrafficClass traffic_class) = 0;
   // As read_chunk with TRAFFIC_CLIENT for each run. Short runs on one disk may share a request.
   virtual Task<RunResults> read_client_runs(std::span<const ChunkRun> runs);
+  // As read_chunk with TRAFFIC_GC, but returns only the blocks of runs, which ascend. Each fragment takes one request.
+  virtual Task<Result<BufferChain>> read_runs_for_gc(Chunk chunk, std::span<const BlockRun> runs);
 
   // Deletes the chunk in the background. Sweep removes the fragments that this misses.
   virtual void delete_chunk(const ChunkId& id) = 0;

@@ -10,6 +10,7 @@ namespace {
 RequestDemand get_read_demand(const wire::ReadFragmentRequest& request) {
   uint64_t block_count = 0;
   for (int index = 1; index < request.block_runs_size(); index += 2) block_count += request.block_runs(index);
+  if (request.traffic_class() == wire::TRAFFIC_GC) block_count += request.block_runs_size() / 2 * kMaxGcGapBlocks;
   const size_t chunk_count = std::min(1 + request.further_chunks_size(), kMaxChunksPerRead);
   return {.resource = request.disk(),
           .flow = request.chunk().volume(),

@@ -48,6 +48,10 @@ using BlockRuns = absl::InlinedVector<BlockRun, 1>;
 using BlockMask = std::bitset<kMaxFragmentBlocks>;
 
 size_t count_blocks(std::span<const BlockRun> runs);
+// From the first block of ascending runs to their last.
+inline BlockRun get_covering_run(std::span<const BlockRun> runs) {
+  return {runs.front().first_block, runs.back().first_block + runs.back().block_count - runs.front().first_block};
+}
 BlockMask to_block_mask(std::span<const BlockRun> runs);
 // Returns the fewest runs, in ascending order.
 BlockRuns to_block_runs(BlockMask mask);

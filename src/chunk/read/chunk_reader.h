@@ -11,7 +11,10 @@ class ChunkReader {
   ChunkReader(ChunkContext& context, const ChunkWriter& writer) : context_(context), writer_(writer) {}
 
   // Returns the client's data. If batched has a batch, that is the first direct read.
-  Task<Result<BufferChain>> read_fragment(const FragmentRun& run, wire::TrafficClass traffic_class, BatchedRun batched);
+  Task<Result<BufferChain>> read_fragment(FragmentSelection target, wire::TrafficClass traffic_class,
+                                          BatchedRun batched);
+  // As ChunkStore::read_runs_for_gc.
+  Task<Result<BufferChain>> read_runs_for_gc(Chunk chunk, std::span<const BlockRun> runs);
   HedgePolicy& get_policy(uint32_t block_count, wire::TrafficClass traffic_class);
 
  private:

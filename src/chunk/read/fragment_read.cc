@@ -11,15 +11,15 @@ constexpr size_t kMaxHedgeReadAmplification = 32;
 
 }  // namespace
 
-FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentRun& target, const Range& range,
-                           wire::TrafficClass traffic_class, BatchedRun batched)
-    : Reconstruction(context.runtime, target.chunk, FragmentSet().set(target.fragment_index), target.blocks),
+FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentSelection& target,
+                           const Range& range, wire::TrafficClass traffic_class, BatchedRun batched)
+    : Reconstruction(context.runtime, target.chunk, FragmentSet().set(target.fragment_index), target.runs),
       context_(context),
       policy_(policy),
       chunk_(target.chunk),
       range_(range),
       target_index_(target.fragment_index),
-      run_(target.blocks),
+      run_(get_covering_run(target.runs)),
       traffic_class_(traffic_class),
       batched_(batched),
       now_(context.runtime.now()) {}

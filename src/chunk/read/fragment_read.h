@@ -1,5 +1,5 @@
-// A gateway's read of consecutive blocks of one fragment: the Reconstruction whose sources are the homes of a range,
-// and whose reads are late by the HedgePolicy.
+// A gateway's read of blocks of one fragment: the Reconstruction whose sources are the homes of a range, and
+// whose reads are late by the HedgePolicy.
 #pragma once
 
 #include "chunk/read/read_batch.h"
@@ -7,10 +7,17 @@
 
 namespace strew {
 
+// Blocks of one fragment of a chunk.
+struct FragmentSelection {
+  Chunk chunk;
+  uint32_t fragment_index = 0;
+  BlockRuns runs;  // Ascending.
+};
+
 class FragmentRead final : public Reconstruction {
  public:
   // The references outlive the object.
-  FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentRun& target, const Range& range,
+  FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentSelection& target, const Range& range,
                wire::TrafficClass traffic_class, BatchedRun batched);
 
   // Called after obtain_targets. Returns the stored blocks, or kNotFound, kCorrupt or kUnavailable.

@@ -90,7 +90,7 @@ bool Reconstruction::start_fetches(TaskScope& fetches) {
     Source& source = sources_[index];
     const bool is_decode_source = plan != nullptr && plan->sources[index];
     if ((!direct[index] && !is_decode_source) || source.state == State::kFailed) continue;
-    BlockRuns missing = direct[index] ? source.blocks.find_missing({run_}) : BlockRuns();
+    BlockRuns missing = direct[index] ? source.blocks.find_missing(selected_runs_) : BlockRuns();
     if (missing.empty() && is_decode_source) missing = source.blocks.find_missing(plan->source_runs[index]);
     if (missing.empty()) continue;
     is_reading = true;
@@ -129,8 +129,12 @@ bool Reconstruction::decode_targets() {
 }
 
 Buffer Reconstruction::take_target(size_t index) {
-  if (decode_ != nullptr && !decode_->outputs[index].empty()) return std::move(decode_->outputs[index]);
-  return has_run(index) ? sources_[index].blocks.gather({run_}) : Buffer();
+  if (decode_ == nullptr || decode_->outputs[index].empty()) {
+    return has_run(index) ? sources_[index].blocks.gather(selected_runs_) : Buffer();
+  }
+  FetchedBlocks decoded;
+  decoded.add({run_}, std::move(decode_->outputs[index]));
+  return decoded.gather(selected_runs_);
 }
 
 }  // namespace strew

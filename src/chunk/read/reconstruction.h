@@ -27,9 +27,14 @@ class Reconstruction {
   // In the order of preference as a source. Only a read that is in progress is pending or late.
   enum class State : uint8_t { kDone, kPending, kIdle, kLate, kFailed };
 
-  // chunk outlives the object.
-  Reconstruction(Runtime& runtime, const Chunk& chunk, FragmentSet targets, BlockRun run)
-      : runtime_(runtime), chunk_(chunk), run_(run), targets_(targets) {}
+  // chunk outlives the object. Only selected_runs are obtained, which ascend and are not empty. A decode covers their
+  // gaps too.
+  Reconstruction(Runtime& runtime, const Chunk& chunk, FragmentSet targets, BlockRuns selected_runs)
+      : runtime_(runtime),
+        chunk_(chunk),
+        run_(get_covering_run(selected_runs)),
+        selected_runs_(std::move(selected_runs)),
+        targets_(targets) {}
   ~Reconstruction() = default;
 
   // Ends by calling finish_fetch or fail_source.
@@ -80,7 +85,7 @@ class Reconstruction {
   };
 
   void set_state(size_t index, State state);
-  bool has_run(size_t index) const { return sources_[index].blocks.find_missing({run_}).empty(); }
+  bool has_run(size_t index) const { return sources_[index].blocks.find_missing(selected_runs_).empty(); }
   void choose_decode();
   // Returns whether a read that is needed is in progress.
   bool start_fetches(TaskScope& fetches);
@@ -90,6 +95,7 @@ class Reconstruction {
   Runtime& runtime_;
   const Chunk& chunk_;
   const BlockRun run_;
+  const BlockRuns selected_runs_;
   FragmentSet targets_;
   FragmentSet required_reads_;
   FragmentSet excluded_sources_;  // Left out after a failed check.

@@ -117,7 +117,8 @@ Task<> RunRead::read_batch(PartBatch& entry) {
 }
 
 Task<> RunRead::read_part(Part& part, BatchedRun batched) {
-  part.blocks = co_await reader_.read_fragment(part.run, traffic_class_, batched);
+  part.blocks = co_await reader_.read_fragment({part.run.chunk, part.run.fragment_index, {part.run.blocks}},
+                                               traffic_class_, batched);
   finish_part();
 }
 

@@ -63,6 +63,19 @@ Result<> check_runs(const BlockRuns& runs, const Chunk& chunk) {
   return {};
 }
 
+BlockRuns merge_close_runs(const BlockRuns& runs) {
+  BlockRuns spans;
+  for (const BlockRun& run : runs) {
+    const uint32_t end_block = spans.empty() ? UINT32_MAX : spans.back().first_block + spans.back().block_count;
+    if (run.first_block >= end_block && run.first_block - end_block <= kMaxGcGapBlocks) {
+      spans.back().block_count = run.first_block + run.block_count - spans.back().first_block;
+    } else {
+      spans.push_back(run);
+    }
+  }
+  return spans;
+}
+
 // A fragment written with a later version belongs to a move back to this disk, which the range does not show yet.
 bool may_drop(const FragmentEntry& entry, const Range& range, DiskId disk) {
   const FormerHome home{entry.get_key().fragment_index, disk};
@@ -283,18 +296,25 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
     return DiskExtent{offset / kSectorBytes,
                       divide_rounding_up(offset % kSectorBytes + run.block_count * stride, kSectorBytes)};
   };
+  const BlockRuns spans = traffic_class == wire::TRAFFIC_GC ? merge_close_runs(runs) : runs;
   DiskExtents extents;
-  for (const BlockRun& run : runs) {
-    const DiskExtent part = get_sectors(run);
+  for (const BlockRun& span : spans) {
+    const DiskExtent part = get_sectors(span);
     std::ranges::copy(slice_extents(record.extents, part.first_sector, part.sector_count), std::back_inserter(extents));
   }
   IoOwner owner = get_owner(record, traffic_class);
   owner.is_cancelled = is_cancelled;
   CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(std::move(extents), owner));
   BufferChain stored;
-  for (size_t offset = 0; const BlockRun& run : runs) {
-    stored.push_back(sectors.slice(offset + run.first_block * stride % kSectorBytes, run.block_count * stride));
-    offset += get_sectors(run).sector_count * kSectorBytes;
+  const auto* run = runs.begin();
+  for (size_t offset = 0; const BlockRun& span : spans) {
+    const size_t span_offset = offset + span.first_block * stride % kSectorBytes;
+    for (uint32_t end_block = span.first_block; end_block < span.first_block + span.block_count; ++run) {
+      stored.push_back(
+          sectors.slice(span_offset + (run->first_block - span.first_block) * stride, run->block_count * stride));
+      end_block = run->first_block + run->block_count;
+    }
+    offset += get_sectors(span).sector_count * kSectorBytes;
   }
   if (is_repair_or_rebalance(traffic_class)) repair_read_bytes_ += count_blocks(runs) * stride;
   co_return stored;

@@ -17,6 +17,9 @@
 
 namespace strew {
 
+// One disk operation reads runs of GC that have up to this many blocks between them.
+inline constexpr uint32_t kMaxGcGapBlocks = 16;
+
 struct StoredBlocks {
   BufferChain pieces;
   bool is_encrypted = false;

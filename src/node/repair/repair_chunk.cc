@@ -34,7 +34,7 @@ ChunkRebuilder::ChunkRebuilder(RepairContext& context, HelperReads& reads, const
                                const ChunkInventory& inventory, FragmentSet writable)
     : Reconstruction(context.get_runtime(), inventory.chunk,
                      find_missing_fragments(scope.range.layout, inventory) & writable,
-                     get_whole_fragment_run(inventory.chunk)),
+                     {get_whole_fragment_run(inventory.chunk)}),
       context_(context),
       reads_(reads),
       layout_(scope.range.layout),

@@ -9,32 +9,55 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentReads = 16;
-// Dead blocks up to this many between live ones are read too, which saves a request.
-constexpr uint32_t kMaxReadGapBlocks = 16;
 
-Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
-  const Extent covering = get_covering_extent(group);
-  const Result<BufferChain> pieces =
-      co_await read_with_bisection(volume.get_context().services.chunks, covering.chunk, covering.chunk_offset,
-                                   covering.blocks.get_count(), wire::TRAFFIC_GC);
-  // The unreadable blocks may be dead ones between the extents.
-  for (size_t index = 0; !pieces && is_chunk_loss(pieces.error()) && group.size() > 1 && index < group.size();
-       ++index) {
-    co_await read_group(volume, group.subspan(index, 1));
+// Gives each extent its part of blocks, without copying.
+void distribute_blocks(std::span<LiveExtent> group, BufferChain blocks) {
+  auto piece = blocks.begin();
+  for (LiveExtent& live : group) {
+    live.data.clear();
+    for (size_t missing_bytes = live.extent.blocks.get_count() * kBlockBytes; missing_bytes > 0;) {
+      if (piece->size() <= missing_bytes) {
+        live.data.push_back(std::move(*piece++));
+      } else {
+        live.data.push_back(piece->slice(0, missing_bytes));
+        *piece = piece->slice(missing_bytes, piece->size() - missing_bytes);
+      }
+      missing_bytes -= live.data.back().size();
+    }
   }
-  if (!pieces) {
-    // The next audit then lists the loss, even if no client reads these blocks.
-    volume.get_loss().handle_read_error(covering.chunk.id, pieces.error());
+}
+
+// The next audit lists a loss that this finds, even if no client reads these blocks.
+Task<> read_group(Volume& volume, std::span<LiveExtent> group) {
+  ChunkStore& store = volume.get_context().services.chunks;
+  const Chunk chunk = group.front().extent.chunk;
+  std::vector<BlockRun> runs;
+  runs.reserve(group.size());
+  for (const LiveExtent& live : group) runs.emplace_back(live.extent.chunk_offset, live.extent.blocks.get_count());
+  Result<BufferChain> blocks = co_await store.read_runs_for_gc(chunk, runs);
+  if (blocks) co_return distribute_blocks(group, std::move(*blocks));
+  if (!is_chunk_loss(blocks.error()) && blocks.error().code != ErrorCode::kIo) {
+    volume.get_loss().handle_read_error(chunk.id, blocks.error());
     co_return;
   }
-  distribute_covering_data(group, *pieces, [](LiveExtent& live, BufferChain data) { live.data = std::move(data); });
+  // Some extents may be readable by themselves.
+  for (size_t index = 0; index < group.size(); ++index) {
+    blocks =
+        co_await read_with_bisection(store, chunk, runs[index].first_block, runs[index].block_count, wire::TRAFFIC_GC);
+    if (blocks) {
+      group[index].data = std::move(*blocks);
+      continue;
+    }
+    volume.get_loss().handle_read_error(chunk.id, blocks.error());
+    if (!is_chunk_loss(blocks.error())) co_return;
+  }
 }
 
 }  // namespace
 
 Task<> read_live_extents(Volume& volume, std::span<LiveExtent> live) {
   TaskScope reads(volume.get_runtime());
-  for (const std::span<LiveExtent> group : group_adjacent_parts(live, kMaxReadGapBlocks)) {
+  for (const std::span<LiveExtent> group : group_adjacent_parts(live, kMaxChunkBlocks)) {
     co_await reads.join(kMaxConcurrentReads - 1);
     reads.spawn(read_group(volume, group));
   }

@@ -57,6 +57,28 @@ TEST_F(ChunkRead, ReturnsEveryRunOfBlocks) {
   }
 }
 
+TEST_F(ChunkRead, GcReadsOnlyItsRunsWithOneRequestPerFragmentAndReconstructsThem) {
+  const BlockRuns runs = {{0, 1}, {2, 1}, {3, 3}, {7, 1}, {29, 2}};
+  BufferChain expected;
+  for (const BlockRun& run : runs)
+    expected.push_back(data.slice(run.first_block * kBlockBytes, run.block_count * kBlockBytes));
+  const auto expect_blocks = [&] {
+    const BufferChain blocks = cluster.process.run(cluster.client.read_runs_for_gc(chunk, runs)).value();
+    EXPECT_TRUE(std::ranges::equal(flatten(blocks), flatten(expected)));
+  };
+  expect_blocks();
+  EXPECT_EQ(cluster.count_reads(), 3);
+  EXPECT_EQ(cluster.nodes[0].read_block_count, 3);
+  cluster.nodes[0].fragments.clear();
+  cluster.nodes[1].fragments.begin()->second.data()[100] ^= 1;
+  expect_blocks();
+  EXPECT_EQ(cluster.simulator.get_event_count("chunk.read_reconstructed"), 2);
+  for (const BlockRuns& invalid : {BlockRuns{{2, 2}, {3, 1}}, BlockRuns{{30, 2}}}) {
+    EXPECT_TRUE(
+        has_error(cluster.process.run(cluster.client.read_runs_for_gc(chunk, invalid)), ErrorCode::kInvalidArgument));
+  }
+}
+
 TEST_F(ChunkRead, RefusesBlocksOutsideTheChunk) {
   EXPECT_TRUE(has_error(cluster.read(chunk, kBlockCount - 1, 2), ErrorCode::kInvalidArgument));
 }

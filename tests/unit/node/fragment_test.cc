@@ -17,6 +17,14 @@ TEST_F(FragmentTest, ReadReturnsEachRequestedRun) {
   EXPECT_EQ(get_report().repair_read_bytes(), 3 * kStoredBlockBytes);
 }
 
+TEST_F(FragmentTest, GcGetsOnlyItsRunsWhateverTheirGapsAndOrder) {
+  const Chunk chunk = make_chunk(1, 128);
+  ASSERT_TRUE(write_fragment(chunk));
+  const BlockRuns runs = {{0, 1}, {1, 2}, {5, 1}, {22, 3}, {42, 1}, {127, 1}, {3, 2}, {4, 4}, {9, 1}};
+  const auto reply = call(kReadFragment, make_read_request(DiskId{1}, chunk.id, 0, runs, wire::TRAFFIC_GC));
+  EXPECT_TRUE(verify_stored_blocks(chunk, 0, runs, flatten(reply.value().payload)));
+}
+
 TEST_F(FragmentTest, MalformedRequestsAreRefused) {
   const Chunk chunk = make_chunk(1);
   const Buffer stored = make_fragment(chunk);
