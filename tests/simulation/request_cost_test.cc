@@ -59,5 +59,30 @@ TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
   EXPECT_LT(appends + renewals, 11);
 }
 
+TEST_F(RequestCostTest, LargeReadsShareRenewals) {
+  constexpr uint64_t kDepth = 16;
+  constexpr uint64_t kReadsPerTask = 25;
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  for (uint64_t index = 0; index < kDepth; ++index) {
+    ASSERT_TRUE(gateway.run(session->write(index * kMiB, make_block('a', kMiB / kBlockBytes))));
+  }
+  DurabilityMonitor& monitor = cluster.get_durability_monitor();
+  const uint64_t initial_count = monitor.get_request_count(kRenewLease.number);
+  gateway.run([&]() -> Task<> {
+    TaskScope readers(gateway);
+    for (uint64_t index = 0; index < kDepth; ++index) {
+      readers.spawn([&, index]() -> Task<> {
+        for (uint64_t count = 0; count < kReadsPerTask; ++count)
+          EXPECT_TRUE(co_await session->read(index * kMiB, kMiB));
+      });
+    }
+    co_await readers.join();
+  });
+  const uint64_t renewal_count = monitor.get_request_count(kRenewLease.number) - initial_count;
+  fmt::print("renewals_per_read={:.2f}\n", static_cast<double>(renewal_count) / (kDepth * kReadsPerTask));
+  EXPECT_LT(renewal_count, 2 * kDepth * kReadsPerTask);
+}
+
 }  // namespace
 }  // namespace strew

@@ -64,6 +64,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
         "chunk.straggler_abandoned",
         "chunk.write_offloaded",
         "chunk.write_fenced",
+        "fragments.written_on_calling_thread",
         "client.clone_cloned",
         "client.rollback_sequence_checked",
         "client.changed_block_dirty",

@@ -1,8 +1,10 @@
-// The lanes of a real disk, used by real latency threads. `make test-threads` also runs this under ThreadSanitizer.
+// A real disk, used by real worker threads. `make test-threads` also runs this under ThreadSanitizer.
 #include <future>
 #include <set>
 
+#include "chunk/codec/fragment_format.h"
 #include "node/disk.h"
+#include "protocol/conversions.h"
 #include "runtime/thread.h"
 #include "tests/unit/runtime/linux/linux_fixture.h"
 
@@ -10,6 +12,7 @@ namespace strew {
 namespace {
 
 constexpr size_t kLatencyThreadCount = 4;
+constexpr size_t kBulkThreadCount = 3;
 
 Buffer make_slice(uint64_t lane, uint64_t sequence) {
   Buffer slice = Buffer::allocate(1 + (lane * 7919 + sequence * 2741) % 9000);
@@ -98,6 +101,29 @@ class LaneThreadTest : public LinuxTest {
     }
   }
 
+  // Each fragment is verified after the next one is written, and then deleted.
+  Task<> replace_fragments(size_t rank, const bool& should_stop) {
+    FragmentStore& fragments = disk.get_fragments();
+    wire::DeleteChunksRequest previous;
+    for (uint32_t sequence = 1; !should_stop || sequence < 50; ++sequence) {
+      const Chunk chunk{{sequence, VolumeId{static_cast<uint32_t>(1 + rank)}, 1, sequence},
+                        static_cast<uint16_t>((1 + sequence * 7 % 40) * kDataFragmentCount)};
+      const Buffer stored = Buffer::allocate_zeroed(get_stored_fragment_bytes(chunk));
+      write_block_checksums(chunk, 0, 0, stored.span());
+      wire::WriteFragmentRequest request;
+      *request.mutable_chunk() = to_wire(chunk);
+      request.set_traffic_class(wire::TRAFFIC_CLIENT);
+      const WrittenData written = get_value(
+          co_await runtime->get_thread(1 + rank).run([&] { return fragments.try_write_data(request, stored); }));
+      EXPECT_NE(written, nullptr);
+      EXPECT_TRUE(co_await fragments.write(request, stored, written));
+      for (const wire::ChunkId& id : previous.chunks()) EXPECT_TRUE(co_await fragments.verify_fragment(id, 0));
+      EXPECT_TRUE(co_await fragments.delete_chunks(previous));
+      previous.clear_chunks();
+      *previous.add_chunks() = to_wire(chunk.id);
+    }
+  }
+
   TemporaryDirectory memory_directory{"/dev/shm"};
   DiskSettings settings{.scheduler = {.hang_timeout = 1h}, .max_segment_age = 3ms};
   Event has_changed;
@@ -107,12 +133,24 @@ class LaneThreadTest : public LinuxTest {
             ForeignDataPolicy::kRefuse,
             [this](Disk&) { has_changed.set(); },
             std::make_shared<Semaphore>(1)};
-  WorkerThreads threads{*runtime, 0, kLatencyThreadCount};
+  WorkerThreads threads{*runtime, kBulkThreadCount, kLatencyThreadCount};
 };
 
 TEST_F(LaneThreadTest, RecoveryListsEveryAcknowledgedAppendAndLaterRequestsAreRefused) {
   for (uint64_t lane = 1; lane <= 40; ++lane) run(fence_lane_under_load(lane, 10 * lane));
   EXPECT_TRUE(disk.check_open());
+}
+
+TEST_F(LaneThreadTest, BulkThreadsAndLanesAllocateDisjointSectors) {
+  const auto run_writers = [&]() -> Task<> {
+    bool should_stop = false;
+    TaskScope writers(*runtime);
+    for (size_t rank = 0; rank < kBulkThreadCount; ++rank) writers.spawn(replace_fragments(rank, should_stop));
+    for (uint64_t lane = 1; lane <= 10; ++lane) co_await fence_lane_under_load(lane, 200);
+    should_stop = true;
+    co_await writers.join();
+  };
+  run(run_writers());
 }
 
 TEST_F(LaneThreadTest, AppendsAndRenewalsCompleteWhileTheMainThreadIsBlocked) {
