@@ -27,6 +27,11 @@ namespace {
 
 // Bounds the wait behind a chunk that is slow.
 constexpr Duration kMaxMergeDelay = 30ms;
+constexpr Duration kMaxDeepMergeDelay = 200ms;
+// How long a deep queue is remembered, and how long one is ignored after groups have waited in vain.
+constexpr Duration kDeepQueueMemory = 1s;
+// With fewer full groups between two timeouts, waiting costs more than it saves.
+constexpr uint64_t kMinFilledGroupsPerTimeout = 16;
 
 bool can_join(const ChunkWriteGroup& group, BlockRange blocks, uint32_t chunk_blocks) {
   return group.block_count + blocks.get_count() <= chunk_blocks &&
@@ -39,11 +44,26 @@ Task<> wait_for_members(Volume& volume, const std::shared_ptr<ChunkWriteGroup>& 
     if (queue.open_group == group) queue.open_group = nullptr;
   });
   const VolumeSettings& settings = volume.get_context().settings;
-  const TimePoint deadline = volume.get_runtime().now() + kMaxMergeDelay;
+  Runtime& runtime = volume.get_runtime();
+  const TimePoint start_time = runtime.now();
+  const auto is_open = [&] { return queue.open_group == group && group->block_count < settings.chunk_blocks; };
   co_await defer_until_idle();
-  while (queue.open_group == group && group->block_count < settings.chunk_blocks &&
-         queue.blocks_in_flight * kBlockBytes >= settings.merge_threshold_bytes) {
-    if (!co_await queue.changed.wait(deadline)) break;
+  // A deep queue answers each acknowledgement with a write, so only a pause of its client leaves a group partial.
+  while (is_open() && start_time < queue.deep_end_time) {
+    const Duration limit = std::clamp(2 * queue.last_write_time, kMaxMergeDelay, kMaxDeepMergeDelay);
+    const bool has_other_writes = std::cmp_greater(queue.queued_blocks, group->block_count);
+    const TimePoint pause_time = has_other_writes ? kNoDeadline : runtime.now() + queue.last_write_time;
+    if (co_await queue.changed.wait(std::min(start_time + limit, pause_time))) continue;
+    runtime.count_event("volume.group_left_partial");
+    if (std::exchange(queue.filled_count, 0) < kMinFilledGroupsPerTimeout) {
+      queue.deep_end_time = TimePoint::min();
+      queue.backoff_end_time = runtime.now() + kDeepQueueMemory;
+    }
+    co_return;
+  }
+  if (!is_open()) ++queue.filled_count;
+  while (is_open() && queue.blocks_in_flight * kBlockBytes >= settings.merge_threshold_bytes) {
+    if (!co_await queue.changed.wait(start_time + kMaxMergeDelay)) break;
   }
 }
 
@@ -83,7 +103,9 @@ Task<> write_group(Volume& volume, std::shared_ptr<ChunkWriteGroup> group) {
   }
   if (data.size() > 1) volume.get_runtime().count_event("volume.writes_merged", data.size());
   volume.get_runtime().count_event("volume.blocks_written_directly", group->block_count);
+  const TimePoint start_time = volume.get_runtime().now();
   Result<UncommittedChunk> written = co_await volume.write_chunk(std::move(data), wire::TRAFFIC_CLIENT, deadline);
+  queue.last_write_time = volume.get_runtime().now() - start_time;
   if (written) {
     submit_members(volume, *group, std::move(*written));
   } else {
@@ -92,6 +114,17 @@ Task<> write_group(Volume& volume, std::shared_ptr<ChunkWriteGroup> group) {
 }
 
 }  // namespace
+
+// Of a client's two chunks' worth, a part is always in its socket.
+void add_queued_blocks(Volume& volume, int64_t block_count) {
+  ChunkWriteQueue& queue = volume.get_chunk_writes();
+  queue.queued_blocks += block_count;
+  queue.changed.notify_all();
+  const TimePoint now = volume.get_runtime().now();
+  if (now >= queue.backoff_end_time && 2 * queue.queued_blocks > 3 * volume.get_context().settings.chunk_blocks) {
+    queue.deep_end_time = now + kDeepQueueMemory;
+  }
+}
 
 Task<Result<uint64_t>> write_in_chunk_group(Volume& volume, BlockRange blocks, Buffer data, std::vector<WriteTag> tags,
                                             TimePoint deadline) {

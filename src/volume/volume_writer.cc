@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/deadline.h"
+#include "base/scope_exit.h"
 #include "chunk/codec/block_cipher.h"
 #include "volume/loss/tentative_tags.h"
 #include "volume/volume_reader.h"
@@ -126,6 +127,9 @@ Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadlin
 }
 
 Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
+  const auto block_count = static_cast<int64_t>(blocks.get_count());
+  add_queued_blocks(volume, block_count);
+  const ScopeExit leave_queue([&] { add_queued_blocks(volume, -block_count); });
   while (true) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, WriteKind::kData, deadline));
     const TimePoint start_time = volume.get_runtime().now();

@@ -59,6 +59,54 @@ TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
   EXPECT_LT(appends + renewals, 11);
 }
 
+TEST_F(RequestCostTest, DeepQueueOfLargeWritesFillsItsChunks) {
+  constexpr uint64_t kDepth = 8;
+  constexpr uint64_t kWritesPerTask = 25;
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  DurabilityMonitor& monitor = cluster.get_durability_monitor();
+  const uint64_t initial_count = monitor.get_request_count(kWriteFragment.number);
+  gateway.run([&]() -> Task<> {
+    Semaphore socket(1);
+    TaskScope writers(gateway);
+    for (uint64_t index = 0; index < kDepth; ++index) {
+      writers.spawn([&, index]() -> Task<> {
+        for (uint64_t count = 0; count < kWritesPerTask; ++count) {
+          {
+            const Semaphore::Permit transfer = co_await socket.acquire();
+            co_await sleep_for(300us);
+          }
+          EXPECT_TRUE(co_await session->write(index * kMiB, make_block('a', kMiB / kBlockBytes)));
+        }
+      });
+    }
+    co_await writers.join();
+  });
+  const double fragments_per_mib =
+      static_cast<double>(monitor.get_request_count(kWriteFragment.number) - initial_count) / (kDepth * kWritesPerTask);
+  fmt::print("fragments_per_mib={:.2f}\n", fragments_per_mib);
+  EXPECT_LT(fragments_per_mib, 3.3);
+}
+
+// Each burst leaves a partial group, which must not wait for writes that come only after it.
+TEST_F(RequestCostTest, BurstsOfLargeWritesRarelyWaitInVain) {
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  const TimePoint start_time = gateway.now();
+  gateway.run([&]() -> Task<> {
+    for (int burst = 0; burst < 20; ++burst) {
+      std::vector<Task<Result<>>> writes;
+      for (uint64_t index = 0; index < 10; ++index)
+        writes.push_back(session->write(index * kMiB, make_block('a', kMiB / kBlockBytes)));
+      for (const Result<>& result : co_await await_all(std::move(writes))) EXPECT_TRUE(result);
+    }
+  });
+  const uint64_t wait_count = cluster.get_simulator().get_event_count("volume.group_left_partial");
+  EXPECT_GE(wait_count, 1);
+  EXPECT_LE(wait_count, 2 + (gateway.now() - start_time) / 1s);
+  EXPECT_LT(wait_count, 10);
+}
+
 TEST_F(RequestCostTest, LargeReadsShareRenewals) {
   constexpr uint64_t kDepth = 16;
   constexpr uint64_t kReadsPerTask = 25;
