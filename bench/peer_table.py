@@ -43,6 +43,7 @@ AGED_WORKLOADS = {
     "write_qd1": Workload("4K", "uniform", 100, 1, volume_count=1),
     "read_qd1": Workload("4K", "uniform", 0, 1, volume_count=1),
     "read_sequential_aged": FRESH_WORKLOADS["read_sequential"],
+    "write_sequential_aged": FRESH_WORKLOADS["write_sequential"],
 }
 ROW_NAMES = [*FRESH_WORKLOADS, *AGED_WORKLOADS, "pause", "rebuild"]
 
