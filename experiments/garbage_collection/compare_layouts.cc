@@ -41,6 +41,9 @@ struct Variant {
   double age_exponent = get_option("age_exponent", 0.5);
   double min_age = get_option("min_age", 0.04);
   double relocated_weight = get_option("relocated_weight", 1);
+  // A victim's weight follows: 0, its age; 1, the rate at which its blocks have lately died; 2, their true write rate.
+  int weight_source = get_option("weight_source", 0);
+  double rate_memory = get_option("rate_memory", 0.25);  // In multiples of the stored blocks.
   bool orders_by_data_age = get_option("orders_by_data_age", 0) != 0;
   // GC also moves the blocks in an address gap of up to this size between two that it moves.
   size_t filled_gap_blocks = get_option("filled_gap_blocks", 0);
@@ -104,6 +107,8 @@ class Model {
     uint64_t creation_time = 0;
     double mean_write_time = 0;
     bool is_relocated = false;
+    double recent_deaths = 0;  // Decays from last_death_time on.
+    uint64_t last_death_time = 0;
   };
   using Memtable = std::deque<std::pair<uint32_t, uint32_t>>;  // Addresses and their journal positions.
 
@@ -141,7 +146,30 @@ class Model {
     }
   }
 
+  double get_decay(uint64_t time) const {
+    return std::exp(-1.0 * (get_time() - time) / (variant_.rate_memory * stored_blocks_));
+  }
+
+  // The expected lifetime of the chunk's live blocks, in multiples of the stored blocks.
+  double estimate_lifetime(uint32_t index) const {
+    const Chunk& chunk = chunks_[index];
+    if (variant_.weight_source == 0) {
+      return std::clamp(1.0 * (get_time() - chunk.creation_time) / stored_blocks_, variant_.min_age, 4.0);
+    }
+    if (variant_.weight_source == 1) {
+      const double observed_time = variant_.rate_memory * (1 - get_decay(chunk.creation_time));
+      return observed_time * chunk.live_blocks / (1 + chunk.recent_deaths * get_decay(chunk.last_death_time));
+    }
+    double write_count = 1;
+    for (const uint32_t address : chunk.addresses) {
+      if (blocks_[address].chunk == index) write_count += blocks_[address].true_write_count;
+    }
+    return chunk.live_blocks / write_count;
+  }
+
   void release_block(uint32_t index) {
+    Chunk& chunk = chunks_[index];
+    chunk.recent_deaths = 1 + chunk.recent_deaths * get_decay(std::exchange(chunk.last_death_time, get_time()));
     if (index == 0 || --chunks_[index].live_blocks > 0) return;
     stored_blocks_ -= std::exchange(chunks_[index], {}).addresses.size() + 8;
     free_chunks_.push_back(index);
@@ -163,7 +191,7 @@ class Model {
     for (uint32_t index = 1; index < chunks_.size(); ++index) {
       const Chunk& chunk = chunks_[index];
       if (chunk.live_blocks == 0) continue;
-      const double age = std::clamp(1.0 * (get_time() - chunk.creation_time) / stored_blocks_, variant_.min_age, 4.0);
+      const double age = estimate_lifetime(index);
       const double score = ((chunk.addresses.size() + 8.0) / chunk.live_blocks - 1) *
                            std::pow(age, variant_.age_exponent) * (chunk.is_relocated ? variant_.relocated_weight : 1);
       candidates[chunk.addresses.front() / volume_blocks_].emplace_back(score, index);
@@ -233,7 +261,7 @@ void measure_variant(const Variant& variant, size_t volume_blocks) {
       block_count += request.block_count;
     }
   };
-  if (variant.flush_order == 3 || variant.gc_order == 3) replay_passes(100, &Model::count_write);
+  if (variant.flush_order == 3 || variant.gc_order == 3 || variant.weight_source == 2) replay_passes(100, &Model::count_write);
   replay_passes(variant.get_option("aging_passes", 2), &Model::write_blocks);
   const double client_blocks = model.client_blocks, flushed = model.flushed_blocks, relocated = model.relocated_blocks;
   replay_passes(1, &Model::write_blocks);

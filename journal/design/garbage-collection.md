@@ -75,6 +75,8 @@ It has 8 volumes of 649 MiB under the cloud load, and live data in 80.6% of the 
 | Both split by each block's true write rate, which no gateway knows | 1.49 | 31.9 |
 | The same, with flushes split in eight | 1.48 | 41.3 |
 | Five other weights and orders of victims | 1.59 to 1.61 | 21.5 to 21.6 |
+| Victims weighted by the rate at which their blocks have lately died, over two periods | 1.64; 1.66 | 21.5; 21.6 |
+| Victims weighted by the true write rate of their live blocks | 1.57 | 21.6 |
 | GC also moves address gaps of up to 4 blocks; of up to 16 | 1.68; 1.78 | 15.7; 14.0 |
 | A journal held at 192 MiB instead of 128 | 1.51 | 21.6 |
 | Live data in 79% of the space | 1.52 | 21.7 |

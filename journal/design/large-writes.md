@@ -47,12 +47,45 @@ So the limit of one thread doubles, and **the cost per byte is unchanged**, or 8
 - Buffers now come from the heaps of the bulk threads, which kept over 256 MiB after a peak. `test_memory_of_unread_replies_is_bounded_and_returned` caught it. Each thread now collects its heap then.
 - **Wrong guess:** that deletes can always wait. On disks of 128 MiB in a rebuild, 50 ms blocked client writes, which `SpaceTest` caught. They now wait only while the disk has 64 MiB free.
 
+## Fewer visits to nodes
+
+Beside Vitastor 3.2.3 on the same 5 cores, a core wrote 0.73 and read 0.76 of its MiB on fresh volumes, and 0.4 on aged ones. The samples of a fresh write, without the client:
+
+| Per byte | Share | Per message | Share |
+|---|---|---|---|
+| The client's socket | 6% | Switches between threads | 13% |
+| Cipher; checksums; parity | 5%; 5%; 4% | Our code in the nodes, in which no function has 1% | 18% |
+| TCP, with the zeroing of its pages | 18% | Our code in the gateway | 7% |
+| tmpfs | 6% | Small sends, polls and other system calls | 18% |
+
+The left column and the client alone cost 0.7 of all that the peer spends. **So 1.5 times its rate would need messages that cost nothing.** Parity with it is the realistic goal.
+
+Old and new ran at the same time on the same cores, with a barrier before each row: stock fio, 4 volumes on 2 gateways, 1 MiB at depth 8, at a load average of 60 to 120.
+
+| Change | Count | MiB per CPU second, all processes |
+|---|---|---|
+| Clay parity in one pass, with the repair's kernel | 190 to 260 us per MiB became 150 to 190, in a loop by itself | With the next row: 184; 177 became 183; 192 |
+| A fragment is allocated, verified and written by the thread that received it | 41 wake-ups of nodes per MiB became 32 | |
+| **A deep queue fills its chunks** | 5.0 to 5.5 fragment writes per MiB became 3.1 | 152; 152; 176 became 176; 180; 194 |
+| All three | | 140; 146 became 162; 163 |
+| The same on a load that it was not tuned to: random 640 KiB at depth 16 | 0.46 chunks per write became 0.28 | 189 became 216 |
+| **Large reads share their confirmations** | 4.5 wake-ups of the nodes' main threads per MiB became 2.6 | 315; 335; 317 became 374; 356; 365 |
+| GC fetches only live blocks, with the changes of writes, in writes over aged volumes | Half of GC's bytes on the wire, at half-full victims | 74 became 80 |
+
+- **Wrong guess:** that each wake-up costs the same 70 us. The two that the allocator's lock removed came right after another in the same process, whose caches were warm. What costs is the first
+  visit to a cold process, so fewer fragments gained several times as much.
+- An earlier attempt to fill chunks, in the table below, waited only while another was in flight. But the writes of a chunk are acknowledged together, and the first that returns then often finds none in flight.
+- The third row waited without a condition, which would stall every burst. The product's rule needs over 6 MiB outstanding, and backs off for 1 s after two timeouts within 16 chunks. It reaches 3.0 to 3.6 fragment writes.
+  Two simpler rules failed: the queue alone rarely holds 8 MiB, since some writes are in the socket or the journal, and a backoff after each timeout left 4.3.
+- The encoder is bound by memory on this host, where all 32 cores share 32 MiB of cache. So its gain is a quarter, where the instructions promised two thirds.
+- A large read requests a round once half of those in flight lack one, or when it has its data. With one or two in flight that is at once, as before. The rule of the barrier is unchanged: the round starts after the read arrived.
+- With the lock, the allocator's other users no longer check and then act. Each takes its sectors in one call that may fail.
+
 ## Tried or considered, and not adopted
 
 | Option | Outcome |
 |---|---|
 | Wait up to 200 ms for a full chunk whenever any is in flight | 3.7 instead of 4.2 fragment writes per MiB, and no less CPU |
 | Disk pieces of 1 MiB | No fewer device writes, since the window is mostly half empty |
-| Allocate a fragment's sectors on its connection's thread | It would save 2 of 6.4 wake-ups per fragment. Lanes, the control log and discards check the allocator and then act, and would all need its lock. |
 | A floor for clients' pieces on links | The windows shrink when threads wait for a core: 48 wake-ups per MiB at a load average of 90, and 28 at 63. The estimator cannot tell that from a slow link, and the rebuild's p99 depends on it. |
 | `sendfile` from tmpfs | It would speed up only the stand-in for a disk. |
