@@ -27,7 +27,7 @@ namespace {
 
 // Bounds the wait behind a chunk that is slow.
 constexpr Duration kMaxMergeDelay = 30ms;
-constexpr Duration kMaxDeepMergeDelay = 200ms;
+constexpr Duration kMaxDeepMergeDelay = 50ms;
 // How long a deep queue is remembered, and how long one is ignored after groups have waited in vain.
 constexpr Duration kDeepQueueMemory = 1s;
 // With fewer full groups between two timeouts, waiting costs more than it saves.

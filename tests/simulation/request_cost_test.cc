@@ -96,6 +96,7 @@ TEST_F(RequestCostTest, BurstsOfLargeWritesRarelyWaitInVain) {
   gateway.run([&]() -> Task<> {
     for (int burst = 0; burst < 20; ++burst) {
       std::vector<Task<Result<>>> writes;
+      writes.reserve(10);
       for (uint64_t index = 0; index < 10; ++index)
         writes.push_back(session->write(index * kMiB, make_block('a', kMiB / kBlockBytes)));
       for (const Result<>& result : co_await await_all(std::move(writes))) EXPECT_TRUE(result);
