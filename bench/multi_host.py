@@ -242,6 +242,7 @@ def create_parser() -> argparse.ArgumentParser:
             ("machines", 1000, "of the whole cluster of stand-ins; each has 8 gateways and 200 volumes"),
             ("share-index", 0, "which of the equal shares of the stand-ins this host plays"),
             ("share-count", 1, "the hosts that play that role"), ("snapshots", 8, "of each stand-in's volume"),
+            ("root-bytes", 1024, "of each of those volumes and snapshots"),
             ("total-volumes", 0, "of all hosts, including the loaders'"),
             ("cold-rate", 8, "writes of 4 MiB per second; a failing disk's machine gets an eighth of all hosts' bytes"),
             ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),

@@ -47,8 +47,8 @@ class ControlHost(HostProcesses):
         gateway_count = GATEWAYS_PER_MACHINE * self.options.machines
         return [str(self.options.binary_directory / "strew_control_driver"), json.dumps(role_options | {
             "config": str(self.cluster.config_path), "machines": self.options.machines, "gateways": gateway_count,
-            "volumes": VOLUMES_PER_GATEWAY * gateway_count, "snapshots": self.options.snapshots, "root_bytes": 1024,
-            "node_host": self.name, "first_node_port": FIRST_STAND_IN_PORT})]
+            "volumes": VOLUMES_PER_GATEWAY * gateway_count, "snapshots": self.options.snapshots,
+            "root_bytes": self.options.root_bytes, "node_host": self.name, "first_node_port": FIRST_STAND_IN_PORT})]
 
     def fill_catalog(self) -> None:
         subprocess.run(self.make_driver_command(role="catalog"), check=True)

@@ -11,6 +11,7 @@
 #include "base/scope_exit.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/stream.h"
+#include "runtime/thread.h"
 #include "runtime/tls/tls_socket.h"
 
 namespace strew {
@@ -22,6 +23,8 @@ constexpr size_t kSendSliceBytes = 256 * kKiB;
 // For receiving a request, and for sending each slice of its response.
 constexpr Duration kClientTimeout = 10s;
 constexpr Duration kLogInterval = 10s;
+// Each request has its own connection. With P-384 a handshake takes 4 ms, and one thread would allow 240 a second.
+constexpr size_t kHttpsHandshakeThreadCount = 3;
 constexpr std::string_view kHeaderEnd = "\r\n\r\n";
 // Every response starts with it.
 constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
@@ -180,11 +183,9 @@ class HttpConnectionSet {
 
   Task<Result<>> serve_client(HttpClient& client, std::unique_ptr<Socket> owned_transport) {
     Socket& transport = *owned_transport;
-    std::optional<TlsSocket> tls_socket;
+    std::unique_ptr<TlsSocket> tls_socket;
     if (tls_context_) {
-      tls_socket.emplace(std::move(owned_transport), *tls_context_);
-      const auto find_no_key = [](std::string_view /*identity*/) { return std::optional<Secret>(); };
-      CO_RETURN_IF_ERROR(co_await apply_timeout(tls_socket->handshake_as_server(find_no_key)));
+      CO_ASSIGN_OR_RETURN(tls_socket, co_await apply_timeout(accept_tls(std::move(owned_transport))));
     }
     Socket& socket = tls_socket ? *tls_socket : transport;
     CO_ASSIGN_OR_RETURN(std::string request, co_await apply_timeout(receive_request(socket)));
@@ -193,6 +194,17 @@ class HttpConnectionSet {
     CO_RETURN_IF_ERROR(co_await send_response(client, socket, std::move(response)));
     if (tls_socket) CO_RETURN_IF_ERROR(co_await apply_timeout(tls_socket->shut_down()));
     co_return co_await apply_timeout(wait_for_peer_close(transport));
+  }
+
+  Task<Result<std::unique_ptr<TlsSocket>>> accept_tls(std::unique_ptr<Socket> transport) {
+    return runtime_.choose_bulk_thread().run(
+        [context = *tls_context_, owned = std::move(transport)]() mutable -> Task<Result<std::unique_ptr<TlsSocket>>> {
+          auto socket = std::make_unique<TlsSocket>(std::move(owned), context);
+          const auto find_no_key = [](std::string_view /*identity*/) { return std::optional<Secret>(); };
+          CO_RETURN_IF_ERROR(co_await socket->handshake_as_server(find_no_key));
+          co_await socket->release_thread();
+          co_return socket;
+        });
   }
 
   // Returns the part of the response that no probe has sent.
@@ -264,6 +276,7 @@ class HttpConnectionSet {
   IntrusiveList<HttpClient> waiting_clients_;  // Oldest first.
   size_t unsent_bytes_ = 0;
   TimePoint next_log_time_ = TimePoint::min();
+  WorkerThreads threads_{runtime_, tls_context_ ? kHttpsHandshakeThreadCount : 0};
   TaskScope connections_;
 };
 

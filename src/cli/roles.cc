@@ -26,6 +26,7 @@
 #include "protocol/label.h"
 #include "protocol/volume_credential.h"
 #include "runtime/emulation/emulated_runtime.h"
+#include "runtime/linux/address.h"
 #include "runtime/linux/etcd_store.h"
 #include "runtime/linux/process_setup.h"
 
@@ -327,6 +328,16 @@ class GatewayProcess {
   GatewayThreads threads_;
 };
 
+// A controller that starts reads the whole state, which then needs no link.
+std::vector<std::string> prefer_host(std::vector<std::string> endpoints, const std::string& address) {
+  const Result<Address> own = parse_address(address);
+  std::ranges::stable_partition(endpoints, [&](const std::string& url) {
+    const Result<Address> endpoint = parse_http_endpoint(url);
+    return own && endpoint && endpoint->host == own->host;
+  });
+  return endpoints;
+}
+
 }  // namespace
 
 Result<> run_node(const Config& config, const RoleOptions& options) {
@@ -403,7 +414,9 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
   warn_about_plaintext_etcd(*runtime, config);
   delay_page_release();
-  EtcdStore metadata(*runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = etcd_credentials});
+  is_block_cache_enabled = true;
+  EtcdStore metadata(*runtime, {.endpoints = prefer_host(config.etcd_endpoints, settings.advertised_address),
+                                .tls_credentials = etcd_credentials});
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
   const auto reload_certificates = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const TlsCredentials client_credentials, load_etcd_client_credentials(config));

@@ -26,6 +26,11 @@ constexpr Duration kIsolationTimeout = 10s;
 constexpr Duration kRejectedCopyDelay = 2min;
 // All nodes and gateways connect at once when the leader changes.
 constexpr size_t kHandshakeThreadCount = 3;
+// They take the system calls, the cipher and the parsing of all connections off the thread that owns the state.
+constexpr size_t kConnectionThreadCount = 2;
+// A request waits this long for a term that is loading. Immediate refusals would be repeated at once, and take the
+// thread from the load. With the wait for admission it is below the callers' shortest timeout.
+constexpr Duration kLoadWaitTimeout = 400ms;
 
 }  // namespace
 
@@ -102,6 +107,7 @@ class Controller::State {
 
   template <typename Request, typename Response>
   Task<Result<Message<Response>>> serve_request(Method<Request, Response> method, Request request) {
+    if (term_ && term_->is_loading()) co_await load_ended_.wait(runtime_.now() + kLoadWaitTimeout);
     if (is_leader()) co_return co_await term_->serve_request(method, std::move(request));
     const std::string failure = election_.get_recent_failure();
     co_return make_error(ErrorCode::kNotLeader, "controller {} is not the leader{}{}", settings_.name,
@@ -156,6 +162,10 @@ class Controller::State {
     leading_standby_ = &standby;
     const ScopeExit destroy_term([this] { term_.reset(); });
     TaskScope scope(runtime_);
+    scope.spawn([this]() -> Task<> {
+      co_await term_->wait_until_loaded();
+      load_ended_.notify_all();
+    });
     if (settings_.controller_addresses.size() > 1) scope.spawn(resign_when_isolated());
     co_return co_await term_->run(standby.take_state(std::move(leadership)));
   }
@@ -180,8 +190,9 @@ class Controller::State {
   bool may_resign_ = true;
   bool has_rejected_copy_ = false;  // A recovery request has ended the last term, which had started from a copy.
   const Standby* leading_standby_ = nullptr;  // Valid while term_ exists.
-  std::optional<LeaderTerm> term_;            // Destroyed before the server, whose handlers wait for it.
-  WorkerThreads threads_{runtime_, kHandshakeThreadCount};
+  Condition load_ended_;
+  WorkerThreads threads_{runtime_, kHandshakeThreadCount, kConnectionThreadCount};
+  std::optional<LeaderTerm> term_;  // Destroyed before the threads and the server, whose handlers wait for it.
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata, ControllerSettings settings)

@@ -110,7 +110,7 @@ Duration LeaderTerm::get_isolation_duration() const {
 
 Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
   if (const Result<> loaded = co_await load(std::move(read_state)); !loaded) co_return end(loaded.error());
-  is_loaded_ = true;
+  loaded_.set();
   runtime_.get_logger().info("term_loaded term={}", state_.store.get_term());
   state_.detector.tick(false);
   if (state_.store.is_state_intact()) tasks_.spawn(verify_and_lead());

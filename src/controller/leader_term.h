@@ -32,8 +32,9 @@ class LeaderTerm {
   // Returns why the term ended. kCorrupt is fatal to the controller.
   Task<Error> run(Task<Result<DecodedState>> read_state);
 
-  bool is_loading() const { return !is_loaded_; }
-  bool is_serving() const { return is_loaded_ && !end_cause_ && state_.store.has_lease(); }
+  bool is_loading() const { return !loaded_.is_set(); }
+  Task<> wait_until_loaded() { co_await loaded_.wait(); }
+  bool is_serving() const { return loaded_.is_set() && !end_cause_ && state_.store.has_lease(); }
   // The time for which no node has been heard, or too few holders have.
   Duration get_isolation_duration() const;
   void end(Error cause);
@@ -141,7 +142,7 @@ class LeaderTerm {
   RequestAdmission admission_{runtime_};
   Event has_enough_machines_;
   Event map_created_;
-  bool is_loaded_ = false;
+  Event loaded_;
   std::optional<Error> end_cause_;
   Event ended_;
   TaskScope tasks_;

@@ -40,8 +40,8 @@ ControllerClient::ControllerClient(RpcClient& rpc, const std::vector<std::string
   for (size_t index = 0; index < addresses.size(); ++index) peers_[index].address = addresses[index];
 }
 
-Duration ControllerClient::get_poll_interval() const {
-  return std::clamp(journal_count_ * kPollIntervalPerJournal, kMinPollInterval, kMaxPollInterval);
+Duration compute_poll_interval(size_t journal_count) {
+  return std::clamp(static_cast<int64_t>(journal_count) * kPollIntervalPerJournal, kMinPollInterval, kMaxPollInterval);
 }
 
 Duration ControllerClient::get_volume_report_interval() const {

@@ -24,6 +24,9 @@ bool is_unanswered(const Result<Response>& reply) {
   return has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kBusy);
 }
 
+// The time between a gateway's heartbeats, and between its polls of the cluster view.
+Duration compute_poll_interval(size_t journal_count);
+
 class ControllerClient {
  public:
   ControllerClient(RpcClient& rpc, const std::vector<std::string>& addresses);
@@ -62,8 +65,7 @@ class ControllerClient {
   }
 
   void set_journal_count(uint32_t journal_count) { journal_count_ = journal_count; }
-  // The time between a gateway's heartbeats, and between its polls of the cluster view.
-  Duration get_poll_interval() const;
+  Duration get_poll_interval() const { return compute_poll_interval(journal_count_); }
   // The least time between a gateway's reports of a volume's rates, traffic and usage. 0 in a small cluster.
   Duration get_volume_report_interval() const;
 

@@ -91,6 +91,7 @@ std::set<std::string> HolderManager::plan_holders() {
   // A drain ends only when its disks are no holders, so they count only towards the first kHolderCount.
   std::set<MachineId> remaining_machines;
   for (const HolderCandidate& candidate : candidates) {
+    if (remaining_machines.size() >= kMaxHolderCount) break;
     const DiskId id = registry_.find_disk(std::string(candidate.uuid))->get_id();
     if (!disks_.find_disk(id)->is_draining) remaining_machines.insert(candidate.machine);
   }

@@ -66,7 +66,7 @@ Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredC
           make_error(ErrorCode::kConflict, "volume {} has client connections on gateway {}: close them, or use --force",
                      volume->get_record().name(), fmt::join(gateways, ", "));
     }
-    if ((unused && reports.is_complete()) || state.runtime.now() >= deadline) co_return unused;
+    if ((unused && have_all_gateways_reported(state)) || state.runtime.now() >= deadline) co_return unused;
   }
 }
 

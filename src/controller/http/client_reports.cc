@@ -67,22 +67,39 @@ Json describe_totals(const wire::IoTotals& totals, const RateSum& rates) {
             {"io_error", totals.error_count()}}}};
 }
 
+// False if the gateway of a recorded client may be in list_unreported_gateways.
+bool has_only_reported_clients(const ControlState& state, const VolumeCatalog::Volume& volume) {
+  return std::ranges::all_of(volume.durable.clients(), [&](const stored::VolumeClient& client) {
+    return has_reported_with_all_threads(state, client.gateway_name());
+  });
+}
+
 }  // namespace
 
 ClientReports::ClientReports(const ControlState& state, std::optional<VolumeId> volume) {
   // The listing takes milliseconds with thousands of gateways, and concerns only volumes with recorded clients.
   const VolumeCatalog::Volume* selected = volume ? state.catalog.find_volume(*volume) : nullptr;
-  if (selected == nullptr || !selected->durable.clients().empty()) {
+  if (selected == nullptr || !has_only_reported_clients(state, *selected)) {
     unreported_gateways_ = strew::list_unreported_gateways(state);
+  }
+  if (volume) {
+    for (const JournalTable::Journal* journal : state.journals.list_reporters(*volume)) {
+      clients_[*volume][journal->record.gateway_name()] = journal->clients.get_reports().at(*volume);
+    }
+    return;
   }
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (!state.journals.is_gateway_up(journal)) continue;
-    is_complete_ &= journal.clients.is_complete();
-    const auto& table = journal.clients.get_reports();
-    const auto [first, end] = volume ? table.equal_range(*volume) : std::pair(table.begin(), table.end());
-    for (auto entry = first; entry != end; ++entry)
-      clients_[entry->first][journal.record.gateway_name()] = entry->second;
+    for (const auto& [volume_id, clients] : journal.clients.get_reports()) {
+      clients_[volume_id][journal.record.gateway_name()] = clients;
+    }
   }
+}
+
+bool have_all_gateways_reported(const ControlState& state) {
+  return std::ranges::all_of(state.journals.get_journals(), [&](const auto& entry) {
+    return !state.journals.is_gateway_up(entry.second) || entry.second.clients.is_complete();
+  });
 }
 
 std::vector<std::string> ClientReports::list_gateways(VolumeId volume) const {

@@ -15,8 +15,6 @@ class ClientReports {
   // With a volume, the others are left out.
   explicit ClientReports(const ControlState& state, std::optional<VolumeId> volume = std::nullopt);
 
-  // False while a gateway that may be up has not reported in this term.
-  bool is_complete() const { return is_complete_; }
   std::vector<std::string> list_gateways(VolumeId volume) const;
   // The gateways without a current report on which the volume has a recorded client.
   std::set<std::string> list_unreported_gateways(const VolumeCatalog::Volume& volume) const;
@@ -31,8 +29,10 @@ class ClientReports {
  private:
   std::map<VolumeId, std::map<std::string, wire::VolumeClients>> clients_;  // By gateway name.
   std::set<std::string> unreported_gateways_;
-  bool is_complete_ = true;
 };
+
+// False while a gateway that may be up has not reported its clients in this term.
+bool have_all_gateways_reported(const ControlState& state);
 
 // Waits until each gateway with volumes has sent a heartbeat after the observed time start_time, for at most 1.5 s from
 // that time. Returns one that has not.

@@ -39,9 +39,9 @@ Task<Result<wire::ForwardResponse>> call_journal_gateway(ControlState& state, co
 
 std::vector<std::string> list_client_gateways(const ControlState& state, VolumeId volume) {
   std::vector<std::string> addresses;
-  for (const auto& [id, journal] : state.journals.get_journals()) {
-    if (state.journals.is_gateway_up(journal) && journal.clients.get_clients().contains(volume))
-      addresses.push_back(journal.record.address());
+  for (const JournalTable::Journal* journal : state.journals.list_reporters(volume)) {
+    if (journal->clients.get_reports().at(volume).connection_count() > 0)
+      addresses.push_back(journal->record.address());
   }
   return addresses;
 }

@@ -6,7 +6,7 @@
 #include <functional>
 #include <ranges>
 
-#include "controller/http/client_reports.h"
+#include "controller/http/gateway_calls.h"
 #include "controller/http/redundancy_bound.h"
 #include "controller/http/report_coverage.h"
 #include "controller/http/space_summary.h"
@@ -307,7 +307,7 @@ class HealthAssessment {
       return;
     }
     if (const Duration age = state_.detector.get_observed_time() - journal.heartbeat_at;
-        has_volumes && age >= kMaxReportAge) {
+        has_volumes && age >= get_max_report_age(state_)) {
       add_problem(Health::kDegraded, "gateway {} last reported {:.0f} s ago, so its recent writes may lack fragments",
                   name, to_seconds(age));
     }
@@ -382,10 +382,9 @@ class HealthAssessment {
 
   // Counts, by gateway name, the volumes that have a recorded client there and no connection to any gateway that is up.
   std::map<std::string, size_t> count_disconnected_volumes() const {
-    const api::ClientReports reports(state_);
     std::map<std::string, size_t> counts;
     for (const auto& [volume_name, id] : state_.catalog.get_ids_by_name()) {
-      if (!reports.list_gateways(id).empty()) continue;
+      if (!api::list_client_gateways(state_, id).empty()) continue;
       std::set<std::string> names;
       for (const auto& client : state_.catalog.find_volume(id)->durable.clients()) names.insert(client.gateway_name());
       for (const std::string& name : names) ++counts[name];

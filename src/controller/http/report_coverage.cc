@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/controller_client.h"
+
 namespace strew {
 namespace {
 
@@ -11,9 +13,13 @@ bool has_working_disk(const ControlState& state, const DiskRegistry::Machine& ma
 
 }  // namespace
 
+Duration get_max_report_age(const ControlState& state) {
+  return compute_poll_interval(state.journals.get_journals().size()) + 750ms;
+}
+
 const wire::GatewayHeartbeatRequest* find_current_report(const ControlState& state,
                                                          const JournalTable::Journal& journal) {
-  const bool is_recent = state.detector.get_observed_time() - journal.heartbeat_at < kMaxReportAge;
+  const bool is_recent = state.detector.get_observed_time() - journal.heartbeat_at < get_max_report_age(state);
   return journal.is_open() && journal.report && is_recent ? &*journal.report : nullptr;
 }
 
@@ -38,6 +44,15 @@ std::set<std::string> list_unreported_gateways(const ControlState& state) {
     if (!name.contains('/') && !reported_threads.contains(name)) names.insert(name);
   }
   return names;
+}
+
+bool has_reported_with_all_threads(const ControlState& state, const std::string& name) {
+  bool has_first_thread = false;
+  for (const JournalTable::Journal* journal : state.journals.list_thread_journals(name)) {
+    if (journal->is_open() && !has_current_clients(state, *journal)) return false;
+    has_first_thread |= journal->is_open() && journal->record.gateway_name() == name;
+  }
+  return has_first_thread;
 }
 
 bool is_awaiting_machines(const ControlState& state) {

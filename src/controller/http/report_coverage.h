@@ -8,8 +8,8 @@
 
 namespace strew {
 
-// A gateway's report, which comes every 250 ms, is current for this long.
-inline constexpr Duration kMaxReportAge = 1s;
+// A gateway's report is current for this long: 1 s, and more where the gateways send fewer heartbeats.
+Duration get_max_report_age(const ControlState& state);
 
 // Returns null unless the journal is open and its gateway's last report is current.
 const wire::GatewayHeartbeatRequest* find_current_report(const ControlState& state,
@@ -19,6 +19,8 @@ bool has_current_clients(const ControlState& state, const JournalTable::Journal&
 // Returns the gateway processes that have a thread without current clients.
 std::set<std::string> list_unreported_gateways(const ControlState& state);
 
+// If true, list_unreported_gateways lacks the name. It visits no other gateway.
+bool has_reported_with_all_threads(const ControlState& state, const std::string& name);
 // True in the first seconds of a term, while a machine that has a working disk has not reported.
 bool is_awaiting_machines(const ControlState& state);
 

@@ -84,7 +84,8 @@ Task<Result<>> JournalTable::load() {
   CO_ASSIGN_OR_RETURN(const auto losses, co_await store_.load<stored::PossibleLoss>(kLossPrefix));
   if (!counters.empty()) counters_ = counters.front();
   for (const wire::JournalRecord& record : records) {
-    const Journal& journal = journals_[JournalId{record.id()}] = {record};
+    Journal& journal = journals_[JournalId{record.id()}] = {record};
+    journals_by_id_[journal.get_id()] = &journal;
     journals_by_gateway_.emplace(record.gateway_name(), journal.get_id());
     if (!journal.is_open()) index_closed_journal(journal);
     for (const wire::Lane& lane : record.lanes()) {
@@ -216,6 +217,7 @@ Result<wire::JournalRecord> JournalTable::open_journal(const wire::OpenJournalRe
   record.set_confirmation_quorum(kConfirmationQuorum);
   Journal& journal =
       journals_[JournalId{record.id()}] = {.record = record, .heartbeat_at = detector_.get_observed_time()};
+  journals_by_id_[journal.get_id()] = &journal;
   journals_by_gateway_.emplace(name, journal.get_id());
 
   ChangeGroup group;
@@ -324,7 +326,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
   if (journal->clients.is_new_report(request)) {
     for (const wire::VolumeTraffic& traffic : request.traffic()) catalog_.add_traffic(traffic);
   }
-  journal->clients.apply_heartbeat(request);
+  journal->clients.apply_heartbeat(request, reporters_);
   for (const auto& usage : request.usages()) catalog_.record_usage(journal->get_id(), usage);
   for (const auto& flag : request.client_flags())
     catalog_.apply_client_flag(VolumeId{flag.volume()}, flag.fence_count());
@@ -473,13 +475,22 @@ bool JournalTable::is_gateway_up(const Journal& journal) const {
 }
 
 const JournalTable::Journal* JournalTable::find_journal(JournalId id) const {
-  const auto found = journals_.find(id);
-  return found == journals_.end() ? nullptr : &found->second;
+  const auto found = journals_by_id_.find(id);
+  return found == journals_by_id_.end() ? nullptr : found->second;
+}
+
+std::vector<const JournalTable::Journal*> JournalTable::list_reporters(VolumeId volume) const {
+  std::vector<const Journal*> journals;
+  for (auto entry = reporters_.lower_bound({volume, JournalId{}}); entry != reporters_.end() && entry->first == volume;
+       ++entry) {
+    if (const Journal& journal = journals_.at(entry->second); is_gateway_up(journal)) journals.push_back(&journal);
+  }
+  return journals;
 }
 
 Result<JournalTable::Journal*> JournalTable::get_open_journal(uint64_t id) {
-  const auto found = journals_.find(JournalId{id});
-  if (found != journals_.end() && found->second.is_open()) return &found->second;
+  const auto found = journals_by_id_.find(JournalId{id});
+  if (found != journals_by_id_.end() && found->second->is_open()) return found->second;
   return make_error(ErrorCode::kFenced, "journal {} is not open", id);
 }
 
@@ -605,6 +616,8 @@ void JournalTable::delete_if_finished(JournalId id) {
   journals_by_recoverer_.erase({JournalId{record.recoverer()}, id});
   journals_by_gateway_.erase({record.gateway_name(), id});
   dependent_volumes_.erase(id);
+  journals_.at(id).clients.clear_reports(id, reporters_);
+  journals_by_id_.erase(id);
   journals_.erase(id);
 }
 
@@ -623,6 +636,17 @@ std::set<JournalId> JournalTable::list_gateway_journals(std::initializer_list<st
     }
   }
   return ids;
+}
+
+std::vector<const JournalTable::Journal*> JournalTable::list_thread_journals(const std::string& name) const {
+  std::vector<const Journal*> journals;
+  for (const JournalId id : list_gateway_journals({name})) journals.push_back(&journals_.at(id));
+  const std::string prefix = name + '/';
+  for (auto entry = journals_by_gateway_.lower_bound({prefix, JournalId{}});
+       entry != journals_by_gateway_.end() && entry->first.starts_with(prefix); ++entry) {
+    journals.push_back(&journals_.at(entry->second));
+  }
+  return journals;
 }
 
 // Returns the other name under which the same thread of the same gateway is recorded, or an empty string.

@@ -8,6 +8,8 @@
 // - A lane is allocated in the transaction that records it, so an allocated lane that no journal lists is retired.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <optional>
 #include <string>
@@ -70,8 +72,13 @@ class JournalTable {
   const std::map<JournalId, Journal>& get_journals() const { return journals_; }
   const std::map<std::string, stored::Gateway>& get_gateways() const { return gateways_; }
   const std::map<JournalId, stored::PossibleLoss>& get_possible_losses() const { return possible_losses_; }
+  const Journal* find_journal(JournalId id) const;
   // The journal if it is open, or else its recoverer. Null if there is none.
   const Journal* find_serving_journal(JournalId id) const;
+  // The journals whose gateways are up and have a report of the volume's clients, in the order of their IDs.
+  std::vector<const Journal*> list_reporters(VolumeId volume) const;
+  // The journals of the gateway with that name and of its further threads, open or not.
+  std::vector<const Journal*> list_thread_journals(const std::string& name) const;
   // Returns kFenced unless the journal is open.
   Result<Journal*> get_open_journal(uint64_t id);
   bool is_gateway_up(const Journal& journal) const;
@@ -85,7 +92,6 @@ class JournalTable {
  private:
   using RenewalTimes = absl::flat_hash_map<JournalId, Duration>;
 
-  const Journal* find_journal(JournalId id) const;
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
   Duration get_silence(const Journal& journal) const { return detector_.get_observed_time() - journal.heartbeat_at; }
   void update_absences();
@@ -117,8 +123,10 @@ class JournalTable {
   std::map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;
+  absl::flat_hash_map<JournalId, Journal*> journals_by_id_;  // A search of journals_ misses the cache a dozen times.
+  ReporterIndex reporters_;
   std::set<JournalId> closed_journals_;                        // Those that are not open.
-  std::set<uint64_t> closed_lanes_;                            // Their lanes.
+  absl::flat_hash_set<uint64_t> closed_lanes_;                 // Their lanes.
   std::map<JournalId, std::set<VolumeId>> dependent_volumes_;  // Some may have ceased to be.
   std::set<std::pair<JournalId, JournalId>> journals_by_recoverer_;
   std::map<std::string, stored::Gateway> gateways_;

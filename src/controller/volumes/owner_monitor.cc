@@ -13,10 +13,13 @@ constexpr Duration kStableWritabilityPeriod = 5s;
 
 void OwnerMonitor::tick() {
   const auto& journals = journals_.get_journals();
-  std::erase_if(writabilities_, [&](const auto& entry) { return !journals.contains(entry.first); });
+  absl::erase_if(writabilities_, [&](const auto& entry) { return journals_.find_journal(entry.first) == nullptr; });
+  // Most ticks find every journal open and writable, and then need no further pass.
+  bool are_all_writable = true;
   for (const auto& [id, journal] : journals) {
     // Of a silent gateway, the nodes can tell only that it cannot write.
     const bool is_reporting = journals_.is_gateway_up(journal) && journal.report;
+    are_all_writable &= is_reporting && journal.report->is_writable();
     if (!is_reporting && (!journal.is_open() || journals_.reaches_write_quorum(journal))) {
       writabilities_.erase(id);
       continue;
@@ -25,6 +28,7 @@ void OwnerMonitor::tick() {
     Writability& recorded = writabilities_.try_emplace(id, current).first->second;
     if (recorded.is_writable != current.is_writable) recorded = current;
   }
+  if (are_all_writable) return;
   std::set<JournalId> unwritable_ids;
   for (const auto& [id, journal] : journals) {
     const JournalTable::Journal* serving = journals_.find_serving_journal(id);
@@ -40,9 +44,9 @@ void OwnerMonitor::tick() {
   for (const auto& [id, journal] : journals) {
     if (unwritable_ids.empty()) return;
     if (!has_stable_writability(id, true)) continue;
-    for (const auto& [volume_id, clients] : journal.clients.get_clients()) {
+    for (const auto& [volume_id, clients] : journal.clients.get_reports()) {
       const VolumeCatalog::Volume* volume = catalog_.find_volume(volume_id);
-      if (volume == nullptr) continue;
+      if (volume == nullptr || clients.connection_count() == 0) continue;
       const JournalTable::Journal* owner = journals_.find_serving_journal(JournalId{volume->get_record().journal()});
       if (owner != nullptr && unwritable_ids.erase(owner->get_id()) > 0 && journals_.start_takeover(owner->get_id())) {
         runtime_.count_event("controller.unwritable_owner_replaced");

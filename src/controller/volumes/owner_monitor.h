@@ -30,7 +30,8 @@ class OwnerMonitor {
   Runtime& runtime_;
   JournalTable& journals_;
   const VolumeCatalog& catalog_;
-  std::map<JournalId, Writability> writabilities_;  // Of the gateways that are up, or silent and unable to write.
+  // Of the gateways that are up, or silent and unable to write.
+  absl::flat_hash_map<JournalId, Writability> writabilities_;
 };
 
 }  // namespace strew

@@ -124,8 +124,7 @@ Task<> JournalOwner::attach_detached_volume(uint32_t id) {
   request.set_volume(id);
   const Result<wire::LocateVolumeResponse> location = co_await services_.controller.call(kLocateVolume, request);
   if (!location || location->volume().journal() != 0) co_return;
-  const Result<wire::VolumeRecord> record =
-      co_await attach_volume(services_.controller, get_journal_id(), location->volume());
+  const Result<wire::VolumeRecord> record = co_await attach_volume(move_batcher_, get_journal_id(), location->volume());
   if (record) install_volume(*record);
   catalog_changed_.set();
 }
@@ -158,7 +157,7 @@ Task<> JournalOwner::hand_off_volume(std::shared_ptr<OwnedVolume> owned) {
   const VolumeId id = owned->get_volume().get_id();
   if (!handoffs_.insert(id).second) co_return;
   const Semaphore::Permit permit = co_await move_slots_.acquire();
-  const Result<> released = co_await release_volume(owned->get_volume());
+  const Result<> released = co_await release_volume(owned->get_volume(), move_batcher_);
   handoffs_.erase(id);
   if (released) {
     services_.runtime.get_logger().info("volume_released volume={}", owned->get_record().name());

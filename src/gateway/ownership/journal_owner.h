@@ -30,6 +30,7 @@ class JournalOwner {
   Task<> run();
 
   JournalId get_journal_id() { return engine_.get_journal().get_id(); }
+  MoveBatcher& get_move_batcher() { return move_batcher_; }
   bool is_writable();
   // A new journal counts as writable until its probes time out, so this also requires their answers.
   bool can_take_volumes();

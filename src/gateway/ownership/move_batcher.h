@@ -1,4 +1,5 @@
-// Sends a journal's concurrent moves of volumes in one request. A takeover then costs the leader a call or two.
+// Sends a journal's concurrent moves of volumes in one request. A takeover, a shutdown or a start of
+// many guests then costs the leader a few calls.
 #pragma once
 
 #include <memory>
@@ -14,13 +15,14 @@ class MoveBatcher {
   MoveBatcher(Executor& executor, ControllerClient& controller, JournalId caller)
       : controller_(controller), caller_(caller), tasks_(executor) {}
 
-  // Requires a move without a root. Returns the volume's current record, or kNotFound for a deleted volume.
+  // Returns the volume's current record, or kNotFound for a deleted volume. The batcher may be destroyed meanwhile.
   Task<Result<wire::VolumeRecord>> request_move(wire::MoveVolumesRequest::Move move);
 
  private:
   struct Batch {
     wire::MoveVolumesRequest request;
-    Result<wire::MoveVolumesResponse> response;
+    size_t root_bytes = 0;
+    Result<wire::MoveVolumesResponse> response = make_error(ErrorCode::kUnavailable, "the journal has been closed");
     Event answered;
   };
 
@@ -29,11 +31,8 @@ class MoveBatcher {
   ControllerClient& controller_;
   const JournalId caller_;
   std::shared_ptr<Batch> unsent_batch_;
+  TimePoint next_send_time_ = TimePoint::min();
   TaskScope tasks_;
 };
-
-// Returns kNotFound if the volume of that move was deleted.
-Result<wire::VolumeRecord> get_moved_volume(const wire::MoveVolumesRequest& request,
-                                            const wire::MoveVolumesResponse& response, int index);
 
 }  // namespace strew

@@ -1,6 +1,5 @@
 #include "gateway/ownership/volume_moves.h"
 
-#include "protocol/volume_methods.h"
 #include "volume/flush.h"
 #include "volume/index/checkpoint.h"
 #include "volume/loss/loss_reports.h"
@@ -20,14 +19,6 @@ Move make_move(uint32_t volume, uint64_t from_journal, uint32_t from_epoch, Jour
   move.set_from_epoch(from_epoch);
   move.set_to_journal(std::to_underlying(to_journal));
   return move;
-}
-
-Task<Result<wire::VolumeRecord>> request_move(ControllerClient& controller, JournalId caller, const Move& move) {
-  wire::MoveVolumesRequest request;
-  request.set_caller_journal(std::to_underlying(caller));
-  *request.add_moves() = move;
-  CO_ASSIGN_OR_RETURN(const wire::MoveVolumesResponse response, co_await controller.call(kMoveVolumes, request));
-  co_return get_moved_volume(request, response, 0);
 }
 
 // Repeats the move until its outcome is known. Returns kNotFound for a deleted volume.
@@ -75,9 +66,9 @@ Task<Result<Buffer>> prepare_released_root(Volume& volume) {
 
 }  // namespace
 
-Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
-                                               wire::VolumeRecord record) {
-  co_return co_await request_move(controller, journal, make_move(record.id(), 0, record.epoch(), journal));
+Task<Result<wire::VolumeRecord>> attach_volume(MoveBatcher& batcher, JournalId journal,
+                                               const wire::VolumeRecord& record) {
+  return batcher.request_move(make_move(record.id(), 0, record.epoch(), journal));
 }
 
 Result<> check_released_root_size(Volume& volume, size_t root_bytes) {
@@ -95,7 +86,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes) {
                     max_bytes);
 }
 
-Task<Result<>> release_volume(Volume& volume) {
+Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher) {
   VolumeContext& context = volume.get_context();
   if (volume.get_phase() != Volume::Phase::kServing)
     co_return make_error(ErrorCode::kBusy, "the volume is not serving");
@@ -116,8 +107,7 @@ Task<Result<>> release_volume(Volume& volume) {
   if (const std::optional<uint32_t> flag = volume.get_client_flag()) move.set_client_flag(*flag);
   move.set_has_unchecked_chunks(volume.has_unchecked_chunks() ||
                                 context.services.chunks.get_first_unchecked_serial(volume.get_id()) != UINT64_MAX);
-  (void)co_await complete_move(
-      context, [&] { return request_move(context.services.controller, context.journal.get_id(), move); });
+  (void)co_await complete_move(context, [&] { return batcher.request_move(move); });
   context.services.runtime.count_event("volume.released");
   co_return {};
 }

@@ -7,8 +7,8 @@
 namespace strew {
 
 // One attempt to attach a detached volume to the journal. Returns its current record, whoever owns it.
-Task<Result<wire::VolumeRecord>> attach_volume(ControllerClient& controller, JournalId journal,
-                                               wire::VolumeRecord record);
+Task<Result<wire::VolumeRecord>> attach_volume(MoveBatcher& batcher, JournalId journal,
+                                               const wire::VolumeRecord& record);
 
 // Fails if the catalog cannot store a root of this size: with kBusy after requesting a merge that will make it fit, and
 // otherwise with kConflict.
@@ -16,7 +16,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes);
 
 // Stops the volume's writes, stores all of its state in chunks, and detaches it. On success the caller must close the
 // volume. On an error it is serving again. It never resumes while the outcome of the detach is unknown.
-Task<Result<>> release_volume(Volume& volume);
+Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher);
 
 // Carries a recovered volume into this journal and records that. The volume's epoch is one above the record's.
 // Returns the new record.

@@ -256,7 +256,7 @@ Task<Result<>> VolumeRouter::look_up_owner(Route& route) {
   }
   if (owner_ != nullptr && location.volume().journal() == 0) {
     const Result<wire::VolumeRecord> attached =
-        co_await attach_volume(services_.controller, owner_->get_journal_id(), location.volume());
+        co_await attach_volume(owner_->get_move_batcher(), owner_->get_journal_id(), location.volume());
     if (owner_ != nullptr) owner_->check_catalog();
     CO_ASSIGN_OR_RETURN(*location.mutable_volume(), attached);
   }

@@ -53,6 +53,17 @@ TEST_F(StandbyTest, NewLeaderHasTheLastChangesWithoutLoadingTheState) {
   EXPECT_THAT(call_api("GET", "/v1/volumes/deleted"), has_error_code(ErrorCode::kNotFound));
 }
 
+TEST_F(StandbyTest, RequestThatArrivesWhileTheStateIsLoadingIsServed) {
+  const uint32_t id = create_volume("volume");
+  for (ScriptedController& controller : controllers) controller.process->crash();
+  metadata.set_faults({.extra_latency = 50ms});
+  const uint64_t term_count = count_events("term_started");
+  start_controller(controllers[0]);
+  while (count_events("term_started") == term_count) simulator.run_for(1ms);
+  ASSERT_FALSE(controllers[0].controller->is_leader());
+  EXPECT_EQ(locate_volume(id).name(), "volume");
+}
+
 TEST_F(StandbyTest, RecoveryIsNotCompleteByACopyThatHidesACorruptionOfEtcd) {
   create_volume("a");
   simulator.run_for(1s);
