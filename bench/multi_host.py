@@ -5,6 +5,7 @@ import contextlib
 import gzip
 import json
 import math
+import re
 import resource
 import signal
 import statistics
@@ -18,6 +19,7 @@ from bench.host_processes import START_TIMEOUT_SECONDS, HostProcesses, sleep_unt
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, JsonObject, wait_until
 from bench.multi_host_control import CONTROL_STEPS, ControlHost
+from bench.process_metrics import read_peak_memory_bytes
 from bench.rebuild_profiles import SMALL_REQUEST_OPTIONS
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.time_breakdown import format_breakdown
@@ -168,6 +170,20 @@ class Host(HostProcesses):
         if report["wrong_block_count"]:
             raise CommandError(f"the load read wrong data: see {self.cluster.get_log_path('load')}")
 
+    def print_gateway_usage(self) -> None:
+        """The counts are those since each gateway's start."""
+        def read_counts(name: str) -> list[str]:
+            return re.findall(r" event_counts(.*)\n", self.cluster.get_log_path(name).read_text())
+
+        collected_count, pids = 0, self.list_running_processes(f"{self.name}-gateway")
+        for name in pids:
+            line_count = len(read_counts(name))
+            self.signal_processes([name], signal.SIGUSR1)
+            wait_until(lambda: len(read_counts(name)) > line_count, f"{name} logs its counters")
+            collected_count += sum(map(int, re.findall(r" gc.chunks_collected=(\d+)", read_counts(name)[-1])))
+        print(f"GC has collected {collected_count} chunks; the largest gateway had "
+              f"{max(map(read_peak_memory_bytes, pids.values())) // MIB} MiB")
+
     def restart_processes(self) -> None:
         """Kills this host's servers at fault_time, if a power cut has not, and starts them at end_time."""
         self.restart_servers()
@@ -254,7 +270,8 @@ def create_parser() -> argparse.ArgumentParser:
 
 STEPS = {step.__name__.replace("_", "-"): step
          for step in (Host.start_node, Host.start_gateways, Host.sample_node, Host.poll_repair, Host.run_load,
-                      Host.start_load, Host.stop_load, Host.restart_processes, Host.verify_volumes)}
+                      Host.start_load, Host.stop_load, Host.print_gateway_usage, Host.restart_processes,
+                      Host.verify_volumes)}
 
 
 def main(arguments: list[str]) -> None:

@@ -16,6 +16,7 @@ from bench.process_metrics import read_peak_memory_bytes, read_thread_cpu_second
 from bench.stand_in_cluster import STAND_INS_PER_PROCESS, read_latest_counts
 
 FIRST_STAND_IN_PORT = 8000
+MIN_HOLDER_COUNT = 12
 GATEWAYS_PER_MACHINE = 8
 VOLUMES_PER_GATEWAY = 25
 
@@ -60,8 +61,8 @@ class ControlHost(HostProcesses):
         indexes = list(range(options.share_index, count, options.share_count))
         step = STAND_INS_PER_PROCESS[options.role]
         if options.role == "gateways":
-            wait_until(lambda: self.cluster.api.get("/v1/status", START_TIMEOUT_SECONDS)["control_copy_count"],
-                       "the nodes hold the control state", START_TIMEOUT_SECONDS)
+            wait_until(lambda: self.cluster.api.get("/v1/status", START_TIMEOUT_SECONDS)["control_copy_count"]
+                       >= MIN_HOLDER_COUNT, "the nodes hold the control state", 2 * START_TIMEOUT_SECONDS)
         start_time = time.time()
         for offset in range(0, len(indexes), step):
             self.start_process(f"{options.role}{offset}",

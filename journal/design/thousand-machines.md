@@ -53,14 +53,55 @@ On an idle 32-core VM, `--machines 200 --phases steady-state stopped-leader powe
 | Change of leader, s | 4.0, 3.2, 4.0 | 3.8, 3.9 |
 | Power loss, s | 22.1, 19.2, 23.1 | 19.8, 22.6 |
 
-So the power losses below that did not end need starved processors.
+On 4 cores of a host with a load average of 100, the power loss at 200 machines did not end, in two runs with these changes and in a control run without them: 189 live
+stand-ins were fenced there, and 1,554 of 1,600 had a journal after 120 s. Stand-ins that share starved cores miss their heartbeats, and a fenced one opens no other journal.
+
+## The leader's thread
+
+500 machines without TLS, on that host: the thread was at 0.66, with 3,700 gateway heartbeats and 1,000 of nodes a second. The kernel had 28% of the profile, and cache misses in
+the allocator 13%. No handler had over 11%. So there was no algorithm left to fix, and the work that needs no state had to leave the thread.
+
+| Change | Gain |
+|---|---|
+| Two latency threads serve the connections, as a node's do, and the block cache is on. Handlers stay on the main thread. | At 200 machines, 0.38 for 3,240 heartbeats a second became 0.27 for 3,740, together with the next two rows. The process went from 0.42 to 0.55 cores: each request now wakes two threads. |
+| A hash index of the journals, one copy of each client report instead of two, and no further passes of the owner monitor while all gateways can write | About 5% of the earlier profile; not timed alone |
+| An index from a volume to the gateways that report it | A request about one volume visited all 8,000 journals, and with a recorded client built two sets of their names. Not timed alone. |
+| A request waits up to 0.4 s for a term that is loading | In a power loss at 500 machines, each stand-in process made 800,000 lookups, and the load of 177 MB took 46 s beside their refusals, against 13 s before them. The host was starved in both. |
+| A report is current for the poll interval and 0.75 s | It was 1 s, which from 4,000 gateways on is less than the time between two reports. Found by reading. |
+| A controller reads from the etcd member of its own machine first | A state of 2.1 GB is 2.8 GB of base64, or 22 s on a link of 1 Gb/s. Calculated. |
+| Attaches and releases share the adoptions' batches. The first move of a burst no longer waits. | 25 calls of a gateway that starts or stops become about 2. Counted in a unit test only. |
+
+**240 volumes a second were no lack of group commit**, which was the first guess. 3,000 creations over HTTPS cost the leader's thread 2.0 ms each, most of it for commits of few
+changes, and the API's one listener thread about 5 ms: each request has its own connection, and that host's OpenSSL prefers P-384. Those handshakes now run on three threads.
+
+| Not built | Why |
+|---|---|
+| etcd's gRPC instead of its JSON gateway, for the load | etcd used 3.2 instead of 10 CPU seconds per GB. The load already reads 8 parts at once, so 8 cores would gain about 2 s of 60, and Debian's libcurl 7.88 fails the second request on a plaintext HTTP/2 connection. |
+| A bound on a gateway's concurrent connects | Its first 25 chunks need about 155 of 200 nodes, whatever the order. Each thread already has 2 TLS handshakes at most. The attempts that were dropped were dropped by the VMs' tunnels. |
+
+## The gateway's memory
+
+A gateway had 820 MB, which is its whole heap of huge pages. The first guess, buffers of 200 connections, was wrong: with 60 nodes on loopback it had 285 MB. The VMs had host names.
+Each lookup of a name runs on a thread of its own, up to 4 for each of 4 event loops. mimalloc gives each thread a segment of 32 MiB, and the thread that
+[prefaults the heap](../measurements/stalls.md) made all of them resident.
+
+| 30 nodes named `localhost`, 3 bulk threads | Idle, MB | After a mixed load | Page faults |
+|---|---|---|---|
+| Before | 322 | 349 | 9,800 |
+| No thread's first segment is in the heap | 8 | 101 | 28,300 |
+| **Only the threads that start after the event loops stay out** | 194 | 246 | 16,400 |
+
+The second option never used the heap at all under that load, so it would bring back the page faults of the bulk threads, which were an eighth of a busy gateway.
+
+## The questions for separate machines
+
+One host cannot run 9,000 stand-ins beside the controllers without starving one of them, and it cannot lose unsynced writes.
+
+| Question | Smallest cluster |
+|---|---|
+| At 1,000 machines, with TLS and etcd on disks: is the leader's thread below 0.5, does the leader change in 5 s, do all volumes serve 60 s after a power cut, and does ten times the request rate cost only time? | 3 controllers of 8 cores, 20 hosts of 50 nodes and 16 of 500 gateways. Fewer hosts would share their links for the disk table. |
+| Do real gateways keep every acknowledged write through a rack's loss, a machine's rebuild beside GC, and a power cut that drops unsynced writes? | 3 controllers, 24 nodes in 8 racks, and 4 hosts of 8 gateways |
 
 ## Open
 
-- **No run at 1,000 machines has completed.** On those 4 cores the first map was stored after 70 s, and the stand-ins then starved. `bench.stand_in_host` exists for that run.
-- One power loss at 200 machines with relayed disks did not end. The cores were so busy that reading 58 MB of state took 13 s. Late stand-ins lost their journals, and a fenced stand-in opens
-  no other. Gateways fetched the table twice, because nodes were still registering. A second run, without relays, failed in the same way. No run without these changes was made under that load, so the cause is not known.
-- With TLS, 500 machines did not start there either: handshakes timed out and were repeated. That host's OpenSSL configuration prefers P-384, at 20 times the cost of X25519,
-  and a power loss needs 9,000 handshakes at each controller.
-- The remaining profile is flat: a third is the kernel's, and 15% is cache misses in the allocator. With 8,000 gateway heartbeats and 2,000 of nodes each second, half a thread allows 50 us for each.
 - The threads of a gateway still have a disk table each, of about 3 MB.

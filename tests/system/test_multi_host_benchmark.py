@@ -64,6 +64,7 @@ def test_rebuild_is_broken_down_and_volumes_return_after_a_restart(run_steps):
     assert "| Has stored its last fragment | " in report
 
     run_steps((GATEWAY_HOST, "start-load --iops 100"))
+    assert "the largest gateway had " in run_steps((GATEWAY_HOST, "print-gateway-usage"))
     times = f"--fault-time {int(time.time()) + 10} --end-time {int(time.time()) + 12}"
     assert "all volumes answered" in run_steps(*((host, f"restart-processes {times}") for host in HOSTS))
     assert run_steps((GATEWAY_HOST, "stop-load --label restart")).startswith("0 wrong blocks")
