@@ -309,9 +309,18 @@ TEST(SlowClientPathTest, ReadsAndLanesLeaveASlowMachine) {
   EXPECT_LE(to_seconds(test.measure_p99(false)), 1.5 * to_seconds(healthy_p99));
 
   SimulatedProcess& node = test.get_node(kSlowNode).process;
-  const uint64_t written_bytes = node.get_event_count("disk.written_bytes");
-  test.append_chunks(100);  // Each also appends a slice to every disk of the active lane.
-  EXPECT_LT(node.get_event_count("disk.written_bytes") - written_bytes, 10 * kBlockBytes);
+  // A checkpoint of the catalog, of up to 10 blocks, may fall due in one of the two samples.
+  const uint64_t max_checkpoint_count = node.get_event_count("catalog.checkpoint_written") + 1;
+  for (int sample = 0; sample < 2; ++sample) {
+    const auto count_other_bytes = [&] {
+      return static_cast<int64_t>(node.get_event_count("disk.written_bytes") -
+                                  node.get_event_count("catalog.checkpoint_written") * 10 * kBlockBytes);
+    };
+    const int64_t initial_bytes = count_other_bytes();
+    test.append_chunks(100);  // Each also appends a slice to every disk of the active lane.
+    EXPECT_LT(count_other_bytes() - initial_bytes, int64_t{10 * kBlockBytes});
+  }
+  EXPECT_LE(node.get_event_count("catalog.checkpoint_written"), max_checkpoint_count);
 }
 
 class SlowMachineLatencyTest : public testing::TestWithParam<SlowPart> {};
