@@ -46,7 +46,7 @@ class SlowSenderDetectionTest : public ControllerTest {
     for (size_t index = 0; index < kMachineCount; ++index) {
       for (size_t distance = 1; distance <= 3; ++distance) {
         wire::LinkProbeResult& probe = *nodes[index].heartbeat.mutable_transfers()->add_probes();
-        probe.set_machine((index + distance) % kMachineCount + 1);
+        probe.set_machine(nodes[(index + distance) % kMachineCount].reply.value().machine());
         probe.set_outcome(wire::LinkProbeResult::ANSWERED);
         probe.set_latency_us(50);
       }
