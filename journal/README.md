@@ -128,6 +128,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A bad export name or idle connections disturbed other volumes](bugs/clients-that-disturbed-a-gateway.md)
 - [A batch without slices blocks all volumes of its journal](bugs/batch-without-slices.md)
 - [A chunk that was undecodable twice within a minute was lost at health `ok`](bugs/repeated-suspect-was-ignored.md)
+- [A burst of small reads delayed journal appends](bugs/small-reads-delayed-appends.md)
 - [A client reconnected to the successor of its deleted volume](bugs/plain-name-after-a-restart.md)
 - [A client that read no replies delayed a gateway's restart for all volumes](bugs/slow-client-delayed-a-shutdown.md)
 - [A closed client's waiting write blocked trims on a full cluster](bugs/closed-client-blocked-trims.md)

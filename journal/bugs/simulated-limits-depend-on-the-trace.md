@@ -33,7 +33,7 @@ the queue and shrank. It now halves the latency beyond 20 ms, and five seeds kee
 
 | Test | Fails for | Cause |
 |---|---|---|
-| `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 2 of 9 seeds, with 11 and 12 ms | In the one that was traced, a stalled large read made the gateway avoid the busiest disk, and reconstruct its blocks. |
+| `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 2 of 9 seeds, with 11 and 12 ms | In the one that was traced, a stalled large read made the gateway avoid the busiest disk, and reconstruct its blocks. [Fixed](small-reads-delayed-appends.md). |
 | `LargeWritesKeepTheirThroughput/Links` | 1 of 9 seeds, with 390 ms against 388 | Not traced. The window's probe delays a read by about that much. |
 | The two tests of large reads on links | 1 of 9 seeds | [A busy link is marked slow.](busy-link-marked-slow.md) |
 

@@ -85,6 +85,11 @@ size_t TrafficScheduler::get_piece_bytes() const {
   return estimator_.get_piece_bytes();
 }
 
+size_t TrafficScheduler::get_window_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return estimator_.get_window_bytes();
+}
+
 TrafficScheduler::Activity TrafficScheduler::get_activity() const {
   const std::scoped_lock lock(mutex_);
   Activity activity{.in_flight_bytes = in_flight_bytes_,

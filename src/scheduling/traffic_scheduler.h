@@ -107,6 +107,7 @@ class TrafficScheduler {
 
   void set_piece_floor(size_t size);
   size_t get_piece_bytes() const;
+  size_t get_window_bytes() const;
   Activity get_activity() const;
 
  private:
