@@ -13,6 +13,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A gateway whose clock stops](design/suspended-clocks.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)
 - [A rebuild at the real rate](design/bulk-threads.md). **Partly superseded** by [latency-threads](design/latency-threads.md)
 - [A rebuild that cannot fit](design/repair-headroom.md)
+- [A Clay repair without one survivor reads 4.5 fragments](design/repair-without-a-survivor.md)
 - [Balanced machine sets](design/machine-sets.md)
 - [The leader and the gateways at 1,000 machines](design/thousand-machines.md)
 - [A repair task's result is counted](design/repair-completion.md)

@@ -73,6 +73,16 @@ class ClaySchedule::Builder {
  public:
   Builder(ClaySchedule& schedule, FragmentSet readable) : schedule_(schedule), readable_(readable) {}
 
+  // Gives all layers the same sources: the readable fragments of the other groups, and one sibling of the target for
+  // each unreadable one. Only the layers whose pivot is the target, such a sibling or an unreadable one are then
+  // decoded (journal/design/repair-without-a-survivor.md). The nearest sibling's layers form the longest runs.
+  void choose_repair_sources(size_t target) {
+    repair_sources_ = readable_ & ~get_clay_group(target);
+    for (size_t distance = 1; repair_sources_.count() < kDataFragmentCount; ++distance) {
+      repair_sources_[target ^ distance] = readable_[target ^ distance];
+    }
+  }
+
   void add_target(Symbol symbol) {
     is_external_.set(symbol.get_stored_id());
     const Symbol partner = symbol.get_partner();
@@ -80,7 +90,8 @@ class ClaySchedule::Builder {
       decode_uncoupled(symbol);
     } else if (!readable_[partner.fragment]) {
       add_sum(symbol.get_stored_id(), coefficients_.invert_pair, {decode_uncoupled(symbol), decode_uncoupled(partner)});
-    } else if ((readable_ | get_clay_group(symbol.fragment)).all()) {
+    } else if (repair_sources_.any() ? !repair_sources_[partner.fragment]
+                                     : (readable_ | get_clay_group(symbol.fragment)).all()) {
       // The target is the pivot of the partner's layer, so the decode of that layer serves 4 of its symbols.
       add_sum(symbol.get_stored_id(), coefficients_.extract_partner, {decode_uncoupled(partner), read_stored(partner)});
     } else {
@@ -140,7 +151,7 @@ class ClaySchedule::Builder {
 
   // Returns the index of the step, which has no outputs yet.
   size_t add_decode(size_t layer) {
-    Step step{.inputs = choose_sources(layer)};
+    Step step{.inputs = repair_sources_.any() ? repair_sources_ : choose_sources(layer)};
     for (size_t fragment = 0; fragment < kFragmentCount; ++fragment) {
       if (step.inputs[fragment]) step.values[fragment] = compute_uncoupled({fragment, layer});
     }
@@ -170,6 +181,7 @@ class ClaySchedule::Builder {
   const CouplingCoefficients& coefficients_ = get_coupling_coefficients();
   ClaySchedule& schedule_;
   FragmentSet readable_;
+  FragmentSet repair_sources_;            // Empty unless all layers of one target are computed.
   std::bitset<kValueCount> is_external_;  // In the caller's memory.
   std::array<std::optional<size_t>, kClayLayerCount> decode_steps_;
 };
@@ -177,15 +189,17 @@ class ClaySchedule::Builder {
 ClaySchedule::ClaySchedule(FragmentSet readable, FragmentSet targets, LayerSet target_layers) {
   STREW_CHECK(readable.count() >= kDataFragmentCount && (readable & targets).none());
   Builder builder(*this, readable);
+  if (targets.count() == 1 && target_layers.all()) {
+    const size_t target = std::countr_zero(targets.to_ulong());
+    builder.choose_repair_sources(target);
+    if ((readable | targets).all()) single_pass_target_ = target;
+  }
   for (size_t layer = 0; layer < kClayLayerCount; ++layer) {
     for (size_t fragment = 0; target_layers[layer] && fragment < kFragmentCount; ++fragment) {
       if (targets[fragment]) builder.add_target({fragment, layer});
     }
   }
   builder.assign_slots();
-  if (targets.count() == 1 && (readable | targets).all() && target_layers.all()) {
-    single_pass_target_ = std::countr_zero(targets.to_ulong());
-  }
 }
 
 const ClaySchedule& ClaySchedule::get_encoder() {

@@ -1,7 +1,7 @@
 // Decides which saturated machines a rebuild should read around (journal/design/slow-senders.md). It does no I/O.
 //
-// A Clay repair needs all 11 survivors, so the slowest machine sets a rebuild's end. Without one survivor it reads 8
-// bytes per byte instead of 2.75, but in a large cluster only a few percent of the ranges contain a given machine.
+// A Clay repair needs all 11 survivors, so the slowest machine sets a rebuild's end. Without one survivor it reads 4.5
+// to 8 bytes per byte instead of 2.75, but in a large cluster only a few percent of the ranges contain a given machine.
 #pragma once
 
 #include <cstddef>

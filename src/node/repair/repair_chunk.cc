@@ -194,8 +194,8 @@ void ChunkRebuilder::collect_fragments() {
   Runtime& runtime = context_.get_runtime();
   const DecodePlan* plan = find_decode_plan();
   if (plan != nullptr && chunk_.code == Code::kClay) {
-    runtime.count_event(plan->sources.count() > kDataFragmentCount ? "repair.clay_repaired"
-                                                                   : "repair.clay_decoded_from_8");
+    runtime.count_event(plan->sources.count() == kFragmentCount - 1 ? "repair.clay_repaired"
+                                                                    : "repair.clay_decoded_from_fewer");
   }
   const auto surviving_count = std::ranges::count_if(
       sources_, [](const Source& source) { return !source.copies.empty() || source.has_unreachable_copy; });

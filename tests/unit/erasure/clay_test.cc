@@ -122,6 +122,16 @@ TEST_F(ClayCode, RepairsTwoFragmentsOfAGroupFromHalfOfTheOthers) {
   EXPECT_EQ(expect_decode(0b1001'0000, 0b1001'0000, LayerSet().set()), 10 * kClayLayerCount / 2);
 }
 
+TEST_F(ClayCode, EachFurtherUnreadableFragmentAddsSevenQuartersToARepair) {
+  for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
+    for (size_t target = 0; std::popcount(lost) <= 4 && target < kFragmentCount; ++target) {
+      if (!FragmentSet(lost)[target]) continue;
+      const size_t quarter_count = 11 + 7 * (std::popcount(lost) - 1);
+      ASSERT_EQ(expect_decode(lost, 1U << target, LayerSet().set()), quarter_count * kClayLayerCount / 4) << lost;
+    }
+  }
+}
+
 TEST_F(ClayCode, DecodesEveryLossOfUpToFourFragments) {
   for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
     if (std::popcount(lost) <= 4) expect_decode(lost, lost, LayerSet().set());

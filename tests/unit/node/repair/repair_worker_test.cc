@@ -266,7 +266,7 @@ TEST_F(RepairWorkerTest, ReadThatANodeRefusesIsReplacedAndReportsNoDamage) {
   EXPECT_EQ(written_classes.size(), 1);
   EXPECT_EQ(get_member(0).read_count, 1);
   // The partial reads of the 10 others are under way, and are reused by the 8 sources.
-  EXPECT_LE(read_block_count, 8 * kMaxFragmentBlocks + 2 * kMaxFragmentBlocks / 4);
+  EXPECT_EQ(read_block_count, 8 * kMaxFragmentBlocks / 2 + 2 * kMaxFragmentBlocks / 4);
 
   get_member(0).refuses_reads = false;
   simulator.run_for(RepairSettings().min_source_avoidance * 2);
@@ -338,8 +338,8 @@ TEST_F(RepairWorkerTest, BusySurvivorIsReadAroundOnlyWithinTheHedgeBudget) {
   get_member(6).read_latency = 2s;
   reconcile();
   EXPECT_TRUE(is_fully_stored());
-  EXPECT_GE(simulator.get_event_count("repair.clay_decoded_from_8"), 1);
-  EXPECT_LE(simulator.get_event_count("repair.clay_decoded_from_8"), 5);
+  EXPECT_GE(simulator.get_event_count("repair.clay_decoded_from_fewer"), 1);
+  EXPECT_LE(simulator.get_event_count("repair.clay_decoded_from_fewer"), 5);
 }
 
 TEST_F(RepairWorkerTest, ClayRepairReplacesACorruptSurvivorToo) {
