@@ -4,13 +4,14 @@ import argparse
 import contextlib
 import functools
 import os
+import signal
 import time
 from collections.abc import Callable, Iterator
 
 from bench.benchmark_cluster import create_load, create_parser, create_volumes, run_cluster, save_results
 from bench.fault_injection import inject_disk_fault, kill_and_restart, pause_processes
 from bench.load_generator import MIXED_LOAD, LoadGenerator
-from bench.local_cluster import MIB, ClusterShape, JsonObject, LocalCluster, wait_until
+from bench.local_cluster import MIB, ClusterShape, JsonObject, LocalCluster, open_processes, wait_until
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 
 VOLUME_COUNT = 4
@@ -34,6 +35,16 @@ def restart_gateway(cluster: LocalCluster) -> Iterator[None]:
     yield
 
 
+@contextlib.contextmanager
+def reload_gateway(cluster: LocalCluster) -> Iterator[None]:
+    log_path = cluster.get_log_path("gateway0")
+    start_count = log_path.read_text().count("process_started")
+    with open_processes(["gateway0"], cluster.get_pids) as processes:
+        processes.send_signal(signal.SIGHUP)
+    yield
+    wait_until(lambda: log_path.read_text().count("process_started") > start_count, "the gateway has reloaded")
+
+
 FAULTS: dict[str, Fault] = {
     "none": lambda cluster: contextlib.nullcontext(),
     "kill_node": lambda cluster: kill_and_restart(cluster, [choose_lane_disk(cluster)["machine"]]),
@@ -42,6 +53,7 @@ FAULTS: dict[str, Fault] = {
     "pause_leader": lambda cluster: pause_processes(cluster, [cluster.get_status()["leader"]]),
     "hang_disk": lambda cluster: inject_disk_fault(cluster, choose_lane_disk(cluster)["path"], "pause"),
     "slow_disk": lambda cluster: inject_disk_fault(cluster, choose_lane_disk(cluster)["path"], "slow"),
+    "reload_gateway": reload_gateway,
 }
 # What happens to gateway0, and the gateway that the client connects to next.
 FAILOVERS: dict[str, tuple[Fault, str]] = {

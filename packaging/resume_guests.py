@@ -1,21 +1,17 @@
 #!/usr/bin/python3
-"""Resumes the QEMU guests that a refused write to a Strew volume has paused, once their volumes accept writes.
+"""Resumes the QEMU guests that an error of a Strew volume has paused, once their volumes accept writes.
 
-A guest is resumed only if its run state is io-error, and each of its failed disks is a Strew volume that gave ENOSPC.
-A migration does not transfer the error, so a guest that arrives in that state counts as refused on all its disks.
+A guest is resumed only if its run state is io-error, and each of its failed disks is a Strew volume. QEMU reports a
+closed connection and lost data alike as EIO, so both are retried: an error that lasts pauses the guest again.
+A migration does not transfer the error, so a guest that arrives in that state counts as failed on all its disks.
 """
 
 import argparse
 import contextlib
 import functools
-import hashlib
 import json
 import logging
-import os
-import signal
 import socket
-import stat
-import sys
 import threading
 import time
 from collections import defaultdict
@@ -34,9 +30,9 @@ PROBE_TIMEOUT_SECONDS = 60
 LOG_INTERVAL_SECONDS = 3600
 RECONNECT_DELAY_SECONDS = 0.5
 MAX_RESUME_ATTEMPTS = 3
+LASTING_EIO_RETRY_SECONDS = 30
 MAX_QMP_LINE_BYTES = 16 << 20
 EXPORT_DESCRIPTION = "Strew volume"
-STATE_DIRECTORY_NAME = ".errors"
 INACTIVE_MIGRATION_STATES = (None, "none", "completed", "failed", "cancelled")
 MIGRATION_MARGIN_SECONDS = 0.1
 MAX_MIGRATION_BYTES_PER_SECOND = 32 << 30
@@ -73,7 +69,6 @@ class Credentials:
 class Guest:
     name: str
     send_command: CommandSender
-    state_directory: Path
     # For each block node that has paused the guest since it last resumed, whether its first error was ENOSPC.
     node_errors: dict[str, bool] = field(default_factory=dict)
     runs_after_migration: bool = False  # QEMU was started without -S.
@@ -107,39 +102,12 @@ def parse_export(filename: str) -> Export | None:
     return Export(options.get("export", ""), server.get("path"), server.get("host"), server.get("port"))
 
 
-def get_record_path(guest: Guest) -> Path:
-    """Every QEMU can write to the parent directory, so it may have created the state directory first."""
-    guest.state_directory.mkdir(mode=0o700, exist_ok=True)
-    status = guest.state_directory.lstat()
-    if not stat.S_ISDIR(status.st_mode) or status.st_uid != os.geteuid():
-        raise PermissionError(f"{guest.state_directory} is not a directory of user {os.geteuid()}")
-    return guest.state_directory / hashlib.sha256(os.fsencode(guest.name)).hexdigest()
-
-
-def synchronize_node_errors(guest: Guest) -> dict[str, bool]:
-    """Saves node_errors for the next start of this program, or loads them if the guest has had no I/O since."""
-    request_counts = [[disk["stats"][f"{kind}_operations"] for kind in ("rd", "wr", "flush", "unmap")]
-                      for disk in guest.run_command("query-blockstats")]
-    node_errors = dict(guest.node_errors)
-    try:
-        path = get_record_path(guest)
-        if node_errors:
-            path.with_suffix(".new").write_text(json.dumps([request_counts, node_errors]))
-            path.with_suffix(".new").replace(path)
-        elif path.exists():
-            saved_counts, saved_errors = json.loads(path.read_text())
-            return dict(saved_errors) if saved_counts == request_counts else {}
-    except (OSError, ValueError) as error:
-        log_failure(f"error_record_unavailable guest={guest.name!r} error={str(error)!r}")
-    return node_errors
-
-
 def list_failed_nodes(guest: Guest) -> dict[str, bool]:
     """Maps each block node that keeps the guest paused to whether its error was ENOSPC."""
     if guest.run_command("query-status")["status"] != "io-error":
         return {}
-    if node_errors := synchronize_node_errors(guest):
-        return node_errors
+    if guest.node_errors:
+        return dict(guest.node_errors)
     # QEMU never resets the io-status of a -blockdev disk, so it serves only for a pause that was not observed.
     disks = [disk for disk in list_disks(guest) if "io-status" in disk]
     first_errors = {disk["inserted"]["node-name"]: disk["io-status"] == "nospace"
@@ -204,8 +172,9 @@ def wait_until_writable(export: Export, guest_credentials: list[Credentials]) ->
     try:
         if handle.get_export_description() != EXPORT_DESCRIPTION:
             raise ProbeError(f"export {export.name} is not a Strew volume")
-        cookie = handle.aio_pwrite(nbd.Buffer(0), 0)
-        poll_until(handle, lambda: handle.aio_command_completed(cookie))
+        if not handle.is_read_only():
+            cookie = handle.aio_pwrite(nbd.Buffer(0), 0)
+            poll_until(handle, lambda: handle.aio_command_completed(cookie))
     finally:
         with contextlib.suppress(nbd.Error):
             handle.aio_disconnect(0)
@@ -235,9 +204,9 @@ def can_continue_safely(guest: Guest) -> bool:
     return start_time + min_seconds > time.monotonic() + MIGRATION_MARGIN_SECONDS
 
 
-def resume_if_refused(guest: Guest) -> None:
+def resume_if_failed(guest: Guest) -> None:
     failed_nodes = list_failed_nodes(guest)
-    if not failed_nodes or not all(failed_nodes.values()):
+    if not failed_nodes:
         return
     filenames = {node["node-name"]: node["file"] for node in guest.run_command("query-named-block-nodes")}
     for node in failed_nodes:
@@ -257,11 +226,16 @@ def resume_if_refused(guest: Guest) -> None:
         new_failed_nodes = list_failed_nodes(guest)
         if not new_failed_nodes or new_failed_nodes.keys() - failed_nodes.keys():
             return
+    if not all(new_failed_nodes.values()):
+        log_failure(f"guest_paused_again guest={guest.name!r}")
+        deadline = time.monotonic() + LASTING_EIO_RETRY_SECONDS
+        while time.monotonic() < deadline and list_failed_nodes(guest):
+            time.sleep(POLL_INTERVAL_SECONDS)
 
 
 def check_guest(guest: Guest) -> None:
     try:
-        resume_if_refused(guest)
+        resume_if_failed(guest)
     except (ProbeError, QmpError, nbd.Error, libvirt.libvirtError) as error:
         log_failure(f"guest_not_resumed guest={guest.name!r} error={str(error)!r}")
 
@@ -273,7 +247,7 @@ def starts_automatically(connection: socket.socket) -> bool:
     return False
 
 
-def watch_monitor_socket(path: Path, state_directory: Path) -> None:
+def watch_monitor_socket(path: Path) -> None:
     """Returns when the connection fails, as after QEMU has exited."""
     with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as messages:
         def send_command(command: str) -> JsonObject:
@@ -286,7 +260,7 @@ def watch_monitor_socket(path: Path, state_directory: Path) -> None:
                     return message
             raise ConnectionResetError("QEMU closed its monitor")
 
-        guest = Guest(str(path), send_command, state_directory)
+        guest = Guest(str(path), send_command)
         try:
             connection.connect(str(path))
             guest = replace(guest, runs_after_migration=starts_automatically(connection))
@@ -299,16 +273,15 @@ def watch_monitor_socket(path: Path, state_directory: Path) -> None:
 
 
 def list_socket_tasks(directory: Path) -> GuestTasks:
-    return {str(path): functools.partial(watch_monitor_socket, path, directory / STATE_DIRECTORY_NAME)
+    return {str(path): functools.partial(watch_monitor_socket, path)
             for path in directory.glob("*") if path.is_socket() and not path.is_symlink()}
 
 
 class LibvirtGuests:
     """The paused guests of one libvirt daemon, which may be absent or restart."""
 
-    def __init__(self, uri: str, state_directory: Path) -> None:
+    def __init__(self, uri: str) -> None:
         self._uri = uri
-        self._state_directory = state_directory
         self._connection: libvirt.virConnect | None = None
         self._node_errors: defaultdict[str, dict[str, bool]] = defaultdict(dict)  # By the name of the domain.
         libvirt.registerErrorHandler(lambda context, error: None, None)  # The default prints each exception again.
@@ -334,7 +307,7 @@ class LibvirtGuests:
         def send_command(command: str) -> JsonObject:
             return dict(json.loads(libvirt_qemu.qemuMonitorCommand(domain, command, 0)))
 
-        check_guest(Guest(domain.name(), send_command, self._state_directory, self._node_errors[domain.name()]))
+        check_guest(Guest(domain.name(), send_command, self._node_errors[domain.name()]))
 
     def _handle_event(self, connection: libvirt.virConnect, domain: libvirt.virDomain, event: str, seconds: int,
                       microseconds: int, details: str | None, context: None) -> None:
@@ -358,21 +331,14 @@ def run_guest_tasks(list_tasks: Callable[[], GuestTasks]) -> None:
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
-def exit_after_next_poll(signal_number: int, frame: object) -> None:
-    """Lets the guests' threads save the errors that QEMU has already reported."""
-    time.sleep(2 * POLL_INTERVAL_SECONDS)
-    sys.exit(0)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--qmp-directory", type=Path, required=True, help="holds one QMP socket for each guest")
     parser.add_argument("--libvirt-uri", help="also watch the guests of this libvirt daemon")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s")
-    signal.signal(signal.SIGTERM, exit_after_next_poll)
     if options.libvirt_uri:
-        libvirt_guests = LibvirtGuests(options.libvirt_uri, options.qmp_directory / STATE_DIRECTORY_NAME)
+        libvirt_guests = LibvirtGuests(options.libvirt_uri)
         threading.Thread(target=run_guest_tasks, args=(libvirt_guests.list_tasks,), daemon=True).start()
     run_guest_tasks(functools.partial(list_socket_tasks, options.qmp_directory))
 

@@ -57,8 +57,11 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
   return threads;
 }
 
-GatewayThreads::GatewayThreads(std::vector<GatewaySettings> settings)
+GatewayThreads::GatewayThreads(std::vector<GatewaySettings> settings, const wire::ReloadState& kept)
     : settings_(std::move(settings)), members_(settings_.size()), joined_(std::ssize(settings_)) {
+  for (int index = 0; index < kept.threads_size(); ++index) {
+    members_[index % members_.size()].kept.push_back(kept.threads(index));
+  }
   for (size_t index = 0; index < settings_.size() && settings_.size() > 1; ++index) {
     settings_[index].nbd.move_connection =
         std::bind_front(&GatewayThreads::move_connection<NbdNegotiation>, this, index);
@@ -70,7 +73,8 @@ GatewayThreads::GatewayThreads(std::vector<GatewaySettings> settings)
 bool GatewayThreads::join(size_t thread_index, LinuxRuntime* runtime, Gateway* gateway) {
   clockid_t cpu_clock{};
   ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
-  if (runtime != nullptr) members_[thread_index] = {runtime->get_mailbox(), cpu_clock, runtime, gateway};
+  Member& own = members_[thread_index];
+  if (runtime != nullptr) own = {runtime->get_mailbox(), cpu_clock, runtime, gateway, std::move(own.kept)};
   if (gateway != nullptr && members_.size() > 1) {
     gateway->set_thread_lookup(std::bind_front(&GatewayThreads::locate_in_threads, this, thread_index));
   }
@@ -142,17 +146,75 @@ Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string expo
   co_return true;
 }
 
-Task<> GatewayThreads::serve_vhost(size_t thread_index, std::string directory) {
+Task<> GatewayThreads::serve_thread(size_t thread_index, std::string vhost_directory) {
   Member& member = members_[thread_index];
   std::map<std::string, TaskScope> connections;
+  TaskScope steps(*member.runtime);
   member.vhost_connections = &connections;
-  const ScopeExit refuse_connections([&] { member.vhost_connections = nullptr; });
+  member.steps = &steps;
+  const ScopeExit refuse_work([&] {
+    member.vhost_connections = nullptr;
+    member.steps = nullptr;
+  });
+  resume_kept_connections(member, vhost_directory);
   std::optional<vhost::SocketDirectory> sockets;
-  if (thread_index == 0) {
-    sockets.emplace(*member.runtime, directory, /*requires_user=*/static_cast<bool>(settings_.front().nbd.tls_context),
-                    std::bind_front(&GatewayThreads::assign_vhost_connection, this, directory));
+  if (thread_index == 0 && !vhost_directory.empty()) {
+    sockets.emplace(*member.runtime, vhost_directory,
+                    /*requires_user=*/static_cast<bool>(settings_.front().nbd.tls_context),
+                    std::bind_front(&GatewayThreads::assign_vhost_connection, this, vhost_directory));
   }
+  // By then the gateway has opened its listeners too.
+  co_await yield_to_io();
+  member.runtime->get_listeners().set_inherited_sockets({});
   co_await sleep_until(kNoDeadline);
+}
+
+void GatewayThreads::resume_kept_connections(Member& member, const std::string& vhost_directory) {
+  if (member.kept.empty()) return;
+  member.gateway->restore_clients(member.kept.front().clients());
+  std::map<std::string, FileDescriptor> listeners;
+  // A descriptor is -1 if the predecessor could not duplicate it.
+  for (wire::KeptThread& thread : std::exchange(member.kept, {})) {
+    for (const auto& [address, descriptor] : thread.listeners()) {
+      if (descriptor >= 0) listeners.emplace(address, descriptor);
+    }
+    for (wire::KeptNbdConnection& kept : *thread.mutable_nbd_connections()) {
+      std::unique_ptr<Socket> socket = member.runtime->adopt_socket(FileDescriptor(kept.socket()));
+      NbdNegotiation negotiation{.unread_input = std::exchange(*kept.mutable_unread_input(), {})};
+      negotiation.kept_connection = std::move(kept);
+      member.gateway->resume_connection(std::move(socket), std::move(negotiation));
+    }
+    for (const wire::KeptVhostConnection& kept : thread.vhost_connections()) {
+      start_vhost_connection(member, vhost_directory, kept.export_name(),
+                             member.runtime->adopt_socket(FileDescriptor(kept.socket())), kept);
+    }
+  }
+  member.runtime->get_listeners().set_inherited_sockets(std::move(listeners));
+}
+
+Task<Result<>> GatewayThreads::run_on_all(Step step) {
+  struct Progress {
+    size_t running_count = 0;
+    Result<> result;
+    Event finished;
+  };
+  const auto progress = std::make_shared<Progress>(members_.size());
+  const auto run_step = [this, step, weak_progress = std::weak_ptr(progress)](size_t index) -> Task<> {
+    Result<> result = co_await step(index, *members_[index].runtime, *members_[index].gateway);
+    post(0, [weak_progress, result = std::move(result)] {
+      const std::shared_ptr<Progress> awaited = weak_progress.lock();
+      if (awaited == nullptr) return;
+      if (!result) awaited->result = result;
+      if (--awaited->running_count == 0) awaited->finished.set();
+    });
+  };
+  for (size_t index = 0; index < members_.size(); ++index) {
+    post(index, [&member = members_[index], task = std::bind_front(run_step, index)] {
+      if (member.steps != nullptr) member.steps->spawn(task);
+    });
+  }
+  co_await progress->finished.wait();
+  co_return progress->result;
 }
 
 Task<> GatewayThreads::assign_vhost_connection(std::string directory, std::string export_name,
@@ -161,17 +223,24 @@ Task<> GatewayThreads::assign_vhost_connection(std::string directory, std::strin
   if (settings_.size() > 1) index = co_await choose_thread(0, export_name);
   post(index,
        [&target = members_[index], directory, name = std::move(export_name), owned = std::move(socket)]() mutable {
-         if (target.vhost_connections == nullptr) return;
-         std::erase_if(*target.vhost_connections, [](const auto& entry) { return entry.second.get_task_count() == 0; });
-         vhost::GatewayServices services{*target.runtime, target.gateway->get_session_provider(),
-                                         target.gateway->get_admission(), vhost::get_socket_path(directory, name),
-                                         std::bind_front(&Gateway::find_volume_size, target.gateway)};
-         TaskScope& connections = target.vhost_connections->try_emplace(name, *target.runtime).first->second;
-         if (connections.get_task_count() >= kMaxVhostConnectionsPerExport) {
-           return target.runtime->count_event("vhost.connection_refused");
-         }
-         connections.spawn(vhost::serve_connection(std::move(services), std::move(name), std::move(owned)));
+         start_vhost_connection(target, directory, std::move(name), std::move(owned));
        });
+}
+
+void GatewayThreads::start_vhost_connection(Member& member, const std::string& directory, std::string export_name,
+                                            std::unique_ptr<Socket> socket,
+                                            std::optional<wire::KeptVhostConnection> kept) {
+  if (member.vhost_connections == nullptr) return;
+  std::erase_if(*member.vhost_connections, [](const auto& entry) { return entry.second.get_task_count() == 0; });
+  vhost::GatewayServices services{*member.runtime, member.gateway->get_session_provider(),
+                                  member.gateway->get_admission(), vhost::get_socket_path(directory, export_name),
+                                  std::bind_front(&Gateway::find_volume_size, member.gateway)};
+  TaskScope& connections = member.vhost_connections->try_emplace(export_name, *member.runtime).first->second;
+  if (!kept && connections.get_task_count() >= kMaxVhostConnectionsPerExport) {
+    return member.runtime->count_event("vhost.connection_refused");
+  }
+  connections.spawn(
+      vhost::serve_connection(std::move(services), std::move(export_name), std::move(socket), std::move(kept)));
 }
 
 }  // namespace strew

@@ -24,8 +24,12 @@ Result<std::vector<GatewaySettings>> split_gateway_settings(const GatewaySetting
 
 class GatewayThreads {
  public:
-  explicit GatewayThreads(std::vector<GatewaySettings> settings);
+  using Step = std::function<Task<Result<>>(size_t thread_index, LinuxRuntime&, Gateway&)>;
 
+  // kept has the listeners and connections from before a reload.
+  GatewayThreads(std::vector<GatewaySettings> settings, const wire::ReloadState& kept);
+
+  size_t get_count() const { return settings_.size(); }
   const GatewaySettings& get_settings(size_t thread_index) const { return settings_[thread_index]; }
 
   // Each thread calls it once, before it runs its loop. It returns when all have, with false if any passed null.
@@ -34,8 +38,11 @@ class GatewayThreads {
   void post(size_t thread_index, Mailbox::Function function) {
     members_[thread_index].mailbox->post(std::move(function));
   }
-  // Serves the thread's vhost-user connections until it is cancelled. The first thread accepts them.
-  Task<> serve_vhost(size_t thread_index, std::string directory);
+  // Serves the thread's kept connections, its vhost-user connections and the steps of run_on_all, until it is
+  // cancelled. The first thread accepts vhost-user connections, unless vhost_directory is empty.
+  Task<> serve_thread(size_t thread_index, std::string vhost_directory);
+  // For the first thread. Runs step on all threads at once, and returns an error of any.
+  Task<Result<>> run_on_all(Step step);
 
  private:
   struct Member {
@@ -43,7 +50,9 @@ class GatewayThreads {
     clockid_t cpu_clock{};
     LinuxRuntime* runtime = nullptr;  // Only its own thread follows these pointers.
     Gateway* gateway = nullptr;
+    std::vector<wire::KeptThread> kept;  // The first has the same thread index.
     std::map<std::string, TaskScope>* vhost_connections = nullptr;
+    TaskScope* steps = nullptr;
   };
 
   std::vector<Duration> read_cpu_times() const;
@@ -53,6 +62,10 @@ class GatewayThreads {
   template <typename Negotiation>
   Task<bool> move_connection(size_t thread_index, std::string export_name, Socket& socket, Negotiation negotiation);
   Task<> assign_vhost_connection(std::string directory, std::string export_name, std::unique_ptr<Socket> socket);
+  static void start_vhost_connection(Member& member, const std::string& directory, std::string export_name,
+                                     std::unique_ptr<Socket> socket,
+                                     std::optional<wire::KeptVhostConnection> kept = {});
+  static void resume_kept_connections(Member& member, const std::string& vhost_directory);
 
   std::vector<GatewaySettings> settings_;
   std::vector<Member> members_;

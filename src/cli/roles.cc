@@ -13,6 +13,7 @@
 #include "cli/allocator.h"
 #include "cli/api_server.h"
 #include "cli/certificates.h"
+#include "cli/gateway_reload.h"
 #include "cli/gateway_state.h"
 #include "cli/gateway_threads.h"
 #include "cli/iteration_profile.h"
@@ -194,7 +195,7 @@ Result<std::unique_ptr<LinuxRuntime>> create_runtime(const Config& config, const
                                                               : create_emulation<Emulation>(name, options));
   runtime->set_busy_poll_time(std::chrono::microseconds(config.busy_poll_us));
   runtime->get_logger().set_level(spdlog::level::from_str(config.log_level));
-  runtime->get_logger().info("process_started pid={}", ::getpid());
+  if (!options.checked_cluster_version) runtime->get_logger().info("process_started pid={}", ::getpid());
   return runtime;
 }
 
@@ -210,8 +211,17 @@ void log_event_counts(Runtime& runtime) {
   runtime.get_logger().info("event_counts heap.allocated_bytes={}{}", count_allocated_bytes(), fields);
 }
 
-Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_more = {}) {
-  while (co_await runtime.wait_for_signal(block_role_signals()) == SIGUSR1) {
+Task<> wait_for_termination(LinuxRuntime& runtime, std::function<void()> log_more = {},
+                            std::function<Task<>()> reload = {}) {
+  sigset_t signals = block_role_signals();
+  if (reload) ::sigaddset(&signals, SIGHUP);
+  while (true) {
+    const int signal_number = co_await runtime.wait_for_signal(signals);
+    if (signal_number == SIGHUP) {
+      co_await reload();  // A signal that arrives meanwhile stays pending, also for the successor.
+      continue;
+    }
+    if (signal_number != SIGUSR1) co_return;
     log_event_counts(runtime);
     if (log_more) log_more();
   }
@@ -247,8 +257,13 @@ Task<Result<>> supervise_role(LinuxRuntime& runtime, Task<Result<>> role_task, T
 // The first thread receives the signals for all. When any thread stops, so do the others.
 class GatewayProcess {
  public:
-  GatewayProcess(const Config& config, const RoleOptions& options, std::vector<GatewaySettings> settings)
-      : config_(config), options_(options), states_(settings.size()), threads_(std::move(settings)) {}
+  GatewayProcess(const Config& config, const RoleOptions& options, std::vector<GatewaySettings> settings,
+                 const wire::ReloadState& kept)
+      : config_(config),
+        options_(options),
+        executable_path_(kept.executable_path()),
+        states_(settings.size()),
+        threads_(std::move(settings), kept) {}
 
   Result<> run() {
     block_role_signals();
@@ -288,7 +303,7 @@ class GatewayProcess {
                                         [this] { return reload_certificates(); }));
     }
     TaskScope vhost_scope(**runtime);
-    if (!options_.vhost_directory.empty()) vhost_scope.spawn(threads_.serve_vhost(index, options_.vhost_directory));
+    vhost_scope.spawn(threads_.serve_thread(index, options_.vhost_directory));
     const auto shut_down = [&] {
       vhost_scope.cancel_all();
       return gateway.shut_down();
@@ -308,11 +323,13 @@ class GatewayProcess {
   }
 
   Task<> forward_signals(LinuxRuntime& runtime) {
-    co_await wait_for_termination(runtime, [this] {
+    const auto log_other_threads = [this] {
       for (size_t index = 1; index < states_.size(); ++index) {
         threads_.post(index, [this, index] { log_event_counts(*states_[index].runtime); });
       }
-    });
+    };
+    co_await wait_for_termination(runtime, log_other_threads,
+                                  [&] { return reload_gateway(runtime, threads_, executable_path_); });
     stop_threads();
   }
 
@@ -324,6 +341,7 @@ class GatewayProcess {
 
   const Config& config_;
   const RoleOptions& options_;
+  std::string executable_path_;
   std::vector<ThreadState> states_;  // Each is used only by its thread until that has ended.
   GatewayThreads threads_;
 };
@@ -372,6 +390,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
 }
 
 Result<> run_gateway(const Config& config, const RoleOptions& options) {
+  block_signals({SIGHUP});
   if (config.key_ring == nullptr) return config.key_status;
   ASSIGN_OR_RETURN(GatewaySettings settings, complete_settings(config.gateway, config, options));
   if (settings.name.contains('/')) {
@@ -394,10 +413,17 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));
   }
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
+  if (options.checked_cluster_version) {
+    ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
+    return runtime->run_until_complete(check_reload(*runtime, settings, *options.checked_cluster_version));
+  }
+  ASSIGN_OR_RETURN(wire::ReloadState kept, load_reload_state(options.reload_state_descriptor));
   delay_page_release();
   is_block_cache_enabled = true;
   reserve_huge_page_heap(config.gateway_thread_count * kGatewayThreadHeapBytes);
-  return GatewayProcess(config, options, std::move(threads)).run();
+  GatewayProcess process(config, options, std::move(threads), kept);
+  kept = {};
+  return process.run();
 }
 
 Result<> run_controller(const Config& config, const RoleOptions& options) {

@@ -1,6 +1,8 @@
 // Runs a role in this process until SIGTERM, SIGINT or a fatal error. SIGUSR1 logs the event counters.
+// SIGHUP reloads a gateway.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,9 @@ struct RoleOptions {
   std::string nvme_advertised_address;  // nvme_listen_address if empty.
   std::string vhost_directory;          // Empty for no vhost-user sockets.
   std::vector<uint32_t> benchmark_disks;
+  // The arguments of kCheckReloadOption and kReloadStateOption.
+  std::optional<uint32_t> checked_cluster_version;
+  int reload_state_descriptor = -1;
 
   // Controller.
   std::string api_listen_address;

@@ -19,6 +19,9 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kLogInterval = 10s;
 constexpr Duration kLocateTimeout = 1s;
 constexpr Duration kReleaseTimeout = 3s;
+constexpr Duration kReloadFlushTimeout = 20s;
+constexpr Duration kMaxReloadContactAge = 2s;
+constexpr Duration kReplyFlushDelay = 10ms;  // For the bulk threads to send the last replies to forwarders.
 
 }  // namespace
 
@@ -140,6 +143,50 @@ Task<> Gateway::shut_down() {
   }
 }
 
+Task<Result<>> Gateway::flush_volumes() {
+  const std::unique_ptr<JournalOwner>& owner = components_->owner;
+  if (owner == nullptr || owner->is_empty()) co_return {};
+  if (!owner->is_writable()) co_return make_error(ErrorCode::kUnavailable, "the journal has no write quorum");
+  const Result<> flushed =
+      co_await await_with_deadline(owner->flush_volumes(), components_->runtime.now() + kReloadFlushTimeout);
+  if (!flushed) co_return make_error(flushed.error().code, "cannot flush the volumes: {}", flushed.error().message);
+  co_return {};
+}
+
+Task<Result<>> Gateway::drain_requests(bool closes_stalled_clients) {
+  const JournalOwner* const owner = components_->owner.get();
+  if (owner != nullptr && components_->runtime.now() - owner->get_last_contact_time() > kMaxReloadContactAge) {
+    co_return make_error(ErrorCode::kUnavailable, "no controller answers");
+  }
+  components_->router.get_stop_event().set();
+  co_return co_await get_admission().pause.drain_requests(closes_stalled_clients);
+}
+
+void Gateway::cancel_reload() {
+  components_->router.get_stop_event().reset();
+  get_admission().pause.end_pause();
+}
+
+Task<> Gateway::save_state(wire::KeptThread& thread) {
+  Components& components = *components_;
+  co_await get_admission().pause.save_connections(thread);
+  components.nbd.get_acceptor().get_stop_event().set();
+  if (components.owner != nullptr) components.owner->release_all();
+  // What is not released by then is recovered by the successor.
+  const TimePoint deadline = components.runtime.now() + kReleaseTimeout;
+  const auto is_busy = [&] {
+    return (components.owner != nullptr && components.owner->has_pending_handoffs()) ||
+           !components.router.get_expected_writes().is_empty();
+  };
+  while (is_busy() && components.runtime.now() < deadline) co_await sleep_for(1ms);
+  co_await sleep_for(kReplyFlushDelay);
+  *thread.mutable_clients() = components.router.get_clients().save_clients();
+}
+
+void Gateway::restore_clients(const wire::KeptClients& clients) {
+  components_->router.get_clients().restore_clients(clients);
+}
+
 Task<std::string> Gateway::find_serving_address(std::string export_name) {
   if (!validate_volume_reference(export_name)) co_return "";
   wire::LocateVolumeRequest request;
@@ -149,7 +196,7 @@ Task<std::string> Gateway::find_serving_address(std::string export_name) {
 }
 
 void Gateway::resume_connection(std::unique_ptr<Socket> socket, NbdNegotiation negotiation) {
-  components_->runtime.count_event("nbd.connection_moved");
+  components_->runtime.count_event(negotiation.kept_connection ? "nbd.connection_kept" : "nbd.connection_moved");
   components_->nbd.serve_connection(std::move(socket), std::move(negotiation));
 }
 

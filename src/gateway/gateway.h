@@ -26,6 +26,16 @@ class Gateway {
   // Finishes the requests in progress, closes the NBD connections, and detaches the volumes within a timeout.
   Task<> shut_down();
 
+  // The steps of a reload, in their order. Up to drain_requests, cancel_reload undoes them.
+  // Also fails if a successor could not serve the volumes.
+  Task<Result<>> flush_volumes();
+  Task<Result<>> drain_requests(bool closes_stalled_clients);
+  void cancel_reload();
+  // Closes the connections that cannot be kept, and detaches the volumes within a timeout.
+  Task<> save_state(wire::KeptThread& thread);
+  // In the successor, before run and before any connection.
+  void restore_clients(const wire::KeptClients& clients);
+
   // Returns the RPC address of the gateway that serves the volume, or an empty string if that is not known.
   Task<std::string> find_serving_address(std::string export_name);
   // Both continue a connection that another thread has accepted.

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "journal/write_tag.h"
+#include "protocol/gateway_reload.pb.h"
 #include "runtime/sync.h"
 #include "volume/allocation_extent.h"
 
@@ -52,6 +53,12 @@ class Session {
   // uses it to detect abandoned writes. Unless the client has closed it or has asked to disconnect when the session is
   // destroyed, the client is expected to reconnect. After an error the client must be refused.
   virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
+  // For a reload: what the successor needs to open the same content.
+  virtual wire::KeptSession save_session() const { return {}; }
+  // As attach_client, for a client that was attached to the saved session.
+  virtual Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession /*saved*/) {
+    return attach_client(socket);
+  }
   // The detector outlives the session's requests.
   virtual void set_close_detector(CloseDetector& /*detector*/) {}
   virtual void record_disconnect_request() {}

@@ -48,6 +48,9 @@ class Socket {
   virtual Task<> release_thread() { co_return; }
   // For moving the connection to another runtime. It is -1 unless this is a plain socket of the operating system.
   virtual int get_descriptor() const { return -1; }
+  // For moving the connection to another program: interrupts both directions for good. From then on, a receive gives
+  // kTimeout, and a send succeeds but appends its remaining bytes to unsent. Requires get_descriptor() >= 0.
+  virtual void detach_stream(const std::shared_ptr<BufferChain>& /*unsent*/) {}
   // True only if the bytes certainly stay on this machine.
   virtual bool is_local() const { return false; }
   // Asks the kernel, so it shows a close that is queued behind unread input. On TCP, a half-close counts as a close.

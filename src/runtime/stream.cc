@@ -51,8 +51,14 @@ Task<Result<>> StreamReader::read_into(Buffer destination) {
   consume(offset);
   if (size >= kMinUnbufferedBytes) receive_bytes_ = 0;
   while (offset < size) {
-    CO_ASSIGN_OR_RETURN(const size_t received, co_await socket_.receive(destination.slice(offset, size - offset)));
-    offset += received;
+    const Result<size_t> received = co_await socket_.receive(destination.slice(offset, size - offset));
+    if (has_error(received, ErrorCode::kTimeout)) {
+      buffer_ = Buffer::copy_from(destination.span().first(offset));
+      begin_ = 0;
+      end_ = offset;
+    }
+    CO_RETURN_IF_ERROR(received);
+    offset += *received;
   }
   co_return {};
 }

@@ -28,7 +28,7 @@ class StreamReader {
 
   // Returns the next size bytes in a buffer of their own, which is block-aligned from 64 KiB up.
   Task<Result<Buffer>> read(size_t size);
-  // Fills destination with the next bytes, and buffers no further ones.
+  // Fills destination with the next bytes, and buffers no further ones. After kTimeout, it has consumed none.
   Task<Result<>> read_into(Buffer destination);
 
  private:

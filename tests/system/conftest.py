@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.local_cluster import BINARY_DIRECTORY, GIB, ClusterShape, run_local_cluster
-from tests.system.qemu_guest import initramfs_path, kernel_path, start_guest  # noqa: F401
+from tests.system.qemu_guest import initramfs_path, kernel_path, libvirt_uri, start_guest  # noqa: F401
 from tests.system.vhost_bridge import apply_test_frontend
 
 pytest.register_assert_rewrite("support")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import socket
@@ -156,3 +157,18 @@ def start_guest(kernel_path, initramfs_path, data_directory):
             return Guest(process, stack.enter_context(monitor_socket.makefile("rw")))
 
         yield start
+
+
+@pytest.fixture
+def libvirt_uri(data_directory):
+    """A private session daemon. Under root it runs as nobody, since it would otherwise manage the whole machine."""
+    home = data_directory / "libvirt"
+    home.mkdir()
+    (home / "qemu.conf").write_text('stdio_handler = "file"\n')
+    user = "nobody" if os.geteuid() == 0 else None
+    for directory in (data_directory, home) if user else ():
+        shutil.chown(directory, user)
+    environment = dict.fromkeys(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"], str(data_directory))
+    with run_in_background("/usr/sbin/libvirtd", user=user, cwd=home, env=environment | {"PATH": os.defpath}):
+        wait_until((home / "libvirt-sock").exists, "libvirtd listens")
+        yield f"qemu+unix:///session?socket={home}/libvirt-sock"

@@ -266,21 +266,6 @@ def test_only_the_guest_that_a_refused_write_paused_is_resumed(start_cluster, st
     assert_file_system_is_clean(cluster, cluster.get_uri("refused"))
 
 
-@pytest.fixture
-def libvirt_uri(data_directory):
-    """A private session daemon. Under root it runs as nobody, since it would otherwise manage the whole machine."""
-    home = data_directory / "libvirt"
-    home.mkdir()
-    (home / "qemu.conf").write_text('stdio_handler = "file"\n')
-    user = "nobody" if os.geteuid() == 0 else None
-    for directory in (data_directory, home) if user else ():
-        shutil.chown(directory, user)
-    environment = dict.fromkeys(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"], str(data_directory))
-    with run_in_background("/usr/sbin/libvirtd", user=user, cwd=home, env=environment | {"PATH": os.defpath}):
-        wait_until((home / "libvirt-sock").exists, "libvirtd listens")
-        yield f"qemu+unix:///session?socket={home}/libvirt-sock"
-
-
 @pytest.mark.slow
 def test_libvirt_guest_is_resumed_unless_an_operator_paused_it(start_cluster, libvirt_uri, kernel_path, initramfs_path,
                                                                data_directory):
@@ -319,10 +304,10 @@ def test_libvirt_guest_is_resumed_unless_an_operator_paused_it(start_cluster, li
                    and refused.blockStatsFlags("vda")["wr_bytes"] > written_bytes, "the guest continues", 5)
         assert stopped.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
 
-        # Without reconnect-delay a restart gives EIO, while QEMU still reports the disk's earlier ENOSPC.
-        time.sleep(2)
-        cluster.restart_processes(["gateway0"])
-        wait_until(lambda: refused.state()[0] == libvirt.VIR_DOMAIN_PAUSED, "EIO pauses the guest")
-        wait_until(lambda: try_write(connect_nbd(other_uri)), "the cluster accepts writes")
-        time.sleep(5)
-        assert refused.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_IOERROR]
+        # Debian 12's libvirt sets no reconnect-delay, so a crash gives EIO.
+        with kill_and_restart(cluster, ["gateway0"]):
+            wait_until(lambda: refused.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_IOERROR],
+                       "EIO pauses the guest")
+            written_bytes = refused.blockStatsFlags("vda")["wr_bytes"]
+        wait_until(lambda: refused.blockStatsFlags("vda")["wr_bytes"] > written_bytes + MIB, "the guest continues")
+        assert stopped.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]

@@ -99,16 +99,18 @@ def test_gateway_notifies_systemd_and_serves_while_its_log_pipe_is_full(cluster,
     with contextlib.ExitStack() as stack:
         notifications = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
         notifications.bind(str(data_directory / "notify"))
-        notifications.settimeout(15)
+        notifications.settimeout(60)
         log_reader, log_writer = (stack.enter_context(open(descriptor, mode, buffering=0))
                                   for descriptor, mode in zip(os.pipe(), ("rb", "wb")))
         capacity_bytes = log_writer.write(bytes(fcntl.fcntl(log_writer, fcntl.F_GETPIPE_SZ)))
-        stack.enter_context(run_in_background(*arguments, stderr=log_writer,
-                                              env=os.environ | {"NOTIFY_SOCKET": notifications.getsockname()}))
+        gateway = stack.enter_context(run_in_background(
+            *arguments, stderr=log_writer, env=os.environ | {"NOTIFY_SOCKET": notifications.getsockname()}))
         assert notifications.recv(KIB) == b"READY=1"
         write_with_timeout(connect_nbd(uri), 4 * KIB)
         log_reader.read(capacity_bytes)
         assert b"process_started" in log_reader.readline()
+        gateway.send_signal(signal.SIGHUP)
+        assert [notifications.recv(KIB) for _ in range(2)] == [b"RELOADING=1\nSTATUS=", b"READY=1"]
 
 
 @pytest.mark.parametrize("encryption", ["never", "always"])

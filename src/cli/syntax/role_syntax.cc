@@ -1,4 +1,5 @@
 #include "cli/gateway_commands.h"
+#include "cli/gateway_reload.h"
 #include "cli/key_commands.h"
 #include "cli/roles.h"
 #include "cli/syntax/command_groups.h"
@@ -90,6 +91,8 @@ void add_role_commands(CommandLine& cli) {
       ->transform(make_decimal_validator())
       ->delimiter(',')
       ->type_name("ID,...");
+  gateway.add_option(kCheckReloadOption, role_options.checked_cluster_version)->group("");
+  gateway.add_option(kReloadStateOption, role_options.reload_state_descriptor)->group("");
   add_gateway_commands(cli, gateway);
   CLI::App& controller = add_role("controller", "Run one of the controllers", run_controller);
   add_address(controller, "--api-listen", role_options.api_listen_address, "HOST:PORT of the HTTP API")->required();

@@ -13,6 +13,7 @@
 
 #include <memory>
 
+#include "gateway/frontend/reload_pause.h"
 #include "gateway/frontend/request_memory.h"
 #include "runtime/task_scope.h"
 
@@ -64,11 +65,13 @@ struct RequestAdmission {
   RequestAdmission(Runtime& runtime, const AdmissionSettings& settings)
       : reads(runtime, settings),
         writes(runtime, settings),
-        memory(runtime, settings.memory_bytes, settings.release_free_pages) {}
+        memory(runtime, settings.memory_bytes, settings.release_free_pages),
+        pause(runtime) {}
 
   AdmissionQueue reads;
   AdmissionQueue writes;
   RequestMemory memory;
+  ReloadPause pause;
 };
 
 }  // namespace strew::frontend

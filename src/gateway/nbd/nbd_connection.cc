@@ -15,6 +15,11 @@ constexpr Duration kSlowClientInterval = 5ms;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kDeliveryTimeout = 2s;
 constexpr Duration kFailureLogInterval = 1s;
+constexpr Duration kReopenRetryDelay = 100ms;
+
+std::string get_volume_name(const std::string& export_name) {
+  return strip_export_suffix(strip_snapshot_name(export_name));
+}
 
 uint64_t get_transfer_bytes(const Request& request) {
   const Command command = request.get_command();
@@ -66,12 +71,22 @@ Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessio
       writer_(reply_socket_),
       replies_(runtime, (transport != nullptr ? *transport : socket).get_descriptor(), reader_, writer_, &requests_),
       requests_(runtime),
-      loops_(runtime) {}
+      loops_(runtime) {
+  admission.pause.add_connection(*this);
+  if (get_kept_connection() == nullptr) return;
+  negotiation_->unread_input = {};
+  writer_.append(
+      Buffer::copy_from(to_bytes(std::exchange(*negotiation_->kept_connection->mutable_unsent_output(), {}))));
+  memory_.set_volume(get_volume_name(get_kept_connection()->session().export_name()));
+  memory_.finish_request(0, writer_.get_unsent_bytes());
+  discarded_bytes_ = get_kept_connection()->discarded_bytes();
+  replies_.require_probe();
+}
 
 Task<> Connection::run(Event& is_stopping) {
   loops_.spawn([this, &is_stopping]() -> Task<> {
     co_await is_stopping.wait();
-    is_closing_.set();
+    if (unsent_output_ == nullptr) is_closing_.set();
   });
   loops_.spawn(send_replies());
   loops_.spawn(receive_input());
@@ -98,8 +113,10 @@ Task<> Connection::send_replies() {
 
 Task<> Connection::receive_input() {
   Result<Export> negotiated =
-      co_await await_with_deadline(negotiate_export(reader_, writer_, sessions_, settings_, negotiation_),
-                                   runtime_.now() + settings_.handshake_timeout);
+      co_await (get_kept_connection() != nullptr
+                    ? reopen_export()
+                    : await_with_deadline(negotiate_export(reader_, writer_, sessions_, settings_, negotiation_),
+                                          runtime_.now() + settings_.handshake_timeout));
   if (!negotiated) {
     if (negotiated.error().code != ErrorCode::kClosed) {
       runtime_.count_event("nbd.handshake_failed");
@@ -108,13 +125,14 @@ Task<> Connection::receive_input() {
     co_return drop_requests();
   }
   export_ = std::move(*negotiated);
-  memory_.set_volume(strip_export_suffix(strip_snapshot_name(export_.name)));
+  if (get_kept_connection() == nullptr) memory_.set_volume(get_volume_name(export_.name));
   if (export_.features.has_structured_replies) replies_.enable_structured_replies();
   if (replies_.is_tcp()) export_.session->set_close_detector(replies_);
   runtime_.count_event("nbd.session_opened");
   loops_.spawn(watch_session());
 
   const Result<> result = co_await receive_requests();
+  if (unsent_output_ != nullptr) co_return;
   if (result) {
     has_disconnect_request_ = true;
     export_.session->record_disconnect_request();
@@ -124,6 +142,59 @@ Task<> Connection::receive_input() {
                                                                           : "nbd.connection_lost");
   runtime_.get_logger().info("nbd_connection_lost export={:?} error={:?}", export_.name, result.error().message);
   drop_requests();
+}
+
+// The client has no timeout for this, so it waits for as long as a request would.
+Task<Result<Export>> Connection::reopen_export() {
+  const wire::KeptNbdConnection& kept = *get_kept_connection();
+  Export reopened{.name = kept.session().export_name()};
+  while (true) {
+    Result<std::unique_ptr<Session>> session = co_await sessions_.open_session(reopened.name);
+    if (session) {
+      reopened.session = std::move(*session);
+      break;
+    }
+    if (session.error().code == ErrorCode::kNotFound || reply_socket_.get_peer_state() != PeerState::kConnected) {
+      co_return std::unexpected(session.error());
+    }
+    co_await sleep_for(kReopenRetryDelay);
+  }
+  CO_RETURN_IF_ERROR(co_await reopened.session->attach_kept_client(reader_.get_socket(), kept.session()));
+  reopened.features = {kept.has_structured_replies(), reopened.session->is_read_only(),
+                       std::vector(kept.contexts().begin(), kept.contexts().end())};
+  co_return reopened;
+}
+
+// A probe waits behind the replies that the client does not read.
+void Connection::close_if_client_stalls() {
+  if (!replies_.is_probing() || writer_.get_unsent_bytes() == 0 || is_closing_.is_set()) return;
+  evict_client();
+}
+
+bool Connection::try_save_state(wire::KeptThread& thread) {
+  Socket& socket = reader_.get_socket();
+  if (socket.get_descriptor() < 0 || is_closing_.is_set() || is_negotiating()) return true;
+  if (replies_.has_partial_header()) return false;
+  STREW_CHECK(requests_.get_task_count() == 0);
+  if (unsent_output_ == nullptr) socket.detach_stream(unsent_output_ = std::make_shared<BufferChain>());
+  if (is_awaiting_header_ || is_receiving_payload_ || writer_.get_unsent_bytes() > 0) return false;
+
+  wire::KeptNbdConnection& saved = *thread.add_nbd_connections();
+  if (export_.session == nullptr) {
+    saved = *get_kept_connection();
+  } else {
+    *saved.mutable_session() = export_.session->save_session();
+    saved.set_size_bytes(size_bytes_);
+    saved.set_has_structured_replies(export_.features.has_structured_replies);
+    saved.mutable_contexts()->Add(export_.features.contexts.begin(), export_.features.contexts.end());
+  }
+  saved.set_socket(frontend::keep_descriptor(thread, socket.get_descriptor()));
+  std::string& input = *saved.mutable_unread_input();
+  if (next_request_) input.assign(reinterpret_cast<const char*>(&*next_request_), sizeof(Request));
+  saved.set_discarded_bytes(discarded_bytes_);
+  input.append(to_string_view(next_payload_.span())).append(to_string_view(reader_.get_buffered()));
+  for (const Buffer& piece : *unsent_output_) saved.mutable_unsent_output()->append(to_string_view(piece.span()));
+  return true;
 }
 
 Task<> Connection::watch_session() {
@@ -162,15 +233,18 @@ void Connection::evict_client() {
 // closing a TCP socket that has unread input resets it, which may discard replies.
 Task<Result<>> Connection::receive_requests() {
   Session& session = *export_.session;
+  size_bytes_ = get_kept_connection() != nullptr ? get_kept_connection()->size_bytes() : session.get_size_bytes();
   while (true) {
     if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await receive_header());
     const auto request = consume_structure<Request>(reader_);
     if (request.magic != kRequestMagic) {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid request magic {:#x}", request.magic.value());
     }
+    next_request_ = request;
+    if (admission_.pause.is_active()) co_await admission_.pause.wait_until_ended();
     if (request.get_command() == Command::kDisconnect) co_return {};
 
-    const std::optional<RequestError> error = find_request_error(request, export_.features, session.get_size_bytes());
+    const std::optional<RequestError> error = find_request_error(request, export_.features, size_bytes_);
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
     if (!error) replies_.add_request(request);
     const bool has_payload = request.get_command() == Command::kWrite;
@@ -178,16 +252,18 @@ Task<Result<>> Connection::receive_requests() {
 
     if (error) {
       if (has_payload) CO_RETURN_IF_ERROR(co_await discard_input(request.size_bytes));
+      next_request_.reset();
       runtime_.count_event("nbd.invalid_request");
       if (!is_closing_.is_set()) send_error(request, *error);
       continue;
     }
-    Buffer payload;
     if (has_payload) {
       large_writes_.set_incoming_bytes(transfer_bytes);
-      const bool is_buffered = reader_.get_buffered().size() >= transfer_bytes;
-      CO_ASSIGN_OR_RETURN(payload,
-                          co_await (is_buffered ? reader_.read(transfer_bytes) : receive_payload(transfer_bytes)));
+      if (reader_.get_buffered().size() >= transfer_bytes) {
+        CO_ASSIGN_OR_RETURN(next_payload_, co_await reader_.read(transfer_bytes));
+      } else {
+        CO_RETURN_IF_ERROR(co_await receive_payload(transfer_bytes));
+      }
       large_writes_.set_incoming_bytes(0);
     }
     // A rate limit bounds the load already, and the requests that it delays must not hold permits.
@@ -196,6 +272,9 @@ Task<Result<>> Connection::receive_requests() {
       frontend::AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
       grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, transfer_bytes));
     }
+    if (admission_.pause.is_active()) co_await admission_.pause.wait_until_ended();
+    next_request_.reset();
+    Buffer payload = std::exchange(next_payload_, {});
     if (is_closing_.is_set() || session.get_end_event().is_set()) {
       release_request(request);
       continue;
@@ -216,7 +295,7 @@ Task<Result<>> Connection::receive_header() {
     is_awaiting_header_ = true;
     Result<> filled = co_await reader_.fill(sizeof(Request));
     is_awaiting_header_ = false;
-    if (!has_error(filled, ErrorCode::kTimeout)) co_return filled;
+    if (!has_error(filled, ErrorCode::kTimeout) || unsent_output_ != nullptr) co_return filled;
   }
 }
 
@@ -250,27 +329,34 @@ Task<> Connection::reserve_capacity(uint64_t size_bytes, bool is_write) {
   }
 }
 
-Task<Result<Buffer>> Connection::receive_payload(size_t size_bytes) {
+Task<Result<>> Connection::receive_payload(size_t size_bytes) {
+  is_receiving_payload_ = true;
+  const ScopeExit end_receive([&] { is_receiving_payload_ = false; });
   if (size_bytes <= frontend::RequestMemory::kSliceBytes) {
     const frontend::RequestMemory::Transfer transfer(memory_);
-    co_return co_await reader_.read(size_bytes);
+    CO_ASSIGN_OR_RETURN(next_payload_, co_await reader_.read(size_bytes));
+    co_return {};
   }
-  Buffer payload = Buffer::allocate_aligned(size_bytes);
+  const Buffer payload = Buffer::allocate_aligned(size_bytes);
   for (size_t offset = 0; offset < size_bytes; offset += frontend::RequestMemory::kSliceBytes) {
     const frontend::RequestMemory::Transfer transfer(memory_);
     const size_t slice_bytes = std::min(frontend::RequestMemory::kSliceBytes, size_bytes - offset);
     CO_RETURN_IF_ERROR(co_await reader_.read_into(payload.slice(offset, slice_bytes)));
+    next_payload_ = payload.slice(0, offset + slice_bytes);
   }
-  co_return payload;
+  co_return {};
 }
 
 Task<Result<>> Connection::discard_input(uint64_t size_bytes) {
-  while (size_bytes > 0) {
+  is_receiving_payload_ = true;
+  const ScopeExit end_receive([&] { is_receiving_payload_ = false; });
+  while (discarded_bytes_ < size_bytes) {
     CO_RETURN_IF_ERROR(co_await reader_.fill(1));
-    const size_t piece_bytes = std::min<uint64_t>(size_bytes, reader_.get_buffered().size());
+    const size_t piece_bytes = std::min<uint64_t>(size_bytes - discarded_bytes_, reader_.get_buffered().size());
     reader_.consume(piece_bytes);
-    size_bytes -= piece_bytes;
+    discarded_bytes_ += piece_bytes;
   }
+  discarded_bytes_ = 0;
   co_return {};
 }
 

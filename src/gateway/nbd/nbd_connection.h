@@ -3,6 +3,7 @@
 // Invariants:
 // - Requests start in the order of their arrival, and none starts once the connection is closing.
 // - NBD_CMD_DISC and a shutdown finish the started requests. Every other end drops them without a reply.
+// - In a reload, a request that has not started passes to the successor as unread input.
 // - Memory is bounded by the limits of NbdSettings, unsent replies included.
 #pragma once
 
@@ -12,7 +13,7 @@
 
 namespace strew::nbd {
 
-class Connection {
+class Connection final : private frontend::ReloadPause::Participant {
  public:
   // transport is the socket under a TLS socket.
   Connection(Runtime& runtime, Socket& socket, SessionProvider& sessions, frontend::RequestAdmission& admission,
@@ -25,17 +26,27 @@ class Connection {
  private:
   Task<> send_replies();
   Task<> receive_input();
+  Task<Result<Export>> reopen_export();
   Task<> watch_session();
   Task<> finish_requests();
   void drop_requests();
   void evict_client();
+
+  bool is_negotiating() const override { return export_.session == nullptr && !get_kept_connection(); }
+  size_t count_running_requests() const override { return requests_.get_task_count(); }
+  void close_if_client_stalls() override;
+  bool try_save_state(wire::KeptThread& thread) override;
+  // Null unless the connection was accepted before a reload.
+  const wire::KeptNbdConnection* get_kept_connection() const {
+    return negotiation_ && negotiation_->kept_connection ? &*negotiation_->kept_connection : nullptr;
+  }
 
   Task<Result<>> receive_requests();
   Task<Result<>> receive_header();
   Task<> release_buffer_when_idle();
   bool try_reserve_capacity(uint64_t size_bytes, bool is_write);
   Task<> reserve_capacity(uint64_t size_bytes, bool is_write);
-  Task<Result<Buffer>> receive_payload(size_t size_bytes);
+  Task<Result<>> receive_payload(size_t size_bytes);
   Task<Result<>> discard_input(uint64_t size_bytes);
   Task<> execute_request(Request request, Buffer payload, std::unique_ptr<frontend::AdmissionQueue::Grant> grant);
   void release_request(const Request& request);
@@ -57,7 +68,15 @@ class Connection {
   StreamWriter writer_;
   ReplyStream replies_;
   Export export_;
+  uint64_t size_bytes_ = 0;  // As the client was told.
   frontend::LargeWriteBatcher large_writes_;
+
+  // What has been consumed of the request that starts next.
+  std::optional<Request> next_request_;
+  Buffer next_payload_;
+  std::shared_ptr<BufferChain> unsent_output_;  // Set once the socket is detached for a reload.
+  uint64_t discarded_bytes_ = 0;                // Of the payload of an invalid request.
+  bool is_receiving_payload_ = false;
 
   TimePoint wait_time_;  // When the connection last had no buffered input.
   bool is_awaiting_header_ = false;

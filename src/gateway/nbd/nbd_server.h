@@ -24,6 +24,8 @@ struct NbdNegotiation {
   std::string unread_input;                        // From the header of that option on.
   std::vector<std::string> contexts;
   std::optional<DetachedTlsSession> tls_session;
+  // If set, the negotiation ended before a reload, and unread_input starts with a request.
+  std::optional<wire::KeptNbdConnection> kept_connection;
 };
 
 struct NbdSettings {

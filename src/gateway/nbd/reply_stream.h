@@ -19,6 +19,8 @@ class ReplyStream final : public CloseDetector {
   ReplyStream(Runtime& runtime, int descriptor, StreamReader& reader, StreamWriter& writer, const TaskScope* requests);
 
   bool is_tcp() const { return descriptor_ >= 0; }
+  // For a connection whose input is older than this object.
+  void require_probe() { confirmation_time_ = TimePoint::min(); }
   void enable_structured_replies() { magic_ = kStructuredReplyMagic; }
   // With structured replies, the next one must then be structured.
   bool has_partial_header() const { return sent_magic_bytes_ > 0; }
@@ -31,6 +33,7 @@ class ReplyStream final : public CloseDetector {
   // A request counts from its header until its reply.
   void add_request(const Request& request);
   void remove_request(const Request& request);
+  bool is_probing() const { return waiter_count_ > 0; }
   bool may_hide_close() const override;
   Task<Result<>> confirm_open() override;
   // Waits until the client's kernel has all bytes that the writer has sent.

@@ -5,6 +5,7 @@
 #include "protocol/journal_methods.h"
 #include "protocol/key_methods.h"
 #include "protocol/volume_methods.h"
+#include "volume/flush.h"
 #include "volume/index/volume_loader.h"
 
 namespace strew {
@@ -146,6 +147,17 @@ bool JournalOwner::admit_write_before_handoff(VolumeId id) {
     return false;
   admitted_writers_[id] = now;
   return true;
+}
+
+Task<Result<>> JournalOwner::flush_volumes() {
+  std::vector<std::shared_ptr<OwnedVolume>> flushed_volumes;  // They outlive this object if the journal is fenced.
+  std::vector<Task<Result<>>> flushes;
+  for (const auto& [id, owned] : volumes_) {
+    if (owned->get_volume().get_phase() != Volume::Phase::kServing) continue;
+    flushes.push_back(flush_memtable(flushed_volumes.emplace_back(owned)->get_volume(), kNoSequence));
+  }
+  for (const Result<>& result : co_await await_all(std::move(flushes))) CO_RETURN_IF_ERROR(result);
+  co_return {};
 }
 
 void JournalOwner::release_all() {

@@ -65,6 +65,9 @@ class JournalOwner {
   // As of the latest heartbeat.
   // Starts to release every volume. is_empty tells when that is done.
   void release_all();
+  bool has_pending_handoffs() const { return !handoffs_.empty(); }
+  // Flushes what the memtables have now, so that a release has less to do.
+  Task<Result<>> flush_volumes();
   bool is_empty() const { return volumes_.empty(); }
 
  private:

@@ -68,6 +68,48 @@ void ClientRegistry::add_connection(const Key& key) {
   if (needs_report) schedule_report(key);
 }
 
+void ClientRegistry::add_kept_connection(const Key& key) {
+  add_connection(key);
+  Client& client = clients_.at(key);
+  if (client.interrupted_count > client.timeout_count) --client.interrupted_count;
+}
+
+wire::KeptClients ClientRegistry::save_clients() {
+  tasks_.cancel_all();
+  wire::KeptClients kept;
+  kept.set_start_id(start_id_);
+  kept.set_last_sequence(last_sequence_);
+  std::set<Key> keys = changed_keys_;
+  keys.insert(keys_in_flight_.begin(), keys_in_flight_.end());
+  keys.insert(closed_process_keys_.begin(), closed_process_keys_.end());
+  for (const auto& [key, client] : clients_) keys.insert(key);
+  for (const Key& key : keys) {
+    const Client client = clients_.contains(key) ? clients_.at(key) : Client();
+    wire::KeptClients::Client& entry = *kept.add_clients();
+    entry.set_volume(key.volume);
+    entry.set_fence_count(key.fence_count);
+    entry.set_identity(key.identity);
+    entry.set_uses_volume_name(key.uses_volume_name);
+    entry.set_interrupted_count(client.interrupted_count + client.connection_count);
+    entry.set_timeout_count(client.timeout_count);
+    entry.set_is_closed_process(closed_process_keys_.contains(key));
+    entry.set_is_unreported(is_unreported(key));
+  }
+  return kept;
+}
+
+void ClientRegistry::restore_clients(const wire::KeptClients& kept) {
+  STREW_CHECK(last_sequence_ == 0 && clients_.empty());
+  start_id_ = kept.start_id();
+  last_sequence_ = kept.last_sequence();
+  for (const wire::KeptClients::Client& entry : kept.clients()) {
+    const Key key{entry.volume(), entry.fence_count(), entry.identity(), entry.uses_volume_name()};
+    if (entry.interrupted_count() > 0) clients_[key] = {0, entry.interrupted_count(), entry.timeout_count()};
+    if (entry.is_closed_process()) closed_process_keys_.insert(key);
+    if (entry.is_unreported()) schedule_report(key);
+  }
+}
+
 Task<bool> ClientRegistry::wait_until_reported(Key key, TimePoint last_contact_time) {
   const TimePoint max_deadline = runtime_.now() + kBusyLeaderTimeout;
   while (is_unreported(key)) {
@@ -139,13 +181,13 @@ wire::ReportClientsRequest ClientRegistry::make_report(const std::set<Key>& keys
 
 // A report is repeated unchanged until it succeeds, so that a leader which has applied it stages nothing again.
 Task<> ClientRegistry::send_reports() {
-  for (uint64_t sequence = 1;; ++sequence) {
+  while (true) {
     while (changed_keys_.empty()) co_await key_changed_.wait();
     while (!changed_keys_.empty() && keys_in_flight_.size() < kMaxClientsPerReport) {
       keys_in_flight_.insert(changed_keys_.extract(changed_keys_.begin()));
     }
     wire::ReportClientsRequest request = make_report(keys_in_flight_);
-    request.set_sequence(sequence);
+    request.set_sequence(++last_sequence_);
     for (;; co_await sleep_for(kReportRetryDelay)) {
       const Result<wire::Empty> reply = co_await controller_.call(kReportClients, request, kReportTimeout);
       if (reply) break;

@@ -23,6 +23,8 @@ class ClientRegistry {
   ClientRegistry(Runtime& runtime, ControllerClient& controller, const GatewaySettings& settings);
 
   void add_connection(const Key& key);
+  // For a connection that was open at save_clients, in the program before a reload.
+  void add_kept_connection(const Key& key);
   // Returns whether the controller has the client's record. It waits for as long as a change of leader takes, counted
   // from the first report that has not been answered, or from last_contact_time if that is earlier. It waits
   // longer for a leader that is only overloaded.
@@ -31,6 +33,10 @@ class ClientRegistry {
   void remove_interrupted_connection(const Key& key, bool is_unreachable);
   // Returns when the controller has the clients that an earlier release has left in the state directory.
   Task<> report_stored_clients();
+  // Ends the reports.
+  wire::KeptClients save_clients();
+  // Precedes any other call.
+  void restore_clients(const wire::KeptClients& kept);
   bool has_unreported_changes() const { return !changed_keys_.empty() || !keys_in_flight_.empty(); }
 
  private:
@@ -52,6 +58,7 @@ class ClientRegistry {
   ControllerClient& controller_;
   const GatewaySettings& settings_;
   uint64_t start_id_;
+  uint64_t last_sequence_ = 0;
   std::map<Key, Client> clients_;
   std::set<Key> closed_process_keys_;  // Processes that have closed their last connection, and may still run.
   std::set<Key> changed_keys_;

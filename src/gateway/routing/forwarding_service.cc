@@ -1,5 +1,6 @@
 #include "gateway/routing/forwarding_service.h"
 
+#include "base/scope_exit.h"
 #include "gateway/ownership/volume_moves.h"
 #include "protocol/conversions.h"
 #include "protocol/gateway_methods.h"
@@ -132,6 +133,7 @@ Task<Result<ForwardReply>> serve_client_flag_read(JournalOwner* owner, ClientFla
 Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& router,
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
+  const ScopeExit end_write([&router, token = body.token()] { router.get_expected_writes().remove_token(token); });
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
   std::optional<SessionCredential> credential;
   if (body.has_credential_id()) credential = {body.credential_id(), body.revocation_count()};
@@ -175,6 +177,7 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
     reply.body.set_token(owned->issue_token(body.session(), credential, body.offset(), body.size_bytes()));
     reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
     reply.body.set_may_be_replaced(!volume.get_context().journal.get_lanes().has_recent_lease());
+    router.get_expected_writes().add_token(reply.body.token(), now);
     reply.body.set_clock_ns(now.time_since_epoch().count());
     co_return reply;
   }

@@ -9,6 +9,10 @@ class LimitedSession final : public Session {
       : session_(std::move(session)), routed_(routed) {}
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  wire::KeptSession save_session() const override { return session_->save_session(); }
+  Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession saved) override {
+    return session_->attach_kept_client(socket, std::move(saved));
+  }
   void set_close_detector(CloseDetector& detector) override { session_->set_close_detector(detector); }
   void record_disconnect_request() override { session_->record_disconnect_request(); }
   void remove_write_timeout() override { session_->remove_write_timeout(); }

@@ -49,6 +49,7 @@ RoutedSession::RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route,
       runtime_(router.get_services().runtime),
       route_(std::move(route)),
       volume_name_(record.name()),
+      export_name_(record.export_name()),
       size_bytes_(record.size_bytes()),
       rollback_count_(record.rollback_count()),
       id_(runtime_.generate_random()),
@@ -83,6 +84,27 @@ Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
   const Result<> recorded = co_await record_client();
   has_disconnect_request_ |= !recorded;  // A refused client has not used the volume.
   co_return recorded;
+}
+
+wire::KeptSession RoutedSession::save_session() const {
+  wire::KeptSession saved;
+  saved.set_export_name(export_name_);
+  saved.set_uses_volume_name(client_key_.uses_volume_name);
+  saved.set_rollback_count(rollback_count_);
+  return saved;
+}
+
+Task<Result<>> RoutedSession::attach_kept_client(const Socket& socket, wire::KeptSession saved) {
+  if (saved.rollback_count() != rollback_count_) {
+    co_return make_error(ErrorCode::kSessionEnded, "volume {} was rolled back", volume_name_);
+  }
+  client_key_.uses_volume_name = saved.uses_volume_name();
+  client_key_.identity = socket.get_peer_identity();
+  router_.get_clients().add_kept_connection(client_key_);
+  client_ = &socket;
+  // The client's input is older than this session, and a close may be hidden behind it.
+  checked_foreign_token_.reset();
+  co_return co_await record_client();
 }
 
 Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline) {

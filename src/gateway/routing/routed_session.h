@@ -27,6 +27,8 @@ class RoutedSession final : public Session {
   Task<Result<>> open_at_owner(TimePoint deadline);
 
   Task<Result<>> attach_client(const Socket& socket) override;
+  wire::KeptSession save_session() const override;
+  Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession saved) override;
   void set_close_detector(CloseDetector& detector) override { close_detector_ = &detector; }
   void record_disconnect_request() override { has_disconnect_request_ = true; }
   void remove_write_timeout() override { has_write_timeout_ = false; }
@@ -108,6 +110,7 @@ class RoutedSession final : public Session {
   Runtime& runtime_;
   std::shared_ptr<Route> route_;
   std::string volume_name_;
+  std::string export_name_;
   uint64_t size_bytes_;
   uint32_t rollback_count_;
   uint64_t id_;

@@ -35,6 +35,13 @@ class SnapshotExports::SnapshotSession final : public Session {
   uint64_t get_size_bytes() const override { return listing_.snapshots(own_index_).size_bytes(); }
   Event& get_end_event() override { return ended_; }
   bool is_read_only() const override { return true; }
+  wire::KeptSession save_session() const override {
+    const auto& snapshot = listing_.snapshots(own_index_);
+    wire::KeptSession saved;
+    saved.set_export_name(listing_.volume().export_name() + kSnapshotSeparator +
+                          add_snapshot_suffix(snapshot.name(), snapshot.id()));
+    return saved;
+  }
   void set_credential(uint64_t credential_id, uint64_t /*revocation_count*/) override {
     credential_ = {listing_.volume().id(), credential_id};
     if (!credential_->is_valid_for(listing_.volume())) ended_.set();

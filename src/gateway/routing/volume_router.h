@@ -7,6 +7,7 @@
 #include "gateway/ownership/client_flags.h"
 #include "gateway/ownership/journal_owner.h"
 #include "gateway/routing/client_registry.h"
+#include "gateway/routing/expected_writes.h"
 #include "gateway/routing/snapshot_exports.h"
 #include "gateway/routing/volume_locator.h"
 #include "gateway/session.h"
@@ -92,6 +93,7 @@ class VolumeRouter final : public SessionProvider {
   // Set when the gateway stops. The requests in progress then no longer wait for their I/O limits.
   Event& get_stop_event() { return is_stopping_; }
   ClientRegistry& get_clients() { return clients_; }
+  ExpectedWrites& get_expected_writes() { return expected_writes_; }
   ClientFlags& get_client_flags() { return client_flags_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }
@@ -113,6 +115,7 @@ class VolumeRouter final : public SessionProvider {
   IoMeter& meter_;
   ClientRegistry clients_;
   ClientFlags client_flags_{services_.runtime, std::bind_front(&VolumeRouter::locate_volume, this)};
+  ExpectedWrites expected_writes_;
   VolumeLocator locator_;
   SnapshotExports snapshots_{services_, settings_, owner_};
   std::map<VolumeId, std::shared_ptr<Route>> routes_;

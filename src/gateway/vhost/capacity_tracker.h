@@ -26,6 +26,11 @@ class CapacityTracker {
   // For a guest that ran in another QEMU, and may not have seen a resize that this QEMU read at its start.
   void require_interrupt() { needs_interrupt_ = true; }
 
+  // For a reload.
+  uint64_t get_announced_bytes() const { return announced_bytes_; }
+  void set_announced_bytes(uint64_t size_bytes) { announced_bytes_ = size_bytes; }
+  bool needs_interrupt() const { return needs_interrupt_; }
+
  private:
   Task<> follow_size();
   Task<bool> update_size(bool may_call_controller);

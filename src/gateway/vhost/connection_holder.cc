@@ -16,8 +16,7 @@ namespace strew::vhost {
 struct ConnectionHolder::SharedState {
   SavedConnection connection;
   sockaddr_un address{};
-  int lifetime_pipe = -1;
-  std::atomic<bool> is_released = false;
+  int lifetime_socket = -1;
   std::atomic<bool> is_in_message = false;
   std::atomic<bool> is_device_stopping = false;
 };
@@ -116,10 +115,12 @@ class HolderProcess {
 
   // Returns when the connection has been passed on or may close.
   void hold_connection() {
-    std::array<pollfd, 2> entries{{{.fd = state_.lifetime_pipe}, {.fd = control_, .events = POLLRDHUP}}};
+    std::array<pollfd, 2> entries{
+        {{.fd = state_.lifetime_socket, .events = POLLIN}, {.fd = control_, .events = POLLRDHUP}}};
     while (::poll(entries.data(), entries.size(), -1) <= 0) {
     }
-    if (entries[1].revents != 0 || state_.is_released) return;
+    char release_byte = 0;
+    if (entries[1].revents != 0 || ::recv(state_.lifetime_socket, &release_byte, 1, MSG_DONTWAIT) == 1) return;
     if (state_.is_device_stopping) begin_device_stop();
     if (state_.is_in_message) {
       if (!is_stopping_) return;
@@ -231,14 +232,14 @@ class HolderProcess {
 Result<std::unique_ptr<ConnectionHolder>> ConnectionHolder::start_process(const SavedConnection& connection,
                                                                           const std::string& socket_path) {
   const FileDescriptor state_file(::memfd_create("vhost-connection", MFD_CLOEXEC));
-  std::array<int, 2> pipe_ends{-1, -1};
+  std::array<int, 2> socket_ends{-1, -1};
   const bool has_files = state_file.is_open() && ::ftruncate(state_file.get(), sizeof(SharedState)) == 0 &&
-                         ::pipe2(pipe_ends.data(), O_CLOEXEC) == 0;
-  const FileDescriptor read_end(pipe_ends[0]);
-  FileDescriptor write_end(pipe_ends[1]);
+                         ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, socket_ends.data()) == 0;
+  const FileDescriptor read_end(socket_ends[0]);
+  FileDescriptor write_end(socket_ends[1]);
   SharedState* const state = has_files ? map_state(state_file.get()) : nullptr;
   if (state == nullptr) return make_system_error(ErrorCode::kIo, "share", "the connection's state");
-  new (state) SharedState{.connection = connection, .address = {AF_UNIX}, .lifetime_pipe = read_end.get()};
+  new (state) SharedState{.connection = connection, .address = {AF_UNIX}, .lifetime_socket = read_end.get()};
   socket_path.copy(state->address.sun_path, sizeof(state->address.sun_path) - 1);
   std::unique_ptr<ConnectionHolder> holder(new ConnectionHolder(state, std::move(write_end)));
   std::vector<int> descriptors = list_descriptors(connection);
@@ -250,7 +251,13 @@ Result<std::unique_ptr<ConnectionHolder>> ConnectionHolder::start_process(const 
 
 ConnectionHolder::~ConnectionHolder() { ::munmap(state_, sizeof(SharedState)); }
 
-void ConnectionHolder::release_connection() { state_->is_released = true; }
+void ConnectionHolder::release_connection() { release_process(lifetime_socket_); }
+
+bool ConnectionHolder::is_device_stopping() const { return state_->is_device_stopping; }
+
+void ConnectionHolder::release_process(const FileDescriptor& lifetime_socket) {
+  ::send(lifetime_socket.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
 
 void ConnectionHolder::begin_message() { state_->is_in_message = true; }
 

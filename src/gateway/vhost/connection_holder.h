@@ -64,13 +64,18 @@ class ConnectionHolder {
   void finish_message();
   // Requires that connection has no new descriptor.
   void update_connection(const SavedConnection& connection);
+  // After a reload, the process does nothing for as long as a duplicate of this descriptor is open.
+  int get_lifetime_socket() const { return lifetime_socket_.get(); }
+  bool is_device_stopping() const;
+  // As release_connection. The program before a reload may have started the process.
+  static void release_process(const FileDescriptor& lifetime_socket);
 
  private:
-  ConnectionHolder(SharedState* state, FileDescriptor lifetime_pipe)
-      : state_(state), lifetime_pipe_(std::move(lifetime_pipe)) {}
+  ConnectionHolder(SharedState* state, FileDescriptor lifetime_socket)
+      : state_(state), lifetime_socket_(std::move(lifetime_socket)) {}
 
   SharedState* state_;
-  FileDescriptor lifetime_pipe_;  // The process waits for its close.
+  FileDescriptor lifetime_socket_;  // The process waits for its close. A byte releases it.
 };
 
 // The main function of the process. Returns its exit status.

@@ -40,6 +40,7 @@ Task<> RequestDispatcher::dispatch_requests() {
   while (true) {
     device_.has_work.reset();
     for (auto& [index, queue] : device_.queues) {
+      if (admission_.pause.is_active()) co_await admission_.pause.wait_until_ended();
       const bool is_repeat = queue.ring && queue.ring->has_interrupted();
       const std::optional<uint16_t> head = take_request(queue);
       if (!head) continue;

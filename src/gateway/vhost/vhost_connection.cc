@@ -7,7 +7,7 @@
 #include "gateway/vhost/capacity_tracker.h"
 #include "gateway/vhost/connection_holder.h"
 #include "gateway/vhost/event_file.h"
-#include "gateway/vhost/request_dispatcher.h"
+#include "gateway/vhost/kept_device.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_protocol.h"
 #include "protocol/volume_name.h"
@@ -39,15 +39,19 @@ Result<> check_features(uint64_t features, uint64_t offered_features) {
   return make_error(ErrorCode::kInvalidArgument, "the features {:#x} were not offered", features & ~offered_features);
 }
 
-class DeviceConnection {
+class DeviceConnection final : private frontend::ReloadPause::Participant {
  public:
   DeviceConnection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket)
       : services_(std::move(services)), export_name_(std::move(export_name)), socket_(std::move(socket)) {
     device_.volume_name = strip_export_suffix(export_name_);
     device_.serial_number = get_serial_number(export_name_);
+    pause_.add_connection(*this);
   }
 
-  Task<Error> run() {
+  Task<Error> run(const std::optional<wire::KeptVhostConnection>& kept) {
+    if (kept) {
+      if (const Result<> restored = restore_state(*kept); !restored) co_return restored.error();
+    }
     tasks_.spawn(close_after(process_messages()));
     co_await is_closing_.wait();
     if (!is_logging()) release_holder();
@@ -63,15 +67,18 @@ class DeviceConnection {
 
   Task<Result<>> process_messages() {
     if (!control_->is_open()) co_return make_error(ErrorCode::kBusy, "the process has no file descriptor left");
-    for (bool is_first = true;; is_first = false) {
+    while (true) {
       co_await wait_until_readable(control_);
+      // A holder's messages go on, because only a complete handover can be saved.
+      if (client_control_ == nullptr) co_await pause_.wait_until_ended();
+      const bool is_first = !std::exchange(has_received_message_, true);
+      is_in_message_ = true;
       if (holder_) holder_->begin_message();
       CO_ASSIGN_OR_RETURN(ControlMessage message, co_await receive_message(control_));
       const MessageType type = message.header.type;
       if (type == MessageType::kBeginHandover) CO_RETURN_IF_ERROR(begin_handover(message, is_first));
       // A client that only probes the socket opens no session.
-      if (is_first) tasks_.spawn(close_after(run_sessions()));
-      if (is_first) tasks_.spawn(hold_idle_device());
+      if (is_first) start_sessions();
       last_message_time_ = kNoDeadline;
       const bool is_stop = !is_stopped() && is_stop_message(type, message.get_payload<RingValue>());
       const bool has_descriptors = !message.descriptors.empty();
@@ -82,6 +89,7 @@ class DeviceConnection {
       if ((message.header.flags & kNeedsReplyFlag) != 0) CO_RETURN_IF_ERROR(send_reply(message, uint64_t{0}));
       if (!is_stop || is_stopped()) update_holder(type, has_descriptors || is_stop);
       if (holder_) holder_->finish_message();
+      is_in_message_ = false;
       last_message_time_ = runtime_.now();
       device_.has_work.set();
       if (holder_ && holder_.get() != previous_holder) co_await sleep_for(kHolderStartInterval);
@@ -109,7 +117,7 @@ class DeviceConnection {
       case MessageType::kGetConfig:
         co_return co_await send_config(message);
       case MessageType::kSetBackendChannel:
-        backend_channel_ = take_descriptor(message);
+        client_.backend_channel = take_descriptor(message);
         co_return {};
       case MessageType::kSetMemoryTable:
         co_return set_memory_table(message);
@@ -144,10 +152,10 @@ class DeviceConnection {
   Result<> set_features(uint64_t features) {
     RETURN_IF_ERROR(check_features(features, kFeatures));
     const bool requires_log = (features & kLogFeature) != 0;
-    device_.is_suspended = requires_log && (device_.is_suspended || (is_stopped() && !log_file_.is_open()));
+    device_.is_suspended = requires_log && (device_.is_suspended || (is_stopped() && !client_.log_file.is_open()));
     if (std::exchange(device_.requires_log, requires_log) && !requires_log) device_.memory.remove_log();
     device_.requires_enabling = (features & kProtocolFeature) != 0;
-    features_ = features;
+    client_.features = features;
     for (auto& [index, queue] : device_.queues) {
       if (!queue.ring) continue;
       if (!requires_log) queue.ring->set_log_state(LogState::kComplete);
@@ -171,7 +179,7 @@ class DeviceConnection {
     space.data = {};
     std::memcpy(space.data.data(), &config, sizeof(config));
     std::shift_left(space.data.begin(), space.data.end(), space.offset);
-    is_new_client_ |= !has_started_;
+    client_.is_new_client |= !client_.has_started;
     if (capacity_tracker_.is_config_temporary()) send_config_change();
     co_return send_reply(message, space, offsetof(ConfigSpace, data) + space.size_bytes);
   }
@@ -189,8 +197,8 @@ class DeviceConnection {
       RETURN_IF_ERROR(memory.add_region(table.regions[index], message.descriptors[index].get()));
     }
     device_.memory = std::move(memory);
-    memory_table_ = table;
-    region_files_ = std::move(message.descriptors);
+    client_.memory_table = table;
+    client_.region_files = std::move(message.descriptors);
     return {};
   }
 
@@ -200,9 +208,9 @@ class DeviceConnection {
     if (!device_.requires_log && !is_stopped()) RETURN_IF_ERROR(prepare_for_migration());
     RETURN_IF_ERROR(device_.memory.set_log(message.descriptors.front().get(), log.file_offset, log.size_bytes));
     // This order of messages is that of a reconnect. At the close, QEMU has discarded the marks that it had not read.
-    if (device_.requires_log && !log_file_.is_open()) device_.memory.mark_all_dirty();
-    log_ = log;
-    log_file_ = take_descriptor(message);
+    if (device_.requires_log && !client_.log_file.is_open()) device_.memory.mark_all_dirty();
+    client_.log = log;
+    client_.log_file = take_descriptor(message);
     return send_reply(message, uint64_t{0});
   }
 
@@ -220,7 +228,7 @@ class DeviceConnection {
     }
     if (!needs_stop) device_.is_suspended = true;
     // Only a reconnect starts the queues of a paused guest.
-    if (!needs_stop || has_guest_run || is_new_client_ || has_stopped_queue_) return {};
+    if (!needs_stop || has_guest_run || client_.is_new_client || client_.has_stopped_queue) return {};
     return make_error(ErrorCode::kClosed, "a migration begins, and the guest may have been paused since its reconnect");
   }
 
@@ -262,23 +270,27 @@ class DeviceConnection {
       queue.initial_available_index = queue.ring->load_available_index();
       queue.initial_used_event = queue.ring->load_used_event();
       if (!device_.requires_log) queue.ring->set_log_state(LogState::kComplete);
-      if (is_new_client_ && queue.ring->has_served_requests()) capacity_tracker_.require_interrupt();
+      if (client_.is_new_client && queue.ring->has_served_requests()) capacity_tracker_.require_interrupt();
       if (queue.ring->has_pending()) {
         runtime_.get_logger().info("vhost_requests_recovered export={:?} queue={}", export_name_, index);
       }
     }
-    has_started_ = true;
+    client_.has_started = true;
     queue.kick_event = kick_event;
     queue.is_stopping = false;
     queue.send_interrupt();
-    kick_readers_.erase(index);
-    kick_readers_.try_emplace(index, runtime_).first->second.spawn(close_after(receive_kicks(queue, kick_event)));
+    start_kick_reader(index, queue);
     return {};
+  }
+
+  void start_kick_reader(uint32_t index, const DeviceQueue& queue) {
+    kick_readers_.erase(index);
+    kick_readers_.try_emplace(index, runtime_).first->second.spawn(close_after(receive_kicks(queue, queue.kick_event)));
   }
 
   // A guest that has arrived without some of the pages that it read would write their old content to its disk.
   Result<> check_guest_memory(Virtqueue& ring) const {
-    if (is_new_client_ && ring.get_log_state() == LogState::kUnread) ring.set_log_state(LogState::kLost);
+    if (client_.is_new_client && ring.get_log_state() == LogState::kUnread) ring.set_log_state(LogState::kLost);
     if (ring.get_log_state() != LogState::kLost) return {};
     return make_error(ErrorCode::kDataLoss,
                       "the guest's memory may be corrupt, because its live migration completed while its disk was "
@@ -316,8 +328,8 @@ class DeviceConnection {
     queue->ring->set_log_state(LogState::kComplete);
     queue->ring.reset();
     queue->kick_event.reset();
-    is_new_client_ = false;
-    has_stopped_queue_ = true;
+    client_.is_new_client = false;
+    client_.has_stopped_queue = true;
     kick_readers_.erase(index);
     // QEMU frees the log of a stopped device.
     if (is_stopped()) device_.memory.remove_log();
@@ -325,12 +337,19 @@ class DeviceConnection {
     co_return send_reply(message, base);
   }
 
+  void start_sessions() {
+    tasks_.spawn(close_after(run_sessions()));
+    tasks_.spawn(hold_idle_device());
+  }
+
   Task<Result<>> run_sessions() {
     while (true) {
       Result<std::unique_ptr<Session>> session = co_await services_.sessions.open_session(export_name_);
       if (has_error(session, ErrorCode::kNotFound)) co_return std::unexpected(session.error());
       if (session) {
-        CO_RETURN_IF_ERROR(co_await (*session)->attach_client(*socket_));
+        CO_RETURN_IF_ERROR(co_await (kept_session_ ? (*session)->attach_kept_client(*socket_, *kept_session_)
+                                                   : (*session)->attach_client(*socket_)));
+        kept_session_.reset();
         runtime_.count_event("vhost.session_opened");
         co_await serve_session(**session);
         session->reset();
@@ -348,7 +367,9 @@ class DeviceConnection {
     session.remove_write_timeout();
     const auto dispatcher = std::make_unique<RequestDispatcher>(runtime_, device_, session, services_.admission);
     has_volume_size_.set();
+    session_ = &session;
     co_await session.get_end_event().wait();
+    session_ = nullptr;
   }
 
   bool is_control_idle() const { return last_message_time_ < runtime_.now() - kMaxExchangeGap; }
@@ -356,8 +377,10 @@ class DeviceConnection {
   bool is_logging() const { return device_.requires_log && device_.memory.has_log() && !is_stopped(); }
 
   // QEMU answers with GET_CONFIG, which must not fall into an exchange.
-  bool may_announce_size() const { return !is_stopped() && is_control_idle() && backend_channel_.is_open(); }
-  void send_config_change() const { (void)send_message(backend_channel_.get(), kConfigChangeMessage, 0, {}); }
+  bool may_announce_size() const {
+    return !is_stopped() && is_control_idle() && client_.backend_channel.is_open() && !pause_.is_active();
+  }
+  void send_config_change() const { (void)send_message(client_.backend_channel.get(), kConfigChangeMessage, 0, {}); }
 
   // The messages up to kFinishHandover come from a holder, and the client is the peer of the passed socket.
   Result<> begin_handover(ControlMessage& message, bool is_first) {
@@ -367,7 +390,7 @@ class DeviceConnection {
     socket_ = static_cast<LinuxRuntime&>(runtime_).adopt_socket(take_descriptor(message));
     client_control_ = duplicate_socket();
     const auto handover = message.get_payload<HandoverState>();
-    is_new_client_ = handover.is_new_client != 0;
+    client_.is_new_client = handover.is_new_client != 0;
     device_.is_suspended = handover.is_suspended != 0;
     return {};
   }
@@ -416,7 +439,8 @@ class DeviceConnection {
   Task<> hold_idle_device() {
     while (true) {
       co_await sleep_for(kHolderCheckInterval);
-      const bool is_configured = features_ != 0;
+      co_await pause_.wait_until_ended();
+      const bool is_configured = client_.features != 0;
       if (holder_ == nullptr && client_control_ == nullptr && (!is_stopped() || !is_configured) && is_control_idle()) {
         start_holder();
       }
@@ -440,14 +464,14 @@ class DeviceConnection {
   }
 
   SavedConnection save_connection() const {
-    SavedConnection saved{control_->get(), backend_channel_.get(), features_, is_new_client_};
+    SavedConnection saved{control_->get(), client_.backend_channel.get(), client_.features, client_.is_new_client};
     saved.is_held_only_for_stop = !is_stopped() && !is_logging();
     if (!is_logging()) return saved;
     saved.is_suspended = device_.is_suspended;
-    saved.memory_table = memory_table_;
-    std::ranges::transform(region_files_, saved.region_files.begin(), &FileDescriptor::get);
-    saved.log = log_;
-    saved.log_file = log_file_.get();
+    saved.memory_table = client_.memory_table;
+    std::ranges::transform(client_.region_files, saved.region_files.begin(), &FileDescriptor::get);
+    saved.log = client_.log;
+    saved.log_file = client_.log_file.get();
     for (const auto& [index, queue] : device_.queues) {
       if (!queue.ring) continue;
       saved.queues[saved.queue_count++] = {index,
@@ -462,6 +486,61 @@ class DeviceConnection {
     return saved;
   }
 
+  bool is_negotiating() const override { return is_in_message_ || client_control_ != nullptr; }
+
+  // Without a session, the pending requests wait for the next one, which may be the successor's.
+  size_t count_running_requests() const override {
+    size_t request_count = 0;
+    for (const auto& [index, queue] : device_.queues) {
+      if (queue.ring && session_ != nullptr) request_count += queue.ring->count_running() + (queue.is_stopping ? 1 : 0);
+    }
+    return request_count;
+  }
+
+  bool try_save_state(wire::KeptThread& thread) override {
+    if (is_negotiating() || count_running_requests() > 0) return false;
+    if (is_closing_.is_set()) return true;
+    wire::KeptVhostConnection& kept = *thread.add_vhost_connections();
+    kept.set_socket(frontend::keep_descriptor(thread, control_->get()));
+    kept.set_export_name(export_name_);
+    if (session_ != nullptr) kept_session_ = session_->save_session();
+    if (kept_session_) *kept.mutable_session() = *kept_session_;
+    save_device(client_, device_, thread, kept);
+    kept.set_has_received_message(has_received_message_);
+    kept.set_announced_bytes(capacity_tracker_.get_announced_bytes());
+    kept.set_needs_capacity_interrupt(capacity_tracker_.needs_interrupt());
+    if (holder_) kept.set_holder_socket(frontend::keep_descriptor(thread, holder_->get_lifetime_socket()));
+    kept.set_is_device_stopping(holder_ && holder_->is_device_stopping());
+    return true;
+  }
+
+  Result<> restore_state(const wire::KeptVhostConnection& kept) {
+    const FileDescriptor previous_holder = take_kept_descriptor(kept.holder_socket());
+    RETURN_IF_ERROR(restore_device(kept, runtime_, client_, device_));
+    runtime_.count_event("vhost.connection_kept");
+    if (kept.has_session()) kept_session_ = kept.session();
+    if (kept.capacity_bytes() != 0) has_volume_size_.set();
+    capacity_tracker_.set_announced_bytes(kept.announced_bytes());
+    if (kept.needs_capacity_interrupt()) capacity_tracker_.require_interrupt();
+    for (const auto& [index, queue] : device_.queues) {
+      if (!queue.ring) continue;
+      // The predecessor may have consumed a kick, or not sent its last interrupt.
+      resume_after_new_request(queue);
+      queue.send_interrupt();
+      start_kick_reader(index, queue);
+    }
+    last_message_time_ = runtime_.now();
+    has_received_message_ = kept.has_received_message();
+    if (has_received_message_) start_sessions();
+    if (!previous_holder.is_open()) return {};
+    start_holder();
+    ConnectionHolder::release_process(previous_holder);
+    if (holder_ == nullptr || !kept.is_device_stopping()) return {};
+    holder_->record_device_stop();
+    holder_->finish_message();
+    return {};
+  }
+
   // Socket cannot receive file descriptors, and an operation on the ring must own the one that it uses.
   std::shared_ptr<FileDescriptor> duplicate_socket() const {
     return std::make_shared<FileDescriptor>(::fcntl(socket_->get_descriptor(), F_DUPFD_CLOEXEC, 0));
@@ -469,24 +548,19 @@ class DeviceConnection {
 
   GatewayServices services_;
   Runtime& runtime_ = services_.runtime;
+  frontend::ReloadPause& pause_ = services_.admission.pause;
   std::string export_name_;
   std::unique_ptr<ConnectionHolder> holder_;  // It is destroyed after all that writes to the guest's memory.
   bool has_logged_holder_error_ = false;
   std::unique_ptr<Socket> socket_;
   std::shared_ptr<FileDescriptor> control_ = duplicate_socket();
   std::shared_ptr<FileDescriptor> client_control_;  // During a handover.
-  FileDescriptor backend_channel_;
-  uint64_t features_ = 0;
-  MemoryTable memory_table_;
-  std::vector<FileDescriptor> region_files_;
-  LogDescription log_;
-  FileDescriptor log_file_;  // The latest. It stays open when the log ends.
+  ClientConfiguration client_;
   DeviceState device_;
-  bool has_started_ = false;
-  bool has_stopped_queue_ = false;
-  // QEMU has created the device on this connection, and has not stopped it yet. Only then does it read the
-  // configuration before it starts a queue.
-  bool is_new_client_ = false;
+  Session* session_ = nullptr;                     // While it has a dispatcher.
+  std::optional<wire::KeptSession> kept_session_;  // From before a reload, until the client is attached again.
+  bool has_received_message_ = false;
+  bool is_in_message_ = false;
   Event has_volume_size_;
   TimePoint last_message_time_;  // kNoDeadline while one is being handled.
   Error close_cause_{ErrorCode::kClosed};
@@ -500,9 +574,10 @@ class DeviceConnection {
 
 }  // namespace
 
-Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket) {
+Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket,
+                        std::optional<wire::KeptVhostConnection> kept) {
   DeviceConnection connection(services, export_name, std::move(socket));
-  const Error cause = co_await connection.run();
+  const Error cause = co_await connection.run(kept);
   services.runtime.get_logger().log(cause.code == ErrorCode::kClosed ? spdlog::level::info : spdlog::level::warn,
                                     "vhost_connection_closed export={:?} cause={:?}", export_name, cause.message);
 }

@@ -27,7 +27,8 @@ struct GatewayServices {
   std::function<Task<std::optional<uint64_t>>(std::string export_name, bool may_call_controller)> find_volume_size;
 };
 
-// Its cancellation leaves the pending requests to the next connection.
-Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket);
+// Its cancellation leaves the pending requests to the next connection. kept is the state from before a reload.
+Task<> serve_connection(GatewayServices services, std::string export_name, std::unique_ptr<Socket> socket,
+                        std::optional<wire::KeptVhostConnection> kept = {});
 
 }  // namespace strew::vhost

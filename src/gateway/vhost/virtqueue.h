@@ -104,7 +104,8 @@ class Virtqueue {
 
   bool has_pending() const { return !pending_.empty(); }
   bool has_interrupted() const { return !interrupted_.empty(); }
-  bool has_running() const { return pending_.size() > interrupted_.size(); }
+  size_t count_running() const { return pending_.size() - interrupted_.size(); }
+  bool has_running() const { return count_running() > 0; }
   uint16_t get_used_index() const { return used_index_; }
   uint16_t load_available_index() const { return load_available_word(1); }
   // The available ring's used_event field. Linux updates it after each completion, even without VIRTIO_F_EVENT_IDX.

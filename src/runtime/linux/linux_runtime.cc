@@ -149,7 +149,7 @@ void LinuxRuntime::fill_secure_random(MutableBytes destination) {
 }
 
 Result<std::unique_ptr<Listener>> LinuxRuntime::listen(const std::string& address) {
-  return open_listener(*ring_, address);
+  return listeners_.open_listener(*ring_, address);
 }
 
 Task<Result<std::unique_ptr<Socket>>> LinuxRuntime::connect(std::string address) {

@@ -8,6 +8,7 @@
 
 #include "runtime/linux/address.h"
 #include "runtime/linux/io_ring.h"
+#include "runtime/linux/linux_socket.h"
 #include "runtime/linux/mailbox.h"
 #include "runtime/linux/poll_policy.h"
 #include "runtime/runtime.h"
@@ -52,6 +53,7 @@ class LinuxRuntime : public Runtime {
   Task<int> wait_for_signal(sigset_t signals);
 
   IoRing& get_ring() { return *ring_; }
+  ListenerTable& get_listeners() { return listeners_; }
 
   TimePoint now() final;
   void post(Function function) final { mailbox_->post(std::move(function)); }
@@ -77,6 +79,7 @@ class LinuxRuntime : public Runtime {
   std::unique_ptr<IoRing> ring_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   spdlog::logger logger_;
+  ListenerTable listeners_;
   PollPolicy poll_policy_;
   Function iteration_observer_;
   Semaphore lookup_slots_{4};  // Bounds the threads that resolve host names.

@@ -85,7 +85,7 @@ class LinuxSocket final : public Socket {
   // One at a time, and only when the thread has consumed the previous one, so that one buffer stays in the cache.
   Task<Result<size_t>> receive_directly(Buffer destination) {
     IoRing& ring = get_ring(co_await get_executor());
-    is_interrupted_ = false;
+    is_interrupted_ = is_detached();
     while (!is_interrupted_) {
       if (was_drained_ || ++direct_receive_count_ % kMaxReceivesPerPoll == 0) {
         IoRing::Request request(ring, socket_);
@@ -111,7 +111,7 @@ class LinuxSocket final : public Socket {
     request->buffers.push_back(destination);
     receive_request_ = &request;
     const ScopeExit end_receive([&] { receive_request_ = nullptr; });
-    is_interrupted_ = false;
+    is_interrupted_ = is_detached();
     int result = -EAGAIN;
     for (bool polls_first = was_drained_; result == -EAGAIN && !is_interrupted_; polls_first = true) {
       io_uring_sqe* entry = request.allocate_entry();
@@ -136,13 +136,25 @@ class LinuxSocket final : public Socket {
     if (receive_request_ != nullptr) receive_request_->interrupt();
   }
 
+  void detach_stream(const std::shared_ptr<BufferChain>& unsent) override {
+    unsent_ = unsent;
+    interrupt_receive();
+    if (send_request_ != nullptr) send_request_->interrupt();
+  }
+
   Task<Result<>> send(BufferChain data) override {
     const size_t size = get_total_size(data);
     IoRing& ring = get_ring(co_await get_executor());
     IoRing::Request request(ring, socket_);
     request->buffers = std::move(data);
+    send_request_ = &request;
+    const ScopeExit end_send([&] { send_request_ = nullptr; });
     bool is_full = false;
     for (size_t offset = 0; offset < size;) {
+      if (is_detached()) {
+        std::ranges::move(slice_chain(request->buffers, offset, size - offset), std::back_inserter(*unsent_));
+        break;
+      }
       request->describe_buffers(offset);
       if (is_on_bulk_thread() && offset == 0) {
         const ssize_t sent_bytes = ::sendmsg(socket_->get(), &request->message, MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -155,7 +167,7 @@ class LinuxSocket final : public Socket {
       if (!is_full) offload_without_waiting(ring, *entry, size - offset);
       const int result = co_await request;
       is_full = result == -EAGAIN;
-      if (is_full) continue;
+      if (is_full || (is_detached() && (result == -ECANCELED || result == -EINTR))) continue;
       if (result <= 0) co_return record_failure("send to", -result);
       offset += result;
     }
@@ -177,6 +189,7 @@ class LinuxSocket final : public Socket {
   std::string get_peer_identity() const override { return identify_peer(get_descriptor()); }
 
  private:
+  bool is_detached() const { return unsent_ != nullptr; }
   void record_error_number(int error_number) const {
     is_peer_unreachable_ |= error_number != ECONNRESET && error_number != EPIPE;
   }
@@ -187,40 +200,12 @@ class LinuxSocket final : public Socket {
 
   std::shared_ptr<FileDescriptor> socket_;
   IoRing::Request* receive_request_ = nullptr;
+  IoRing::Request* send_request_ = nullptr;
+  std::shared_ptr<BufferChain> unsent_;
   mutable bool is_peer_unreachable_ = false;
   uint32_t direct_receive_count_ = 0;
   bool is_interrupted_ = false;
   bool was_drained_ = false;  // The last receive emptied the socket, so an attempt before polling would be wasted.
-};
-
-class LinuxListener final : public Listener {
- public:
-  LinuxListener(IoRing& ring, FileDescriptor socket)
-      : ring_(ring), socket_(std::make_shared<FileDescriptor>(std::move(socket))) {}
-  // Frees the address at once, although a cancelled accept still holds the descriptor.
-  ~LinuxListener() override { ::shutdown(socket_->get(), SHUT_RDWR); }
-
-  // A shortage of descriptors or memory is returned after a delay, since the next attempt would fail at once too.
-  Task<Result<std::unique_ptr<Socket>>> accept() override {
-    IoRing::Request request(ring_, socket_);
-    request->returns_descriptor = true;
-    while (true) {
-      io_uring_prep_accept(request.allocate_entry(), socket_->get(), nullptr, nullptr, SOCK_CLOEXEC);
-      const int result = co_await request;
-      if (result >= 0) {
-        FileDescriptor socket(result);
-        enlarge_unix_send_buffer(socket);
-        co_return std::make_unique<LinuxSocket>(std::move(socket));
-      }
-      if (result == -ECONNABORTED) continue;
-      co_await sleep_for(kAcceptRetryDelay);
-      co_return make_system_error(ErrorCode::kUnavailable, "accept", "a connection", -result);
-    }
-  }
-
- private:
-  IoRing& ring_;
-  std::shared_ptr<FileDescriptor> socket_;
 };
 
 // Removes the socket file at path if no process listens on it. Other kinds of file stay.
@@ -235,7 +220,79 @@ void remove_stale_socket(const std::string& path, const SocketAddress& address) 
 
 std::unique_ptr<Socket> wrap_socket(FileDescriptor socket) { return std::make_unique<LinuxSocket>(std::move(socket)); }
 
-Result<std::unique_ptr<Listener>> open_listener(IoRing& ring, const std::string& address) {
+class ListenerTable::LinuxListener final : public Listener {
+ public:
+  LinuxListener(ListenerTable& table, IoRing& ring, FileDescriptor socket, const std::string& address)
+      : table_(table),
+        ring_(ring),
+        socket_(std::make_shared<FileDescriptor>(std::move(socket))),
+        entry_(table.listeners_.emplace(address, this)) {}
+  LinuxListener(const LinuxListener&) = delete;
+  LinuxListener& operator=(const LinuxListener&) = delete;
+  // Frees the address at once, although a cancelled accept still holds the descriptor.
+  ~LinuxListener() override {
+    ::shutdown(socket_->get(), SHUT_RDWR);
+    table_.listeners_.erase(entry_);
+  }
+
+  // A shortage of descriptors or memory is returned after a delay, since the next attempt would fail at once too.
+  Task<Result<std::unique_ptr<Socket>>> accept() override {
+    IoRing::Request request(ring_, socket_);
+    request->returns_descriptor = true;
+    request_ = &request;
+    const ScopeExit end_accept([&] { request_ = nullptr; });
+    while (true) {
+      while (table_.is_paused(entry_->first)) co_await table_.resumed_.wait();
+      io_uring_prep_accept(request.allocate_entry(), socket_->get(), nullptr, nullptr, SOCK_CLOEXEC);
+      const int result = co_await request;
+      if (result >= 0) {
+        FileDescriptor socket(result);
+        enlarge_unix_send_buffer(socket);
+        co_return std::make_unique<LinuxSocket>(std::move(socket));
+      }
+      if (result == -ECONNABORTED || result == -ECANCELED) continue;
+      co_await sleep_for(kAcceptRetryDelay);
+      co_return make_system_error(ErrorCode::kUnavailable, "accept", "a connection", -result);
+    }
+  }
+
+  void interrupt_accept() {
+    if (request_ != nullptr) request_->interrupt();
+  }
+  int get_descriptor() const { return socket_->get(); }
+
+ private:
+  ListenerTable& table_;
+  IoRing& ring_;
+  std::shared_ptr<FileDescriptor> socket_;
+  std::multimap<std::string, LinuxListener*>::iterator entry_;
+  IoRing::Request* request_ = nullptr;
+};
+
+void ListenerTable::pause_listeners(std::string exempt_address) {
+  exempt_address_ = std::move(exempt_address);
+  for (const auto& [address, listener] : listeners_) {
+    if (is_paused(address)) listener->interrupt_accept();
+  }
+}
+
+void ListenerTable::resume_listeners() {
+  exempt_address_.reset();
+  resumed_.notify_all();
+}
+
+std::map<std::string, int> ListenerTable::list_paused_descriptors() const {
+  std::map<std::string, int> descriptors;
+  for (const auto& [address, listener] : listeners_) {
+    if (is_paused(address)) descriptors[address] = listener->get_descriptor();
+  }
+  return descriptors;
+}
+
+Result<std::unique_ptr<Listener>> ListenerTable::open_listener(IoRing& ring, const std::string& address) {
+  if (auto inherited = inherited_sockets_.extract(address)) {
+    return std::make_unique<LinuxListener>(*this, ring, std::move(inherited.mapped()), address);
+  }
   ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
   ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, resolve_address(parsed, NameLookup::kBlocking));
   const SocketAddress& target = candidates.front();
@@ -250,7 +307,7 @@ Result<std::unique_ptr<Listener>> open_listener(IoRing& ring, const std::string&
     std::this_thread::sleep_for(kReleasePollInterval);
   }
   if (::listen(socket.get(), SOMAXCONN) != 0) return make_system_error(ErrorCode::kUnavailable, "listen on", address);
-  return std::make_unique<LinuxListener>(ring, std::move(socket));
+  return std::make_unique<LinuxListener>(*this, ring, std::move(socket), address);
 }
 
 Task<Result<std::unique_ptr<Socket>>> connect_socket(SocketAddress address, std::string name) {

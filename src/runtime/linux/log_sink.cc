@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 constexpr Duration kFlushTimeout = 1s;
+constexpr Duration kExplicitFlushTimeout = 50ms;  // Clients wait meanwhile.
 
 std::unique_ptr<spdlog::formatter> create_formatter() {
   return std::make_unique<spdlog::pattern_formatter>("%Y-%m-%dT%H:%M:%S.%fZ %l %n %v", spdlog::pattern_time_type::utc);
@@ -91,7 +92,10 @@ class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
     queue_->changed.notify_all();
   }
 
-  void flush_() override {}
+  void flush_() override {
+    std::unique_lock lock(queue_->mutex);
+    queue_->changed.wait_for(lock, kExplicitFlushTimeout, [&] { return queue_->text.empty() && !queue_->is_writing; });
+  }
 
   std::shared_ptr<LogQueue> queue_ = std::make_shared<LogQueue>();
 };

@@ -1,7 +1,8 @@
-"""The resume service continues the guests that ENOSPC has paused, after a migration, a block job or its restart."""
+"""The resume service continues the guests that a volume has paused, after a migration, a block job or its restart."""
 
+import json
 import signal
-import time
+import subprocess
 from urllib.parse import unquote, urlsplit
 
 import pytest
@@ -26,8 +27,8 @@ def get_qmp_directory(cluster):
     return cluster.directory.parent / "qmp"
 
 
-def run_service(cluster):
-    return run_in_background(RESUME_PROGRAM, "--qmp-directory", get_qmp_directory(cluster))
+def run_service(cluster, **options):
+    return run_in_background(RESUME_PROGRAM, "--qmp-directory", get_qmp_directory(cluster), **options)
 
 
 def make_options(cluster, volume_name, gateway):
@@ -62,8 +63,14 @@ def pause_by_eio(cluster, guest, gateway):
 
 
 def assert_resumed(guest):
-    assert_promise(poll_until(lambda: guest.get_run_state() == "running", 30), "the guest stays paused after ENOSPC")
+    assert_promise(poll_until(lambda: guest.get_run_state() == "running", 30), "the guest stays paused")
     assert poll_write_status(guest) == "0"
+
+
+def assert_never_resumed(cluster, guest):
+    with run_service(cluster, stderr=subprocess.PIPE, text=True) as service:
+        assert "guest_not_resumed" in service.stderr.readline()
+    assert guest.get_run_state() == "io-error"
 
 
 def test_migrated_guest_is_resumed(cluster, start_guest):
@@ -87,36 +94,33 @@ def test_guest_with_a_mirror_job_is_resumed(cluster, start_guest):
         assert_resumed(guest)
 
 
-def test_restarted_service_resumes_a_guest_whose_first_error_was_eio(cluster, start_guest):
-    def try_continue():
-        guest.run_command("cont")
-        time.sleep(3)
-        return guest.get_run_state() == "running"
-
+def test_service_resumes_guests_that_paused_while_it_was_stopped(cluster, start_guest):
     cluster.kill_processes(["gateway1"])
-    with run_service(cluster) as service:
-        guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
-        pause_by_eio(cluster, guest, "gateway0")
-        wait_until(try_continue, "QEMU has reconnected")
-        assert poll_write_status(guest) == "0"
-        with remove_write_quorum(cluster, "gateway0"):
-            pause_by_write(guest)
-            service.terminate()
-            service.wait()
+    guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+    pause_by_eio(cluster, guest, "gateway0")
+    with run_service(cluster):
+        assert_resumed(guest)
+    with remove_write_quorum(cluster, "gateway0"):
+        pause_by_write(guest)
     with run_service(cluster):
         assert_resumed(guest)
 
 
-def test_restarted_service_leaves_a_guest_with_eio_paused_whose_first_error_was_enospc(cluster, start_guest):
-    with run_service(cluster):
-        guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
-        with remove_write_quorum(cluster, "gateway0"):
-            pause_by_write(guest)
-        assert_resumed(guest)
-        pause_by_eio(cluster, guest, "gateway0")
-        time.sleep(5)
-    with run_service(cluster):
-        assert_promise(not poll_until(lambda: guest.get_run_state() == "running", 8), "a guest with EIO was resumed")
+def test_guest_that_another_disk_has_paused_stays_paused(cluster, start_guest):
+    cluster.create_volume("guest", 64 * MIB)
+    failing_disk = {"driver": "blkdebug", "node-name": "other", "image": {"driver": "null-co", "read-zeroes": True},
+                    "inject-error": [{"event": "none", "iotype": "write"}]}
+    guest = boot_guest(start_guest, None, "-blockdev", json.dumps(failing_disk), "-device",
+                       "virtio-blk-pci,drive=other,werror=stop", *make_options(cluster, "guest", "gateway0"))
+    pause_by_write(guest)
+    assert_never_resumed(cluster, guest)
+
+
+def test_fenced_guest_stays_paused(cluster, start_guest):
+    guest = boot_watched_guest(cluster, start_guest, "guest", "gateway0")
+    cluster.run_command("volume", "fence", "guest")
+    pause_by_write(guest)
+    assert_never_resumed(cluster, guest)
 
 
 def test_destination_that_was_told_to_stay_stopped_is_not_resumed(cluster, start_guest):
