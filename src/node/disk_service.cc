@@ -85,6 +85,11 @@ void DiskService::add_handlers(RpcServer& server) {
 
 Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
     Message<wire::WriteFragmentRequest> request) {
+  CO_ASSIGN_OR_RETURN(PendingWrite pending, co_await start_write(std::move(request)));
+  co_return co_await runtime_.get_main_thread().run(std::move(pending));
+}
+
+Task<Result<PendingWrite>> DiskService::start_write(Message<wire::WriteFragmentRequest> request) {
   const DiskId id{request.body.disk()};
   CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_readable_disk(id));
   CO_RETURN_IF_ERROR(check_traffic_class(request.body.traffic_class()));
@@ -93,7 +98,7 @@ Task<Result<Message<wire::WriteFragmentResponse>>> DiskService::write_fragment(
   if (Executor::get_current_thread_kind() == ThreadKind::kBulk && disk->is_writable_as(id)) {
     CO_ASSIGN_OR_RETURN(written, co_await disk->get_fragments().try_write_data(request.body, stored));
   }
-  co_return co_await runtime_.get_main_thread().run(
+  co_return PendingWrite(
       [disk, body = std::move(request.body), data = std::move(stored), sectors = std::move(written)]() mutable {
         return finish_write(*disk, body, std::move(data), std::move(sectors));
       });

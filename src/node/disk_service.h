@@ -25,10 +25,10 @@ class DiskService : public LocalFragmentService {
 
   bool has_disk(uint32_t disk_id) const override { return disks_.find_open_disk(DiskId{disk_id}).has_value(); }
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request);
-  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
-      Message<wire::WriteFragmentRequest> request) override;
+  Task<Result<PendingWrite>> start_write(Message<wire::WriteFragmentRequest> request) override;
 
  private:
+  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(Message<wire::WriteFragmentRequest> request);
   Task<Result<Message<wire::ReadBlocksResponse>>> read_blocks(Message<wire::ReadBlocksRequest> request);
   Task<Result<Message<wire::ScrubFragmentsResponse>>> scrub_fragments(Message<wire::ScrubFragmentsRequest> request);
   Task<Result<Message<wire::DeleteChunksResponse>>> delete_chunks(Message<wire::DeleteChunksRequest> request);

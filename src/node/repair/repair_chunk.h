@@ -30,7 +30,6 @@ struct RebuiltChunk {
   FragmentSet corrupt;        // The layout member holds a copy that failed its checksum.
   ChunkOutcome outcome;       // Without the acknowledgements of those writes.
   bool is_unrecoverable = false;
-  uint64_t partial_bytes = 0;  // Its part of RepairScope::partial_bytes.
   std::set<DiskId> unreachable_disks;
 };
 

@@ -48,16 +48,30 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
   co_return flatten(reply.payload);
 }
 
-Task<Result<Message<wire::WriteFragmentResponse>>> RepairContext::write_fragment(
-    const wire::DiskInfo& disk, Message<wire::WriteFragmentRequest> request) {
+FragmentSet RepairContext::find_local_members(const Layout& layout) const {
   assert_main_thread();
-  if (local_disks_.has_disk(disk.id())) {
-    co_return co_await await_with_deadline(local_disks_.write_fragment(std::move(request)),
-                                           runtime_.now() + settings_.transfer_timeout);
+  FragmentSet members;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    members[index] = local_disks_.has_disk(std::to_underlying(layout[index]));
   }
-  CallOptions options = make_options(request.body.traffic_class(), request.payload);
-  options.is_payload_ciphertext = request.is_payload_ciphertext;
-  co_return co_await rpc_.call(kWriteFragment, disk.address(), request.body, std::move(options));
+  return members;
+}
+
+Task<PendingWrite> RepairContext::start_write(const wire::DiskInfo& disk, bool is_local,
+                                              Message<wire::WriteFragmentRequest> request) {
+  if (!is_local) {
+    co_return [this, &disk, owned = std::move(request)] {
+      CallOptions options = make_options(owned.body.traffic_class(), owned.payload);
+      options.is_payload_ciphertext = owned.is_payload_ciphertext;
+      return rpc_.call(kWriteFragment, disk.address(), owned.body, std::move(options));
+    };
+  }
+  const TimePoint deadline = runtime_.now() + settings_.transfer_timeout;
+  Result<PendingWrite> pending = co_await await_with_deadline(local_disks_.start_write(std::move(request)), deadline);
+  co_return [this, owned = std::move(pending)]() mutable -> Task<Result<Message<wire::WriteFragmentResponse>>> {
+    if (!owned) co_return std::unexpected(owned.error());
+    co_return co_await await_with_deadline((*owned)(), runtime_.now() + settings_.transfer_timeout);
+  };
 }
 
 size_t RepairContext::get_load(const wire::DiskInfo& disk) {

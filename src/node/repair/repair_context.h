@@ -9,6 +9,7 @@
 #include "node/local_fragment_service.h"
 #include "node/repair/repair_budget.h"
 #include "node/repair/repair_settings.h"
+#include "placement/range.h"
 #include "protocol/membership_service.pb.h"
 #include "rpc/client.h"
 #include "runtime/thread.h"
@@ -22,9 +23,11 @@ class RepairContext {
 
   // Returns blocks that are not verified yet.
   Task<Result<Buffer>> read_fragments(const wire::DiskInfo& disk, const wire::ReadFragmentRequest& request);
-  // Requires the main thread.
-  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(const wire::DiskInfo& disk,
-                                                                    Message<wire::WriteFragmentRequest> request);
+  // The members of layout that are disks of this node. Requires the main thread.
+  FragmentSet find_local_members(const Layout& layout) const;
+  // A local disk gets the data at once, while it is in the caller's cache. disk outlives the result.
+  Task<PendingWrite> start_write(const wire::DiskInfo& disk, bool is_local,
+                                 Message<wire::WriteFragmentRequest> request);
 
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk);
@@ -62,7 +65,7 @@ class RepairContext {
 
   Runtime& runtime_;
   RpcClient& rpc_;
-  LocalFragmentService& local_disks_ ABSL_GUARDED_BY(kMainThread);
+  LocalFragmentService& local_disks_;
   const RepairSettings settings_;
   RepairBudget budget_ ABSL_GUARDED_BY(kMainThread){settings_.memory_bytes};
   std::atomic<TimePoint> idle_start_time_ = TimePoint::min();  // A later read is logged as the start of a repair.

@@ -22,6 +22,20 @@ FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
   return stored;
 }
 
+Message<wire::WriteFragmentRequest> take_write_request(const RepairScope& scope, const Chunk& chunk, size_t index,
+                                                       RebuiltChunk& rebuilt) {
+  // Only a repair class replaces a fragment that exists.
+  const wire::TrafficClass traffic_class =
+      rebuilt.corrupt[index]
+          ? std::clamp(scope.traffic_class.load(), wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
+          : scope.traffic_class.load();
+  Message<wire::WriteFragmentRequest> request{make_write_request(scope.range, chunk, index, traffic_class),
+                                              {std::move(rebuilt.fragments[index])}};
+  request.is_payload_ciphertext = chunk.is_encrypted();
+  request.body.set_replaces_corrupt_fragment(rebuilt.corrupt[index]);
+  return request;
+}
+
 }  // namespace
 
 RepairTask::RepairTask(RepairContext& context, const wire::ReconcileRequest& request, Range range, uint64_t sequence)
@@ -186,29 +200,37 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
   co_return {};
 }
 
-Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation /*reservation*/) {
-  const auto rebuild_chunks = [&context = context_, scope = scope_, jobs,
-                               writable = ~unwritable_]() -> Task<std::vector<RebuiltChunk>> {
-    HelperReads reads(context, co_await get_executor());
-    const auto rebuild_chunk = [&](const ChunkJob& job) -> Task<RebuiltChunk> {
-      const FragmentSet missing = find_missing_fragments(scope->range.layout, job.inventory);
-      const uint64_t write_bytes = get_stored_fragment_bytes(job.inventory.chunk) * missing.count();
-      const uint64_t total_bytes = estimate_read_bytes(job.inventory.chunk, missing) + write_bytes;
-      uint64_t partial_bytes = 0;
-      const auto count_read = [&](size_t read_bytes) {
-        partial_bytes += write_bytes * read_bytes / total_bytes;
-        scope->partial_bytes += write_bytes * read_bytes / total_bytes;
-      };
-      RebuiltChunk rebuilt =
-          co_await ChunkRebuilder(context, reads, *scope, job.inventory, writable).run(job.is_scrub, count_read);
-      rebuilt.partial_bytes = partial_bytes;
-      co_return rebuilt;
-    };
-    std::vector<Task<RebuiltChunk>> rebuilds;
-    std::ranges::transform(jobs, std::back_inserter(rebuilds), std::ref(rebuild_chunk));
-    co_return co_await await_all(std::move(rebuilds));
+Task<RepairTask::JobResult> RepairTask::run_job(RepairContext& context, HelperReads& reads, RepairScope& scope,
+                                                const ChunkJob& job, FragmentSet writable, FragmentSet local_members) {
+  const Chunk& chunk = job.inventory.chunk;
+  const FragmentSet missing = find_missing_fragments(scope.range.layout, job.inventory);
+  const uint64_t write_bytes = get_stored_fragment_bytes(chunk) * missing.count();
+  const uint64_t total_bytes = estimate_read_bytes(chunk, missing) + write_bytes;
+  JobResult result;
+  const auto count_read = [&](size_t read_bytes) {
+    result.partial_bytes += write_bytes * read_bytes / total_bytes;
+    scope.partial_bytes += write_bytes * read_bytes / total_bytes;
   };
-  std::vector<RebuiltChunk> results = co_await context_.get_runtime().choose_bulk_thread().run(rebuild_chunks);
+  result.rebuilt =
+      co_await ChunkRebuilder(context, reads, scope, job.inventory, writable).run(job.is_scrub, count_read);
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (result.rebuilt.fragments[index].empty()) continue;
+    result.writes[index] = co_await context.start_write(scope.disks.at(scope.range.layout[index]), local_members[index],
+                                                        take_write_request(scope, chunk, index, result.rebuilt));
+  }
+  co_return result;
+}
+
+Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation /*reservation*/) {
+  const auto run_jobs = [&context = context_, scope = scope_, jobs, writable = ~unwritable_,
+                         local_members = context_.find_local_members(range_.layout)]() -> Task<std::vector<JobResult>> {
+    HelperReads reads(context, co_await get_executor());
+    std::vector<Task<JobResult>> runs;
+    runs.reserve(jobs.size());
+    for (const ChunkJob& job : jobs) runs.push_back(run_job(context, reads, *scope, job, writable, local_members));
+    co_return co_await await_all(std::move(runs));
+  };
+  std::vector<JobResult> results = co_await context_.get_runtime().choose_bulk_thread().run(run_jobs);
 
   TaskScope writes(context_.get_runtime());
   for (size_t index = 0; index < jobs.size(); ++index) {
@@ -217,7 +239,8 @@ Task<> RepairTask::repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reserv
   co_await writes.join();
 }
 
-Task<> RepairTask::store_chunk(Chunk chunk, RebuiltChunk rebuilt) {
+Task<> RepairTask::store_chunk(Chunk chunk, JobResult result) {
+  RebuiltChunk& rebuilt = result.rebuilt;
   if (!rebuilt.is_unrecoverable) corrupt_ |= rebuilt.corrupt;
   has_corrupt_unrecoverable_chunk_ |= rebuilt.is_unrecoverable && rebuilt.corrupt.any();
   unreachable_disks_.merge(rebuilt.unreachable_disks);
@@ -226,15 +249,14 @@ Task<> RepairTask::store_chunk(Chunk chunk, RebuiltChunk rebuilt) {
   STREW_CHECK(outcome.acknowledged.none() && (rebuilt.is_unrecoverable || outcome.unobtainable.none()));
   TaskScope writes(context_.get_runtime());
   for (size_t index = 0; index < kFragmentCount; ++index) {
-    if (rebuilt.fragments[index].empty() || unwritable_[index]) continue;
+    if (result.writes[index] == nullptr || unwritable_[index]) continue;
     writes.spawn([&, index]() -> Task<> {
-      const bool is_durable =
-          co_await write_fragment(chunk, index, std::move(rebuilt.fragments[index]), rebuilt.corrupt[index]);
+      const bool is_durable = co_await finish_write(chunk, index, std::move(result.writes[index]));
       outcome.acknowledged[index] = is_durable;
     });
   }
   co_await writes.join();
-  scope_->partial_bytes -= rebuilt.partial_bytes;
+  scope_->partial_bytes -= result.partial_bytes;
   ledger_.finish_chunk(chunk.id, outcome);
 }
 
@@ -245,25 +267,17 @@ void RepairTask::describe_completed_part(wire::ReconcileResponse& response) cons
   response.set_complete_mask(part->members.to_ulong());
 }
 
-Task<bool> RepairTask::write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement) {
+Task<bool> RepairTask::finish_write(Chunk chunk, size_t index, PendingWrite write) {
   const DiskId disk = range_.layout[index];
-  // Only a repair class replaces a fragment that exists.
-  const wire::TrafficClass traffic_class =
-      is_replacement
-          ? std::clamp(scope_->traffic_class.load(), wire::TRAFFIC_REPAIR_3_LOST, wire::TRAFFIC_REPAIR_1_LOST)
-          : scope_->traffic_class.load();
-  Message<wire::WriteFragmentRequest> request{make_write_request(range_, chunk, index, traffic_class), {fragment}};
-  request.is_payload_ciphertext = chunk.is_encrypted();
-  request.body.set_replaces_corrupt_fragment(is_replacement);
-  const auto reply = co_await context_.write_fragment(scope_->disks.at(disk), std::move(request));
+  const auto reply = co_await write();
   Runtime& runtime = context_.get_runtime();
   if (reply && reply->body.has_newer_range()) {
     is_superseded_ = true;
     co_return false;
   }
   if (reply) {
-    written_bytes_ += fragment.size();
-    runtime.count_event("repair.written_bytes", fragment.size());
+    written_bytes_ += get_stored_fragment_bytes(chunk);
+    runtime.count_event("repair.written_bytes", get_stored_fragment_bytes(chunk));
     co_return true;
   }
   if (has_error(reply, ErrorCode::kConflict)) {

@@ -26,6 +26,15 @@ class RepairTask {
     ChunkInventory inventory;
     bool is_scrub;
   };
+  // What a bulk thread has done for a job.
+  struct JobResult {
+    RebuiltChunk rebuilt;
+    uint64_t partial_bytes = 0;  // Its part of RepairScope::partial_bytes.
+    std::array<PendingWrite, kFragmentCount> writes;
+  };
+
+  static Task<JobResult> run_job(RepairContext& context, HelperReads& reads, RepairScope& scope, const ChunkJob& job,
+                                 FragmentSet writable, FragmentSet local_members);
 
   Task<Result<RangeInventory>> list_range(bool includes_all_disks);
   Task<Result<>> repair_range();
@@ -35,9 +44,9 @@ class RepairTask {
   Task<Result<bool>> repair_from_unimpaired_sources(const RangeInventory& inventory);
   Task<Result<>> repair_chunks(const RangeInventory& inventory);
   Task<> repair_batch(std::vector<ChunkJob> jobs, RepairBudget::Reservation reservation);
-  Task<> store_chunk(Chunk chunk, RebuiltChunk rebuilt);
+  Task<> store_chunk(Chunk chunk, JobResult result);
   // Returns true if the member has the fragment durably, or no longer needs it.
-  Task<bool> write_fragment(Chunk chunk, size_t index, Buffer fragment, bool is_replacement);
+  Task<bool> finish_write(Chunk chunk, size_t index, PendingWrite write);
   bool needs_scrub(const ChunkId& id) const { return scrub_chunks_.contains(id); }
   wire::ReconcileResponse make_response() const;
 

@@ -50,6 +50,9 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
   }
 
   bool has_disk(uint32_t disk_id) const override { return disk_id == kLocalDisk; }
+  Task<Result<PendingWrite>> start_write(Message<wire::WriteFragmentRequest> request) override {
+    co_return PendingWrite([this, owned = std::move(request)] { return write_fragment(owned); });
+  }
 
   Task<Result<Message<wire::Empty>>> read_fragment(Message<wire::ReadFragmentRequest> request) {
     FakeDisk& disk = disks[request.body.disk()];
@@ -72,8 +75,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
     co_return reply;
   }
 
-  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(
-      Message<wire::WriteFragmentRequest> request) override {
+  Task<Result<Message<wire::WriteFragmentResponse>>> write_fragment(Message<wire::WriteFragmentRequest> request) {
     FakeDisk& disk = disks[request.body.disk()];
     Message<wire::WriteFragmentResponse> response;
     if (disk.collection_wait > 0s && request.body.traffic_class() == wire::TRAFFIC_REPAIR_1_LOST) {
