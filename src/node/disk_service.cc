@@ -135,10 +135,12 @@ Task<Result<Message<wire::Empty>>> DiskService::read_fragment(Message<wire::Read
                          further_count, kMaxChunksPerRead - 1);
   }
   std::vector<Task<Result<StoredBlocks>>> reads;
+  reads.reserve(1 + further_count);
   reads.push_back(read_runs(*disk, request, request.body.chunk()));
   for (const wire::ChunkId& chunk : request.body.further_chunks()) reads.push_back(read_runs(*disk, request, chunk));
   for (Result<StoredBlocks>& stored : co_await await_all(std::move(reads))) {
     if (!stored) co_return std::unexpected(std::move(stored.error()));
+    response.payload.reserve((1 + further_count) * stored->pieces.size());
     append_blocks(*stored);
   }
   co_return response;

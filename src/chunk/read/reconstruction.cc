@@ -90,6 +90,10 @@ bool Reconstruction::start_fetches(TaskScope& fetches) {
     Source& source = sources_[index];
     const bool is_decode_source = plan != nullptr && plan->sources[index];
     if ((!direct[index] && !is_decode_source) || source.state == State::kFailed) continue;
+    if (source.state == State::kPending && source.blocks.empty()) {
+      is_reading = true;
+      continue;
+    }
     BlockRuns missing = direct[index] ? source.blocks.find_missing(selected_runs_) : BlockRuns();
     if (missing.empty() && is_decode_source) missing = source.blocks.find_missing(plan->source_runs[index]);
     if (missing.empty()) continue;

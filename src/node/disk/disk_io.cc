@@ -80,6 +80,7 @@ Task<Result<>> DiskIo::transfer(bool is_write, const DiskExtents& extents, Buffe
   Result<> outcome;
   if (!is_write) {
     DeviceSpans spans;
+    spans.reserve(extents.size());
     for (const DiskExtent& extent : extents)
       spans.push_back({extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes});
     outcome = co_await scheduler_.read(std::move(spans), std::move(sectors.front()), owner);

@@ -96,13 +96,15 @@ Task<Result<>> DiskScheduler::transfer_in_pieces(Operation operation, DeviceSpan
     }
     if (!result) break;
     const size_t piece_size = permit.get_size();
+    if (ticket) ticket->record_service(size - begin - piece_size);
+    if (piece_size == size)
+      co_return co_await submit(operation, std::move(spans), std::move(data), std::move(permit), mode);
     pieces.spawn(
         [&result, task = submit(operation, slice_extents(spans, begin, piece_size),
                                 slice_chain(data, begin, piece_size), std::move(permit), mode)]() mutable -> Task<> {
           if (Result<> piece_result = co_await task; !piece_result) result = std::move(piece_result);
         });
     begin += piece_size;
-    if (ticket) ticket->record_service(size - begin);
   }
   co_await pieces.join();
   co_return result;

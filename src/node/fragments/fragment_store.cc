@@ -46,6 +46,7 @@ auto make_not_found_error(const FragmentKey& key) {
 
 Result<BlockRuns> parse_runs(const wire::ReadFragmentRequest& request) {
   BlockRuns runs;
+  runs.reserve(std::min<size_t>(request.block_runs_size() / 2, kMaxFragmentBlocks));
   for (int index = 0; index + 1 < request.block_runs_size(); index += 2) {
     runs.push_back({request.block_runs(index), request.block_runs(index + 1)});
   }
@@ -298,6 +299,7 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
   };
   const BlockRuns spans = traffic_class == wire::TRAFFIC_GC ? merge_close_runs(runs) : runs;
   DiskExtents extents;
+  extents.reserve(spans.size());
   for (const BlockRun& span : spans) {
     const DiskExtent part = get_sectors(span);
     std::ranges::copy(slice_extents(record.extents, part.first_sector, part.sector_count), std::back_inserter(extents));
@@ -306,6 +308,7 @@ Task<Result<BufferChain>> FragmentStore::read_runs(const FragmentRecord& record,
   owner.is_cancelled = is_cancelled;
   CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await io_.read(std::move(extents), owner));
   BufferChain stored;
+  stored.reserve(runs.size());
   const auto* run = runs.begin();
   for (size_t offset = 0; const BlockRun& span : spans) {
     const size_t span_offset = offset + span.first_block * stride % kSectorBytes;
