@@ -31,3 +31,12 @@ A test compares it with libipsec-mb's GCM for every size up to 1,600 bytes and f
 The 512-bit loop gains little. It exists so that the machines that run the tests use the same template as those that need it. Processors without VPCLMULQDQ keep the library's GMAC.
 
 A first stage with one multiplication per block, like CLHASH's, would be 3 times as fast again. It was not built, because a forgery would succeed with 2^-64 instead of 2^-112.
+
+## Prefetching
+
+A sender's payload is in no cache. Prefetching 3 KiB between calls of the kernel was replaced by one prefetch per line inside it, and one burst for the start of the next part. Three alternating runs, s/GB:
+
+| Parts of | 129 KiB | 32 KiB | 8 KiB |
+|---|---|---|---|
+| Between the calls, 512 bits; 256 bits | 0.058; 0.103 | 0.065; 0.102 | 0.075; 0.114 |
+| **In the kernel** | 0.052; 0.086 | 0.057; 0.093 | 0.077; 0.112 |

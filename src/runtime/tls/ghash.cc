@@ -14,6 +14,7 @@ namespace {
 
 constexpr auto kReductionConstant = static_cast<int64_t>(0xc200000000000000);
 constexpr int kSwappedHalves = 0x4e;
+constexpr size_t kGhashLineBytes = 64;
 
 // Karatsuba's three products, summed over blocks.
 template <typename Vector>
@@ -125,7 +126,7 @@ Ghash::~Ghash() {
   OPENSSL_cleanse(sum_.data(), sizeof(sum_));
 }
 
-// The first vector goes last, because only it depends on the previous step.
+// The first vector goes last, because only it depends on the previous step. A prefetch beyond a buffer cannot fault.
 template <typename Operations>
 [[gnu::always_inline]] inline void Ghash::hash_steps_with(Bytes bytes) {
   using Vector = Operations::Vector;
@@ -135,6 +136,8 @@ template <typename Operations>
 #pragma unroll
     for (size_t rank = 1; rank <= kVectorsPerStep; ++rank) {
       const size_t offset = (kVectorsPerStep - rank) * sizeof(Vector);
+      if (offset % kGhashLineBytes == 0)
+        __builtin_prefetch(&bytes[step_offset + offset] + kPrefetchDistanceBytes, 0, 2);
       Vector blocks;
       Vector powers;
       Vector folded_powers;

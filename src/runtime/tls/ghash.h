@@ -16,6 +16,9 @@ class Ghash {
  public:
   using Block = std::array<uint8_t, 16>;
 
+  // extend prefetches this far ahead of the bytes that it hashes.
+  static constexpr size_t kPrefetchDistanceBytes = 2048;
+
   // The vector sizes in bytes that this processor supports, the largest first. It may be empty.
   static const std::vector<size_t>& list_vector_sizes();
 

@@ -146,30 +146,14 @@ void TrafficKey::extend_gmac(Bytes bytes) {
   IMB_AES128_GMAC_UPDATE(get_manager(), &state_->key, &state_->record, bytes.data(), bytes.size());
 }
 
-// The parts of a Clay repair's read can be as short as 8 KiB, so the prefetches run ahead into the next one.
+// The parts of a Clay repair's read can be as short as 8 KiB, so the start of each is prefetched during the one before.
 void TrafficKey::extend_gmac_with_prefetch(const BufferChain& parts) {
-  constexpr size_t kStepBytes = 3072;  // A multiple of the step of every kernel.
-  const auto* next_part = parts.begin();
-  size_t next_offset = 0;
-  const auto prefetch_bytes = [&](size_t size) {
-    while (size > 0 && next_part != parts.end()) {
-      const size_t end_offset = std::min(next_offset + size, next_part->size());
-      size -= end_offset - next_offset;
-      for (; next_offset < end_offset; next_offset += kLineBytes) {
-        __builtin_prefetch(next_part->data() + next_offset, 0, 2);
-      }
-      if (next_offset < next_part->size()) break;
-      ++next_part;
-      next_offset = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const Buffer& next_part = parts[std::min(index + 1, parts.size() - 1)];
+    for (size_t offset = 0; offset < std::min(next_part.size(), Ghash::kPrefetchDistanceBytes); offset += kLineBytes) {
+      __builtin_prefetch(next_part.data() + offset, 0, 2);
     }
-  };
-  prefetch_bytes(2 * kStepBytes);
-  for (const Buffer& part : parts) {
-    for (size_t offset = 0; offset < part.size(); offset += kStepBytes) {
-      const Bytes step = part.span().subspan(offset, std::min(kStepBytes, part.size() - offset));
-      prefetch_bytes(step.size());
-      extend_gmac(step);
-    }
+    extend_gmac(parts[index].span());
   }
 }
 
