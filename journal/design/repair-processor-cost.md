@@ -106,7 +106,25 @@ removes most of the host's noise. 0.1 is about 0.12 s/GB.
 Fixed batches passed the simulations, but `test_first_reported_rate_of_a_rebuild_is_near_its_mean` failed in 2 of 3 runs, and passed both without them. With disks of 2 MiB/s, the first reported rate was
 0.13 of the mean instead of about 0.8. The likely cause is that progress counts only whole replies, which then take 4 times as long. Progress would have to count pieces first. What size the batches of `full-rate` have on an idle host was not measured.
 
-Writing a fragment on the thread that has decoded it was not built. Its extent comes from the main thread and its pieces wait for the disk, so it would be out of the cache anyway.
+### Batches by the node's rate
+
+Batches now have the bytes that the node has received in about 50 ms, up to 4 chunks. A node with slow disks keeps single chunks, so that test holds, and a paced link or a busy processor no longer costs 4 times the requests.
+
+`full-rate` with 1 GiB lost and 100 IOPS, on 6 shared cores of a Zen 5 VM, with windows and pieces fixed at their sizes on an idle VM. One failure each, under perf:
+
+| Chunks per batch; memory per node | Bulk threads, s/GB | RPC code | TCP without its copies | Main threads |
+|---|---|---|---|---|
+| 1; 48 MiB | 2.20 | 0.19 | 0.46 | 0.44 |
+| **4; 48 MiB** | 1.82 | 0.10 | 0.37 | 0.31 |
+| 4; 24 MiB | 1.90 | 0.11 | 0.39 | 0.35 |
+| 7; 84 MiB | 2.04 | 0.10 | 0.35 | 0.37 |
+
+**A wrong guess:** 7 chunks were expected to save another 4%. They save 0.02 s/GB in TCP, and cost 0.10 in page faults, probably because the busiest senders outgrow their buffer pools.
+The first two rows also bound what a protocol without offers, grants and acknowledgements could save at 4 chunks: all 5 messages of a transfer cost about 0.13 s/GB, or 7%.
+
+### Writing on the thread that has decoded
+
+Since a bulk thread can [allocate sectors](large-writes.md), it checks and writes each fragment right after its decode. The main thread then appends the records of the whole batch in one commit. A batch changes threads twice instead of 4 times.
 
 ## The start and the tail
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kIdlePeriod = 10s;
 // A Clay repair then reads at most 2.75 / (1 - 1 / 16) = 2.93 bytes per byte.
 constexpr size_t kReadBytesPerHedgedByte = 16;
+// All reads of a batch go to 11 disks, so a link needs this many batches in progress.
+constexpr size_t kMinBatchesPerBudget = 8;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ Task<Result<Buffer>> RepairContext::read_fragments(const wire::DiskInfo& disk,
   unreported_received_bytes_ += get_total_size(reply.payload);
   runtime_.count_event("repair.read_bytes", get_total_size(reply.payload));
   const MutexLock lock(mutex_);
+  batch_sizer_.record_read(runtime_.now(), get_total_size(reply.payload));
   hedge_budget_bytes_ = std::min(hedge_budget_bytes_ + get_total_size(reply.payload) / kReadBytesPerHedgedByte,
                                  settings_.max_hedge_budget_bytes);
   co_return flatten(reply.payload);
@@ -84,6 +87,11 @@ size_t RepairContext::count_reads_in_progress() {
   size_t read_count = 0;
   for (const auto& [machine, count] : reads_by_machine_) read_count += count;
   return read_count;
+}
+
+size_t RepairContext::get_max_batch_bytes() {
+  const MutexLock lock(mutex_);
+  return std::min(batch_sizer_.get_batch_bytes(runtime_.now()), settings_.memory_bytes / kMinBatchesPerBudget);
 }
 
 void RepairContext::update_disk(const wire::DiskInfo& disk) {

@@ -7,6 +7,7 @@
 #include "chunk/avoidance.h"
 #include "chunk/codec/fragment_format.h"
 #include "node/local_fragment_service.h"
+#include "node/repair/batch_sizer.h"
 #include "node/repair/repair_budget.h"
 #include "node/repair/repair_settings.h"
 #include "placement/range.h"
@@ -32,6 +33,8 @@ class RepairContext {
   // The number of this node's reads in progress on the disk's machine, with those on the disk itself counted twice.
   size_t get_load(const wire::DiskInfo& disk);
   size_t count_reads_in_progress();
+  // What the chunks of one batch may read together. A batch has at least one chunk.
+  size_t get_max_batch_bytes();
   // Numbers the chunks that this node rebuilds.
   size_t take_chunk_serial() { return chunk_count_++; }
   // Records the controller's latest view, which then also applies to the tasks that have started with an older one.
@@ -72,6 +75,7 @@ class RepairContext {
   std::atomic<uint64_t> unreported_received_bytes_ = 0;
   std::atomic<size_t> chunk_count_ = 0;
   Mutex mutex_;
+  BatchSizer batch_sizer_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint32_t, size_t> reads_by_machine_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint32_t, size_t> reads_by_disk_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint32_t, Avoidance> unreachable_disks_ ABSL_GUARDED_BY(mutex_);

@@ -13,8 +13,6 @@ namespace {
 
 // Bounds the number of small chunks in progress.
 constexpr size_t kMinChunkCostBytes = 256 * kKiB;
-// All reads of a batch go to 11 disks, so a link needs this many batches in progress.
-constexpr size_t kMinBatchesPerBudget = 8;
 
 FragmentSet find_stored_fragments(const ChunkInventory& inventory) {
   FragmentSet stored;
@@ -169,9 +167,7 @@ Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
 
   TaskScope batches(context_.get_runtime());
   for (auto next = inventory.chunks.begin(); next != inventory.chunks.end() && !is_superseded_;) {
-    // Each source's part of a batch is about one piece of the link.
-    const size_t max_batch_bytes = std::min(kFragmentCount * context_.get_rpc().get_link().ingress.get_piece_bytes(),
-                                            context_.get_settings().memory_bytes / kMinBatchesPerBudget);
+    const size_t max_batch_bytes = context_.get_max_batch_bytes();
     std::vector<ChunkJob> jobs;
     size_t batch_bytes = 0;
     for (; next != inventory.chunks.end(); ++next) {

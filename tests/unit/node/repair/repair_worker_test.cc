@@ -30,6 +30,7 @@ struct FakeDisk {
   bool is_broken = false;
   bool is_full = false;
   bool refuses_reads = false;
+  bool fails_data_writes = false;  // In start_write.
   Duration read_latency = 1ms;
   Duration collection_wait{};  // Delays a write of TRAFFIC_REPAIR_1_LOST.
   int read_count = 0;
@@ -51,6 +52,7 @@ class RepairWorkerTest : public ::testing::Test, public LocalFragmentService {
 
   bool has_disk(uint32_t disk_id) const override { return disk_id == kLocalDisk; }
   Task<Result<PendingWrite>> start_write(Message<wire::WriteFragmentRequest> request) override {
+    if (disks[request.body.disk()].fails_data_writes) co_return make_error(ErrorCode::kIo, "broken");
     co_return PendingWrite([this, owned = std::move(request)] { return write_fragment(owned); });
   }
 
@@ -619,23 +621,35 @@ TEST_F(RepairWorkerTest, UrgentWriteDoesNotQueueBehindWritesThatWaitForGc) {
   EXPECT_THAT(written_classes, ElementsAre(wire::TRAFFIC_REPAIR_2_LOST, wire::TRAFFIC_REPAIR_1_LOST));
 }
 
-TEST_F(RepairWorkerTest, FastLinkMergesTheReadsOfAHelperAndAnAbsentFragmentAffectsOnlyItsChunk) {
-  const WindowSettings window{.min_piece_bytes = 512 * kKiB};
-  RpcClient fast_client(process, ClusterKey{}, {.link = std::make_shared<LinkScheduler>(process, window, window)});
-  RepairWorker fast_worker(process, fast_client, *this);
+TEST_F(RepairWorkerTest, FastNodeMergesTheReadsOfAHelperAndAnAbsentFragmentAffectsOnlyItsChunk) {
+  constexpr int kChunkCount = 16;
+  RepairWorker fast_worker(process, client, *this);
+  const auto rebuild_member = [&](uint8_t index) {
+    replace_failed_member(index, 13 + index);
+    const int initial_count = get_read_count();
+    EXPECT_TRUE(process.run(fast_worker.reconcile({.body = make_request()})));
+    EXPECT_TRUE(is_fully_stored());
+    return get_read_count() - initial_count;
+  };
   add_clay_chunk();
   const ChunkId damaged = add_clay_chunk();
-  add_clay_chunk();
-  replace_failed_member(0, 13);
-  ASSERT_TRUE(process.run(fast_worker.reconcile({.body = make_request()})));
-  EXPECT_TRUE(is_fully_stored());
-  EXPECT_EQ(get_read_count(), 11);
+  for (int count = 2; count < kChunkCount; ++count) add_clay_chunk();
+  EXPECT_EQ(rebuild_member(0), 11 * kChunkCount);  // The node's rate is not known yet.
+  EXPECT_EQ(rebuild_member(1), 11 * kChunkCount / 4);
 
   get_member(5).fragments[damaged][5] = {};
-  replace_failed_member(1, 14);
-  ASSERT_TRUE(process.run(fast_worker.reconcile({.body = make_request()})));
-  EXPECT_TRUE(is_fully_stored());
-  EXPECT_EQ(written_classes.size(), 7);
+  rebuild_member(2);
+  EXPECT_EQ(written_classes.size(), 3 * kChunkCount + 1);
+}
+
+TEST_F(RepairWorkerTest, LocalTargetThatFailsToWriteTheDataIsReportedAndIncomplete) {
+  add_chunk();
+  replace_failed_member(0, kLocalDisk);
+  disks[kLocalDisk].fails_data_writes = true;
+  const wire::ReconcileResponse response = reconcile();
+  EXPECT_EQ(response.complete_mask(), 0xffe);
+  EXPECT_THAT(response.unreachable_disks(), ::testing::Contains(kLocalDisk));
+  EXPECT_EQ(response.written_bytes(), 0);
 }
 
 TEST_F(RepairWorkerTest, TaskThatIsNotPolledStops) {
