@@ -14,6 +14,11 @@ constexpr size_t kMaxRoundsInFlight = 4;
 constexpr uint32_t kMaxOutstandingReadRenewals = 2 * kMaxRoundsInFlight;
 constexpr Duration kMinHedgeDelay = 1ms;
 constexpr Duration kMaxHedgeDelay = 20ms;
+constexpr Duration kMaxAppendWait = 2ms;
+// More unsent bytes may be a backlog, and not the requests of this loop iteration.
+constexpr size_t kMaxSharedPacketBytes = kKiB;
+// For this long after it has caused a hedge, a member is not chosen just because that saves a packet.
+constexpr Duration kLateMemberPeriod = 100ms;
 
 }  // namespace
 
@@ -25,6 +30,10 @@ Task<> ConfirmationSender::run() {
     co_await confirmations.join(kMaxRoundsInFlight - 1);
     co_await barrier_.wait_for_request(handled_round);
     co_await defer_until_idle();
+    // Waiting for a batch saves the renewals. The bound makes that rare while the nodes are fast, and usual while they
+    // are overloaded.
+    const TimePoint deadline = services_.runtime.now() + std::min(mean_latency_, kMaxAppendWait);
+    if (predict_append_() <= deadline) co_await barrier_.wait_for_start(barrier_.get_requested_round(), deadline);
     handled_round = barrier_.get_requested_round();
     confirmations.spawn(obtain_confirmation(handled_round, renewals));
   }
@@ -63,13 +72,24 @@ std::shared_ptr<ConfirmationSender::Round> ConfirmationSender::start_round() {
   auto round = std::make_shared<Round>(barrier_.start_round(), lanes_.get_active());
   const Lane& lane = *round->lane;
   const TimePoint now = services_.runtime.now();
+  FragmentSet shared;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    shared[index] = lane.members[index].hedge_time < now - kLateMemberPeriod && can_share_packet(lane.members[index]);
+  }
   std::iota(round->member_order.begin(), round->member_order.end(), 0);
   std::ranges::sort(round->member_order, {}, [&](size_t index) {
     const Lane::Member& member = lane.members[index];
-    return std::tuple(!member.is_reachable || now < member.unhealthy_until, member.hedge_time,
+    return std::tuple(!member.is_reachable || now < member.unhealthy_until, !shared[index], member.hedge_time,
                       (index + std::to_underlying(lane.id)) % kFragmentCount);
   });
   return round;
+}
+
+// True if a request, such as the read itself, is about to be sent to the member's node.
+bool ConfirmationSender::can_share_packet(const Lane::Member& member) const {
+  const wire::DiskInfo* disk = member.find_disk(services_.view);
+  const size_t size_bytes = disk == nullptr ? 0 : services_.rpc.get_unsent_bytes(disk->address(), Channel::kForeground);
+  return size_bytes > 0 && size_bytes <= kMaxSharedPacketBytes;
 }
 
 Task<> ConfirmationSender::send_renewal(std::shared_ptr<Round> round) {

@@ -10,8 +10,16 @@ namespace strew {
 
 class ConfirmationSender {
  public:
-  ConfirmationSender(ClusterServices services, LaneSet& lanes, ReadBarrier& barrier, LaneProber& prober)
-      : services_(services), lanes_(lanes), barrier_(barrier), prober_(prober) {}
+  // Returns when the appends of a batch are expected to start a round, or kNoDeadline.
+  using AppendPredictor = std::function<TimePoint()>;
+
+  ConfirmationSender(ClusterServices services, LaneSet& lanes, ReadBarrier& barrier, LaneProber& prober,
+                     AppendPredictor predict_append)
+      : services_(services),
+        lanes_(lanes),
+        barrier_(barrier),
+        prober_(prober),
+        predict_append_(std::move(predict_append)) {}
 
   Task<> run();
 
@@ -28,6 +36,7 @@ class ConfirmationSender {
   // Returns when the round or a later one is confirmed. The renewals may outlast it.
   Task<> obtain_confirmation(uint64_t number, TaskScope& renewals);
   std::shared_ptr<Round> start_round();
+  bool can_share_packet(const Lane::Member& member) const;
   // Sends to the next member, and on to further ones until one accepts within the lease.
   Task<> send_renewal(std::shared_ptr<Round> round);
 
@@ -35,7 +44,8 @@ class ConfirmationSender {
   LaneSet& lanes_;
   ReadBarrier& barrier_;
   LaneProber& prober_;
-  Duration mean_latency_ = 1ms;
+  AppendPredictor predict_append_;
+  Duration mean_latency_ = 1ms;  // From the start of a round to its confirmation.
 };
 
 }  // namespace strew

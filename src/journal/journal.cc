@@ -13,7 +13,7 @@ constexpr Duration kImprovementScanInterval = 1s;
 constexpr uint64_t kRecordOverheadBytes = 24 * kDataFragmentCount;  // Its header is repeated in each slice.
 constexpr uint64_t kMaxOutstandingBytesPerMember = 8 * kMiB;
 // The appends of a larger batch confirm no read, which would wait for their transfer.
-constexpr uint64_t kMaxConfirmingBatchBytes = 64 * kKiB;
+constexpr uint64_t kMaxConfirmingBatchBytes = 256 * kKiB;
 constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kMinResendDelay = 30ms;
 constexpr Duration kMaxResendDelay = 500ms;
@@ -35,7 +35,7 @@ Journal::Journal(ClusterServices services, const wire::JournalRecord& record, Jo
       lanes_(services, record, [this] { read_barrier_.wake_readers(); }),
       read_barrier_(services.runtime, lanes_, get_confirmation_quorum(record)),
       prober_(services, lanes_, read_barrier_),
-      confirmation_sender_(services, lanes_, read_barrier_, prober_),
+      confirmation_sender_(services, lanes_, read_barrier_, prober_, [this] { return predict_confirming_append(); }),
       replacer_(services, lanes_, record.revision()),
       tasks_(services.runtime) {
   lanes_.set_truncation(kFirstSequence);
@@ -110,6 +110,17 @@ TimePoint Journal::get_seal_time() const {
   }
   if (in_flight_count > 0 && last_batch_has_records_) return kNoDeadline;
   return batch.is_deferrable && !commit_.is_marker_urgent() ? deferred_seal_time_ : TimePoint::min();
+}
+
+TimePoint Journal::predict_confirming_append() const {
+  const size_t sealed_count = count_sealed_batches();
+  if (sealed_count == batches_.size() || batches_[sealed_count]->size_bytes > kMaxConfirmingBatchBytes)
+    return kNoDeadline;
+  if (const TimePoint seal_time = get_seal_time(); seal_time != kNoDeadline) return seal_time;
+  const TimePoint quorum_time = batches_[sealed_count - 1]->seal_time + mean_quorum_latency_;
+  // A batch that is long overdue may be stalled.
+  if (services_.runtime.now() > quorum_time + mean_quorum_latency_) return kNoDeadline;
+  return batches_.back()->is_deferrable ? std::max(quorum_time, deferred_seal_time_) : quorum_time;
 }
 
 Task<> Journal::seal_batches() {

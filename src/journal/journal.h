@@ -92,6 +92,8 @@ class Journal {
   size_t count_sealed_batches() const { return commit_.get_sealed_end() - get_first_unacknowledged(); }
   // When the first unsealed batch is due, or kNoDeadline if there is none or it waits for a quorum.
   TimePoint get_seal_time() const;
+  // When the appends of the first unsealed batch will probably start a round of the read barrier, or kNoDeadline.
+  TimePoint predict_confirming_append() const;
   void open_batch();
   Task<> seal_batches();
   Task<> store_commit_watermark();

@@ -38,8 +38,21 @@ void LaneProber::copy_failure_to_skipped_lanes(const wire::DiskInfo& failed_disk
   }
 }
 
+// By the clocks of a skipped lane's members the lease may have expired, so each read would need 8 of them, in two round
+// trips. The first probe reads those clocks, and the second starts the lease from the readings.
+Task<> LaneProber::refresh_switched_lanes() {
+  while (true) {
+    co_await lanes_.wait_for_switch();
+    const std::shared_ptr<Lane> lane = lanes_.get_active();
+    if (!lane->is_probe_skipped) continue;
+    co_await probe_lane(lane);
+    co_await probe_lane(lane);
+  }
+}
+
 Task<> LaneProber::run() {
   TaskScope renewals(services_.runtime);
+  renewals.spawn(refresh_switched_lanes());
   for (uint64_t interval_index = 0;; ++interval_index) {
     const std::shared_ptr<Probe> carried = std::exchange(carried_probe_, nullptr);
     for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) {

@@ -41,6 +41,7 @@ class LaneProber {
 
  private:
   Probe start_probe(std::shared_ptr<Lane> lane) const;
+  Task<> refresh_switched_lanes();
   bool is_healthy(const Lane& lane) const;
   bool is_idle(const Lane& lane) const;
   // A skipped lane must not look better than the one that has found the failure.

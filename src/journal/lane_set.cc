@@ -97,6 +97,7 @@ void LaneSet::select_active() {
     if (rank <= best_rank) continue;
     best_rank = rank;
     active_ = lane;
+    switched_.notify_all();
     services_.runtime.count_event("journal.lane_switched");
   }
 }

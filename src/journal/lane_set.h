@@ -35,6 +35,7 @@ class LaneSet {
   std::vector<LaneId> remove_surplus_lanes();
   // Moves to a strictly better lane, if there is one: one with a write quorum, and then a healthier one.
   void select_active();
+  Condition::Awaiter wait_for_switch() { return switched_.wait(); }
   size_t count_healthy(const Lane& lane) const { return lane.count_healthy(services_.view, services_.runtime.now()); }
   LaneQuality get_quality(const Lane& lane) const;
   // Counts the member as unhealthy for a while. kFenced fences the journal.
@@ -88,6 +89,7 @@ class LaneSet {
   TimePoint lease_expiry_ = services_.runtime.now();
   TimePoint write_quorum_time_ = services_.runtime.now();
   Event fenced_;
+  Condition switched_;
 };
 
 }  // namespace strew

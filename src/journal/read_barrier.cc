@@ -7,6 +7,12 @@ void ReadBarrier::request_round(uint64_t round) {
   round_requested_.notify_all();
 }
 
+uint64_t ReadBarrier::start_round() {
+  waiting_large_read_count_ = 0;
+  round_started_.notify_all();
+  return ++last_started_round_;
+}
+
 void ReadBarrier::record_acceptances(uint64_t round, size_t member_count, size_t leased_count) {
   STREW_CHECK(round <= last_started_round_ && leased_count <= member_count && member_count <= kFragmentCount);
   if (is_confirmed(round) || (member_count < kLeaseQuorum && leased_count < get_quorum())) return;
@@ -16,6 +22,11 @@ void ReadBarrier::record_acceptances(uint64_t round, size_t member_count, size_t
 
 Task<> ReadBarrier::wait_for_request(uint64_t handled_round) {
   while (requested_round_ <= handled_round || is_confirmed(requested_round_)) co_await round_requested_.wait();
+}
+
+Task<> ReadBarrier::wait_for_start(uint64_t round, TimePoint deadline) {
+  while (!is_started(round) && co_await round_started_.wait(deadline)) {
+  }
 }
 
 Task<> ReadBarrier::wait_for_round(uint64_t round, TimePoint deadline) {

@@ -48,10 +48,7 @@ class ReadBarrier {
   }
 
   // For the senders of rounds.
-  uint64_t start_round() {
-    waiting_large_read_count_ = 0;
-    return ++last_started_round_;
-  }
+  uint64_t start_round();
   // member_count distinct members of the round's lane have accepted it so far, and leased_count of them did so within
   // the lease by their own clocks. Only those count toward a quorum below kLeaseQuorum.
   void record_acceptances(uint64_t round, size_t member_count, size_t leased_count = 0);
@@ -62,6 +59,8 @@ class ReadBarrier {
   uint64_t get_requested_round() const { return requested_round_; }
   // Returns when a read needs a round above handled_round that is not confirmed.
   Task<> wait_for_request(uint64_t handled_round);
+  // Returns when the round has started, or at the deadline.
+  Task<> wait_for_start(uint64_t round, TimePoint deadline);
   // Returns when the round or a later one is confirmed, or at the deadline.
   Task<> wait_for_round(uint64_t round, TimePoint deadline);
   // Must be called when the journal is fenced.
@@ -80,6 +79,7 @@ class ReadBarrier {
   size_t large_read_count_ = 0;
   size_t waiting_large_read_count_ = 0;  // That have arrived since the last round started.
   Condition round_requested_;
+  Condition round_started_;
   Condition state_changed_;
 };
 

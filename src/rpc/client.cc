@@ -325,6 +325,11 @@ TimePoint RpcClient::get_handshake_end_time(const std::string& address, Channel 
   return connection == nullptr || connection->failure ? TimePoint::min() : connection->handshake_end_time;
 }
 
+size_t RpcClient::get_unsent_bytes(const std::string& address, Channel channel) const {
+  const Connection* connection = state_->find_connection(address, channel);
+  return connection == nullptr ? 0 : connection->stream.get_unsent_bytes();
+}
+
 Thread& RpcClient::get_bulk_thread(const std::string& address) {
   const size_t thread_count = state_->runtime.get_bulk_thread_count();
   if (thread_count <= 1) return state_->runtime.get_thread(thread_count);

@@ -53,6 +53,8 @@ class RpcClient {
 
   // Of the calling thread's connection. Returns kNoDeadline during the handshake, and TimePoint::min() without one.
   TimePoint get_handshake_end_time(const std::string& address, Channel channel) const;
+  // Of the calling thread's connection, or 0 without one.
+  size_t get_unsent_bytes(const std::string& address, Channel channel) const;
   // The thread that makes the main thread's background calls to the address. On a bulk thread, Channel::kBulk uses
   // the connection of Channel::kBackground, so calls from there add no connection. Only for the main thread.
   Thread& get_bulk_thread(const std::string& address);

@@ -71,6 +71,22 @@ TEST_F(ReadConfirmationTest, ReadSendsFiveRenewals) {
   EXPECT_EQ(count_min_renewals([&] { EXPECT_EQ(read_at_owner(), 'a'); }), 5);
 }
 
+TEST_F(ReadConfirmationTest, ReadFromADiskSharesItsPacketWithARenewal) {
+  constexpr uint64_t kBlockCount = 64;  // Written directly into a chunk, with 8 blocks on each of 8 disks.
+  crash_gateway(1);
+  ASSERT_TRUE(owner.run(session->write(kMiB, make_block('b', kBlockCount))));
+  for (uint64_t block = 0; block < kBlockCount; block += 8) {
+    uint64_t min_count = UINT64_MAX;
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      simulator.run_for(110ms);
+      const uint64_t initial_count = cluster.get_durability_monitor().get_send_count();
+      ASSERT_TRUE(owner.run(session->read(kMiB + block * kBlockBytes, kBlockBytes)));
+      min_count = std::min(min_count, cluster.get_durability_monitor().get_send_count() - initial_count);
+    }
+    EXPECT_EQ(min_count, 5) << "block " << block;
+  }
+}
+
 TEST_F(ReadConfirmationTest, IdleLanesAreProbedRarelyUntilAMemberOfTheActiveLaneFails) {
   crash_gateway(1);
   const auto count_renewals_per_second = [&] {

@@ -42,6 +42,7 @@ SimulatedNetwork::SendObserver DurabilityMonitor::observe_connection(size_t mach
 }
 
 void DurabilityMonitor::observe_frames(size_t machine_index, const Buffer& data, PartialRequests& requests) {
+  ++send_count_;
   for (size_t offset = 0; offset < data.size();) {
     const FrameHeader header = decode_frame_header(data.span().subspan(offset)).value();
     const bool has_payload =

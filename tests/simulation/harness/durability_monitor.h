@@ -42,6 +42,8 @@ class DurabilityMonitor {
 
   // Counts the requests of one method that gateways have sent to nodes.
   uint64_t get_request_count(uint16_t method_number) { return request_counts_[method_number]; }
+  // Counts their sends, each of which can have several requests.
+  uint64_t get_send_count() const { return send_count_; }
 
   void record_write_start(const ClientRequest& request);
   void record_write_end(const ClientRequest& request, bool is_acknowledged);
@@ -105,7 +107,8 @@ class DurabilityMonitor {
   const EventQueue& events_;
   std::function<void(std::string)> report_violation_;
   RequestObserver request_observer_;
-  std::map<uint16_t, uint64_t> request_counts_;                         // By method number.
+  std::map<uint16_t, uint64_t> request_counts_;  // By method number.
+  uint64_t send_count_ = 0;
   std::map<std::tuple<uint64_t, uint64_t, uint64_t>, Stripe> batches_;  // By journal, sequence and lane.
   std::map<std::pair<JournalId, uint64_t>, Duration> first_send_times_;
   std::map<BatchKey, std::set<std::pair<DiskId, LaneId>>> slice_targets_;
