@@ -26,11 +26,16 @@ struct MemberTime {
 
 struct Lane {
   struct Member {
-    const wire::DiskInfo* find_disk(const ClusterView& view) const { return view.find_disk(DiskId{target.disk()}); }
+    // Requires the same view in every call.
+    const wire::DiskInfo* find_disk(const ClusterView& view) const {
+      if (cached_disk == nullptr) cached_disk = view.find_disk(DiskId{target.disk()});
+      return cached_disk;
+    }
     // Whether the owner's lease had not expired by this member's clock at that time.
     bool is_within_lease(MemberTime time) const;
 
     wire::LaneTarget target;
+    mutable const wire::DiskInfo* cached_disk = nullptr;
     TimePoint unhealthy_until;
     uint64_t outstanding_bytes = 0;
     uint32_t outstanding_renewal_count = 0;

@@ -20,6 +20,8 @@ constexpr size_t kMaxScannedRangeCount = 1024;
 // space in whole fragments before they free any, and on a small disk that share holds too few of them.
 constexpr double kAmpleFreeBytes = 16 * kFragmentSpaceBytes;
 constexpr Duration kPredictionLifetime = 100ms;
+// Bounds the time for the scans of the free fraction, which changes slowly in a cluster with many disks.
+constexpr Duration kFreeFractionLifetimePerDisk = 250us;
 
 }  // namespace
 
@@ -156,7 +158,8 @@ void PositionChooser::expire_predictions() {
 double PositionChooser::get_free_fraction() {
   if (const TimePoint now = context_.runtime.now(); now >= free_fraction_expiry_) {
     free_fraction_ = compute_free_fraction();
-    free_fraction_expiry_ = now + kPredictionLifetime;
+    const auto disk_count = std::ssize(context_.view.get_disks());
+    free_fraction_expiry_ = now + std::max(kPredictionLifetime, disk_count * kFreeFractionLifetimePerDisk);
   }
   return free_fraction_;
 }

@@ -22,7 +22,7 @@ class PositionChooser {
   // Returns kTooFewHomes or kNoSpace.
   Result<WriteTarget> choose_target(wire::TrafficClass traffic_class, uint64_t fragment_bytes);
 
-  // These two cache their results for 100 ms. ChunkStore describes them.
+  // These two cache their results for 100 ms, and the second for longer above 400 disks. ChunkStore describes them.
   Result<> check_writable(wire::TrafficClass traffic_class);
   double get_free_fraction();
   // Makes the next check_writable of each class use the latest replies of the disks.
