@@ -1,6 +1,6 @@
-"""Serves the cloud load from machines with 12 disks each, encrypted, at the reference bandwidth and in GC's steady
-state, also through the death of a machine. Like a real cluster, it has 8 gateways per machine, so few requests share a
-batch. It reports the cost of a request."""
+"""Serves the cloud load from machines with 12 disks each, encrypted, at the reference bandwidth: before any garbage
+exists, in GC's steady state, and through the death of a machine. Like a real cluster, it has 8 gateways per machine, so
+few requests share a batch. It reports the cost of a request."""
 
 import argparse
 import time
@@ -9,29 +9,41 @@ from collections import Counter
 from bench.benchmark_cluster import create_client_parser, create_load, create_volumes, run_client_cluster, save_results
 from bench.client_measurement import measure_load, parse_report
 from bench.load_generator import LoadGenerator
-from bench.local_cluster import JsonObject, LocalCluster
+from bench.local_cluster import MIB, JsonObject, LocalCluster
 from bench.process_metrics import read_thread_usage, sum_cpu_seconds
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.steady_state import compute_amplification, get_volume_bytes, read_counters, read_increase, run_cloud_load
 
 DISKS_PER_MACHINE = 12
+# A journal is held at 128 MiB and coded 8+4. On real disks that space is negligible, and here it must not displace the
+# garbage, by which GC's cost is set.
+JOURNAL_DISK_BYTES = 192 * MIB
 
 
 def parse_options() -> argparse.Namespace:
     parser = create_client_parser(__doc__, gateway_count=112)
-    parser.set_defaults(disk_mib=1024, seconds=10)
+    parser.set_defaults(disk_mib=8192, seconds=10)  # Smaller disks would shorten the journals.
     parser.add_argument("--machines", type=int, default=14)
-    parser.add_argument("--open-percent", type=int, default=8,
+    parser.add_argument("--open-percent", type=int, default=5,
                         help="the share of each sparse disk that GC treats as its capacity, which saves memory")
     parser.add_argument("--iops-per-machine", type=int, nargs="+", default=[1500], help="several are run in turn")
     parser.add_argument("--burst-factors", type=int, nargs="+", default=[100], help="0 is for no bursts")
     parser.add_argument("--volumes", type=int, default=2800)
     parser.add_argument("--volume-skew", type=float, default=0.5, help="the Zipf exponent of the volumes' rates")
-    parser.add_argument("--live-percent", type=float, default=70, help="of the usable capacity")
+    parser.add_argument("--live-percent", type=float, default=70, help="of the usable capacity beside the journals")
     parser.add_argument("--aging-passes", type=float, default=2, help="multiples of the live data, written first")
     parser.add_argument("--load-threads", type=int, default=3)
     parser.add_argument("--runs", type=int, default=3, help="before the machine dies")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if get_chunk_percent(options) <= 0:
+        parser.error(f"the journals of {options.gateways} gateways need more than --open-percent of the disks")
+    return options
+
+
+def get_chunk_percent(options: argparse.Namespace) -> float:
+    """Returns the share of each disk that is open to GC and not taken by journals."""
+    raw_bytes = options.machines * DISKS_PER_MACHINE * options.disk_mib * MIB
+    return float(options.open_percent - 100 * options.gateways * JOURNAL_DISK_BYTES / raw_bytes)
 
 
 def read_role_usage(pids: dict[str, int]) -> Counter[str]:
@@ -54,8 +66,8 @@ def compute_request_cost(report: JsonObject, counters: Counter[str]) -> dict[str
             {name: round(value / total_count, 1) for name, value in totals.items()})
 
 
-def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, iops_per_machine: int,
-                burst_factor: int, victim: str | None = None) -> JsonObject:
+def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Namespace, name: str,
+                iops_per_machine: int, burst_factor: int, victim: str | None = None) -> JsonObject:
     """Kills the victim, if any, at the start of the measurement."""
     report: JsonObject = {}
 
@@ -78,8 +90,7 @@ def measure_run(cluster: LocalCluster, load: LoadGenerator, options: argparse.Na
         return report
 
     counters = read_counters(cluster)
-    row = measure_load(cluster, "machine_death" if victim else "healthy",
-                       lambda: parse_report(run_load(), "marked", options.seconds), victim)
+    row = measure_load(cluster, name, lambda: parse_report(run_load(), "marked", options.seconds), victim)
     counters = read_increase(cluster, counters)
     figures = {
         "burst_factor": burst_factor, "cores": report["cores"],
@@ -97,20 +108,23 @@ def main() -> None:
     options = parse_options()
     options.set[:0] = ["cluster.encryption=always", f"gateway.spare_capacity_percent={100 - options.open_percent}"]
     with run_client_cluster(options, options.machines, DISKS_PER_MACHINE, is_sparse=True) as cluster:
-        volume_bytes = get_volume_bytes(cluster, options.live_percent * options.open_percent / 100, options.volumes)
+        volume_bytes = get_volume_bytes(cluster, options.live_percent * get_chunk_percent(options) / 100,
+                                        options.volumes)
         load = create_load(cluster, options, create_volumes(cluster, options.volumes, volume_bytes))
         threads = ("--threads", options.load_threads)
         load.fill_volumes("--sizes", "4M", "--depth", 1, *threads)
-        measure_load(cluster, "aging", lambda: parse_report(run_cloud_load(
-            load, max(options.iops_per_machine) * options.machines,
-            options.aging_passes * volume_bytes * options.volumes, "--volume-skew", options.volume_skew, *threads)))
         cluster.set_throttle(REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)
-        rows = [measure_run(cluster, load, options, rate, burst_factor)
-                for rate in options.iops_per_machine for burst_factor in options.burst_factors
-                for _ in range(options.runs)]
+        last_setting = (options.iops_per_machine[-1], options.burst_factors[-1])
+        rows = [measure_run(cluster, load, options, "fresh", *last_setting)]
+        if options.aging_passes > 0:
+            measure_load(cluster, "aging", lambda: parse_report(run_cloud_load(
+                load, max(options.iops_per_machine) * options.machines,
+                options.aging_passes * volume_bytes * options.volumes, "--volume-skew", options.volume_skew, *threads)))
+        rows += [measure_run(cluster, load, options, "healthy", rate, burst_factor)
+                 for rate in options.iops_per_machine for burst_factor in options.burst_factors
+                 for _ in range(options.runs)]
         victim = cluster.list_lane_disks()[0]["machine"]
-        rows.append(measure_run(cluster, load, options, options.iops_per_machine[-1], options.burst_factors[-1],
-                                victim))
+        rows.append(measure_run(cluster, load, options, "machine_death", *last_setting, victim))
         load.verify_volumes("--depth", 1, *threads)
     save_results(options, rows)
 

@@ -21,6 +21,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [An upgraded cluster ends without plaintext](design/plaintext-migration.md)
 - [A takeover reads payloads on demand, and serves without a write quorum](design/on-demand-takeover.md)
 - [Probes ride on appends, and what else a sparse request costs](design/sparse-request-cost.md)
+- [Small requests cost what their packets cost](design/packet-cost.md)
 - [Back-pressure](design/back-pressure.md)
 - [Background pieces are paced below a link's measured capacity](design/link-pacing.md)
 - [Checking what is decoded](design/end-to-end-checksums.md)
