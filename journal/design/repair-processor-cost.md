@@ -90,7 +90,7 @@ The bare loop, whose buffers are warm, gains nothing from it. The prototype gain
 
 ## Batches, threads and disk pieces
 
-A batch is as many chunks as give each helper one piece of the link. That is up to 4 on a fast link, and one on a node that is short of processor time, which then pays 4 times as many requests.
+At first a batch was as many chunks as gave each helper one piece of the link. That was up to 4 on a fast link, and one on a node that was short of processor time, which then paid 4 times as many requests.
 
 `bench.single_node` on 2 cores with 2 bulk threads, at 0.3 to 0.46 GB/s, two alternating runs. The figure is the bulk threads' perf samples outside the passes over bytes and the socket calls, divided by those in the passes, which
 removes most of the host's noise. 0.1 is about 0.12 s/GB.
@@ -125,6 +125,7 @@ The first two rows also bound what a protocol without offers, grants and acknowl
 ### Writing on the thread that has decoded
 
 Since a bulk thread can [allocate sectors](large-writes.md), it checks and writes each fragment right after its decode. The main thread then appends the records of the whole batch in one commit. A batch changes threads twice instead of 4 times.
+In the profiles above, checksums fell from 0.050 to 0.037 s/GB. The main thread's share was within the noise, and so was the effect of reserving the vectors of a helper's read.
 
 ## The start and the tail
 
@@ -133,3 +134,62 @@ benchmark saw it at 1.52 s, since it polls every 0.12 s while a status request t
 
 Nothing was changed for it, because a busy host gives every idle core to other work and so cannot show a gain. The candidates for an idle one are a `repair_window_factor` of 8, which starts all of a node's 24 tasks at once instead of
 each after another's commit, and a dispatch spacing of 5 ms instead of 25.
+
+## What stands in the way of 195 s
+
+195 s is 7.9 GB/s. The clients and the control plane take about 8 of the VM's 32 cores, which leaves 3.0 CPU s/GB if no core is ever idle. The bare loop with TLS took 2.8 there.
+
+### Larger pieces do not help on the idle VM
+
+On 6 shared cores, forcing large batches, windows and pieces took the nodes from 3.64 to 2.66 s/GB, and from 28 to 12 sends per MB. That was the wrong place to look: a starved node shrinks its windows, and the idle VM's are large already.
+One failure each on that VM, with 3 GiB lost and all client load, before the changes of this entry's later sections. Its run without any setting did not finish, and the first two rows waited 153 s for their host.
+
+| Fixed, besides batches of 4 chunks | Projected, s | Nodes, s/GB | Worst second's p99 of reads; writes, ms |
+|---|---|---|---|
+| Nothing | 439 | 4.99 | 23; 32 |
+| Link windows of 8 MiB, pieces of 1 MiB | 415 | 5.22 | 92; 109 |
+| Disk windows of 1.5 MiB, pieces of 1 MiB | 431 | 5.46 | 25; 39 |
+| Both, 96 MiB per node, all tasks at once | 373 | 5.44 | 86; 104 |
+| The same with batches of 7 chunks | 324 | 4.63 | 41; 48 |
+| The same with 4 chunks and 3 bulk threads | 328 | 4.75 | 20; 30 |
+| Both, 24 MiB per node | 319 | 4.49 | 19; 29 |
+
+The VM's speed varied more than the rows do, so they show only that no setting comes near the target, and that large link windows ruin the latency. In the last four rows 2 to 5 cores were idle between the start and the tail.
+
+### Operations for each rebuilt fragment
+
+`bench.single_node --unthrottled` with almost no clients, counted with `perf stat`. A fragment is 1.45 MB in each direction.
+
+| | Counted | The least for batches of 4 |
+|---|---|---|
+| RPCs that the node makes | 2.75 | 2.75 |
+| Disk reads | 72 to 80 | 77 with this order of layers, and 61 with [the Gray code](encryption-at-rest.md#fewer-disk-operations-built-and-withdrawn) |
+| Disk writes | 5 | 1.5, with the catalog and its mirror |
+| Sends; receives | 16; 21 | 5.5; 8, without offers, grants and acknowledgements |
+| Polls of the ring; context switches; wake-ups of other threads | 5; 3.5; 1.2 | |
+| Page faults | 0.1 | 0 |
+
+### The remaining cost
+
+The bulk threads in `full-rate` on Zen 5, from the row with 4 chunks and 48 MiB:
+
+| | s/GB | What would remove it |
+|---|---|---|
+| Reading and writing tmpfs | 0.40 | A real disk's DMA. Mapping the files would speed up only the stand-in. |
+| TCP, with its copies | 0.49 | Sending by reference, below. At most 0.07 is the pacer's messages. |
+| GMAC, decode and checksums | 0.26 | Little: memory or the multiplier limits each. |
+| The emulated link and disks, with one more copy | 0.08 | Nothing. It is the benchmark's method. |
+| General code and context switches | 0.59 | Merging the chunks of a request into one disk transfer, and one state machine per batch, for an estimated 0.05 each. The first would blur which fragment has an unreadable sector. |
+
+**Sending by reference was measured and not built.** Two threads moved 258 KiB at a time over loopback for 0.28, 0.34 and 0.43 s/GB with `send`, for 0.24, 0.26 and 0.40 with `vmsplice` and `splice`, and for 0.53 to 0.54 with `MSG_ZEROCOPY`,
+which copies on loopback. That is 3% of a node, and after a broken connection the kernel could still send a buffer that has been reused.
+
+Reading a helper's blocks only after their grant would keep them in the cache, but only on tmpfs: a real disk's data arrives in no cache.
+
+Reed-Solomon cost 1.67 s/GB in the same setup with 512 MiB lost, and reads 2.9 times as much. Its target of 450 s needs 10 GB/s, which is the rate of the bare loop on all 32 cores.
+
+`bench.single_node --cores 3 --unthrottled` on the busy Zen 5 host could not show the sum of these changes: 1.59 and 1.75 s/GB before, and 1.84, 1.23 and 1.71 after, beside 0.76 to 0.94 for the bare loop. The two new kernels matter only without AVX-512.
+
+## A disk that hangs
+
+`bench.rebuild --profile small --fault pause --failures 2 --machines 14 --iops 500 --fill-mib-per-disk 48` detected the two disks after 31.6 and 31.9 s, on a busy host.
