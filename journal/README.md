@@ -45,6 +45,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Faults on real processes](design/fault-testing.md)
 - [Fuzzing](design/fuzzing.md)
 - [Garbage collection](design/garbage-collection.md)
+- [Group snapshots](design/group-snapshots.md)
 - [How the leader writes to etcd](design/control-state.md)
 - [I/O limits of a volume](design/volume-limits.md)
 - [Index segments](design/index-segments.md)

@@ -195,7 +195,7 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
       response.set_content(serialize_json(body), kJsonType);
     });
     const httplib::Server::Handler handler = std::bind_front(&State::handle_within_limits, this);
-    const std::string pattern = "/.{0,1024}";
+    const std::string pattern = "/.{0,4096}";
     server_->Get(pattern, handler).Post(pattern, handler).Put(pattern, handler).Patch(pattern, handler);
     server_->Delete(pattern, handler);
   }

@@ -1,5 +1,7 @@
 #include "cli/snapshot_commands.h"
 
+#include <absl/strings/str_split.h>
+
 #include "cli/api_client.h"
 #include "cli/quantities.h"
 #include "protocol/volume_name.h"
@@ -7,10 +9,22 @@
 namespace strew {
 namespace {
 
+// An invalid name could select another route.
+Result<> validate_volume_group(const std::string& text) {
+  for (const std::string& name : std::vector<std::string>(absl::StrSplit(text, kGroupSeparator)))
+    RETURN_IF_ERROR(validate_volume_reference(name));
+  return {};
+}
+
+Json add_creation_time(Json snapshot, OutputFormat format) {
+  if (format == OutputFormat::kTable)
+    snapshot["created"] = format_unix_time(get_count(snapshot, "created_unix_seconds"));
+  return snapshot;
+}
+
 Result<Json> call_snapshot(const Config& config, const SnapshotOptions& options, const std::string& method,
                            const std::string& suffix, const Json& body) {
-  // An invalid name could select another route.
-  RETURN_IF_ERROR(validate_volume_reference(options.volume_name));
+  RETURN_IF_ERROR(validate_volume_group(options.volume_name));
   RETURN_IF_ERROR(validate_name("snapshot", options.snapshot_name));
   const std::string path = fmt::format("/v1/snapshots/{}/{}{}", options.volume_name, options.snapshot_name, suffix);
   return ApiClient(config).call(method, path, body);
@@ -20,17 +34,20 @@ Result<Json> call_snapshot(const Config& config, const SnapshotOptions& options,
 
 Result<> create_snapshot(const Config& config, const SnapshotOptions& options, OutputFormat format) {
   const Json body = {{"name", options.snapshot_name}};
-  return print_reply(ApiClient(config).call_for_volume("POST", "snapshots", options.volume_name, body), format);
+  RETURN_IF_ERROR(validate_volume_group(options.volume_name));
+  ASSIGN_OR_RETURN(const Json reply, ApiClient(config).call("POST", "/v1/snapshots/" + options.volume_name, body));
+  if (!reply.contains("snapshots")) return print_reply(add_creation_time(reply, format), format);
+  if (format == OutputFormat::kJson) return print_reply(reply, format);
+  Json rows = Json::array();
+  for (const Json& snapshot : reply.at("snapshots")) rows.push_back(add_creation_time(snapshot, format));
+  print_rows(format, rows, {"volume", "name", "created", "size_bytes", "live_bytes"});
+  return {};
 }
 
 Result<> list_snapshots(const Config& config, const SnapshotOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(Json snapshots, ApiClient(config).call_for_volume("GET", "snapshots", options.volume_name));
-  for (Json& snapshot : snapshots) {
-    const Json& seconds = get_field(snapshot, "created_unix_seconds");
-    if (format != OutputFormat::kTable || !seconds.is_number_unsigned()) continue;
-    snapshot["created"] = format_unix_time(seconds.get<uint64_t>());
-  }
-  print_rows(format, snapshots, {"name", "created", "size_bytes", "live_bytes", "clone_count"});
+  for (Json& snapshot : snapshots) snapshot = add_creation_time(snapshot, format);
+  print_rows(format, snapshots, {"name", "created", "size_bytes", "live_bytes", "clone_count", "group_size"});
   return {};
 }
 
@@ -42,9 +59,13 @@ Result<> delete_snapshot(const Config& config, const SnapshotOptions& options, O
 
 Result<> roll_back_volume(const Config& config, const SnapshotOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json reply, call_snapshot(config, options, "POST", "/rollback", {{"force", options.force}}));
-  print_object(format, {{"volume", options.volume_name},
-                        {"rolled_back_to", options.snapshot_name},
-                        {"export_name", get_text(reply, "export_name")}});
+  Json rows = Json::array();
+  for (const Json& snapshot : reply.value("snapshots", Json::array({reply}))) {
+    rows.push_back({{"volume", reply.contains("snapshots") ? get_text(snapshot, "volume") : options.volume_name},
+                    {"rolled_back_to", options.snapshot_name},
+                    {"export_name", get_text(snapshot, "export_name")}});
+  }
+  print_object(format, rows.size() == 1 ? rows.front() : Json{{"volumes", rows}});
   return {};
 }
 

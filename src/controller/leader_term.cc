@@ -6,6 +6,7 @@
 
 #include "controller/http/api.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/group_change.h"
 #include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/trash_api.h"
@@ -198,6 +199,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.command_log.load());
   CO_RETURN_IF_ERROR(co_await state_.tokens.load());
   CO_RETURN_IF_ERROR(co_await state_.audit_log.load());
+  CO_RETURN_IF_ERROR(co_await api::resolve_group_intent(state_));
   CO_RETURN_IF_ERROR(co_await state_.deletions.load());
   CO_RETURN_IF_ERROR(co_await state_.trash.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());

@@ -10,6 +10,7 @@ inline constexpr Method<wire::RelayToGatewayRequest, wire::ForwardResponse> kRel
 inline constexpr Method<wire::ListChunksRequest, wire::ListChunksResponse> kListChunks{300};
 inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{301};
 inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};
+inline constexpr Method<wire::HoldWritesRequest, wire::HoldWritesResponse> kHoldWrites{321};
 inline constexpr Method<wire::FlattenVolumeRequest, wire::FlattenVolumeResponse> kFlattenVolume{351};
 
 }  // namespace strew

@@ -55,6 +55,7 @@ bool may_gateway_serve(uint16_t method_number) {
     case kLocateVolume.number:
     case kLocateSnapshots.number:
     case kCaptureSnapshot.number:
+    case kHoldWrites.number:
     case kFlattenVolume.number:
     case kCheckCredentials.number:
       return true;

@@ -21,6 +21,10 @@ Result<> validate_volume_reference(const std::string& name);
 // Returns the volume name in an export name, and a volume name as it is.
 inline std::string strip_export_suffix(const std::string& name) { return name.substr(0, name.find(kExportSeparator)); }
 
+// Separates the volumes of a group snapshot.
+inline constexpr char kGroupSeparator = ',';
+inline constexpr size_t kMaxGroupVolumeCount = 32;
+
 // A snapshot's export name is a name of its volume, this separator, and its own name with an optional suffix.
 inline constexpr char kSnapshotSeparator = '@';
 inline std::string strip_snapshot_name(const std::string& name) {

@@ -21,6 +21,7 @@
 #include "volume/sequential_stream.h"
 #include "volume/settings.h"
 #include "volume/snapshot/shared_chunks.h"
+#include "volume/snapshot/write_hold.h"
 #include "volume/volume_bookkeeping.h"
 #include "volume/write_pacer.h"
 
@@ -86,6 +87,7 @@ class Volume {
   void remove_undecided_entry(JournalId former_journal);
   ChunkWriteQueue& get_chunk_writes() { return chunk_writes_; }
   SharedChunks& get_shared_chunks() { return shared_chunks_; }
+  WriteHold& get_write_hold() { return write_hold_; }
   LossState& get_loss() { return loss_; }
   void apply_loss_record(const wire::VolumeRecord& record);
   // True if a snapshot or the parent may need the chunk, or a loss retains it. Moving its blocks for this volume alone
@@ -210,6 +212,7 @@ class Volume {
   Condition progress_;
   VolumeState state_;
   SharedChunks shared_chunks_{id_};
+  WriteHold write_hold_{get_runtime()};
   LossState loss_;
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;

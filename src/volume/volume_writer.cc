@@ -336,6 +336,7 @@ Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
 }  // namespace
 
 Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint deadline) {
+  if (volume.get_write_hold().is_active()) co_await volume.get_write_hold().wait_for_release();
   if (volume.get_phase() != Volume::Phase::kServing) CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
   if (request.size_bytes == 0) co_return co_await probe_write(volume, deadline);
   const auto tracker = volume.track_write();

@@ -3,13 +3,15 @@
 import contextlib
 import socket
 import threading
+import time
 from urllib.parse import urlsplit
 
 
 class TcpProxy:
     """Never tells a gateway that a client has left, like a network that has lost the end of a connection."""
 
-    def __init__(self, target_uri):
+    def __init__(self, target_uri, request_delay_seconds=0):
+        self._request_delay_seconds = request_delay_seconds
         self._target = urlsplit(target_uri)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._client_sockets = []
@@ -53,6 +55,8 @@ class TcpProxy:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
                 self._is_last_data_a_request = is_from_client
+                if is_from_client and self._request_delay_seconds:
+                    time.sleep(self._request_delay_seconds)
                 destination.sendall(data)
         if not is_from_client:
             with contextlib.suppress(OSError):

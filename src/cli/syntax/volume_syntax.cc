@@ -163,11 +163,13 @@ void add_snapshot_commands(CommandLine& cli) {
   };
   const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
     CLI::App& command = add_for_volume(name, description, function);
+    command.get_option("VOLUME")->description("A volume, or several separated by commas");
     command.add_option("NAME", snapshot_options.snapshot_name, "The name of the snapshot")->required();
     accept_snapshot_reference(command);
     return command;
   };
-  add_named("create", "Take a crash-consistent snapshot, also of a volume in use", create_snapshot);
+  add_named("create", "Take a crash-consistent snapshot of volumes at one instant, also while they are in use",
+            create_snapshot);
   add_for_volume("list", "List a volume's snapshots, oldest first", list_snapshots);
   CLI::App& uri = cli.add_command(snapshot, "uri", "Print the read-only NBD URI of a snapshot",
                                   cli.bind_config(print_volume_uri, access_options, cli.get_format()));

@@ -92,7 +92,7 @@ stored::AuditEntry make_audit_entry(const ControlState& state, const Command& co
   entry.set_method(request.method());
   entry.set_path(redact_secrets(request.path()));
   if (!command.get_body().empty()) entry.set_body(redact_secrets(serialize(command.get_body())));
-  if (const auto volume = command.find_volume()) entry.add_volumes(strip_export_suffix((*volume)->get_record().name()));
+  for (const auto* volume : command.list_volumes()) entry.add_volumes(strip_export_suffix(volume->get_record().name()));
   if (!concerns_volumes(request.path())) return entry;
   if (request.path().starts_with("/v1/trash/")) {
     const std::string entry_name = request.path().substr(std::string_view("/v1/trash/").size());

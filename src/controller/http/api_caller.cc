@@ -3,6 +3,7 @@
 #include "controller/http/recovery_api.h"
 #include "controller/http/snapshot_api.h"
 #include "protocol/api_methods.h"
+#include "protocol/volume_name.h"
 
 namespace strew::api {
 namespace {
@@ -17,8 +18,9 @@ constexpr Duration kLeaderSearchInterval = 100ms;
 constexpr Duration kLeaderProbeTimeout = 500ms;
 
 bool may_need_takeover(const wire::ApiRequest& request) {
-  return request.path().ends_with("/fence") || request.path().ends_with("/rollback") ||
-         request.path().ends_with("/rename") || request.path().ends_with("/restore") ||
+  return request.path().contains(kGroupSeparator) || request.path().ends_with("/fence") ||
+         request.path().ends_with("/rollback") || request.path().ends_with("/rename") ||
+         request.path().ends_with("/restore") ||
          (request.method() == "PATCH" && request.path().starts_with("/v1/volumes/")) ||
          (request.method() == "DELETE" &&
           (request.path().starts_with("/v1/volumes/") || request.path().starts_with("/v1/credentials/")));
@@ -59,18 +61,18 @@ Task<Result<>> confirm_client(Runtime& runtime, const ClientProbe& is_client_wai
 }
 
 // The leader waits for a capture longer than kControllerTimeout, which must not be reported as a missing leader.
-Task<Reply> explain_unanswered_snapshot(ControllerClient& controller, std::string path, Reply reply) {
+Task<Reply> explain_unanswered_snapshot(ControllerClient& controller, std::string path, Duration timeout, Reply reply) {
   if (!path.starts_with(kSnapshotPathPrefix)) co_return reply;
   const std::string volume_name = path.substr(kSnapshotPathPrefix.size());
   if (volume_name.contains('/')) co_return reply;
   wire::ApiRequest query;
   query.set_method("GET");
-  query.set_path(path);
+  query.set_path(path.substr(0, path.find(kGroupSeparator)));
   if (!co_await controller.call(kApi, query, kLeaderProbeTimeout)) co_return reply;
   co_return make_error(ErrorCode::kUnavailable,
                        "the snapshot of volume {} did not finish within {} s, and may still be taken: see the volume's "
                        "gateway in `strew status`",
-                       volume_name, to_seconds(kLeaderSearchTimeout));
+                       volume_name, to_seconds(timeout));
 }
 
 }  // namespace
@@ -84,7 +86,8 @@ Task<Reply> call_leader(Runtime& runtime, ControllerClient& controller, wire::Ap
     runtime.fill_secure_random(secret);
     request.set_random_secret(secret.data(), secret.size());
   }
-  const TimePoint deadline = runtime.now() + (may_need_takeover(request) ? kTakeoverTimeout : kLeaderSearchTimeout);
+  const Duration timeout = may_need_takeover(request) ? kTakeoverTimeout : kLeaderSearchTimeout;
+  const TimePoint deadline = runtime.now() + timeout;
   // A recovery cannot be bound, because it is for a leader without a usable state.
   if (is_recovery_request(request)) {
     CO_RETURN_IF_ERROR(co_await confirm_client(runtime, is_client_waiting));
@@ -101,7 +104,7 @@ Task<Reply> call_leader(Runtime& runtime, ControllerClient& controller, wire::Ap
     CO_RETURN_IF_ERROR(co_await confirm_client(runtime, is_client_waiting));
     Reply reply = co_await call_until_answered(runtime, controller, request, deadline);
     if (has_error(reply, ErrorCode::kUnavailable))
-      co_return co_await explain_unanswered_snapshot(controller, request.path(), std::move(reply));
+      co_return co_await explain_unanswered_snapshot(controller, request.path(), timeout, std::move(reply));
     if (!reply || !reply->is_binding_stale()) co_return reply;
   }
   co_return make_error(ErrorCode::kUnavailable, "a change of leader or later requests delayed it beyond its timeout");

@@ -21,16 +21,6 @@ Result<> check_no_attached_hosts(const wire::VolumeRecord& record) {
                     record.name(), record.host_attachments(0).host_nqn());
 }
 
-Result<> check_recorded_clients(const ControlState& state, const Volume& volume, IgnoredClients ignored) {
-  RETURN_IF_ERROR(check_no_attached_hosts(volume.get_record()));
-  const std::vector<std::string> clients = ClientCatalog::list_clients(volume, ignored.unreachable);
-  if (clients.empty()) return state.unreported_gateways.check_clients_reported(volume);
-  return make_error(ErrorCode::kConflict,
-                    "volume {} has clients that have not closed their connections and may reconnect ({}): use --force "
-                    "or `strew volume fence` to exclude them",
-                    volume.get_record().name(), fmt::join(clients, ", "));
-}
-
 // During a takeover it asks the recoverer, which can raise the flag only after its adoption has advanced the epoch.
 Task<Result<>> fetch_owner_flag(ControlState& state, const Volume& volume) {
   const VolumeId id = volume.get_id();
@@ -52,6 +42,16 @@ Task<Result<>> fetch_owner_flag(ControlState& state, const Volume& volume) {
 }
 
 }  // namespace
+
+Result<> check_recorded_clients(const ControlState& state, const Volume& volume, IgnoredClients ignored) {
+  RETURN_IF_ERROR(check_no_attached_hosts(volume.get_record()));
+  const std::vector<std::string> clients = ClientCatalog::list_clients(volume, ignored.unreachable);
+  if (clients.empty()) return state.unreported_gateways.check_clients_reported(volume);
+  return make_error(ErrorCode::kConflict,
+                    "volume {} has clients that have not closed their connections and may reconnect ({}): use --force "
+                    "or `strew volume fence` to exclude them",
+                    volume.get_record().name(), fmt::join(clients, ", "));
+}
 
 Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored) {
   for (const TimePoint deadline = state.runtime.now() + kDisconnectTimeout;;

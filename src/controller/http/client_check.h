@@ -14,6 +14,9 @@ struct IgnoredClients {
   bool unreachable = false;
 };
 
+// Returns kConflict if the catalog has a client or an attached host of the volume.
+Result<> check_recorded_clients(const ControlState& state, const VolumeCatalog::Volume& volume, IgnoredClients ignored);
+
 // Returns kConflict if the controller knows of a client that is connected to the volume, or has lost its connection and
 // may reconnect. It first waits for reports that are on their way.
 Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored = {});

@@ -1,6 +1,7 @@
 #include "controller/http/command.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "controller/http/access_api.h"
 #include "protocol/control_epoch.h"
@@ -94,13 +95,33 @@ Result<> Command::resolve_path() {
     binding_.set_volume(std::to_underlying(deleted_ids.at(*parameters_.volume)));
     return {};
   }
-  ASSIGN_OR_RETURN(const auto* volume,
-                   state_.catalog.find_volume(*parameters_.volume, route_.accepts_earlier_export_name));
-  binding_.set_volume(volume->get_record().id());
-  binding_.set_rollback_count(volume->get_record().rollback_count());
+  const std::vector<std::string> names = split_volume_parameter();
+  if (names.size() > kMaxGroupVolumeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "a group has at most {} volumes, and this one has {}",
+                      kMaxGroupVolumeCount, names.size());
+  }
+  for (const std::string& name : names) RETURN_IF_ERROR(add_target(name));
+  return {};
+}
+
+std::vector<std::string> Command::split_volume_parameter() const {
+  if (!parameters_.volume) return {};
+  if (!route_.accepts_volume_group()) return {*parameters_.volume};
+  return absl::StrSplit(*parameters_.volume, kGroupSeparator);
+}
+
+Result<> Command::add_target(const std::string& name) {
+  ASSIGN_OR_RETURN(const auto* volume, state_.catalog.find_volume(name, route_.accepts_earlier_export_name));
+  if (std::ranges::count(binding_.targets(), volume->get_record().id(), &stored::CommandTarget::volume) > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the group names volume {} twice", volume->get_record().name());
+  }
+  if (binding_.targets().empty()) binding_.set_volume(volume->get_record().id());
+  stored::CommandTarget& target = *binding_.add_targets();
+  target.set_volume(volume->get_record().id());
+  target.set_rollback_count(volume->get_record().rollback_count());
   if (!parameters_.snapshot) return {};
   ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, *parameters_.snapshot));
-  binding_.set_snapshot_id(snapshot->request_id());
+  target.set_snapshot_id(snapshot->request_id());
   return {};
 }
 
@@ -110,10 +131,10 @@ Result<const VolumeCatalog::Volume*> Command::find_volume() const {
   return volume != nullptr ? volume : find_volume_by_id(state_, get_volume_id());
 }
 
-Result<const stored::Snapshot*> Command::find_snapshot() const {
-  ASSIGN_OR_RETURN(const auto* volume, find_volume());
+Result<const stored::Snapshot*> Command::find_snapshot(const stored::CommandTarget& target) const {
+  ASSIGN_OR_RETURN(const auto* volume, find_volume_by_id(state_, VolumeId{target.volume()}));
   ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parameters_.snapshot.value_or("")));
-  if (snapshot->request_id() == binding_.snapshot_id()) return snapshot;
+  if (snapshot->request_id() == target.snapshot_id()) return snapshot;
   return make_error(ErrorCode::kNotFound, "snapshot {} of volume {} was deleted, and another one has its name",
                     snapshot->name(), volume->get_record().name());
 }
@@ -156,30 +177,42 @@ std::vector<std::string> Command::list_object_keys() const {
     keys.push_back(fmt::format("limits/{}", get_volume_id()));
     if (!body_.contains("size_bytes")) return keys;
   }
-  if (const auto volume = find_volume(); volume && route_.scope != Scope::kNone) {
-    keys.push_back(fmt::format("volume/{}", get_volume_id()));
-    keys.push_back("name/" + strip_export_suffix((*volume)->get_record().name()));
+  if (route_.scope == Scope::kNone) return keys;
+  for (const VolumeCatalog::Volume* volume : list_volumes()) {
+    keys.push_back(fmt::format("volume/{}", volume->get_id()));
+    keys.push_back("name/" + strip_export_suffix(volume->get_record().name()));
+    if (route_.pattern.ends_with("/rollback")) keys.push_back(make_clients_key(volume->get_id()));
   }
-  if (route_.pattern.ends_with("/rollback")) keys.push_back(make_clients_key(get_volume_id()));
-  if (request_.path().starts_with("/v1/snapshots/") && route_.scope != Scope::kNone)
-    keys.push_back(make_snapshot_key());
+  if (request_.path().starts_with("/v1/snapshots/")) std::ranges::move(list_snapshot_keys(), std::back_inserter(keys));
   return keys;
 }
 
-std::string Command::make_snapshot_key() const {
+std::vector<const VolumeCatalog::Volume*> Command::list_volumes() const {
+  std::vector<const VolumeCatalog::Volume*> volumes;
+  if (const auto first = find_volume()) volumes.push_back(*first);
+  for (const stored::CommandTarget& target : binding_.targets() | std::views::drop(1)) {
+    if (const auto volume = find_volume_by_id(state_, VolumeId{target.volume()})) volumes.push_back(*volume);
+  }
+  return volumes;
+}
+
+std::vector<std::string> Command::list_snapshot_keys() const {
   const std::string name = parameters_.snapshot.value_or(get_name_field(body_).value_or(""));
-  return fmt::format("snapshot/{}/{}", get_volume_id(), name);
+  std::vector<std::string> keys;
+  for (const stored::CommandTarget& target : binding_.targets())
+    keys.push_back(fmt::format("snapshot/{}/{}", target.volume(), name));
+  return keys;
 }
 
 // A new snapshot undoes no other request, and a renewal repeats its capture, so frequent requests would starve it.
 std::vector<std::string> Command::list_conflict_keys() const {
-  return route_.pattern == "/v1/snapshots/VOLUME" ? std::vector{make_snapshot_key()} : list_object_keys();
+  return route_.pattern == "/v1/snapshots/VOLUME" ? list_snapshot_keys() : list_object_keys();
 }
 
 void Command::record_refusal(const Error& error) {
   if (error.code == ErrorCode::kBusy || error.code == ErrorCode::kUnavailable) return;
   std::vector<std::string> keys = list_object_keys();
-  if (parameters_.volume) keys.push_back("name/" + *parameters_.volume);
+  for (const std::string& name : split_volume_parameter()) keys.push_back("name/" + name);
   if (parameters_.trash_entry) keys.push_back("name/" + strip_export_suffix(*parameters_.trash_entry));
   state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }

@@ -30,6 +30,9 @@ struct CommandRoute {
   Scope scope = Scope::kNone;
   Task<Result<Json>> (*handler)(ControlState& state, Command& command) = nullptr;
   bool accepts_earlier_export_name = false;
+
+  // VOLUME may then be several names, separated by commas.
+  bool accepts_volume_group() const { return pattern.starts_with("/v1/snapshots/") && scope == Scope::kVolume; }
 };
 
 struct PathParameters {
@@ -55,7 +58,10 @@ class Command {
   VolumeId get_volume_id() const { return VolumeId{binding_.volume()}; }
   // Only the routes of the trash and of losses find a deleted volume.
   Result<const VolumeCatalog::Volume*> find_volume() const;
-  Result<const stored::Snapshot*> find_snapshot() const;
+  // Returns those of the path that still exist.
+  std::vector<const VolumeCatalog::Volume*> list_volumes() const;
+  const auto& get_targets() const { return binding_.targets(); }
+  Result<const stored::Snapshot*> find_snapshot(const stored::CommandTarget& target) const;
   Result<const DiskRegistry::Machine*> find_machine() const;
 
   // Returns the serialized binding, with a new sequence number and expiry.
@@ -85,7 +91,9 @@ class Command {
   Result<> apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step);
   Result<> resolve_path();
   Result<> check_outcome_is_known() const;
-  std::string make_snapshot_key() const;
+  std::vector<std::string> split_volume_parameter() const;
+  Result<> add_target(const std::string& name);
+  std::vector<std::string> list_snapshot_keys() const;
   // The objects that the request changes, and those whose later change makes its binding stale.
   std::vector<std::string> list_object_keys() const;
   std::vector<std::string> list_conflict_keys() const;

@@ -54,6 +54,24 @@ Task<Result<>> fence_at_former_owner(ControlState& state, JournalId id, const wi
   co_return std::unexpected(sent.error());
 }
 
+Task<Result<>> confirm_fence(ControlState& state, VolumeId id) {
+  CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+  const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;
+  while (true) {
+    const Result<> confirmed = co_await fence_at_owner(state, *volume);
+    if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
+    CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+    if (confirmed) break;
+    if (state.runtime.now() >= deadline) {
+      co_return make_error(ErrorCode::kBusy, "volume {} has a new export name, but its old clients may still write: {}",
+                           volume->get_record().name(), confirmed.error().message);
+    }
+  }
+  // Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
+  co_await notify_forwarders(state, make_fence_request(volume->get_record()));
+  co_return {};
+}
+
 }  // namespace
 
 Result<std::string> find_owner_address(const ControlState& state, const Volume& volume) {
@@ -64,26 +82,16 @@ Result<std::string> find_owner_address(const ControlState& state, const Volume& 
 }
 
 Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step) {
-  CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-  const auto record_fence = [&]() -> Result<> {
-    state.catalog.fence_volume(*volume);
+  for (const stored::CommandTarget& target : command.get_targets())
+    CO_RETURN_IF_ERROR(find_volume_by_id(state, VolumeId{target.volume()}));
+  const auto record_fences = [&]() -> Result<> {
+    for (const Volume* volume : command.list_volumes()) state.catalog.fence_volume(*volume);
     return {};
   };
-  CO_RETURN_IF_ERROR(command.apply(record_fence, step));
-  const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;
-  while (true) {
-    const Result<> confirmed = co_await fence_at_owner(state, *volume);
-    if (!confirmed) co_await sleep_for(kOwnerRetryDelay);
-    CO_ASSIGN_OR_RETURN(volume, command.find_volume());
-    if (confirmed) break;
-    if (state.runtime.now() >= deadline) {
-      co_return make_error(ErrorCode::kBusy, "volume {} has a new export name, but its old clients may still write: {}",
-                           volume->get_record().name(), confirmed.error().message);
-    }
-  }
-  // Closes idle connections on forwarding gateways. One that misses this closes them at their next request.
-  co_await notify_forwarders(state, make_fence_request(volume->get_record()));
-  co_return {};
+  CO_RETURN_IF_ERROR(command.apply(record_fences, step));
+  std::vector<Task<Result<>>> confirmations;
+  for (const Volume* volume : command.list_volumes()) confirmations.push_back(confirm_fence(state, volume->get_id()));
+  co_return get_first_error(co_await await_all(std::move(confirmations)));
 }
 
 Task<Result<>> fence_deleted_volume(ControlState& state, wire::VolumeRecord record) {

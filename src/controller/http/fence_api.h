@@ -9,8 +9,8 @@ namespace strew::api {
 // Requires an attached volume. Returns kBusy during a takeover.
 Result<std::string> find_owner_address(const ControlState& state, const VolumeCatalog::Volume& volume);
 
-// Records a fence, once for each request. Succeeds when no request of an earlier session can take effect any more.
-// Until then it returns kBusy, and the HTTP server repeats it.
+// Records a fence of each volume in the path, once for each request. Succeeds when no request of an earlier session can
+// take effect any more. Until then it returns kBusy, and the HTTP server repeats it.
 Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step step);
 
 // Succeeds when the owner that record names can acknowledge no further write. Until then it returns kBusy.

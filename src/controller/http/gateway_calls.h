@@ -11,6 +11,11 @@ inline constexpr Duration kOwnerCallTimeout = 500ms;
 // A command waits this long for confirmations before it returns kBusy, and the HTTP server repeats it.
 inline constexpr Duration kOwnerConfirmationTimeout = 1s;
 
+inline Result<> get_first_error(const std::vector<Result<>>& results) {
+  for (const Result<>& result : results) RETURN_IF_ERROR(result);
+  return {};
+}
+
 Task<Result<wire::ForwardResponse>> call_gateway(ControlState& state, std::string address,
                                                  wire::ForwardRequest request);
 // As call_gateway, but through one random node if the leader misses the gateway's heartbeats.

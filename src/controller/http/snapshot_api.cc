@@ -2,11 +2,12 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/scope_exit.h"
 #include "controller/http/client_check.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/group_change.h"
 #include "controller/http/record_confirmation.h"
 #include "controller/http/volume_api.h"
+#include "controller/http/volume_capture.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/volume_name.h"
 
@@ -17,7 +18,6 @@ using Volume = VolumeCatalog::Volume;
 
 // A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
-constexpr Duration kCaptureTimeout = 10s;
 
 // Without the deleted clones.
 std::set<std::string> list_clone_names(const ControlState& state, const Volume& volume,
@@ -38,6 +38,7 @@ Json describe_snapshot(const ControlState& state, const Volume& volume, const st
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
+          {"group_size", std::max(snapshot.group_size(), 1U)},
           {"clone_count", list_clone_names(state, volume, snapshot).size()}};
 }
 
@@ -49,54 +50,14 @@ Json list_snapshots(const ControlState& state, const Volume& volume) {
   return snapshots;
 }
 
-// Sets the snapshot's root. The caller stores it without suspending. With known_content_version it also sets the
-// content_version, and no root if they are equal.
-Task<Result<>> capture_volume(ControlState& state, const Volume& volume, stored::Snapshot& snapshot,
-                              std::optional<uint64_t> known_content_version = std::nullopt) {
-  const VolumeId id = volume.get_id();
-  const uint32_t epoch = volume.get_record().epoch();
-  snapshot.set_live_bytes(volume.durable.usage().live_bytes());
-  if (volume.get_record().journal() == 0) {
-    // Only an owner can tell whether the root still has undecided blocks, and resolve them.
-    if (volume.get_record().loss().has_undecided()) {
-      state.catalog.get_detached_volumes().skip_delay(id, state.runtime.now());
-      co_return make_error(ErrorCode::kBusy, "it has undecided blocks: see `strew status`");
-    }
-    // An empty string would hide the other snapshots' chunks from GC, sweep and verification after a rollback.
-    const std::string& root = volume.get_record().root();
-    snapshot.set_root(root.empty() ? std::string(kEmptyRoot) : root);
-    state.runtime.count_event("snapshot.taken_while_detached");
-    co_return {};
-  }
-  CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));
-  if (!state.snapshots.begin_capture(id)) co_return make_error(ErrorCode::kBusy, "another snapshot is being taken");
-  const ScopeExit end_capture([&] { state.snapshots.end_capture(id); });
-  wire::CaptureSnapshotRequest request;
-  request.set_volume(std::to_underlying(id));
-  request.set_epoch(epoch);
-  if (known_content_version) request.set_known_content_version(*known_content_version);
-  const uint64_t size_bytes = volume.get_record().size_bytes();
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await state.rpc.call(kCaptureSnapshot, address, request, {.timeout = kCaptureTimeout}));
-  const Volume* current = state.catalog.find_volume(id);
-  if (current == nullptr || current->get_record().epoch() != epoch || !find_owner_address(state, *current)) {
-    state.runtime.count_event("snapshot.capture_superseded");
-    co_return make_error(ErrorCode::kBusy, "it has changed its owner");
-  }
-  // The root may be from before or after the resize, so neither size is known to match it.
-  if (current->get_record().size_bytes() != size_bytes) co_return make_error(ErrorCode::kBusy, "it was resized");
-  snapshot.set_root(reply.body.root());
-  snapshot.set_live_bytes(reply.body.live_bytes());
-  snapshot.set_content_version(reply.body.content_version());
-  co_return {};
-}
-
 // Fails if another attempt is futile or too late.
-Task<Result<>> wait_for_next_capture(const ControlState& state, const Volume& volume, Error error, TimePoint deadline) {
+Task<Result<>> wait_for_next_capture(const ControlState& state, const Command& command, Error error,
+                                     TimePoint deadline) {
   const bool is_full = error.code == ErrorCode::kNoSpace;
   if (is_full || state.runtime.now() >= deadline) {
     co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
-                         "the snapshot of volume {} did not finish: {}", volume.get_record().name(), error.message);
+                         "the snapshot of volume {} did not finish: {}", *command.get_parameters().volume,
+                         error.message);
   }
   co_await sleep_for(kOwnerRetryDelay);
   co_return {};
@@ -108,13 +69,110 @@ Json describe_with_clones(const ControlState& state, const Volume& volume, const
   return description;
 }
 
+struct SnapshotTarget {
+  const Volume* volume = nullptr;
+  const stored::Snapshot* snapshot = nullptr;  // Null unless the path names one.
+};
+
+// Returns the volumes of the path. The pointers are valid until the next suspension.
+Result<std::vector<SnapshotTarget>> find_targets(const ControlState& state, const Command& command) {
+  std::vector<SnapshotTarget> targets;
+  for (const stored::CommandTarget& bound : command.get_targets()) {
+    SnapshotTarget& target = targets.emplace_back();
+    ASSIGN_OR_RETURN(target.volume, find_volume_by_id(state, VolumeId{bound.volume()}));
+    if (!command.get_parameters().snapshot) continue;
+    ASSIGN_OR_RETURN(target.snapshot, command.find_snapshot(bound));
+  }
+  return targets;
+}
+
+// descriptions has one element for each volume of the path.
+Json make_group_reply(Json descriptions) {
+  if (descriptions.size() == 1) return descriptions.front();
+  return {{"name", descriptions.front().at("name")}, {"snapshots", descriptions}};
+}
+
 // This request's caller cannot have meant to discard, or to capture, the content since the other rollback.
-Result<> check_no_other_rollback(const Command& command) {
-  ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-  if (command.is_applied() || volume->get_record().rollback_count() == command.get_binding().rollback_count())
+Result<> check_no_other_rollback(const ControlState& state, const Command& command) {
+  for (const stored::CommandTarget& target : command.get_targets()) {
+    ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, VolumeId{target.volume()}));
+    if (command.is_applied() || volume->get_record().rollback_count() == target.rollback_count()) continue;
+    return make_error(ErrorCode::kConflict, "another request has rolled volume {} back meanwhile",
+                      volume->get_record().name());
+  }
+  return {};
+}
+
+Result<> check_one_instant(const std::vector<SnapshotTarget>& targets) {
+  const SnapshotTarget& first = targets.front();
+  for (const SnapshotTarget& other : targets | std::views::drop(1)) {
+    if (other.snapshot->group_size() > 1 && other.snapshot->request_id() == first.snapshot->request_id()) continue;
+    return make_error(ErrorCode::kConflict,
+                      "the snapshots {} of volumes {} and {} were not taken together: roll back each volume by itself",
+                      first.snapshot->name(), first.volume->get_record().name(), other.volume->get_record().name());
+  }
+  return {};
+}
+
+// Returns null if the request has not taken its snapshots yet, and may.
+Result<Json> describe_taken_snapshots(const ControlState& state, const Command& command, const std::string& name) {
+  ASSIGN_OR_RETURN(const auto targets, find_targets(state, command));
+  const uint64_t request_id = command.get_request().request_id();
+  Json descriptions = Json::array();
+  for (const SnapshotTarget& target : targets) {
+    const auto existing = SnapshotCatalog::find_snapshot(*target.volume, name);
+    if (existing && request_id != 0 && (*existing)->request_id() == request_id)
+      descriptions.push_back(describe_snapshot(state, *target.volume, **existing));
+  }
+  if (descriptions.size() == targets.size()) return make_group_reply(std::move(descriptions));
+  if (command.is_applied())
+    return make_error(ErrorCode::kConflict, "snapshot {} was taken, and another request has deleted it", name);
+  for (const SnapshotTarget& target : targets)
+    RETURN_IF_ERROR(SnapshotCatalog::check_new_snapshot(*target.volume, name));
+  return Json();
+}
+
+Result<Json> store_snapshots(ControlState& state, Command& command, const std::string& name,
+                             std::vector<stored::Snapshot> snapshots) {
+  const std::vector<const Volume*> volumes = command.list_volumes();
+  STREW_CHECK(volumes.size() == snapshots.size());
+  Json descriptions = Json::array();
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    stored::Snapshot& snapshot = snapshots[index];
+    snapshot.set_name(name);
+    snapshot.set_request_id(command.get_request().request_id());
+    snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
+    if (volumes.size() > 1) snapshot.set_group_size(volumes.size());
+    RETURN_IF_ERROR(SnapshotCatalog::check_addition(*volumes[index], snapshot));
+    descriptions.push_back(describe_snapshot(state, *volumes[index], snapshot));
+  }
+  const auto add_snapshots = [&]() -> Result<> {
+    for (size_t index = 0; index < volumes.size(); ++index)
+      STREW_CHECK(state.snapshots.add_snapshot(*volumes[index], std::move(snapshots[index])));
     return {};
-  return make_error(ErrorCode::kConflict, "another request has rolled volume {} back meanwhile",
-                    volume->get_record().name());
+  };
+  RETURN_IF_ERROR(apply_to_group(state, command, stored::GroupIntent::CREATE_SNAPSHOT,
+                                 [&] { return command.apply(add_snapshots); }));
+  return make_group_reply(std::move(descriptions));
+}
+
+Task<Result<>> check_group_has_no_clients(const ControlState& state, const Command& command, IgnoredClients ignored) {
+  std::vector<Task<Result<>>> checks;
+  for (const stored::CommandTarget& target : command.get_targets())
+    checks.push_back(check_no_clients(state, VolumeId{target.volume()}, ignored));
+  co_return get_first_error(co_await await_all(std::move(checks)));
+}
+
+// Fails if another attempt at the rollback is futile or too late.
+Task<Result<>> request_release(ControlState& state, VolumeId id, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
+  if (volume->get_record().journal() == 0) co_return {};
+  const std::string name = volume->get_record().name();
+  const Result<> requested = co_await request_handoff(state, *volume);
+  const bool is_refused = has_error(requested, ErrorCode::kConflict);
+  if (!is_refused && state.runtime.now() < deadline) co_return {};
+  co_return make_error(is_refused ? ErrorCode::kConflict : ErrorCode::kBusy, "volume {} was not rolled back: {}", name,
+                       requested ? "its gateway has not finished storing it" : requested.error().message);
 }
 
 }  // namespace
@@ -129,34 +187,16 @@ Task<Result<>> request_handoff(ControlState& state, const Volume& volume) {
 }
 
 Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& command) {
-  const wire::ApiRequest& request = command.get_request();
-  const VolumeId id = command.get_volume_id();
-  stored::Snapshot snapshot;
-  CO_ASSIGN_OR_RETURN(*snapshot.mutable_name(), get_name_field(command.get_body()));
-  snapshot.set_request_id(request.request_id());
-  snapshot.set_created_unix_seconds(request.unix_seconds());
+  CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
-    if (const auto existing = SnapshotCatalog::find_snapshot(*volume, snapshot.name());
-        existing && request.request_id() != 0 && (*existing)->request_id() == request.request_id()) {
-      co_return describe_snapshot(state, *volume, **existing);
-    }
-    if (command.is_applied()) {
-      co_return make_error(ErrorCode::kConflict, "snapshot {} was taken, and another request has deleted it",
-                           snapshot.name());
-    }
-    CO_RETURN_IF_ERROR(SnapshotCatalog::check_new_snapshot(*volume, snapshot.name()));
-    const Result<> captured = co_await capture_volume(state, *volume, snapshot);
-    CO_ASSIGN_OR_RETURN(volume, find_volume_by_id(state, id));
+    CO_ASSIGN_OR_RETURN(Json taken, describe_taken_snapshots(state, command, name));
+    if (!taken.is_null()) co_return taken;
+    Result<std::vector<stored::Snapshot>> snapshots = co_await capture_volumes(state, command.list_volumes());
     if (command.is_applied()) continue;
-    CO_RETURN_IF_ERROR(check_no_other_rollback(command));
-    if (captured) {
-      snapshot.set_size_bytes(volume->get_record().size_bytes());
-      CO_RETURN_IF_ERROR(command.apply([&] { return state.snapshots.add_snapshot(*volume, snapshot); }));
-      co_return describe_snapshot(state, *volume, snapshot);
-    }
-    CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, *volume, captured.error(), deadline));
+    CO_RETURN_IF_ERROR(check_no_other_rollback(state, command));
+    if (snapshots) co_return store_snapshots(state, command, name, std::move(*snapshots));
+    CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, command, snapshots.error(), deadline));
   }
 }
 
@@ -168,14 +208,14 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
     if (command.is_applied()) break;
     CO_RETURN_IF_ERROR(state.catalog.check_new_name(name));
     CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-    stored::Snapshot snapshot;
-    snapshot.set_request_id(command.get_request().request_id());
-    snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
-    Result<> result =
-        co_await capture_volume(state, *volume, snapshot, SnapshotCatalog::get_base_content_version(*volume));
+    const std::vector<const Volume*> sources = {volume};
+    auto captures = co_await capture_volumes(state, sources, SnapshotCatalog::get_base_content_version(*volume));
     CO_ASSIGN_OR_RETURN(volume, command.find_volume());
-    snapshot.set_size_bytes(volume->get_record().size_bytes());
+    Result<> result = captures ? Result<>() : std::unexpected(captures.error());
     if (result && is_name_free(state, name)) {
+      stored::Snapshot& snapshot = captures->front();
+      snapshot.set_request_id(command.get_request().request_id());
+      snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
       result = command.apply([&]() -> Result<> {
         ASSIGN_OR_RETURN(const Volume* clone, state.snapshots.clone_volume(*volume, snapshot, name));
         state.losses.inherit_suspects(*clone, *volume);
@@ -183,7 +223,7 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
       });
       if (!has_error(result, ErrorCode::kBusy) || command.is_binding_stale()) CO_RETURN_IF_ERROR(result);
     }
-    if (!result) CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, *volume, result.error(), deadline));
+    if (!result) CO_RETURN_IF_ERROR(co_await wait_for_next_capture(state, command, result.error(), deadline));
   }
   co_return describe_created_volume(state, command);
 }
@@ -193,33 +233,36 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
 Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
   const TimePoint deadline = state.runtime.now() + kOwnerTimeout;
-  CO_RETURN_IF_ERROR(command.find_snapshot());
-  CO_RETURN_IF_ERROR(check_no_other_rollback(command));
+  CO_ASSIGN_OR_RETURN(std::vector<SnapshotTarget> targets, find_targets(state, command));
+  CO_RETURN_IF_ERROR(check_one_instant(targets));
+  CO_RETURN_IF_ERROR(check_no_other_rollback(state, command));
   if (force == true) CO_RETURN_IF_ERROR(co_await fence_volume(state, command, Command::Step::kFence));
   while (true) {
-    const Result<> unused = co_await check_no_clients(state, command.get_volume_id(), {.fenced = force == true});
-    CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-    const std::string name = volume->get_record().name();
-    CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
-    Json description = describe_snapshot(state, *volume, *snapshot);
-    description["export_name"] = volume->get_record().export_name();
-    if (command.is_applied()) co_return description;
-    CO_RETURN_IF_ERROR(check_no_other_rollback(command));
+    const Result<> unused = co_await check_group_has_no_clients(state, command, {.fenced = force == true});
+    CO_ASSIGN_OR_RETURN(targets, find_targets(state, command));
+    Json descriptions = Json::array();
+    std::vector<Task<Result<>>> releases;
+    for (const auto& [volume, snapshot] : targets) {
+      descriptions.push_back(describe_snapshot(state, *volume, *snapshot));
+      descriptions.back()["export_name"] = volume->get_record().export_name();
+      if (volume->get_record().journal() != 0) releases.push_back(request_release(state, volume->get_id(), deadline));
+    }
+    if (command.is_applied()) co_return make_group_reply(std::move(descriptions));
+    CO_RETURN_IF_ERROR(check_no_other_rollback(state, command));
     CO_RETURN_IF_ERROR(unused);
-    if (volume->get_record().journal() == 0) {
+    if (releases.empty()) {
       const auto roll_back = [&]() -> Result<> {
-        state.snapshots.roll_back_volume(*volume, *snapshot);
+        for (const auto& [volume, snapshot] : targets) state.snapshots.roll_back_volume(*volume, *snapshot);
         return {};
       };
-      CO_RETURN_IF_ERROR(command.apply(roll_back));
-      co_return description;
+      // An earlier check of one volume is outdated by now if the check of another has waited.
+      for (const SnapshotTarget& target : targets)
+        CO_RETURN_IF_ERROR(check_recorded_clients(state, *target.volume, {.fenced = force == true}));
+      CO_RETURN_IF_ERROR(
+          apply_to_group(state, command, stored::GroupIntent::ROLL_BACK, [&] { return command.apply(roll_back); }));
+      co_return make_group_reply(std::move(descriptions));
     }
-    const Result<> requested = co_await request_handoff(state, *volume);
-    const bool is_refused = has_error(requested, ErrorCode::kConflict);
-    if (is_refused || state.runtime.now() >= deadline) {
-      co_return make_error(is_refused ? ErrorCode::kConflict : ErrorCode::kBusy, "volume {} was not rolled back: {}",
-                           name, requested ? "its gateway has not finished storing it" : requested.error().message);
-    }
+    CO_RETURN_IF_ERROR(get_first_error(co_await await_all(std::move(releases))));
     co_await sleep_for(kOwnerRetryDelay);
   }
 }
@@ -228,7 +271,7 @@ Task<Result<Json>> handle_clone_request(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
   const auto create_clone = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-    ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
+    ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot(command.get_targets().at(0)));
     ASSIGN_OR_RETURN(const Volume* clone,
                      state.catalog.create_clone(name, *volume, *snapshot, command.get_request().request_id()));
     state.losses.inherit_suspects(*clone, *volume);
@@ -239,14 +282,21 @@ Task<Result<Json>> handle_clone_request(ControlState& state, Command& command) {
 }
 
 Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& command) {
-  CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
-  CO_ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot());
-  const std::string name = snapshot->name();
-  Json description = describe_with_clones(state, *volume, *snapshot);
-  co_return command.apply_deletion([&]() -> Result<Json> {
-    RETURN_IF_ERROR(state.snapshots.delete_snapshot(*volume, name));
-    return description;
-  });
+  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotTarget> targets, find_targets(state, command));
+  const auto delete_snapshots = [&]() -> Result<Json> {
+    Json descriptions = Json::array();
+    for (const auto& [volume, snapshot] : targets) {
+      descriptions.push_back(describe_with_clones(state, *volume, *snapshot));
+      STREW_CHECK(state.snapshots.delete_snapshot(*volume, *command.get_parameters().snapshot));
+    }
+    return make_group_reply(std::move(descriptions));
+  };
+  Json reply;
+  CO_RETURN_IF_ERROR(apply_to_group(state, command, stored::GroupIntent::DELETE_SNAPSHOT, [&]() -> Result<> {
+    ASSIGN_OR_RETURN(reply, command.apply_deletion(delete_snapshots));
+    return {};
+  }));
+  co_return reply;
 }
 
 Result<Json> handle_snapshot_query(const ControlState& state, const wire::ApiRequest& request) {

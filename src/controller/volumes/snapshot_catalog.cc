@@ -47,7 +47,7 @@ Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume
                     volume.get_record().name(), kMaxSnapshotCount);
 }
 
-Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot) {
+Result<> SnapshotCatalog::check_addition(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot) {
   if (!snapshot.is_deleted()) RETURN_IF_ERROR(check_new_snapshot(volume, snapshot.name()));
   if (count_root_bytes(volume.durable) + snapshot.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kConflict,
@@ -55,6 +55,11 @@ Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stor
                       "and flatten or purge its clones",
                       volume.get_record().name(), kMaxCatalogRootBytes);
   }
+  return {};
+}
+
+Result<> SnapshotCatalog::add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot) {
+  RETURN_IF_ERROR(check_addition(volume, snapshot));
   for (const stored::Snapshot& other : volume.durable.snapshots()) {
     if (other.name() == snapshot.name())
       snapshot.set_generation(std::max(snapshot.generation(), other.generation() + 1));

@@ -38,6 +38,8 @@ class SnapshotCatalog {
   bool begin_capture(VolumeId id) { return captures_.insert(id).second; }
   void end_capture(VolumeId id) { captures_.erase(id); }
 
+  static Result<> check_addition(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
+  // It fails only if check_addition does.
   Result<> add_snapshot(const VolumeCatalog::Volume& volume, stored::Snapshot snapshot);
   Result<> delete_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
   // A base is the snapshot, deleted from the start, through which a volume itself is cloned. The clones of an unchanged

@@ -32,6 +32,13 @@ Result<std::shared_ptr<OwnedVolume>> find_owned_volume(JournalOwner* owner, uint
   return make_error(ErrorCode::kNotOwner, "volume {} is not attached to this gateway", id);
 }
 
+Result<std::shared_ptr<OwnedVolume>> find_volume_at_epoch(JournalOwner* owner, uint32_t id, uint32_t expected_epoch) {
+  ASSIGN_OR_RETURN(std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, id));
+  const uint32_t epoch = owned->get_volume().get_epoch();
+  if (epoch == expected_epoch) return owned;
+  return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", id, epoch);
+}
+
 Result<> validate_request(const Message<wire::ForwardRequest>& request) {
   const wire::ForwardRequest& body = request.body;
   if (!wire::ForwardRequest::Operation_IsValid(body.operation())) {
@@ -272,11 +279,9 @@ Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* o
 
 Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner* owner,
                                                                    wire::CaptureSnapshotRequest request) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned,
+                      find_volume_at_epoch(owner, request.volume(), request.epoch()));
   Volume& volume = owned->get_volume();
-  if (volume.get_epoch() != request.epoch()) {
-    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), volume.get_epoch());
-  }
   const TimePoint deadline = volume.get_runtime().now() + kCaptureStartTimeout;
   const uint64_t content_version = request.has_known_content_version() ? owned->get_content_version() : 0;
   Message<wire::CaptureSnapshotResponse> reply;
@@ -290,10 +295,25 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
   Journal& journal = volume.get_context().journal;
   if (content_version != 0)
     CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline));
-  CO_ASSIGN_OR_RETURN(const Buffer root, co_await capture_snapshot(volume, deadline));
+  CO_ASSIGN_OR_RETURN(const Buffer root, co_await capture_snapshot(volume, deadline, request.hold_id()));
   if (owned->get_content_version() == content_version) reply.body.set_content_version(content_version);
   reply.body.set_root(std::string(to_string_view(root.span())));
   reply.body.set_live_bytes(get_live_bytes(volume));
+  co_return reply;
+}
+
+Task<Result<Message<wire::HoldWritesResponse>>> serve_write_hold(JournalOwner* owner, wire::HoldWritesRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned,
+                      find_volume_at_epoch(owner, request.volume(), request.epoch()));
+  Volume& volume = owned->get_volume();
+  Message<wire::HoldWritesResponse> reply;
+  if (request.step() == wire::HoldWritesRequest::HOLD) {
+    reply.body.set_hold_id(volume.get_write_hold().begin());
+  } else if (request.step() == wire::HoldWritesRequest::RELEASE) {
+    volume.get_write_hold().release(request.hold_id());
+  } else {
+    CO_RETURN_IF_ERROR(co_await prepare_held_capture(volume, volume.get_runtime().now() + kCaptureStartTimeout));
+  }
   co_return reply;
 }
 
@@ -313,10 +333,8 @@ Task<Result<Message<wire::LocateSnapshotsResponse>>> serve_snapshot_list(Journal
 
 Task<Result<Message<wire::FlattenVolumeResponse>>> serve_flatten(JournalOwner* owner,
                                                                  wire::FlattenVolumeRequest request) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
-  if (const uint32_t epoch = owned->get_volume().get_epoch(); epoch != request.epoch()) {
-    co_return make_error(ErrorCode::kNotOwner, "volume {} is at epoch {}", request.volume(), epoch);
-  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned,
+                      find_volume_at_epoch(owner, request.volume(), request.epoch()));
   Message<wire::FlattenVolumeResponse> reply;
   CO_ASSIGN_OR_RETURN(reply.body, co_await owner->flatten_volume(VolumeId{request.volume()}));
   co_return reply;
@@ -358,6 +376,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
   });
   server.add_handler(kCaptureSnapshot, [&](Message<wire::CaptureSnapshotRequest> request) {
     return serve_capture(owner.get(), std::move(request.body));
+  });
+  server.add_handler(kHoldWrites, [&](Message<wire::HoldWritesRequest> request) {
+    return serve_write_hold(owner.get(), std::move(request.body));
   });
   server.add_handler(kFlattenVolume, [&](Message<wire::FlattenVolumeRequest> request) {
     return serve_flatten(owner.get(), std::move(request.body));

@@ -6,21 +6,41 @@
 #include "volume/index/checkpoint.h"
 
 namespace strew {
+namespace {
 
-Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
+// Returns the checkpoint lock. Without a checkpoint in progress, the index is exactly the root plus the index changes.
+Task<Result<Semaphore::Permit>> lock_for_capture(Volume& volume, TimePoint deadline, bool is_prepared) {
   CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
   if (volume.get_state().get_undecided().overlaps(kAllBlocks)) {
     co_return make_error(ErrorCode::kBusy, "volume {} has undecided blocks: see `strew status`", volume.get_id());
   }
-  // Without a checkpoint in progress, the index is exactly the root plus the index changes.
   Semaphore::Permit lock = co_await volume.lock_checkpoint();
-  co_await prepare_capture(volume);
+  if (!is_prepared) co_await prepare_capture(volume);
   if (volume.get_phase() != Volume::Phase::kServing) {
     co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", volume.get_id());
   }
-  SharedChunks& shared = volume.get_shared_chunks();
   // The controller may have timed out on a capture that still runs.
-  if (shared.is_capturing()) co_return make_error(ErrorCode::kBusy, "an earlier capture has not ended");
+  if (volume.get_shared_chunks().is_capturing())
+    co_return make_error(ErrorCode::kBusy, "an earlier capture has not ended");
+  co_return lock;
+}
+
+}  // namespace
+
+Task<Result<>> prepare_held_capture(Volume& volume, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await lock_for_capture(volume, deadline, /*is_prepared=*/false));
+  co_return {};
+}
+
+Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline, uint64_t hold_id) {
+  Result<Semaphore::Permit> lock = co_await lock_for_capture(volume, deadline, /*is_prepared=*/hold_id != 0);
+  const bool is_hold_intact = hold_id == 0 || volume.get_write_hold().release(hold_id);
+  if (!lock) co_return std::unexpected(lock.error());
+  if (!is_hold_intact) {
+    co_return make_error(ErrorCode::kBusy, "the other volumes of the group were not ready within {} ms",
+                         kMaxWriteHoldDuration / 1ms);
+  }
+  SharedChunks& shared = volume.get_shared_chunks();
   shared.begin_capture();
   const ScopeExit end_capture([&] { shared.end_capture(volume.get_next_serial()); });
   const VolumeState& state = volume.get_state();
@@ -28,7 +48,7 @@ Task<Result<Buffer>> capture_snapshot(Volume& volume, TimePoint deadline) {
   ExtentMap changes;
   const auto add_changes = [&](std::span<const Extent> extents) { changes.assign(extents); };
   add_changes(state.get_index().get_overlay().list_extents(state.get_index_changes().merge_ranges()));
-  lock = {};
+  *lock = {};
   CO_RETURN_IF_ERROR(co_await copy_memtable(volume, add_changes));
 
   const int old_run_count = root.runs_size();
