@@ -39,6 +39,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Large reads of aged volumes](design/aged-reads.md)
 - [Large requests on several threads](design/large-writes.md)
 - [Tokens, a key ring and gateway keys](design/revocable-credentials.md)
+- [Tenants](design/tenants.md)
 - [The data key outlives the cluster key](design/data-key.md)
 - [Erasure coding kernels and the fragment format](design/erasure_coding.md)
 - [Failure detection](design/failure-detection.md)

@@ -65,7 +65,10 @@ Result<Json> ApiClient::call(const std::string& method, const std::string& path,
 
 bool ApiClient::select_connected_controller() {
   for (size_t count = 1; count < addresses_.size(); ++count) {
-    if (send(addresses_[address_index_], {.url = kLeaderProbePath, .timeout = kPingTimeout}).result) return true;
+    const Result<Json> reply =
+        send(addresses_[address_index_], {.url = kLeaderProbePath, .timeout = kPingTimeout}).result;
+    // It is the leader that refuses a tenant's token.
+    if (reply || has_error(reply, ErrorCode::kConflict)) return true;
     address_index_ = (address_index_ + 1) % addresses_.size();
   }
   address_index_ = (address_index_ + 1) % addresses_.size();

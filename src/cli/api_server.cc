@@ -280,7 +280,8 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
     ASSIGN_OR_RETURN(const Json machines, fetch_json("/v1/machines", caller));
     ASSIGN_OR_RETURN(const Json disks, fetch_json("/v1/disks", caller));
     ASSIGN_OR_RETURN(const Json gateways, fetch_json("/v1/gateways", caller));
-    return format_cluster_metrics(status, repair, machines, disks, gateways);
+    ASSIGN_OR_RETURN(const Json tenants, fetch_json("/v1/tenants", caller));
+    return format_cluster_metrics(status, repair, machines, disks, gateways) + format_tenant_metrics(tenants);
   }
 
   Result<std::string> fetch_volume_metrics(const wire::ApiCaller& caller) {

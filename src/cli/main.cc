@@ -19,6 +19,7 @@ int main(int argument_count, char** arguments) {
   strew::add_machine_commands(cli);
   strew::add_placement_commands(cli);
   strew::add_upgrade_commands(cli);
+  strew::add_tenant_commands(cli);
   strew::add_token_commands(cli);
   strew::add_key_commands(cli);
   strew::add_inspection_commands(cli);

@@ -91,6 +91,20 @@ constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({
     {"bytes_per_second", "strew_volume_bytes_per_second", "Client bytes, over the last second."},
     {"mean_latency_seconds", "strew_volume_mean_latency_seconds", "Mean client latency, over the last second."},
 });
+constexpr auto kTenantMetrics = std::to_array<FieldMetric>({
+    {"volume_count", "strew_tenant_volumes", "Volumes, without the deleted ones."},
+    {"volume_limit", "strew_tenant_volume_limit", "The quota on volumes."},
+    {"provisioned_bytes", "strew_tenant_provisioned_bytes", "The sum of the volumes' sizes."},
+    {"size_limit_bytes", "strew_tenant_size_limit_bytes", "The quota on that sum."},
+    {"live_bytes", "strew_tenant_live_bytes", "Written and not trimmed, before coding."},
+    {"snapshot_bytes", "strew_tenant_snapshot_bytes", "Blocks that only snapshots refer to, before coding."},
+    {"deleted_bytes", "strew_tenant_deleted_bytes", "The chunks of deleted volumes, before coding."},
+    {"outdated_volume_count", "strew_tenant_outdated_volumes", "Volumes that count with their last known usage."},
+});
+constexpr auto kTenantIoMetrics = std::to_array<FieldMetric>({
+    {"request_count", "strew_tenant_requests_total", "Successful client requests."},
+    {"total_bytes", "strew_tenant_bytes_total", "Bytes of successful client requests."},
+});
 // The value of the operation label, and the field of a gateway or volume.
 constexpr std::array<std::pair<const char*, const char*>, 2> kOperations = {{{"read", "reads"}, {"write", "writes"}}};
 
@@ -227,12 +241,26 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
   return std::move(metrics).serialize();
 }
 
+std::string format_tenant_metrics(const Json& tenants) {
+  MetricSet metrics;
+  for (const Json& tenant : tenants) {
+    const Labels labels = {{"tenant", get_text(tenant, "name")}};
+    metrics.add_fields(tenant, kTenantMetrics, labels);
+    for (const auto& [operation, field] : kOperations) {
+      metrics.add_fields(get_field(tenant, field), kTenantIoMetrics, add_label(labels, "operation", operation));
+    }
+  }
+  return std::move(metrics).serialize();
+}
+
 std::string format_volume_metrics(const std::string& volumes_json) {
   MetricSet metrics;
   size_t volume_count = 0;
   const auto consume_volume = [&](int depth, Json::parse_event_t event, const Json& volume) {
     if (depth != 1 || event != Json::parse_event_t::object_end) return true;
-    const Labels labels = {{"volume", get_text(volume, "name")}};
+    Labels labels = {{"volume", get_text(volume, "name")}};
+    if (std::string tenant = get_text(volume, "tenant"); !tenant.empty())
+      labels.push_back({"tenant", std::move(tenant)});
     metrics.add_fields(volume, kVolumeMetrics, labels);
     if (get_field(volume, "is_usage_current") == true) metrics.add_fields(volume, kVolumeUsageMetrics, labels);
     for (const auto& [operation, field] : kOperations) {

@@ -12,5 +12,7 @@ std::string format_cluster_metrics(const Json& status, const Json& repair, const
                                    const Json& gateways);
 // Takes the text of the body, because a million volumes need too much memory as parsed JSON.
 std::string format_volume_metrics(const std::string& volumes_json);
+// tenants is the reply to GET /v1/tenants.
+std::string format_tenant_metrics(const Json& tenants);
 
 }  // namespace strew

@@ -17,6 +17,8 @@ Result<uint64_t> parse_bandwidth(std::string_view text);
 // Accepts 500ms, 20s, 5m and 1h30m, from 0 to one year.
 Result<Duration> parse_duration(std::string_view text);
 Result<uint32_t> parse_count(std::string_view text, uint32_t minimum, uint32_t maximum);
+// For a limit, which 0 removes.
+inline std::string_view replace_unlimited(std::string_view text) { return text == "unlimited" ? "0" : text; }
 
 // Rounded, for display: "1.5 GiB".
 std::string format_size(uint64_t size_bytes);

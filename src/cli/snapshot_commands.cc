@@ -70,8 +70,9 @@ Result<> roll_back_volume(const Config& config, const SnapshotOptions& options, 
 }
 
 Result<> clone_volume(const Config& config, const SnapshotOptions& options, OutputFormat format) {
-  if (options.clone_name)
-    return print_reply(call_snapshot(config, options, "POST", "/clones", {{"name", *options.clone_name}}), format);
+  Json body = {{"name", options.clone_name.value_or(options.snapshot_name)}};
+  if (options.clone_tenant) body["tenant"] = *options.clone_tenant;
+  if (options.clone_name) return print_reply(call_snapshot(config, options, "POST", "/clones", body), format);
   // With two arguments, the second is the name of the clone.
   RETURN_IF_ERROR(validate_volume_reference(options.volume_name));
   if (call_snapshot(config, options, "GET", "", nullptr)) {
@@ -79,7 +80,7 @@ Result<> clone_volume(const Config& config, const SnapshotOptions& options, Outp
                       options.snapshot_name, options.volume_name);
   }
   const std::string path = fmt::format("/v1/volumes/{}/clones", options.volume_name);
-  return print_reply(ApiClient(config).call("POST", path, {{"name", options.snapshot_name}}), format);
+  return print_reply(ApiClient(config).call("POST", path, body), format);
 }
 
 }  // namespace strew

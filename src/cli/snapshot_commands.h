@@ -13,6 +13,7 @@ struct SnapshotOptions {
   std::string volume_name;
   std::string snapshot_name;
   std::optional<std::string> clone_name;
+  std::optional<std::string> clone_tenant;
   bool force = false;
 };
 

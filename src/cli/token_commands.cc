@@ -28,8 +28,13 @@ void print_timed_rows(OutputFormat format, Json rows, const char* seconds_field,
 }  // namespace
 
 Result<> create_token(const Config& config, const TokenOptions& options, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json reply,
-                   ApiClient(config).call("POST", "/v1/tokens", {{"name", options.name}, {"role", options.role}}));
+  Json body = {{"name", options.name}, {"role", options.role}};
+  if (options.tenant) {
+    // An empty one, as from an unset shell variable, would give a token for all volumes.
+    RETURN_IF_ERROR(validate_name("tenant", *options.tenant));
+    body["tenant"] = *options.tenant;
+  }
+  ASSIGN_OR_RETURN(const Json reply, ApiClient(config).call("POST", "/v1/tokens", body));
   if (format == OutputFormat::kJson) return print_reply(reply, format);
   fmt::print("{}\n", get_text(reply, "token"));
   return {};
@@ -37,7 +42,7 @@ Result<> create_token(const Config& config, const TokenOptions& options, OutputF
 
 Result<> list_tokens(const Config& config, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json tokens, ApiClient(config).get("/v1/tokens"));
-  print_timed_rows(format, tokens, "created_unix_seconds", {"name", "role", "time"});
+  print_timed_rows(format, tokens, "created_unix_seconds", {"name", "role", "tenant", "time"});
   return {};
 }
 

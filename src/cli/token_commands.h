@@ -9,6 +9,7 @@ namespace strew {
 struct TokenOptions {
   std::string name;
   std::string role;
+  std::optional<std::string> tenant;
 };
 
 struct AuditOptions {

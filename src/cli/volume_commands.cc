@@ -9,21 +9,16 @@
 namespace strew {
 namespace {
 
-constexpr std::string_view kUnlimited = "unlimited";  // The same as 0.
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kListTimeout = 3min;  // For a million volumes.
 
 Result<Json> make_limit_fields(const VolumeOptions& options) {
   Json fields = Json::object();
-  if (options.iops_limit == kUnlimited) {
-    fields["iops_limit"] = 0;
-  } else if (options.iops_limit) {
-    ASSIGN_OR_RETURN(fields["iops_limit"], parse_count(*options.iops_limit, 0, UINT32_MAX));
+  if (options.iops_limit) {
+    ASSIGN_OR_RETURN(fields["iops_limit"], parse_count(replace_unlimited(*options.iops_limit), 0, UINT32_MAX));
   }
-  if (options.bandwidth_limit == kUnlimited) {
-    fields["bandwidth_limit_bytes"] = 0;
-  } else if (options.bandwidth_limit) {
-    ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_bandwidth(*options.bandwidth_limit));
+  if (options.bandwidth_limit) {
+    ASSIGN_OR_RETURN(fields["bandwidth_limit_bytes"], parse_bandwidth(replace_unlimited(*options.bandwidth_limit)));
   }
   if (options.waits_without_limit) fields["waits_without_limit"] = *options.waits_without_limit;
   return fields;
@@ -35,6 +30,7 @@ Result<> create_volume(const Config& config, const VolumeOptions& options, Outpu
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_volume_size(options.size));
   ASSIGN_OR_RETURN(Json body, make_limit_fields(options));
   body.update({{"name", options.name}, {"size_bytes", size_bytes}});
+  if (options.tenant) body["tenant"] = *options.tenant;
   return print_reply(ApiClient(config).call("POST", "/v1/volumes", body), format);
 }
 
@@ -52,9 +48,13 @@ Result<> list_volumes(const Config& config, const VolumeOptions& options, Output
     };
     volume.update({{"iops", sum_rates("requests_per_second")}, {"bandwidth_bytes", sum_rates("bytes_per_second")}});
   }
-  print_rows(format, volumes,
-             {"name", "id", "size_bytes", "live_bytes", "stored_bytes", "snapshot_count", "gateway", "connection_count",
-              "is_usage_current", "iops", "bandwidth_bytes"});
+  std::vector<std::string> columns = {
+      "name",           "id",      "size_bytes",       "live_bytes",       "stored_bytes",
+      "snapshot_count", "gateway", "connection_count", "is_usage_current", "iops",
+      "bandwidth_bytes"};
+  if (std::ranges::any_of(volumes, [](const Json& volume) { return !get_text(volume, "tenant").empty(); }))
+    columns.emplace_back("tenant");
+  print_rows(format, volumes, columns);
   return {};
 }
 
@@ -93,6 +93,12 @@ Result<> rename_volume(const Config& config, const VolumeOptions& options, Outpu
   RETURN_IF_ERROR(validate_volume_reference(options.name));
   const std::string path = fmt::format("/v1/volumes/{}/rename", options.name);
   return print_reply(ApiClient(config).call("POST", path, {{"name", options.new_name}}), format);
+}
+
+Result<> assign_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
+  RETURN_IF_ERROR(validate_volume_reference(options.name));
+  const std::string path = fmt::format("/v1/volumes/{}/assign", options.name);
+  return print_reply(ApiClient(config).call("POST", path, {{"tenant", options.tenant.value_or("")}}), format);
 }
 
 Result<> flatten_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {

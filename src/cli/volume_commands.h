@@ -15,6 +15,7 @@ struct VolumeOptions {
   std::string new_name;
   std::string size;
   std::map<std::string, std::string> list_parameters;  // Those of GET /v1/volumes.
+  std::optional<std::string> tenant;
   std::optional<std::string> iops_limit;
   std::optional<std::string> bandwidth_limit;
   std::optional<bool> waits_without_limit;
@@ -29,6 +30,7 @@ Result<> resize_volume(const Config& config, const VolumeOptions& options, Outpu
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> fence_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> rename_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
+Result<> assign_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 // Returns when the volume has no parent.
 Result<> flatten_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> delete_volume(const Config& config, const VolumeOptions& options, OutputFormat format);

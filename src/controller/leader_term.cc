@@ -52,8 +52,8 @@ bool is_added_stale_copy(const DiskRegistry::Machine* sender, const DiskRegistry
 
 // They show the operator which processes an unverified leader waits for.
 bool is_diagnostic_query(const wire::ApiRequest& request) {
-  const std::set<std::string_view> paths = {"/v1/machines", "/v1/disks", "/v1/gateways", "/v1/repair",
-                                            "/v1/top-volumes"};
+  const std::set<std::string_view> paths = {"/v1/machines", "/v1/disks",       "/v1/gateways",
+                                            "/v1/repair",   "/v1/top-volumes", "/v1/tenants"};
   return request.method() == "GET" && paths.contains(request.path());
 }
 

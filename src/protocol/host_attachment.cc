@@ -69,9 +69,12 @@ std::string format_uuid(const Uuid& uuid) {
   return text;
 }
 
-Secret derive_chap_secret(const Secret& cluster_key, ChapRole role, std::string_view host_nqn) {
-  return derive_secret(cluster_key, fmt::format("strew nvme {} secret v1:{}",
-                                                role == ChapRole::kHost ? "host" : "controller", host_nqn));
+Secret derive_chap_secret(const Secret& cluster_key, ChapRole role, std::string_view host_nqn,
+                          std::string_view tenant) {
+  // A tenant's name has no colon.
+  return derive_secret(cluster_key,
+                       fmt::format("strew nvme {} secret v1{}{}:{}", role == ChapRole::kHost ? "host" : "controller",
+                                   tenant.empty() ? "" : " of ", tenant, host_nqn));
 }
 
 std::string format_chap_secret(const Secret& secret) {

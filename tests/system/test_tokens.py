@@ -13,10 +13,12 @@ from support import assert_refused
 
 ROLES = ["read", "volumes", "admin"]
 VOLUME_COLLECTIONS = {"volumes", "snapshots", "credentials", "attachments", "trash"}
+OTHER_TENANT_PATHS = {"/v1/ping", "/v1/gateways", "/v1/deleted-volumes", "/v1/tenants", "/v1/tenants/TENANT",
+                      "/metrics/volumes"}
 
 
-def create_token(cluster, name, role):
-    return cluster.run_command("token", "create", name, "--role", role).strip()
+def create_token(cluster, name, role, *options):
+    return cluster.run_command("token", "create", name, "--role", role, *options).strip()
 
 
 def list_documented_routes():
@@ -24,10 +26,10 @@ def list_documented_routes():
     return [route for row in rows for route in re.findall(r"`([A-Z]+) (/[^`]*)`", row)]
 
 
-def is_allowed(role, method, path):
+def is_allowed(role, tenant, method, path):
+    concerns_volumes = not VOLUME_COLLECTIONS.isdisjoint(path.split("/")[2:3]) and path.startswith("/v1/")
     if method == "GET":
-        return True
-    concerns_volumes = path.split("/")[2] in VOLUME_COLLECTIONS
+        return not tenant or concerns_volumes or path in OTHER_TENANT_PATHS
     return path != "/v1/recovery" and (role == "admin" or role == "volumes" and concerns_volumes)
 
 
@@ -41,7 +43,9 @@ def keyless_cluster(cluster, data_directory):
 
 
 def test_every_route_with_every_role(cluster):
-    tokens = {role: create_token(cluster, role, role) for role in ROLES}
+    cluster.run_command("tenant", "create", "acme")
+    tokens = {(role, ""): create_token(cluster, role, role) for role in ROLES}
+    tokens |= {(role, "acme"): create_token(cluster, f"acme-{role}", role, "--tenant", "acme") for role in ROLES[:2]}
     revoked_token = create_token(cluster, "revoked", "admin")
     cluster.run_command("token", "revoke", "revoked")
     routes = list_documented_routes()
@@ -52,13 +56,37 @@ def test_every_route_with_every_role(cluster):
         return call_api(cluster, method, path, body, headers={"Authorization": f"Bearer {token}"})[0]
 
     for method, path in routes:
-        for role, token in tokens.items():
-            expected_codes = ((200, 404) if method == "GET" else (400,)) if is_allowed(role, method, path) else (403,)
-            assert get_status_code(token, method, path) in expected_codes, (role, method, path)
+        for caller, token in tokens.items():
+            allowed_codes = (200, 404) if method == "GET" else (400,)
+            expected_codes = allowed_codes if is_allowed(*caller, method, path) else (403,)
+            assert get_status_code(token, method, path) in expected_codes, (caller, method, path)
         if path != "/v1/ping":
             expected_code = 403 if path == "/v1/recovery" else 401
             for token in (revoked_token, "strew_" + "0" * 64):
                 assert get_status_code(token, method, path) == expected_code, (method, path)
+
+
+@pytest.mark.parametrize("owner", ["rival", ""])
+def test_every_route_answers_a_tenant_as_if_the_volumes_of_others_did_not_exist(cluster, owner):
+    cluster.run_command("tenant", "create", "acme")
+    headers = {"Authorization": "Bearer " + create_token(cluster, "acme", "volumes", "--tenant", "acme")}
+    routes = [route for route in list_documented_routes() if route[1] != "/v1/gateways"]  # That reply varies.
+
+    def send_all_requests():
+        return {route: call_api(cluster, *route, None if route[0] == "GET" else {}, headers=headers)
+                for route in routes}
+
+    expected_replies = send_all_requests()
+    # The names are the placeholders of the documented routes.
+    for tenant in ("rival", "TENANT"):
+        cluster.run_command("tenant", "create", tenant)
+    for name in ("NAME", "ENTRY"):
+        cluster.run_command("volume", "create", name, "--size", MIB, "--tenant", owner)
+    cluster.run_command("snapshot", "create", "NAME", "SNAPSHOT")
+    cluster.run_command("volume", "delete", "ENTRY")
+    assert send_all_requests() == expected_replies
+    assert expected_replies["POST", "/v1/snapshots/NAME/SNAPSHOT/rollback"][0] == 404
+    assert len(cluster.query_list("snapshot", "list", "NAME")) == len(cluster.query_list("trash", "list")) == 1
 
 
 def test_command_needs_no_key_until_its_token_is_revoked(cluster, keyless_cluster, monkeypatch):

@@ -22,6 +22,7 @@ void add_upgrade_commands(CommandLine& cli);
 
 // credential_syntax.cc
 void add_token_commands(CommandLine& cli);
+void add_tenant_commands(CommandLine& cli);
 void add_key_commands(CommandLine& cli);
 
 // cluster_syntax.cc

@@ -1,5 +1,6 @@
 #include "cli/key_commands.h"
 #include "cli/syntax/command_groups.h"
+#include "cli/tenant_commands.h"
 #include "cli/token_commands.h"
 
 namespace strew {
@@ -14,6 +15,7 @@ void add_token_commands(CommandLine& cli) {
   create.add_option("--role", token_options.role, "read changes nothing; volumes manages volumes and snapshots")
       ->type_name("read|volumes|admin")
       ->required();
+  create.add_option("--tenant", token_options.tenant, "It then sees only this tenant's volumes")->type_name("TENANT");
   cli.add_command(token, "list", "List the tokens", cli.bind_config(list_tokens, cli.get_format()));
   cli.add_command(token, "revoke", "Refuse a token from now on",
                   cli.bind_config(revoke_token, token_options, cli.get_format()))
@@ -24,6 +26,27 @@ void add_token_commands(CommandLine& cli) {
                                    cli.bind_config(list_audit_entries, audit_options, cli.get_format()));
   list.add_option("--volume", audit_options.volume_name, "Only those of volumes that had this name")->type_name("NAME");
   list.add_option("--since", audit_options.max_age, "Only the recent ones, such as 24h")->type_name("DURATION");
+}
+
+void add_tenant_commands(CommandLine& cli) {
+  auto& options = cli.get_options<TenantOptions>();
+  CLI::App& tenant = cli.add_group("tenant", "Manage tenants and their quotas");
+  const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
+    CLI::App& command =
+        cli.add_command(tenant, name, description, cli.bind_config(function, options, cli.get_format()));
+    command.add_option("NAME", options.name, "The name of the tenant")->required();
+    return command;
+  };
+  const auto add_quotas = [&](CLI::App& command) {
+    command.add_option("--size", options.size_limit, "The sum of its volumes' sizes; 0 is unlimited")
+        ->type_name("SIZE");
+    command.add_option("--volumes", options.volume_limit, "The number of its volumes; 0 is unlimited")->type_name("N");
+  };
+  add_quotas(add_named("create", "Create a tenant", create_tenant));
+  cli.add_command(tenant, "list", "List the tenants with their usage", cli.bind_config(list_tenants, cli.get_format()));
+  add_named("show", "Show one tenant's quotas, space and traffic", show_tenant);
+  add_quotas(add_named("limit", "Change a tenant's quotas", limit_tenant));
+  add_named("delete", "Delete a tenant that has no volumes and no tokens", delete_tenant);
 }
 
 void add_key_commands(CommandLine& cli) {

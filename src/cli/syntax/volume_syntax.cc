@@ -31,6 +31,7 @@ void add_volume_list_options(CommandLine& cli, CLI::App& list) {
   add_parameter("prefix", "TEXT", "Only the names that start with this");
   add_parameter("after", "NAME", "Only the names that sort after this");
   add_parameter("gateway", "NAME", "Only the volumes that this gateway serves");
+  add_parameter("tenant", "TENANT", "Only this tenant's volumes");
   add_parameter("sort", "KEY", "name, or the highest iops, bandwidth, latency or stored first [default: name]");
   add_parameter("offset", "N", "Skip this many volumes");
   add_parameter("limit", "N", "List at most this many volumes");
@@ -125,7 +126,9 @@ void add_volume_commands(CommandLine& cli) {
         "Requests wait through an outage instead of failing; =false restores the timeouts");
     return command;
   };
-  add_size(add_limits(add_named("create", "Create a thin volume", create_volume)));
+  CLI::App& create = add_named("create", "Create a thin volume", create_volume);
+  add_size(add_limits(create));
+  create.add_option("--tenant", volume_options.tenant, "[default: that of STREW_TOKEN, or none]")->type_name("TENANT");
   add_volume_list_options(cli, cli.add_command(volume, "list", "List the volumes",
                                                cli.bind_config(list_volumes, volume_options, cli.get_format())));
   add_named("show", "Show one volume", show_volume);
@@ -134,6 +137,10 @@ void add_volume_commands(CommandLine& cli) {
   add_named("fence", "End a volume's connections, and change its URI so that they cannot reconnect", fence_volume);
   add_named("rename", "Change a volume's name; its URI and its connections stay", rename_volume)
       .add_option("NEW_NAME", volume_options.new_name, "An unused name")
+      ->required();
+  add_named("assign", "Give a volume and its snapshots to a tenant", assign_volume)
+      .add_option("--tenant", volume_options.tenant, "'' for none")
+      ->type_name("TENANT")
       ->required();
   add_named("flatten", "Make a clone independent of its snapshot, also while it is in use", flatten_volume);
   CLI::App& deletion = add_named("delete", "Move a volume and its snapshots to the trash", delete_volume);
@@ -145,6 +152,7 @@ void add_volume_commands(CommandLine& cli) {
   clone.add_option("SNAPSHOT", snapshot_options.snapshot_name, "Leave it out to clone the volume's present content")
       ->required();
   clone.add_option("NEW_VOLUME", snapshot_options.clone_name, "The name of the clone");
+  clone.add_option("--tenant", snapshot_options.clone_tenant, "[default: that of the source]")->type_name("TENANT");
   accept_snapshot_reference(clone);
   add_access_commands(cli, volume);
   add_attachment_commands(cli, volume);

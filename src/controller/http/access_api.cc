@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "controller/http/tenant_api.h"
 #include "protocol/volume_name.h"
 
 namespace strew::api {
@@ -20,18 +21,35 @@ bool concerns_volumes(std::string_view path) {
   });
 }
 
+// Each of these routes leaves out what the caller's tenant does not own.
+bool is_open_to_tenants(const wire::ApiRequest& request) {
+  const std::string& path = request.path();
+  if (concerns_volumes(path)) return true;
+  return request.method() == "GET" && (path == "/v1/deleted-volumes" || path == "/v1/gateways" ||
+                                       path == "/v1/tenants" || path.starts_with("/v1/tenants/"));
+}
+
 Json describe_token(const stored::ApiToken& token) {
-  return {{"name", token.name()}, {"role", token.role()}, {"created_unix_seconds", token.created_unix_seconds()}};
+  return {{"name", token.name()},
+          {"role", token.role()},
+          {"tenant", token.tenant()},
+          {"created_unix_seconds", token.created_unix_seconds()}};
 }
 
 }  // namespace
 
-Result<> authorize_request(const ControlState& state, const wire::ApiRequest& request) {
+Result<> authorize_request(const ControlState& state, wire::ApiRequest& request) {
+  request.mutable_sender()->clear_tenant();
   if (request.sender().token_hash().empty()) return {};
   // An outdated state may lack a token, or have a revoked one.
   RETURN_IF_ERROR(state.store.check_current());
   const stored::ApiToken* token = state.tokens.find_token(request.sender().token_hash());
   if (token == nullptr) return make_error(ErrorCode::kUnauthenticated, "the bearer token is unknown or revoked");
+  request.mutable_sender()->set_tenant(token->tenant());
+  if (!token->tenant().empty() && !is_open_to_tenants(request)) {
+    return make_error(ErrorCode::kPermissionDenied, "token {} is limited to the volumes of tenant {}", token->name(),
+                      token->tenant());
+  }
   if (request.method() == "GET" || token->role() == kAdminRole ||
       (token->role() == kVolumesRole && concerns_volumes(request.path()))) {
     return {};
@@ -64,7 +82,14 @@ Task<Result<Json>> handle_token_creation(ControlState& state, Command& command) 
   token.set_role(role.get<std::string>());
   token.set_hash(hash_token(text).value_or(""));
   token.set_created_unix_seconds(command.get_request().unix_seconds());
-  CO_RETURN_IF_ERROR(command.apply([&] { return state.tokens.add_token(token); }));
+  CO_ASSIGN_OR_RETURN(*token.mutable_tenant(), choose_tenant(command, ""));
+  if (!token.tenant().empty() && token.role() == kAdminRole)
+    co_return make_error(ErrorCode::kInvalidArgument, "a tenant's token has the role read or volumes");
+  const auto add_token = [&]() -> Result<> {
+    if (!token.tenant().empty()) RETURN_IF_ERROR(state.catalog.get_tenants().find_tenant(token.tenant()));
+    return state.tokens.add_token(token);
+  };
+  CO_RETURN_IF_ERROR(command.apply(add_token));
   Json reply = describe_token(token);
   reply["token"] = text;
   co_return reply;

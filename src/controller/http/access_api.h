@@ -6,7 +6,8 @@
 namespace strew::api {
 
 // Returns kUnauthenticated for an unknown token, and kPermissionDenied if its role does not allow the request.
-Result<> authorize_request(const ControlState& state, const wire::ApiRequest& request);
+// It also sets sender.tenant, which then limits the request even if the token is revoked meanwhile.
+Result<> authorize_request(const ControlState& state, wire::ApiRequest& request);
 
 Json describe_tokens(const ControlState& state);
 Task<Result<Json>> handle_token_creation(ControlState& state, Command& command);

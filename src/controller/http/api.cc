@@ -17,6 +17,7 @@
 #include "controller/http/snapshot_api.h"
 #include "controller/http/space_api.h"
 #include "controller/http/space_summary.h"
+#include "controller/http/tenant_api.h"
 #include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
@@ -69,7 +70,8 @@ Json describe_status(const ControlState& state) {
           {"free_bytes", report.is_full ? 0 : space.free_bytes.value_or(0)}};
 }
 
-Json describe_gateways(const ControlState& state) {
+// A tenant needs the addresses for URIs, and does not see the traffic of others.
+Json describe_gateways(const ControlState& state, bool is_for_tenant) {
   std::map<std::string, const JournalTable::Journal*> up_journals;
   for (const auto& [id, journal] : state.journals.get_journals()) {
     if (state.journals.is_gateway_up(journal)) up_journals[journal.record.gateway_name()] = &journal;
@@ -83,7 +85,8 @@ Json describe_gateways(const ControlState& state) {
                         {"address", gateway.address()},
                         {"is_up", is_up},
                         {"is_io_current", is_up && has_current_clients(state, *up_journals.at(name))}});
-    if (!is_up) continue;
+    if (is_for_tenant) gateways.back().erase("address");
+    if (!is_up || is_for_tenant) continue;
     if (const auto& report = up_journals.at(name)->report)
       gateways.back().update(describe_gateway_io(*report, up_journals.at(name)->clients));
   }
@@ -96,11 +99,13 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path == "/v1/space") co_return co_await describe_space(state);
   if (path == "/v1/repair") co_return state.placement.describe_repair();
   if (path == "/v1/placement") co_return co_await state.placement.describe_machine_sets();
-  if (path == "/v1/gateways") co_return describe_gateways(state);
+  if (path == "/v1/gateways") co_return describe_gateways(state, !request.sender().tenant().empty());
   if (path == "/v1/top-volumes") co_return ClientReports(state).describe_top_volumes(state.catalog);
   if (path == "/v1/upgrade") co_return co_await handle_upgrade_query(state);
   if (path == "/v1/keys") co_return co_await handle_key_query(state);
   if (path == "/v1/tokens") co_return describe_tokens(state);
+  if (path == "/v1/tenants" || path.starts_with(kTenantPathPrefix))
+    co_return co_await handle_tenant_query(state, request);
   if (path == "/v1/audit") co_return describe_audit_entries(state, request);
   if (path == "/v1/losses") co_return describe_losses(state);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
@@ -108,12 +113,13 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
   if (path.starts_with(kSnapshotPathPrefix)) co_return handle_snapshot_query(state, request);
   if (path.starts_with(kCredentialsPathPrefix)) co_return handle_credentials_query(state, request);
   if (path.starts_with(kAttachmentsPathPrefix)) co_return handle_attachments_query(state, request);
+  if (!request.sender().tenant().empty()) co_return make_route_error(request);
   co_return co_await handle_membership_query(state, request);
 }
 
 }  // namespace
 
-Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request) {
+Task<Result<wire::ApiResponse>> handle_request(ControlState& state, wire::ApiRequest request) {
   CO_RETURN_IF_ERROR(authorize_request(state, request));
   if (request.method() != "GET" && !is_recovery_request(request)) co_return co_await handle_command(state, request);
   wire::ApiResponse response;

@@ -7,6 +7,6 @@
 namespace strew::api {
 
 // May stage changes. The caller waits for them to commit before it replies.
-Task<Result<wire::ApiResponse>> handle_request(ControlState& state, const wire::ApiRequest& request);
+Task<Result<wire::ApiResponse>> handle_request(ControlState& state, wire::ApiRequest request);
 
 }  // namespace strew::api

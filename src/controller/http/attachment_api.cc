@@ -91,15 +91,20 @@ const wire::HostAttachment* find_attached_host(const wire::VolumeRecord& record,
   return found == record.host_attachments().end() ? nullptr : &*found;
 }
 
-Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, const Json& body) {
+Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
+  const Json& body = command.get_body();
   const wire::VolumeRecord& record = volume.get_record();
   wire::HostAttachment attachment;
+  attachment.set_secret_tenant(command.get_caller_tenant());
   attachment.set_secret_key_id(compute_key_id(state.settings.cluster_key.get_keys().active));
   ASSIGN_OR_RETURN(*attachment.mutable_host_nqn(), get_host_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_unauthenticated_address(), get_address_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_portals(), get_requested_portals(state, body));
   if (const wire::HostAttachment* existing = find_attached_host(record, attachment.host_nqn())) {
-    if (existing->unauthenticated_address() == attachment.unauthenticated_address() &&
+    // A tenant must not get the secret that the host has for other volumes.
+    const bool may_know_secret =
+        command.get_caller_tenant().empty() || existing->secret_tenant() == command.get_caller_tenant();
+    if (may_know_secret && existing->unauthenticated_address() == attachment.unauthenticated_address() &&
         (attachment.portals().empty() || std::ranges::equal(attachment.portals(), existing->portals()))) {
       if (existing->secret_key_id() != attachment.secret_key_id()) state.credentials.renew_secrets(volume, attachment);
       return {};
@@ -145,7 +150,8 @@ Task<> close_detached_connections(ControlState& state, VolumeId id) {
 }  // namespace
 
 Result<Json> handle_attachments_query(const ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kAttachmentsPathPrefix.size())));
+  ASSIGN_OR_RETURN(const auto* volume,
+                   find_visible_volume(state, request, request.path().substr(kAttachmentsPathPrefix.size())));
   return describe_attachments(volume->get_record());
 }
 
@@ -153,17 +159,19 @@ Result<Json> handle_attachments_query(const ControlState& state, const wire::Api
 Task<Result<Json>> handle_attach_request(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::string host_nqn, get_host_field(command.get_body()));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
-  CO_RETURN_IF_ERROR(command.apply([&] { return attach_host(state, *volume, command.get_body()); }));
+  CO_RETURN_IF_ERROR(command.apply([&] { return attach_host(state, *volume, command); }));
   CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id()));
   CO_ASSIGN_OR_RETURN(volume, command.find_volume());
   const wire::VolumeRecord& record = volume->get_record();
   const wire::HostAttachment* attachment = find_attached_host(record, host_nqn);
-  if (attachment == nullptr) {
+  const std::string& tenant = command.get_caller_tenant();
+  if (attachment == nullptr || (!tenant.empty() && attachment->secret_tenant() != tenant)) {
     co_return make_error(ErrorCode::kConflict, "host {} was attached, and another request has detached it", host_nqn);
   }
   const auto format_secret = [&](ChapRole role) {
     if (!attachment->unauthenticated_address().empty()) return std::string();
-    return format_chap_secret(derive_chap_secret(state.settings.cluster_key.get_keys().active, role, host_nqn));
+    return format_chap_secret(
+        derive_chap_secret(state.settings.cluster_key.get_keys().active, role, host_nqn, attachment->secret_tenant()));
   };
   Json description = describe_attachment(record, *attachment);
   description.update({{"volume", record.name()},

@@ -58,6 +58,11 @@ Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state
   return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", id);
 }
 
+Result<const VolumeCatalog::Volume*> find_visible_volume(const ControlState& state, const wire::ApiRequest& request,
+                                                         const std::string& name) {
+  return state.catalog.find_volume(name, /*accepts_earlier_export_name=*/false, request.sender().tenant());
+}
+
 Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& request, const CommandRoute& route,
                                PathParameters parameters) {
   Command command(state, request, route, std::move(parameters));
@@ -70,7 +75,16 @@ Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& requ
   } else if (!command.binding_.ParseFromString(request.binding())) {
     return make_error(ErrorCode::kInvalidArgument, "the request's binding is not a CommandBinding");
   }
+  RETURN_IF_ERROR(command.check_visibility());
   return command;
+}
+
+Result<> Command::check_visibility() const {
+  for (const VolumeCatalog::Volume* volume : list_volumes()) {
+    if (!volume->is_visible_to(get_caller_tenant()))
+      return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", volume->get_id());
+  }
+  return {};
 }
 
 Result<> Command::resolve_path() {
@@ -86,7 +100,8 @@ Result<> Command::resolve_path() {
   if (parameters_.trash_entry) {
     // A repetition of a purge must not select an older entry of the same name.
     const bool accepts_newest = request_.method() != "DELETE";
-    ASSIGN_OR_RETURN(const auto* entry, state_.trash.find_entry(*parameters_.trash_entry, accepts_newest));
+    ASSIGN_OR_RETURN(const auto* entry,
+                     state_.trash.find_entry(*parameters_.trash_entry, accepts_newest, get_caller_tenant()));
     binding_.set_volume(entry->get_record().id());
   }
   if (!parameters_.volume) return {};
@@ -111,7 +126,8 @@ std::vector<std::string> Command::split_volume_parameter() const {
 }
 
 Result<> Command::add_target(const std::string& name) {
-  ASSIGN_OR_RETURN(const auto* volume, state_.catalog.find_volume(name, route_.accepts_earlier_export_name));
+  ASSIGN_OR_RETURN(const auto* volume,
+                   state_.catalog.find_volume(name, route_.accepts_earlier_export_name, get_caller_tenant()));
   if (std::ranges::count(binding_.targets(), volume->get_record().id(), &stored::CommandTarget::volume) > 0) {
     return make_error(ErrorCode::kInvalidArgument, "the group names volume {} twice", volume->get_record().name());
   }
@@ -170,6 +186,7 @@ std::vector<std::string> Command::list_object_keys() const {
   if (route_.pattern.starts_with("/v1/tokens") || route_.pattern.starts_with("/v1/gateway-keys")) {
     return {"secret/" + get_name_field(body_).value_or(parameters_.name)};
   }
+  if (route_.pattern.starts_with("/v1/tenants")) return {"tenant/" + get_name_field(body_).value_or(parameters_.name)};
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));
@@ -214,6 +231,13 @@ void Command::record_refusal(const Error& error) {
   std::vector<std::string> keys = list_object_keys();
   for (const std::string& name : split_volume_parameter()) keys.push_back("name/" + name);
   if (parameters_.trash_entry) keys.push_back("name/" + strip_export_suffix(*parameters_.trash_entry));
+  // Otherwise a tenant's refused requests could starve those of another.
+  std::erase_if(keys, [&](const std::string& key) {
+    const std::string_view prefix = "name/";
+    if (!key.starts_with(prefix)) return false;
+    const auto volume = state_.catalog.find_volume(key.substr(prefix.size()));
+    return volume && !(*volume)->is_visible_to(get_caller_tenant());
+  });
   state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }
 
@@ -223,6 +247,7 @@ bool Command::is_applied(Step step) const {
 }
 
 Result<> Command::check_binding() {
+  RETURN_IF_ERROR(check_visibility());
   if (!is_bound()) return {};
   is_binding_stale_ = binding_.term() != state_.store.get_term() ||
                       state_.runtime.now().time_since_epoch() / 1ns > binding_.expiry_ns() ||

@@ -52,6 +52,7 @@ class Command {
                                PathParameters parameters);
 
   const wire::ApiRequest& get_request() const { return request_; }
+  const std::string& get_caller_tenant() const { return request_.sender().tenant(); }
   const Json& get_body() const { return body_; }
   const PathParameters& get_parameters() const { return parameters_; }
   const stored::CommandBinding& get_binding() const { return binding_; }
@@ -67,7 +68,7 @@ class Command {
   // Returns the serialized binding, with a new sequence number and expiry.
   Result<std::string> renew_binding();
   bool is_applied(Step step = Step::kMain) const;
-  // Fails if the binding is stale.
+  // Fails if the binding is stale, or the caller no longer sees its volumes.
   Result<> check_binding();
   // A refusal tells the client about the state too, so it makes earlier bindings stale as a change does.
   void record_refusal(const Error& error);
@@ -90,6 +91,8 @@ class Command {
   // change returns the reply to store, or an empty string.
   Result<> apply_and_log(absl::FunctionRef<Result<std::string>()> change, Step step);
   Result<> resolve_path();
+  // A volume may have been assigned to another tenant since the binding.
+  Result<> check_visibility() const;
   Result<> check_outcome_is_known() const;
   std::vector<std::string> split_volume_parameter() const;
   Result<> add_target(const std::string& name);
@@ -112,6 +115,9 @@ void invalidate_rollback_bindings(ControlState& state, VolumeId id);
 // Both are ascending. A blocked journal has a batch that only an operator can decide.
 std::vector<uint64_t> list_blocked_journals(const ControlState& state);
 std::vector<uint64_t> list_possible_loss_journals(const ControlState& state);
+// name is a volume name or an export name. Returns kNotFound for a volume that the request's token does not see.
+Result<const VolumeCatalog::Volume*> find_visible_volume(const ControlState& state, const wire::ApiRequest& request,
+                                                         const std::string& name);
 // For use after a suspension, when the volume's names may have changed or may belong to a successor.
 // Returns kNotFound for a deleted volume.
 Result<const VolumeCatalog::Volume*> find_volume_by_id(const ControlState& state, VolumeId id);

@@ -12,6 +12,7 @@
 #include "controller/http/loss_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/tenant_api.h"
 #include "controller/http/trash_api.h"
 #include "controller/http/upgrade_api.h"
 #include "controller/http/volume_api.h"
@@ -66,7 +67,7 @@ const std::vector<CommandRoute>& get_command_routes() {
   static const std::vector<CommandRoute> routes = {
       {"POST",
        "/v1/volumes",
-       {"name", "size_bytes", kIopsLimitField, kBandwidthLimitField, kWaitField},
+       {"name", "size_bytes", "tenant", kIopsLimitField, kBandwidthLimitField, kWaitField},
        kNone,
        handle_volume_creation},
       {"PATCH",
@@ -81,11 +82,11 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"POST", "/v1/volumes/VOLUME/fence", {}, kVolume, handle_fence_request},
       {"POST", "/v1/volumes/VOLUME/rename", {"name"}, kVolume, handle_rename_request},
       {"POST", "/v1/volumes/VOLUME/flatten", {}, kVolume, handle_flatten_request, /*accepts_earlier_export_name=*/true},
-      {"POST", "/v1/volumes/VOLUME/clones", {"name"}, kNone, handle_volume_clone_request},
+      {"POST", "/v1/volumes/VOLUME/clones", {"name", "tenant"}, kNone, handle_volume_clone_request},
       {"POST", "/v1/snapshots/VOLUME", {"name"}, kVolume, handle_snapshot_creation},
       {"DELETE", "/v1/snapshots/VOLUME/SNAPSHOT", {}, kVolume, handle_snapshot_deletion},
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/rollback", {"force"}, kVolume, handle_rollback_request},
-      {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name"}, kNone, handle_clone_request},
+      {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name", "tenant"}, kNone, handle_clone_request},
       {"POST", "/v1/credentials/VOLUME", {"only_if_none"}, kVolume, handle_credential_issue},
       {"DELETE", "/v1/credentials/VOLUME", {"username"}, kVolume, handle_credential_revocation},
       {"POST",
@@ -110,7 +111,11 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"POST", "/v1/placement/rebalance", {}, kMembership, handle_placement_rebalance_request},
       {"POST", "/v1/upgrade/finalize", {}, kNone, handle_upgrade_finalization},
       {"DELETE", "/v1/gateways/NAME", {}, kMembership, handle_gateway_removal},
-      {"POST", "/v1/tokens", {"name", "role"}, kNone, handle_token_creation},
+      {"POST", "/v1/tenants", {"name", kSizeLimitField, kVolumeLimitField}, kNone, handle_tenant_creation},
+      {"PATCH", "/v1/tenants/NAME", {kSizeLimitField, kVolumeLimitField}, kNone, handle_tenant_change},
+      {"DELETE", "/v1/tenants/NAME", {}, kNone, handle_tenant_deletion},
+      {"POST", "/v1/volumes/VOLUME/assign", {"tenant"}, kVolume, handle_volume_assignment},
+      {"POST", "/v1/tokens", {"name", "role", "tenant"}, kNone, handle_token_creation},
       {"DELETE", "/v1/tokens/NAME", {}, kNone, handle_token_revocation},
       {"POST", "/v1/gateway-keys", {"name"}, kNone, handle_gateway_key_issue},
       {"DELETE", "/v1/gateway-keys/NAME", {}, kNone, handle_gateway_key_revocation},
@@ -130,6 +135,7 @@ Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::
     CO_ASSIGN_OR_RETURN(*response.mutable_binding(), command.renew_binding());
     co_return response;
   }
+  // Command::parse has checked the visibility, so only a stale binding fails here.
   if (command.is_applied() || command.check_binding()) {
     const Result<Json> body = co_await match.first->handler(state, command);
     // Another attempt at this request has deleted the object while this one was suspended.

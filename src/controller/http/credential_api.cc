@@ -89,7 +89,8 @@ Task<Result<>> close_revoked_connections(ControlState& state, VolumeId id) {
 }  // namespace
 
 Result<Json> handle_credentials_query(const ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kCredentialsPathPrefix.size())));
+  ASSIGN_OR_RETURN(const auto* volume,
+                   find_visible_volume(state, request, request.path().substr(kCredentialsPathPrefix.size())));
   return describe_credentials(volume->get_record());
 }
 

@@ -11,6 +11,8 @@ constexpr uint64_t kMinBandwidthLimitBytes = kMiB;
 constexpr uint64_t kMaxIopsLimit = 10'000'000;
 constexpr uint64_t kMaxBandwidthLimitBytes = kTiB;
 
+}  // namespace
+
 Result<uint64_t> get_limit_field(const Json& body, const char* name, uint64_t current_limit, uint64_t minimum,
                                  uint64_t maximum) {
   if (!body.contains(name)) return current_limit;
@@ -23,8 +25,6 @@ Result<uint64_t> get_limit_field(const Json& body, const char* name, uint64_t cu
 }
 
 Json describe_limit(uint64_t limit) { return limit == 0 ? Json() : Json(limit); }
-
-}  // namespace
 
 Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::VolumeLimits limits) {
   if (!body.contains(kIopsLimitField) && !body.contains(kBandwidthLimitField) && !body.contains(kWaitField)) {

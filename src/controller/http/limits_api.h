@@ -14,4 +14,9 @@ inline constexpr char kWaitField[] = "waits_without_limit";
 Result<std::optional<wire::VolumeLimits>> parse_limits(const Json& body, wire::VolumeLimits limits);
 Json describe_limits(const wire::VolumeLimits& limits);
 
+// A limit of 0 is none, and is described as null. Returns current_limit if the field is absent.
+Result<uint64_t> get_limit_field(const Json& body, const char* name, uint64_t current_limit, uint64_t minimum,
+                                 uint64_t maximum);
+Json describe_limit(uint64_t limit);
+
 }  // namespace strew::api

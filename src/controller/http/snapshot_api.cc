@@ -6,6 +6,7 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/group_change.h"
 #include "controller/http/record_confirmation.h"
+#include "controller/http/tenant_api.h"
 #include "controller/http/volume_api.h"
 #include "controller/http/volume_capture.h"
 #include "protocol/gateway_methods.h"
@@ -208,6 +209,8 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
     if (command.is_applied()) break;
     CO_RETURN_IF_ERROR(state.catalog.check_new_name(name));
     CO_ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
+    CO_ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, volume->durable.tenant()));
+    CO_RETURN_IF_ERROR(state.catalog.get_tenants().check_quota(tenant, 1, volume->get_record().size_bytes()));
     const std::vector<const Volume*> sources = {volume};
     auto captures = co_await capture_volumes(state, sources, SnapshotCatalog::get_base_content_version(*volume));
     CO_ASSIGN_OR_RETURN(volume, command.find_volume());
@@ -217,7 +220,7 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
       snapshot.set_request_id(command.get_request().request_id());
       snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
       result = command.apply([&]() -> Result<> {
-        ASSIGN_OR_RETURN(const Volume* clone, state.snapshots.clone_volume(*volume, snapshot, name));
+        ASSIGN_OR_RETURN(const Volume* clone, state.snapshots.clone_volume(*volume, snapshot, name, tenant));
         state.losses.inherit_suspects(*clone, *volume);
         return {};
       });
@@ -272,8 +275,9 @@ Task<Result<Json>> handle_clone_request(ControlState& state, Command& command) {
   const auto create_clone = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const Volume* volume, command.find_volume());
     ASSIGN_OR_RETURN(const auto* snapshot, command.find_snapshot(command.get_targets().at(0)));
+    ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, volume->durable.tenant()));
     ASSIGN_OR_RETURN(const Volume* clone,
-                     state.catalog.create_clone(name, *volume, *snapshot, command.get_request().request_id()));
+                     state.catalog.create_clone(name, *volume, *snapshot, command.get_request().request_id(), tenant));
     state.losses.inherit_suspects(*clone, *volume);
     return {};
   };
@@ -302,7 +306,7 @@ Task<Result<Json>> handle_snapshot_deletion(ControlState& state, Command& comman
 Result<Json> handle_snapshot_query(const ControlState& state, const wire::ApiRequest& request) {
   const std::vector<std::string> parts = absl::StrSplit(request.path().substr(kSnapshotPathPrefix.size()), '/');
   if (parts.size() > 2) return make_route_error(request);
-  ASSIGN_OR_RETURN(const Volume* volume, state.catalog.find_volume(parts[0]));
+  ASSIGN_OR_RETURN(const Volume* volume, find_visible_volume(state, request, parts[0]));
   if (parts.size() == 1) return list_snapshots(state, *volume);
   ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, parts[1]));
   return describe_with_clones(state, *volume, *snapshot);

@@ -17,6 +17,7 @@ Json describe_deleted_volume(const ControlState& state, const VolumeCatalog::Vol
   const wire::VolumeRecord& record = volume.get_record();
   return {{"name", strip_export_suffix(record.name())},
           {"entry", record.name()},
+          {"tenant", volume.durable.tenant()},
           {"id", record.id()},
           {"size_bytes", record.size_bytes()},
           {"live_bytes", volume.durable.usage().live_bytes()},
@@ -89,7 +90,8 @@ Task<wire::ApiResponse> serialize_deleted_volumes(const ControlState& state, con
   }
   const auto describe = [&](const VolumeCatalog::Volume& volume) {
     const bool is_listed = includes_purged ? volume.is_deleted() : volume.is_in_trash();
-    return is_listed ? describe_deleted_volume(state, volume) : Json();
+    return is_listed && volume.is_visible_to(request.sender().tenant()) ? describe_deleted_volume(state, volume)
+                                                                        : Json();
   };
   co_return co_await serialize_volume_page(state, std::move(ids), describe);
 }
@@ -129,9 +131,14 @@ Task<Result<Json>> handle_trash_entry_purge(ControlState& state, Command& comman
 Task<Result<Json>> handle_trash_purge(ControlState& state, Command& command) {
   const std::map<uint64_t, VolumeId>& trash = state.catalog.get_trash();
   size_t purged_count = 0;
-  while (!trash.empty() && trash.begin()->first <= command.get_binding().catalog_cursor()) {
+  uint64_t cursor = 0;
+  for (auto entry = trash.begin(); entry != trash.end() && entry->first <= command.get_binding().catalog_cursor();
+       entry = trash.upper_bound(cursor)) {
+    cursor = entry->first;
+    const VolumeCatalog::Volume& volume = *state.catalog.find_volume(entry->second);
+    if (!volume.is_visible_to(command.get_caller_tenant())) continue;
     CO_RETURN_IF_ERROR(command.check_binding());
-    state.trash.purge_entry(*state.catalog.find_volume(trash.begin()->second), PurgeCause::kCommand);
+    state.trash.purge_entry(volume, PurgeCause::kCommand);
     if (++purged_count % kPurgesPerCommit == 0) CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
   }
   co_return command.apply_deletion([&]() -> Result<Json> { return Json{{"purged_count", purged_count}}; });

@@ -8,6 +8,7 @@
 #include "controller/http/flatten_api.h"
 #include "controller/http/limits_api.h"
 #include "controller/http/record_confirmation.h"
+#include "controller/http/tenant_api.h"
 #include "controller/http/volume_query.h"
 
 namespace strew::api {
@@ -30,6 +31,7 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   Json description = {{"id", record.id()},
                       {"name", record.name()},
                       {"export_name", record.export_name()},
+                      {"tenant", volume.durable.tenant()},
                       {"size_bytes", record.size_bytes()},
                       {"gateway", get_gateway_name(state, volume)},
                       {"live_bytes", volume.durable.usage().live_bytes()},
@@ -72,10 +74,12 @@ Task<Result<wire::ApiResponse>> serialize_volumes(const ControlState& state, con
   std::vector<VolumeId> ids;
   for (const uint32_t id : request.volume_ids()) ids.push_back(VolumeId{id});
   if (ids.empty()) {
-    CO_ASSIGN_OR_RETURN(ids, co_await select_volumes(state, clients, request.json()));
+    CO_ASSIGN_OR_RETURN(ids, co_await select_volumes(state, clients, request.json(), request.sender().tenant()));
   }
   const auto describe = [&](const VolumeCatalog::Volume& volume) {
-    return volume.is_deleted() ? Json() : describe_with_clients(state, volume, clients);
+    return volume.is_deleted() || !volume.is_visible_to(request.sender().tenant())
+               ? Json()
+               : describe_with_clients(state, volume, clients);
   };
   co_return co_await serialize_volume_page(state, std::move(ids), describe);
 }
@@ -101,7 +105,7 @@ Task<wire::ApiResponse> serialize_volume_page(const ControlState& state, std::ve
 
 Result<Json> describe_created_volume(const ControlState& state, const Command& command) {
   ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
-  const auto volume = state.catalog.find_volume(name);
+  const auto volume = find_visible_volume(state, command.get_request(), name);
   if (volume && (*volume)->durable.request_id() == command.get_request().request_id()) {
     return describe_volume(state, **volume);
   }
@@ -109,7 +113,8 @@ Result<Json> describe_created_volume(const ControlState& state, const Command& c
 }
 
 Result<Json> handle_volume_query(const ControlState& state, const wire::ApiRequest& request) {
-  ASSIGN_OR_RETURN(const auto* volume, state.catalog.find_volume(request.path().substr(kVolumePathPrefix.size())));
+  ASSIGN_OR_RETURN(const auto* volume,
+                   find_visible_volume(state, request, request.path().substr(kVolumePathPrefix.size())));
   return describe_volume(state, *volume);
 }
 
@@ -117,8 +122,9 @@ Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command)
   CO_ASSIGN_OR_RETURN(const auto limits, parse_limits(command.get_body(), {}));
   CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(command.get_body()));
   CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
+  CO_ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, ""));
   const auto create_volume = [&]() -> Result<> {
-    RETURN_IF_ERROR(state.catalog.create_volume(name, size_bytes, command.get_request().request_id()));
+    RETURN_IF_ERROR(state.catalog.create_volume(name, size_bytes, command.get_request().request_id(), tenant));
     return limits ? state.catalog.set_limits(name, *limits) : Result<>();
   };
   CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, name, create_volume));
@@ -126,6 +132,9 @@ Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command)
 }
 
 Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
+  // The limits protect the other tenants.
+  if (command.get_body().contains(kIopsLimitField) || command.get_body().contains(kBandwidthLimitField))
+    CO_RETURN_IF_ERROR(check_caller_has_no_tenant(command, "change I/O limits"));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   CO_RETURN_IF_ERROR(command.apply([&] { return change_volume(state, command.get_body(), volume->get_record()); }));
   Json description = describe_volume(state, *volume);

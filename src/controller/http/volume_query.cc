@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kQueriedVolumesPerYield = 10'000;
 
 Result<Json> parse_query(const std::string& text) {
-  const std::set<std::string> names = {"prefix", "gateway", "after", "sort", "offset", "limit"};
+  const std::set<std::string> names = {"prefix", "gateway", "tenant", "after", "sort", "offset", "limit"};
   Json query = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!query.is_object()) return Json::object();
   for (const auto& parameter : query.items()) {
@@ -45,7 +45,7 @@ std::string get_gateway_name(const ControlState& state, const VolumeCatalog::Vol
 }
 
 Task<Result<std::vector<VolumeId>>> select_volumes(const ControlState& state, const ClientReports& clients,
-                                                   std::string query_json) {
+                                                   std::string query_json, std::string caller_tenant) {
   CO_ASSIGN_OR_RETURN(const Json query, parse_query(query_json));
   CO_ASSIGN_OR_RETURN(const size_t offset, get_count_parameter(query, "offset", 0));
   CO_ASSIGN_OR_RETURN(const size_t limit, get_count_parameter(query, "limit", kMaxVolumeCount));
@@ -56,6 +56,7 @@ Task<Result<std::vector<VolumeId>>> select_volumes(const ControlState& state, co
     co_return make_error(ErrorCode::kInvalidArgument, "sort {} is not name, iops, bandwidth, latency or stored",
                          serialize(key));
   }
+  const auto tenant = query.contains("tenant") ? std::optional(query.value("tenant", "")) : std::nullopt;
   // The name of a gateway also matches those of its threads, NAME/INDEX.
   const std::string gateway_prefix = query.contains("gateway") ? query.value("gateway", "") + '/' : "";
 
@@ -66,7 +67,8 @@ Task<Result<std::vector<VolumeId>>> select_volumes(const ControlState& state, co
        entry != ids.end() && entry->first.starts_with(prefix);) {
     if (key == "name" && matches.size() >= offset && matches.size() - offset >= limit) break;
     const VolumeCatalog::Volume& volume = *state.catalog.find_volume((entry++)->second);
-    if ((get_gateway_name(state, volume) + '/').starts_with(gateway_prefix)) {
+    if (volume.is_visible_to(caller_tenant) && (!tenant || *tenant == volume.durable.tenant()) &&
+        (gateway_prefix.empty() || (get_gateway_name(state, volume) + '/').starts_with(gateway_prefix))) {
       matches.emplace_back(get_sort_value(key, volume, clients), volume.get_id());
     }
     if (++visited_count % kQueriedVolumesPerYield != 0) continue;

@@ -90,7 +90,8 @@ uint64_t SnapshotCatalog::get_base_content_version(const VolumeCatalog::Volume& 
 }
 
 Result<const VolumeCatalog::Volume*> SnapshotCatalog::clone_volume(const VolumeCatalog::Volume& volume,
-                                                                   stored::Snapshot capture, const std::string& name) {
+                                                                   stored::Snapshot capture, const std::string& name,
+                                                                   const std::string& tenant) {
   RETURN_IF_ERROR(catalog_.check_new_name(name));
   const stored::Snapshot* found = find_newest_base(volume);
   const bool is_unchanged =
@@ -106,7 +107,7 @@ Result<const VolumeCatalog::Volume*> SnapshotCatalog::clone_volume(const VolumeC
   }
   stored::Snapshot base = *find_newest_base(volume);
   base.set_size_bytes(capture.size_bytes());  // A volume that has grown since has zeros there.
-  const auto clone = catalog_.create_clone(name, volume, base, capture.request_id());
+  const auto clone = catalog_.create_clone(name, volume, base, capture.request_id(), tenant);
   if (!clone) catalog_.erase_unused_records(volume.get_id());
   return clone;
 }

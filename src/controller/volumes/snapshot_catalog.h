@@ -47,7 +47,7 @@ class SnapshotCatalog {
   static uint64_t get_base_content_version(const VolumeCatalog::Volume& volume);
   // capture has no root if it matched that version. Returns kBusy if the base has been erased since.
   Result<const VolumeCatalog::Volume*> clone_volume(const VolumeCatalog::Volume& volume, stored::Snapshot capture,
-                                                    const std::string& name);
+                                                    const std::string& name, const std::string& tenant);
   // Requires a detached volume.
   void roll_back_volume(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
   // The caller checks that the journal is open.

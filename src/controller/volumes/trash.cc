@@ -52,14 +52,16 @@ void Trash::delete_volume(const VolumeCatalog::Volume& volume, bool is_permanent
   catalog_.delete_volume(volume, deletion, is_permanent || settings_.trash_retention == Duration());
 }
 
-Result<const VolumeCatalog::Volume*> Trash::find_entry(const std::string& name, bool accepts_newest) const {
+Result<const VolumeCatalog::Volume*> Trash::find_entry(const std::string& name, bool accepts_newest,
+                                                       const std::string& caller_tenant) const {
   const std::map<std::string, VolumeId>& ids = catalog_.get_deleted_ids_by_name();
   const bool has_id = name.contains(kExportSeparator);
   const std::string prefix = has_id ? name : name + kExportSeparator;
   std::vector<const VolumeCatalog::Volume*> entries;
   for (auto id = ids.lower_bound(prefix); id != ids.end() && id->first.starts_with(prefix); ++id) {
     const VolumeCatalog::Volume* volume = catalog_.find_volume(id->second);
-    if (volume->is_in_trash() && (!has_id || id->first == name)) entries.push_back(volume);
+    if (volume->is_in_trash() && volume->is_visible_to(caller_tenant) && (!has_id || id->first == name))
+      entries.push_back(volume);
   }
   if (entries.empty()) return make_error(ErrorCode::kNotFound, "volume {} is not in the trash", quote_name(name));
   std::ranges::sort(entries, std::greater(), [](const auto* entry) { return entry->durable.fence_cursor(); });

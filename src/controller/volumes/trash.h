@@ -33,7 +33,8 @@ class Trash {
 
   void delete_volume(const VolumeCatalog::Volume& volume, bool is_permanent, uint64_t unix_seconds);
   // name is NAME~ID, or the name that the volume had. If several had it, it fails unless accepts_newest.
-  Result<const VolumeCatalog::Volume*> find_entry(const std::string& name, bool accepts_newest) const;
+  Result<const VolumeCatalog::Volume*> find_entry(const std::string& name, bool accepts_newest,
+                                                  const std::string& caller_tenant) const;
   void purge_entry(const VolumeCatalog::Volume& volume, PurgeCause cause);
   Duration get_remaining_retention(const VolumeCatalog::Volume& volume) const;
   Usage sum_usage() const;

@@ -27,6 +27,7 @@ Result<> validate_size(uint64_t size_bytes) {
 
 Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string, stored::Volume> records) {
   export_suffix_ = absl::BytesToHexString(cluster_id.substr(0, kExportClusterIdBytes));
+  CO_RETURN_IF_ERROR(co_await tenants_.load());
   CO_ASSIGN_OR_RETURN(const auto retired_names, co_await store_.load<stored::RetiredName>(kRetiredNamePrefix));
   for (const stored::RetiredName& retired : retired_names) {
     retired_names_.insert(retired.name());
@@ -56,6 +57,7 @@ Task<Result<>> VolumeCatalog::load(std::string cluster_id, std::map<std::string,
       co_return make_error(ErrorCode::kCorrupt, "volume ID {} is not between {} and last_volume {}", id, previous_id,
                            counter_.last_volume());
     }
+    if (!record.tenant().empty()) CO_RETURN_IF_ERROR(tenants_.find_tenant(record.tenant()));
     add_absent_volumes(previous_id, id - 1);
     previous_id = id;
     // A forced recovery may have lost revisions that an owner has applied.
@@ -102,13 +104,16 @@ stored::Volume* VolumeCatalog::find_record(VolumeId id) {
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::string& name,
-                                                                bool accepts_earlier_export_name) const {
-  if (const auto found = ids_by_name_.find(name); found != ids_by_name_.end()) return &volumes_.at(found->second);
+                                                                bool accepts_earlier_export_name,
+                                                                const std::string& caller_tenant) const {
+  if (const auto found = ids_by_name_.find(name); found != ids_by_name_.end()) {
+    if (const Volume& volume = volumes_.at(found->second); volume.is_visible_to(caller_tenant)) return &volume;
+  }
   if (const size_t index = name.find(kExportSeparator); index != std::string::npos) {
     uint32_t id = 0;
     std::from_chars(name.data() + index + 1, name.data() + name.size(), id);
     const Volume* volume = find_volume(VolumeId{id});
-    if (volume != nullptr && volume->is_deleted()) volume = nullptr;
+    if (volume != nullptr && (volume->is_deleted() || !volume->is_visible_to(caller_tenant))) volume = nullptr;
     if (volume != nullptr && name == volume->get_record().export_name()) return volume;
     if (volume != nullptr && strip_fence_count(name) == strip_fence_count(volume->get_record().export_name())) {
       if (accepts_earlier_export_name) return volume;
@@ -120,19 +125,21 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::find_volume(const std::strin
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::create_volume(const std::string& name, uint64_t size_bytes,
-                                                                  uint64_t request_id) {
+                                                                  uint64_t request_id, const std::string& tenant) {
   stored::Volume durable;
   durable.set_request_id(request_id);
+  durable.set_tenant(tenant);
   durable.mutable_record()->set_name(name);
   durable.mutable_record()->set_size_bytes(size_bytes);
   return add_volume(std::move(durable));
 }
 
 Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::string& name, const Volume& parent,
-                                                                 const stored::Snapshot& snapshot,
-                                                                 uint64_t request_id) {
+                                                                 const stored::Snapshot& snapshot, uint64_t request_id,
+                                                                 const std::string& tenant) {
   stored::Volume durable;
   durable.set_request_id(request_id);
+  durable.set_tenant(tenant);
   durable.set_parent_volume(parent.get_record().id());
   durable.set_parent_snapshot(snapshot.name());
   durable.set_parent_generation(snapshot.generation());
@@ -162,6 +169,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   const uint64_t size_bytes = durable.record().size_bytes();
   RETURN_IF_ERROR(validate_size(size_bytes));
   RETURN_IF_ERROR(check_new_name(name));
+  RETURN_IF_ERROR(tenants_.check_quota(durable.tenant(), 1, size_bytes));
   if (volumes_.size() >= kMaxVolumeCount || counter_.last_volume() == UINT32_MAX) {
     return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes, with those in the trash",
                       kMaxVolumeCount);
@@ -188,7 +196,19 @@ Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes
     return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
                       found->get_record().size_bytes(), size_bytes);
   }
+  RETURN_IF_ERROR(tenants_.check_quota(found->durable.tenant(), 0, size_bytes - found->get_record().size_bytes()));
+  tenants_.remove_volume(found->durable);
   change_settings(found->get_id(), [&](wire::VolumeRecord& record) { record.set_size_bytes(size_bytes); });
+  tenants_.add_volume(found->durable);
+  return {};
+}
+
+Result<> VolumeCatalog::assign_volume(const Volume& volume, const std::string& tenant) {
+  if (tenant == volume.durable.tenant()) return {};
+  RETURN_IF_ERROR(tenants_.check_quota(tenant, 1, volume.get_record().size_bytes()));
+  tenants_.remove_volume(volume.durable);
+  change_volume(volume.get_id(), [&](stored::Volume& durable) { durable.set_tenant(tenant); });
+  tenants_.add_volume(volume.durable);
   return {};
 }
 
@@ -415,11 +435,15 @@ double VolumeCatalog::compute_garbage_fraction() const {
 void VolumeCatalog::add_traffic(const wire::VolumeTraffic& traffic) {
   const auto found = volumes_.find(VolumeId{traffic.volume()});
   if (found == volumes_.end()) return;
-  wire::VolumeTraffic& total = found->second.traffic;
-  total.set_read_count(total.read_count() + traffic.read_count());
-  total.set_read_bytes(total.read_bytes() + traffic.read_bytes());
-  total.set_write_count(total.write_count() + traffic.write_count());
-  total.set_written_bytes(total.written_bytes() + traffic.written_bytes());
+  const auto add_to_total = [&](wire::VolumeTraffic& total) {
+    total.set_read_count(total.read_count() + traffic.read_count());
+    total.set_read_bytes(total.read_bytes() + traffic.read_bytes());
+    total.set_write_count(total.write_count() + traffic.write_count());
+    total.set_written_bytes(total.written_bytes() + traffic.written_bytes());
+  };
+  add_to_total(found->second.traffic);
+  if (const std::string& tenant = found->second.durable.tenant(); !tenant.empty())
+    add_to_total(tenants_.get_traffic(tenant));
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {
@@ -450,6 +474,7 @@ void VolumeCatalog::add_to_indexes(const Volume& volume) {
   const VolumeId id{record.id()};
   STREW_CHECK(volume.is_deleted() == is_deleted(record));
   (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_)[record.name()] = id;
+  tenants_.add_volume(volume.durable);
   if (volume.is_in_trash()) STREW_CHECK(trash_.emplace(volume.durable.fence_cursor(), id).second);
   if (volume.durable.parent_volume() != 0) clones_[get_parent_key(volume)].insert(id);
   if (record.journal() != 0) {
@@ -463,6 +488,7 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
   (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_).erase(record.name());
+  tenants_.remove_volume(volume.durable);
   if (volume.is_in_trash()) trash_.erase(volume.durable.fence_cursor());
   if (const auto clones = clones_.find(get_parent_key(volume)); clones != clones_.end()) {
     clones->second.erase(id);

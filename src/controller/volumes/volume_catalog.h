@@ -21,6 +21,7 @@
 #include "controller/volumes/attachment_log.h"
 #include "controller/volumes/detached_volume_queue.h"
 #include "controller/volumes/sweep_record_table.h"
+#include "controller/volumes/tenant_table.h"
 #include "protocol/volume_service.pb.h"
 
 namespace strew {
@@ -46,6 +47,8 @@ class VolumeCatalog {
     const wire::VolumeRecord& get_record() const { return durable.record(); }
     bool is_deleted() const { return durable.has_deletion(); }
     bool is_in_trash() const { return is_deleted() && !durable.deletion().is_purged(); }
+    // An empty tenant stands for a caller that sees all volumes.
+    bool is_visible_to(const std::string& tenant) const { return tenant.empty() || tenant == durable.tenant(); }
   };
 
   VolumeCatalog(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
@@ -61,7 +64,8 @@ class VolumeCatalog {
   // The pointers are valid until the volume's record is erased. Only this overload finds a deleted volume.
   const Volume* find_volume(VolumeId id) const;
   // name is a volume name or an export name. An earlier export name is one that a fence has replaced.
-  Result<const Volume*> find_volume(const std::string& name, bool accepts_earlier_export_name = false) const;
+  Result<const Volume*> find_volume(const std::string& name, bool accepts_earlier_export_name = false,
+                                    const std::string& caller_tenant = {}) const;
   // Whether the volume has no record and is from a state of format version 1. Nothing reads or sweeps its chunks.
   bool is_absence_unproven(VolumeId id) const {
     return std::to_underlying(id) <= counter_.last_unproven_volume() && find_volume(id) == nullptr;
@@ -75,9 +79,12 @@ class VolumeCatalog {
   uint32_t get_last_volume_id() const { return counter_.last_volume(); }
 
   Result<> check_new_name(const std::string& name) const;
-  Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id);
+  Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id,
+                                      const std::string& tenant);
   Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
-                                     uint64_t request_id);
+                                     uint64_t request_id, const std::string& tenant);
+  // tenant may be empty.
+  Result<> assign_volume(const Volume& volume, const std::string& tenant);
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Changes the export name and forgets the clients and the attached hosts.
@@ -130,6 +137,8 @@ class VolumeCatalog {
   bool has_volumes(JournalId journal) const { return ids_by_journal_.contains(journal); }
   wire::ListJournalVolumesResponse list_volumes(JournalId journal, VolumeId after) const;
 
+  TenantTable& get_tenants() { return tenants_; }
+  const TenantTable& get_tenants() const { return tenants_; }
   DetachedVolumeQueue& get_detached_volumes() { return detached_volumes_; }
   // The volumes that a former owner may have left with chunks of only 10 fragments, and that no heartbeat has covered
   // since.
@@ -166,6 +175,7 @@ class VolumeCatalog {
   stored::VolumeCounter counter_;
   absl::node_hash_map<VolumeId, Volume> volumes_;  // Its order is not deterministic.
   AttachmentLog attachments_{store_, std::bind_front(&VolumeCatalog::find_record, this)};
+  TenantTable tenants_{store_};
   std::map<std::string, VolumeId> ids_by_name_;
   std::map<std::string, VolumeId> deleted_ids_by_name_;
   std::map<uint64_t, VolumeId> trash_;

@@ -32,6 +32,7 @@ void VolumeCatalog::delete_volume(const Volume& volume, const stored::VolumeDele
 Result<> VolumeCatalog::restore_volume(const Volume& volume, const std::string& name) {
   STREW_CHECK(volume.is_in_trash());
   RETURN_IF_ERROR(check_new_name(name));
+  RETURN_IF_ERROR(tenants_.check_quota(volume.durable.tenant(), 1, volume.get_record().size_bytes()));
   const VolumeId id = volume.get_id();
   remove_from_indexes(volume);
   change_settings(id, [&](wire::VolumeRecord& record) {

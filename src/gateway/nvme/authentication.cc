@@ -21,7 +21,7 @@ Secret compute_chap_response(const Secret& cluster_key, ChapRole role, const Cha
   input += '\0';  // No secure channel.
   input += role == ChapRole::kHost ? "HostHost" + names.host_nqn + '\0' + names.subsystem_nqn
                                    : "Controller" + names.subsystem_nqn + '\0' + names.host_nqn;
-  return derive_secret(derive_chap_secret(cluster_key, role, names.host_nqn), input);
+  return derive_secret(derive_chap_secret(cluster_key, role, names.host_nqn, names.secret_tenant), input);
 }
 
 void Authenticator::accept_message(Bytes message) {

@@ -61,6 +61,7 @@ struct ChapMessage {
 struct ChapNames {
   std::string host_nqn;
   std::string subsystem_nqn;
+  std::string secret_tenant;  // As in wire::HostAttachment.
 };
 
 // The response of role to the value and sequence of challenge.

@@ -239,6 +239,7 @@ Task<Result<>> QueueConnection::establish_queue() {
     stream_.send_reply(connect.id, {.result = controller_->get_id()});
     co_return {};
   }
+  names_.secret_tenant = controller_->get_subsystem().get_identity().attachment.secret_tenant();
   authenticator_.emplace(runtime_, context_.cluster_key, names_);
   stream_.send_reply(connect.id, {.result = controller_->get_id() | kAuthenticationRequiredBit});
   while (!authenticator_->is_authenticated()) {

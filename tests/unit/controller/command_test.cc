@@ -94,6 +94,29 @@ TEST_F(CommandTest, EveryChangingRouteRefusesAnExpiredBindingAndOneOfAnEarlierTe
   }
 }
 
+TEST_F(CommandTest, RequestOfATenantIsRefusedOnceItsVolumeBelongsToAnother) {
+  ASSERT_TRUE(run_command("POST", "/v1/tenants", R"({"name":"acme"})"));
+  ASSERT_TRUE(run_command("POST", "/v1/volumes/db/assign", R"({"tenant":"acme"})"));
+  const auto created = run_command("POST", "/v1/tokens", R"({"name":"acme","role":"volumes","tenant":"acme"})");
+  const std::string token = nlohmann::json::parse(created.value().json()).at("token");
+  wire::ApiRequest request = make_request("POST", "/v1/snapshots/db/nightly/clones", R"({"name":"copy"})");
+  request.mutable_sender()->set_token_hash(hash_token(token).value());
+  renew_binding(request);
+  ASSERT_TRUE(run_command("POST", "/v1/volumes/db/assign", R"({"tenant":""})"));
+  EXPECT_THAT(call(kApi, request), has_error_code(ErrorCode::kNotFound));
+  ASSERT_TRUE(run_command("POST", "/v1/volumes/db/assign", R"({"tenant":"acme"})"));
+
+  // Nor can a tenant delay the requests for a volume that it does not see.
+  create_volume("other");
+  const wire::ApiRequest fence = bind_request("POST", "/v1/volumes/other/fence");
+  wire::ApiRequest refused = make_request("DELETE", "/v1/volumes/other", "");
+  *refused.mutable_sender() = request.sender();
+  EXPECT_THAT(call(kApi, refused), has_error_code(ErrorCode::kNotFound));
+  EXPECT_FALSE(is_refused_as_stale(fence));
+  EXPECT_FALSE(is_refused_as_stale(request));
+  EXPECT_EQ(get_json("/v1/volumes/copy").at("tenant"), "acme");
+}
+
 TEST_F(CommandTest, RequestOfAClientThatHasClosedItsConnectionChangesNothing) {
   EXPECT_FALSE(run_command("DELETE", "/v1/volumes/db", "", /*is_client_waiting=*/false));
   EXPECT_TRUE(call_api("GET", "/v1/volumes/db"));

@@ -1,0 +1,94 @@
+#include "controller/volumes/tenant_table.h"
+
+#include "protocol/volume_name.h"
+
+namespace strew {
+namespace {
+
+constexpr char kTenantKeyPrefix[] = "tenant/";
+// Without a bound, a tenant that creates and deletes in a loop would use up kMaxVolumeCount for all.
+constexpr uint64_t kDeletedVolumesPerQuota = 10;
+constexpr uint64_t kMinDeletedVolumeLimit = 100;
+
+}  // namespace
+
+Task<Result<>> TenantTable::load() {
+  CO_ASSIGN_OR_RETURN(const auto records, co_await store_.load<stored::Tenant>(kTenantKeyPrefix));
+  for (const stored::Tenant& record : records) tenants_[record.name()].record = record;
+  co_return {};
+}
+
+Result<const TenantTable::Tenant*> TenantTable::find_tenant(const std::string& name) const {
+  if (const auto found = tenants_.find(name); found != tenants_.end()) return &found->second;
+  return make_error(ErrorCode::kNotFound, "tenant {} does not exist", quote_name(name));
+}
+
+Result<> TenantTable::add_tenant(const stored::Tenant& record) {
+  RETURN_IF_ERROR(validate_name("tenant", record.name()));
+  if (tenants_.contains(record.name()))
+    return make_error(ErrorCode::kAlreadyExists, "tenant {} already exists", record.name());
+  if (tenants_.size() >= kMaxTenantCount)
+    return make_error(ErrorCode::kConflict, "the cluster has reached the limit of {} tenants", kMaxTenantCount);
+  tenants_.try_emplace(record.name());
+  update_tenant(record);
+  return {};
+}
+
+void TenantTable::update_tenant(const stored::Tenant& record) {
+  tenants_.at(record.name()).record = record;
+  store_.stage_put(kTenantKeyPrefix + record.name(), record);
+}
+
+Result<> TenantTable::delete_tenant(const std::string& name) {
+  ASSIGN_OR_RETURN(const Tenant* tenant, find_tenant(name));
+  if (!tenant->volume_ids.empty()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "tenant {} has {} volumes, and {} deleted ones in `strew trash list --all`: delete and purge them first", name,
+        tenant->volume_count, tenant->volume_ids.size() - tenant->volume_count);
+  }
+  store_.stage_erase(kTenantKeyPrefix + name);
+  tenants_.erase(name);
+  return {};
+}
+
+Result<> TenantTable::check_quota(const std::string& name, uint64_t added_volume_count, uint64_t added_bytes) const {
+  if (name.empty()) return {};
+  ASSIGN_OR_RETURN(const Tenant* tenant, find_tenant(name));
+  const uint64_t volume_limit = tenant->record.volume_limit();
+  if (volume_limit != 0 && added_volume_count > 0 && tenant->volume_count + added_volume_count > volume_limit)
+    return make_error(ErrorCode::kConflict, "tenant {} has reached its quota of {} volumes", name, volume_limit);
+  const uint64_t deleted_count = tenant->volume_ids.size() - tenant->volume_count;
+  if (volume_limit != 0 && added_volume_count > 0 &&
+      deleted_count > std::max(kDeletedVolumesPerQuota * volume_limit, kMinDeletedVolumeLimit)) {
+    return make_error(ErrorCode::kConflict, "tenant {} has {} deleted volumes: remove some with `strew trash purge`",
+                      name, deleted_count);
+  }
+  const uint64_t limit_bytes = tenant->record.size_limit_bytes();
+  if (limit_bytes != 0 && added_bytes > 0 && tenant->provisioned_bytes + added_bytes > limit_bytes) {
+    return make_error(ErrorCode::kConflict,
+                      "tenant {} would exceed its quota of {} bytes: its volumes have {}, and this adds {}", name,
+                      limit_bytes, tenant->provisioned_bytes, added_bytes);
+  }
+  return {};
+}
+
+void TenantTable::remove_volume(const stored::Volume& volume) {
+  if (volume.tenant().empty()) return;
+  Tenant& tenant = tenants_.at(volume.tenant());
+  STREW_CHECK(tenant.volume_ids.erase(VolumeId{volume.record().id()}) == 1);
+  if (volume.has_deletion()) return;
+  --tenant.volume_count;
+  tenant.provisioned_bytes -= volume.record().size_bytes();
+}
+
+void TenantTable::add_volume(const stored::Volume& volume) {
+  if (volume.tenant().empty()) return;
+  Tenant& tenant = tenants_.at(volume.tenant());
+  STREW_CHECK(tenant.volume_ids.insert(VolumeId{volume.record().id()}).second);
+  if (volume.has_deletion()) return;
+  ++tenant.volume_count;
+  tenant.provisioned_bytes += volume.record().size_bytes();
+}
+
+}  // namespace strew
