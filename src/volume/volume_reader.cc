@@ -9,8 +9,9 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxConcurrentExtents = 64;
-// Bounds the requests of one read, and the time for which it holds the thread.
+// Bounds the time for which a read holds the thread, and with the next constant its requests.
 constexpr size_t kMaxExtentsPerAttempt = 256;
+constexpr size_t kMaxConcurrentAttempts = 4;
 constexpr size_t kMaxAllocationSources = 16384;
 constexpr uint64_t kMinLargeReadBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 100ms;
@@ -131,11 +132,27 @@ Task<Result<>> append_sources(Volume& volume, std::span<BlockSource> sources, Bu
 Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, TimePoint deadline) {
   BufferChain data;
   data.reserve(sources.size());
-  for (std::span<BlockSource> remaining(sources); !remaining.empty();) {
-    const std::span<BlockSource> next = remaining.first(std::min(remaining.size(), kMaxExtentsPerAttempt));
-    CO_RETURN_IF_ERROR(co_await append_sources(volume, next, data, deadline));
-    remaining = remaining.subspan(next.size());
+  if (sources.size() <= kMaxExtentsPerAttempt) {
+    CO_RETURN_IF_ERROR(co_await append_sources(volume, sources, data, deadline));
+    co_return data;
   }
+  std::vector<BufferChain> parts(divide_rounding_up(sources.size(), kMaxExtentsPerAttempt));
+  Result<> status;
+  TaskScope attempts(volume.get_runtime());
+  std::span<BlockSource> remaining(sources);
+  for (auto part = parts.begin(); part != parts.end() && status; ++part) {
+    const std::span<BlockSource> next = remaining.first(std::min(remaining.size(), kMaxExtentsPerAttempt));
+    remaining = remaining.subspan(next.size());
+    attempts.spawn([&, next, part]() -> Task<> {
+      if (Result<> appended = co_await append_sources(volume, next, *part, deadline); !appended && status)
+        status = std::move(appended);
+    });
+    co_await yield_to_io();
+    co_await attempts.join(kMaxConcurrentAttempts - 1);
+  }
+  co_await attempts.join();
+  CO_RETURN_IF_ERROR(status);
+  for (BufferChain& part : parts) std::ranges::move(part, std::back_inserter(data));
   co_return data;
 }
 

@@ -77,6 +77,23 @@ SharedFields load_shared_fields(const Chunk& chunk, const StoredFragments& sourc
   return std::bit_cast<SharedFields>(bytes);
 }
 
+Result<> decrypt_stored_blocks(const Chunk& chunk, size_t fragment_index, uint32_t first_block, Bytes stored,
+                               const DataKeyRing& keys, uint8_t* output) {
+  std::optional<BlockCipher> cipher;
+  DataKeyId cipher_key_id{};
+  for (uint32_t index = 0; index < stored.size() / kStoredBlockBytes; ++index) {
+    const Bytes block = stored.subspan(index * kStoredBlockBytes, kStoredBlockBytes);
+    if (const DataKeyId key_id = get_key_id(chunk, block); !cipher || key_id != cipher_key_id) {
+      ASSIGN_OR_RETURN(const DataKey* key, keys.get_key(key_id));
+      cipher.emplace(*key, CipherDomain::kChunk);
+      cipher_key_id = key_id;
+    }
+    cipher->decrypt_blocks(make_tweak(chunk, fragment_index, first_block + index), block.first(kBlockBytes),
+                           output + index * kBlockBytes);
+  }
+  return {};
+}
+
 }  // namespace
 
 size_t count_blocks(std::span<const BlockRun> runs) {
@@ -224,15 +241,31 @@ Result<> append_plaintext(const Chunk& chunk, size_t fragment_index, uint32_t fi
     append_block_data(chunk, stored, blocks);
     return {};
   }
-  const uint32_t block_count = stored.size() / kStoredBlockBytes;
-  Buffer plaintext = Buffer::allocate(block_count * kBlockBytes);
-  for (uint32_t index = 0; index < block_count; ++index) {
-    const Bytes block = stored.span().subspan(index * kStoredBlockBytes, kStoredBlockBytes);
-    ASSIGN_OR_RETURN(const DataKey* key, keys.get_key(get_key_id(chunk, block)));
-    BlockCipher(*key, CipherDomain::kChunk)
-        .decrypt_blocks(make_tweak(chunk, fragment_index, first_block + index), block.first(kBlockBytes),
-                        plaintext.data() + index * kBlockBytes);
+  Buffer plaintext = Buffer::allocate(stored.size() / kStoredBlockBytes * kBlockBytes);
+  RETURN_IF_ERROR(decrypt_stored_blocks(chunk, fragment_index, first_block, stored.span(), keys, plaintext.data()));
+  blocks.push_back(std::move(plaintext));
+  return {};
+}
+
+// A stored block is longer than its plaintext, so once one output ends before its input, all later ones do.
+Result<> InPlaceDecryptor::append_plaintext(const Chunk& chunk, size_t fragment_index, uint32_t first_block,
+                                            const Buffer& stored, BufferChain& blocks) {
+  const size_t offset = stored.data() - payload_.data();
+  STREW_CHECK(used_bytes_ <= offset && offset + stored.size() <= payload_.size());
+  if (!chunk.is_encrypted()) {
+    used_bytes_ = offset + stored.size();
+    return strew::append_plaintext(chunk, fragment_index, first_block, stored, keys_, blocks);
   }
+  Bytes remaining = stored.span();
+  if (used_bytes_ + kBlockBytes > offset) {
+    RETURN_IF_ERROR(strew::append_plaintext(chunk, fragment_index, first_block++, stored.slice(0, kStoredBlockBytes),
+                                            keys_, blocks));
+    remaining = remaining.subspan(kStoredBlockBytes);
+  }
+  if (remaining.empty()) return {};
+  Buffer plaintext = payload_.slice(used_bytes_, remaining.size() / kStoredBlockBytes * kBlockBytes);
+  used_bytes_ += plaintext.size();
+  RETURN_IF_ERROR(decrypt_stored_blocks(chunk, fragment_index, first_block, remaining, keys_, plaintext.data()));
   blocks.push_back(std::move(plaintext));
   return {};
 }

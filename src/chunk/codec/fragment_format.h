@@ -88,6 +88,23 @@ DataKeyId get_key_id(const Chunk& chunk, Bytes stored);
 Result<> append_plaintext(const Chunk& chunk, size_t fragment_index, uint32_t first_block, const Buffer& stored,
                           const DataKeyRing& keys, BufferChain& blocks);
 
+// Decrypts the runs of one reply into the memory of the stored blocks before them, which the verification has just
+// brought into the cache. Only a block without such memory gets a buffer of its own.
+class InPlaceDecryptor {
+ public:
+  // Nothing else may use the bytes of payload that precede a run once that is appended.
+  InPlaceDecryptor(Buffer payload, const DataKeyRing& keys) : payload_(std::move(payload)), keys_(keys) {}
+
+  // As the function above. stored is a slice of the payload that follows those of earlier calls.
+  Result<> append_plaintext(const Chunk& chunk, size_t fragment_index, uint32_t first_block, const Buffer& stored,
+                            BufferChain& blocks);
+
+ private:
+  const Buffer payload_;
+  const DataKeyRing& keys_;
+  size_t used_bytes_ = 0;  // The prefix of payload_ that may hold results.
+};
+
 // Appends the data of each stored block to blocks as it is stored, without copying.
 void append_block_data(const Chunk& chunk, const Buffer& stored, BufferChain& blocks);
 

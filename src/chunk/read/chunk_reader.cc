@@ -24,6 +24,7 @@ Task<Result<BufferChain>> ChunkReader::read_fragment(FragmentSelection target, w
     if (stored) {
       // While a move is in progress the range has a reconcile anyway.
       if (read.has_absent_fragment() && range->former_homes.empty()) report_absence(chunk.id);
+      if (stored->empty()) co_return std::move(read.get_batched_blocks());
       BufferChain blocks;
       for (size_t offset = 0; const BlockRun& run : target.runs) {
         const size_t size_bytes = run.block_count * get_stored_block_bytes(chunk);

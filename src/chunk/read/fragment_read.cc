@@ -26,6 +26,7 @@ FragmentRead::FragmentRead(ChunkContext& context, HedgePolicy& policy, const Fra
 
 Result<Buffer> FragmentRead::take_result() {
   record_abandoned_fetches();
+  if (!batched_blocks_.empty()) return Buffer();
   if (find_decode_plan() != nullptr) {
     context_.runtime.count_event("chunk.read_reconstructed");
     if (chunk_.code == Code::kClay) context_.runtime.count_event("chunk.clay_read_reconstructed");
@@ -170,7 +171,19 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
     }
     fetch.disk = disk;
     const bool is_removed = info->is_removed();
-    Result<Buffer> stored = check_reply(index, runs, disk, co_await send_read(disk, index, runs));
+    ReadBatch::Reply batched;
+    if (batched_.batch != nullptr && batched_.batch->get_disk() == disk && index == target_index_) {
+      STREW_CHECK(runs == BlockRuns{run_});
+      batched = co_await wait_for_batch(index);
+    }
+    if (batched && !batched->empty()) {
+      record_success(index, disk);
+      batched_blocks_ = std::move(*batched);
+      stop();
+      co_return finish_fetch(index, std::move(runs), {});
+    }
+    Result<Buffer> stored = batched ? co_await send_read(disk, index, runs) : std::unexpected(batched.error());
+    stored = check_reply(index, runs, disk, std::move(stored));
     if (stored) {
       co_return finish_fetch(index, std::move(runs), std::move(*stored));
     }
@@ -196,16 +209,23 @@ Task<> FragmentRead::fetch_fragment(size_t index, BlockRuns runs) {
   require_reads(required);
 }
 
+Task<ReadBatch::Reply> FragmentRead::wait_for_batch(size_t index) {
+  const auto [batch, run_index] = std::exchange(batched_, {});
+  fetches_[index].batch = batch;
+  co_await batch->get_finish_event().wait();
+  co_return std::move(batch->get_replies()[run_index]);
+}
+
+void FragmentRead::record_success(size_t index, DiskId disk) {
+  now_ = context_.runtime.now();
+  const Duration latency = now_ - fetches_[index].get_progress().start_time;
+  policy_.record_latency(latency);
+  if (is_client() && latency < get_stall_delay()) context_.monitor.record_success(disk, Access::kRead);
+}
+
 Task<Result<Buffer>> FragmentRead::send_read(DiskId disk, size_t index, const BlockRuns& runs) {
   Fetch& fetch = fetches_[index];
   fetch.batch = nullptr;
-  if (batched_.batch != nullptr && batched_.batch->get_disk() == disk && index == target_index_) {
-    STREW_CHECK(runs == BlockRuns{run_});
-    const auto [batch, run_index] = std::exchange(batched_, {});
-    fetch.batch = batch;
-    co_await batch->get_finish_event().wait();
-    co_return std::move(batch->get_replies()[run_index].stored);
-  }
   // Otherwise a loss audit would wait for background_timeout at each chunk that needs this disk.
   if (!is_client() && context_.monitor.is_unresponsive(disk)) {
     co_return make_error(ErrorCode::kUnavailable, "it is not up, and a recent read has timed out");
@@ -225,9 +245,7 @@ Result<Buffer> FragmentRead::check_reply(size_t index, const BlockRuns& runs, Di
   const Result<> result =
       stored ? verify_stored_blocks(chunk_, index, runs, stored->span()) : std::unexpected(std::move(stored.error()));
   if (result) {
-    const Duration latency = now_ - fetches_[index].get_progress().start_time;
-    policy_.record_latency(latency);
-    if (is_client() && latency < get_stall_delay()) context_.monitor.record_success(disk, Access::kRead);
+    record_success(index, disk);
     return stored;
   }
   context_.monitor.record_error(disk, result.error());

@@ -20,8 +20,10 @@ class FragmentRead final : public Reconstruction {
   FragmentRead(ChunkContext& context, HedgePolicy& policy, const FragmentSelection& target, const Range& range,
                wire::TrafficClass traffic_class, BatchedRun batched);
 
-  // Called after obtain_targets. Returns the stored blocks, or kNotFound, kCorrupt or kUnavailable.
+  // Called after obtain_targets. Returns the stored blocks, or kNotFound, kCorrupt or kUnavailable. They are empty if
+  // the batch has delivered the client's data.
   Result<Buffer> take_result();
+  BufferChain& get_batched_blocks() { return batched_blocks_; }
 
   // Whether some fragment was absent from all of its homes.
   bool has_absent_fragment() const { return absent_.any(); }
@@ -57,6 +59,8 @@ class FragmentRead final : public Reconstruction {
   bool is_cheap_to_replace(size_t index);
   void record_abandoned_fetches();
   absl::InlinedVector<DiskId, 2> list_homes(size_t index) const;
+  Task<ReadBatch::Reply> wait_for_batch(size_t index);
+  void record_success(size_t index, DiskId disk);
   Task<Result<Buffer>> send_read(DiskId disk, size_t index, const BlockRuns& runs);
   Result<Buffer> check_reply(size_t index, const BlockRuns& runs, DiskId disk, Result<Buffer> stored);
   CallOptions get_call_options() const;
@@ -72,6 +76,7 @@ class FragmentRead final : public Reconstruction {
   const wire::TrafficClass traffic_class_;
   BatchedRun batched_;  // Empty once it is adopted.
   TimePoint now_;       // Of the latest step.
+  BufferChain batched_blocks_;
   std::optional<size_t> rotation_;
   std::array<Fetch, kFragmentCount> fetches_;
   FragmentSet absent_;

@@ -8,8 +8,8 @@
 namespace strew {
 namespace {
 
-Result<ReadBatch::Replies> split_response(const ReadBatch::Runs& runs,
-                                          const Message<wire::ReadBlocksResponse>& response) {
+Result<ReadBatch::Replies> decode_response(const ReadBatch::Runs& runs,
+                                           const Message<wire::ReadBlocksResponse>& response, const DataKeyRing& keys) {
   const Buffer payload = flatten(response.payload);
   const auto& sizes = response.body.stored_bytes();
   if (std::cmp_not_equal(sizes.size(), runs.size()) ||
@@ -17,15 +17,23 @@ Result<ReadBatch::Replies> split_response(const ReadBatch::Runs& runs,
     return make_error(ErrorCode::kIo, "the response to {} runs has {} sizes and {} bytes", runs.size(), sizes.size(),
                       payload.size());
   }
-  ReadBatch::Replies replies;
-  replies.reserve(runs.size());
-  for (size_t offset = 0; const uint32_t size_bytes : sizes) {
-    replies.push_back({payload.slice(std::exchange(offset, offset + size_bytes), size_bytes)});
-  }
+  ReadBatch::Replies replies(runs.size());
   for (const wire::ReadBlocksResponse::Failure& failure : response.body.failures()) {
     if (failure.run_index() >= replies.size()) continue;
-    replies[failure.run_index()].stored =
-        std::unexpected(Error{static_cast<ErrorCode>(failure.code()), failure.message()});
+    replies[failure.run_index()] = std::unexpected(Error{static_cast<ErrorCode>(failure.code()), failure.message()});
+  }
+  InPlaceDecryptor decryptor(payload, keys);
+  for (size_t index = 0, offset = 0; const uint32_t size_bytes : sizes) {
+    const FragmentRun& run = runs[index];
+    ReadBatch::Reply& reply = replies[index++];
+    const Buffer stored = payload.slice(std::exchange(offset, offset + size_bytes), size_bytes);
+    if (!reply) continue;
+    if (Result<> verified = verify_stored_blocks(run.chunk, run.fragment_index, {&run.blocks, 1}, stored.span());
+        !verified) {
+      reply = std::unexpected(std::move(verified.error()));
+    } else if (!decryptor.append_plaintext(run.chunk, run.fragment_index, run.blocks.first_block, stored, *reply)) {
+      reply->clear();
+    }
   }
   return replies;
 }
@@ -36,16 +44,7 @@ Task<Result<ReadBatch::Replies>> call_read_blocks(RpcClient& rpc, const DataKeyR
                                                   const CallOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await rpc.call(kReadBlocks, address, make_read_blocks_request(disk, runs), options));
-  CO_ASSIGN_OR_RETURN(ReadBatch::Replies replies, split_response(runs, response));
-  for (size_t index = 0; index < runs.size(); ++index) {
-    const FragmentRun& run = runs[index];
-    auto& [stored, blocks] = replies[index];
-    if (stored && verify_stored_blocks(run.chunk, run.fragment_index, {&run.blocks, 1}, stored->span())) {
-      if (!append_plaintext(run.chunk, run.fragment_index, run.blocks.first_block, *stored, keys, blocks))
-        blocks.clear();
-    }
-  }
-  co_return replies;
+  co_return decode_response(runs, response, keys);
 }
 
 }  // namespace
@@ -63,7 +62,7 @@ Task<> ReadBatch::send(const HedgePolicy& policy) {
   };
   Result<Replies> replies =
       co_await run_read_call(context_, disk_, options, block_count_ * kBlockBytes, progress_, send_request);
-  replies_ = replies ? std::move(*replies) : Replies(runs_.size(), {std::unexpected(replies.error())});
+  replies_ = replies ? std::move(*replies) : Replies(runs_.size(), std::unexpected(replies.error()));
   finished_.set();
 }
 

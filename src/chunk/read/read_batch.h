@@ -11,10 +11,8 @@ namespace strew {
 
 class ReadBatch {
  public:
-  struct Reply {
-    Result<Buffer> stored;  // Unverified.
-    BufferChain blocks;     // The client's data. Empty unless stored is intact.
-  };
+  // The client's data. It is empty if the run is intact but its key is missing.
+  using Reply = Result<BufferChain>;
   using Runs = absl::InlinedVector<FragmentRun, 1>;
   using Replies = absl::InlinedVector<Reply, 1>;
 

@@ -60,8 +60,13 @@ Result<> RunRead::add_parts(size_t run_index, const ChunkRun& run) {
 void RunRead::start_parts(bool is_offloaded) {
   const TimePoint now = context_.runtime.now();
   absl::flat_hash_map<DiskId, PartBatch*> open_batches;
+  const Part* previous = nullptr;
+  std::optional<DiskId> disk;
   for (Part& part : parts_) {
-    const std::optional<DiskId> disk = traffic_class_ == wire::TRAFFIC_CLIENT ? find_location(part.run) : std::nullopt;
+    const bool is_same_fragment = previous != nullptr && previous->run.chunk.id == part.run.chunk.id &&
+                                  previous->run.fragment_index == part.run.fragment_index;
+    if (!is_same_fragment && traffic_class_ == wire::TRAFFIC_CLIENT) disk = find_location(part.run);
+    previous = &part;
     const auto open = disk ? open_batches.find(*disk) : open_batches.end();
     PartBatch* entry = open != open_batches.end() && open->second->batch.can_add(part.run) ? open->second : nullptr;
     if (entry == nullptr) {
@@ -98,14 +103,13 @@ Task<> RunRead::read_batch(PartBatch& entry) {
   bool has_success = false;
   for (size_t index = 0; index < entry.parts.size(); ++index) {
     ReadBatch::Reply& reply = entry.batch.get_replies()[index];
-    if (reply.blocks.empty()) {
+    if (!reply || reply->empty()) {
       context_.runtime.count_event("chunk.failed_run_adopted");
       tasks_.spawn(read_part(*entry.parts[index], {&entry.batch, index}));
       continue;
     }
     has_success = true;
-    entry.parts[index]->blocks = std::move(reply.blocks);
-    reply.stored = {};
+    entry.parts[index]->blocks = std::move(reply);
     finish_part();
   }
   if (!has_success) co_return;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <random>
 #include <set>
 
 #include "chunk/codec/block_cipher.h"
@@ -42,6 +43,43 @@ TEST(ChunkEncryption, EveryStoredChecksumDependsOnTheKey) {
       if (std::ranges::count(word, 0) == kChecksumBytes) continue;
       ASSERT_FALSE(std::ranges::equal(word, second[index].span().subspan(offset, kChecksumBytes))) << offset;
     }
+  }
+}
+
+// The runs are of encrypted and plaintext chunks, and some are skipped as a corrupt one is.
+TEST(ChunkEncryption, DecryptionInPlaceKeepsEveryEarlierResult) {
+  const DataKey key(Secret{1});
+  DataKeyRing keys;
+  ASSERT_TRUE(keys.add_key(key));
+  const Buffer data = make_random_blocks(16 * kDataFragmentCount, 1);
+  std::array chunks{Chunk{{0, VolumeId{1}, 1, 1}, 16 * kDataFragmentCount},
+                    Chunk{{0, VolumeId{1}, 1, 2}, 16 * kDataFragmentCount}};
+  chunks[1].format = ChunkFormat::kVersion2;
+  const auto encode_first_fragment = [&](const Chunk& chunk) {
+    return get_codec(chunk.code).encode_chunk(chunk, {data}, key)[0];
+  };
+  const std::array fragments{encode_first_fragment(chunks[0]), encode_first_fragment(chunks[1])};
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<std::pair<size_t, uint32_t>> runs;  // The index of the chunk, and the first block.
+    BufferChain stored;
+    while (stored.size() < 6) {
+      const auto [index, first_block] = runs.emplace_back(random() % 4 / 3, random() % 12);
+      const size_t stride = get_stored_block_bytes(chunks[index]);
+      stored.push_back(fragments[index].slice(first_block * stride, (1 + random() % 4) * stride));
+    }
+    const Buffer payload = flatten(stored);
+    InPlaceDecryptor decryptor(payload, keys);
+    BufferChain actual;
+    BufferChain expected;
+    for (size_t rank = 0, offset = 0; rank < runs.size(); offset += stored[rank++].size()) {
+      if (random() % 5 == 0) continue;
+      const auto [index, first_block] = runs[rank];
+      ASSERT_TRUE(decryptor.append_plaintext(chunks[index], 0, first_block, payload.slice(offset, stored[rank].size()),
+                                             actual));
+      expected.push_back(data.slice(first_block * kBlockBytes, stored[rank].size() / kBlockBytes * kBlockBytes));
+    }
+    ASSERT_TRUE(std::ranges::equal(flatten(actual), flatten(expected))) << round;
   }
 }
 
