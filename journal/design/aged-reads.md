@@ -62,6 +62,24 @@ So aged reads went from 0.45 to 0.66 of fresh ones, and **the target of 0.8 is m
 
 Single 4 KiB reads take the same path, at the same cost as before: 39 to 56 us against 40 to 56 us in six pairs. A quarter of that is the wake-up of a node, and no function of ours has over 2%.
 
+## Decrypting in place, and reads of several MiB
+
+Old and new at the same time, stock fio, 4 volumes after one pass of overwrites. The nodes' code was the same, so their time calibrates the gateways'.
+
+| Change | Before | After |
+|---|---|---|
+| Plaintext replaces the stored blocks before it in the reply: the gateways' CPU time over the nodes', fresh | 0.92; 0.95; 0.92 | 0.88; 0.89; 0.88 |
+| The same, aged | 0.75; 0.74 | 0.70; 0.69 |
+| Four attempts of 256 extents at once, with the above: aged 4 MiB reads at depth 2, MB/s | 383; 446 | 566; 613 |
+
+The first is 2 to 3% of all processes, which is within the noise of the totals. An aged MiB has about 105 runs and up to 16 requests, and still costs 1.8 to 2.1 times a fresh one here.
+
+| Option | Why it was not built |
+|---|---|
+| One disk operation for the runs of one fragment | About 6% by the profile, but one bad sector would be charged to many first extents, as above. |
+| Sort a quarter of the memtable by address before cutting it into chunks | Runs get longer only where that quarter is several percent of the volume. On a cluster that is 70% full it is 2 chunks, of a volume of 512. |
+| GC by address bands, as in an LSM tree | On paper it matches greedy on uniform writes (2.2 at 70% live, 3.0 at 80%) and leaves two thirds of the blocks in order. It needs flushes by band too, and rewrites cold blocks beside scattered hot ones. It is the only option that could reach 0.8. |
+
 ## A mistake
 
 `Reconstruction` assumed that only a failure can end a fetch without suspending. An adopted run whose reply is already there succeeds at once, and the read then waited for ever.
