@@ -138,19 +138,23 @@ Task<Result<BufferChain>> read_concurrently(Volume& volume, Sources sources, Tim
   }
   std::vector<BufferChain> parts(divide_rounding_up(sources.size(), kMaxExtentsPerAttempt));
   Result<> status;
+  Condition attempt_ended;
   TaskScope attempts(volume.get_runtime());
   std::span<BlockSource> remaining(sources);
-  for (auto part = parts.begin(); part != parts.end() && status; ++part) {
+  for (auto part = parts.begin(); status && (part != parts.end() || attempts.get_task_count() > 0);) {
+    if (part == parts.end() || attempts.get_task_count() == kMaxConcurrentAttempts) {
+      co_await attempt_ended.wait();
+      continue;
+    }
     const std::span<BlockSource> next = remaining.first(std::min(remaining.size(), kMaxExtentsPerAttempt));
     remaining = remaining.subspan(next.size());
-    attempts.spawn([&, next, part]() -> Task<> {
-      if (Result<> appended = co_await append_sources(volume, next, *part, deadline); !appended && status)
-        status = std::move(appended);
+    attempts.spawn([&, next, output = part++]() -> Task<> {
+      Result<> appended = co_await append_sources(volume, next, *output, deadline);
+      if (status) status = std::move(appended);
+      attempt_ended.notify_all();
     });
     co_await yield_to_io();
-    co_await attempts.join(kMaxConcurrentAttempts - 1);
   }
-  co_await attempts.join();
   CO_RETURN_IF_ERROR(status);
   for (BufferChain& part : parts) std::ranges::move(part, std::back_inserter(data));
   co_return data;

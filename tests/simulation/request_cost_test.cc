@@ -108,6 +108,20 @@ TEST_F(RequestCostTest, BurstsOfLargeWritesRarelyWaitInVain) {
   EXPECT_LT(wait_count, 10);
 }
 
+TEST_F(RequestCostTest, ReadOfThousandsOfExtentsReturnsThemInOrder) {
+  constexpr uint64_t kBlockCount = 3000;
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  const Buffer expected = Buffer::allocate(kBlockCount * kBlockBytes);
+  std::ranges::generate(expected, std::mt19937(1));
+  ASSERT_TRUE(gateway.run(session->write(0, make_block('a', kBlockCount))));
+  for (uint64_t offset = 0; offset < expected.size(); offset += 2 * kBlockBytes) {
+    ASSERT_TRUE(gateway.run(session->write(offset, Buffer::copy_from(expected.span().subspan(offset, kBlockBytes)))));
+    std::ranges::copy(make_block('a', 1), expected.data() + offset + kBlockBytes);
+  }
+  EXPECT_TRUE(std::ranges::equal(flatten(gateway.run(session->read(0, expected.size())).value()), expected));
+}
+
 TEST_F(RequestCostTest, LargeReadsShareRenewals) {
   constexpr uint64_t kDepth = 16;
   constexpr uint64_t kReadsPerTask = 25;
