@@ -184,7 +184,7 @@ BUGS = (
     Bug("skip-repair-fence", "src/node/repair/repair_inventory.cc",
         "request.set_disk(disk.id());", "request.set_disk(disk.id()); request.set_list_only(true);"),
     Bug("count-repair-write-before-its-reply", "src/node/repair/repair_task.cc",
-        "co_await writes.join();\n  scope_->partial_bytes -= rebuilt.partial_bytes;\n"
+        "co_await writes.join();\n  scope_->partial_bytes -= result.partial_bytes;\n"
         "  ledger_.finish_chunk(chunk.id, outcome);",
         "ledger_.finish_chunk(chunk.id, {.acknowledged = ~FragmentSet()}); co_await writes.join();",
         test_filter="*RunningTaskReports*", test_program="repair_worker_test"),
