@@ -102,6 +102,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 ## Measurements
 
 - [Where the time of the main job goes](measurements/where-the-time-goes.md)
+- [Where a request's milliseconds go during a rebuild](measurements/rebuild-latency-by-stage.md)
 - [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md)
 - [Performance of 0.2.0](measurements/performance-0.2.0.md)
 - [A node with full catalogs](measurements/full-catalogs.md)

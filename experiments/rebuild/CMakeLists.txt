@@ -9,3 +9,5 @@ add_subdirectory(${root} strew EXCLUDE_FROM_ALL)
 
 add_executable(model_rebuild model_rebuild.cc)
 target_link_libraries(model_rebuild strew_node strew_gateway strew_controller strew_emulation strew_simulator mimalloc)
+add_executable(model_links model_links.cc)
+target_link_libraries(model_links strew_protocol strew_emulation strew_simulator mimalloc)

@@ -16,10 +16,9 @@
 #include "protocol/api_methods.h"
 #include "protocol/controller_client.h"
 #include "runtime/emulation/emulated_device.h"
-#include "runtime/emulation/emulated_socket.h"
 #include "runtime/simulator/metadata_store.h"
-#include "runtime/simulator/simulator.h"
 #include "sparse_device.h"
+#include "throttled_process.h"
 
 namespace strew {
 namespace {
@@ -64,33 +63,19 @@ struct Hardware {
   std::map<std::string, SparseDisk> disks;               // By path.
 };
 
-class ThrottledProcess : public SimulatedProcess {
+class ThrottledNode : public ThrottledProcess {
  public:
-  ThrottledProcess(Simulator& simulator, std::string process_name, size_t process_index, Hardware& hardware)
-      : SimulatedProcess(simulator, std::move(process_name), process_index), hardware_(hardware) {}
+  ThrottledNode(Simulator& simulator, std::string process_name, size_t process_index, Hardware& hardware)
+      : ThrottledProcess(simulator, std::move(process_name), process_index, hardware.link_bandwidth),
+        hardware_(hardware) {}
 
-  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
-    return std::make_unique<EmulatedListener>(link_, SimulatedProcess::listen(address).value());
-  }
-  Task<Result<std::unique_ptr<Socket>>> connect(std::string address) override {
-    CO_ASSIGN_OR_RETURN(auto socket, co_await SimulatedProcess::connect(std::move(address)));
-    co_return std::make_unique<EmulatedSocket>(link_, std::move(socket));
-  }
   Task<Result<std::unique_ptr<Device>>> open_device(std::string path) override {
     co_return std::make_unique<EmulatedDevice>(std::make_unique<SparseDevice>(hardware_.disks[path]),
                                                hardware_.disk_bandwidth, hardware_.faults[path]);
   }
-  // The bytes that have entered the link, outbound and inbound.
-  std::array<uint64_t, 2> get_link_bytes() {
-    return {link_.outbound.enqueue(now(), 0), link_.inbound.enqueue(now(), 0)};
-  }
-
-  void set_link_bandwidth(uint64_t bytes_per_second) { own_link_bandwidth_ = bytes_per_second; }
 
  private:
   Hardware& hardware_;
-  std::atomic<uint64_t> own_link_bandwidth_ = 0;
-  EmulatedLink link_{hardware_.link_bandwidth, &own_link_bandwidth_};
 };
 
 template <typename Settings>
@@ -117,7 +102,7 @@ class Model {
     volume_bytes_ =
         round_up(static_cast<uint64_t>(options_.get("lost_mib", 512)) * kMiB * 8 / kVolumeCount, kChunkBytes);
     for (size_t index = 0; index < options_.get("machines", 24); ++index) {
-      SimulatedProcess& node = simulator_.add_process<ThrottledProcess>(fmt::format("node{}", index), hardware_);
+      SimulatedProcess& node = simulator_.add_process<ThrottledNode>(fmt::format("node{}", index), hardware_);
       nodes_.push_back(static_cast<ThrottledProcess*>(&node));
     }
     for (size_t index = 0; index < kGatewayCount; ++index) {
@@ -167,6 +152,10 @@ class Model {
     STREW_CHECK(simulator_.run_until([this] { return simulator_.get_event_count("controller.disk_failed") > 0; }));
     const Duration start_time = simulator_.get_time();
     admin_.spawn(trace_utilization());
+    if (options_.values.contains("stop_ms")) {
+      simulator_.run_for(static_cast<int64_t>(options_.get("stop_ms", 0)) * 1ms);
+      nodes_[disks.at(kVictimId - 1).at("machine") == nodes_.back()->name ? 0 : nodes_.size() - 1]->pause();
+    }
     const double early_seconds = wait_for_read_fraction(0.25);
     const std::array first_indexes{latencies_[0].size(), latencies_[1].size()};
     const double steady_seconds = 2 * (wait_for_read_fraction(0.75) - early_seconds);
@@ -175,7 +164,7 @@ class Model {
     };
     const std::string steady_latencies =
         fmt::format("reads {}, writes {}", format_steady_percentiles(0), format_steady_percentiles(1));
-    wait_until_healthy();
+    wait_until_rebuilt();
     const double seconds = to_seconds(simulator_.get_time() - start_time);
     const auto written_bytes = static_cast<double>(simulator_.get_event_count("repair.written_bytes"));
     const double factor = 8e12 / written_bytes * static_cast<double>(nodes_.size()) / 200 / divisor;
@@ -369,6 +358,13 @@ class Model {
 
   void wait_until_healthy() {
     while (call_api("GET", "/v1/status").at("health") != "ok") simulator_.run_for(get_poll_interval());
+  }
+
+  // Health stays degraded while a machine is stopped.
+  void wait_until_rebuilt() {
+    if (!options_.values.contains("stop_ms")) return wait_until_healthy();
+    while (!call_api("GET", "/v1/status").at("problems").dump().contains("holds no data"))
+      simulator_.run_for(get_poll_interval());
   }
 
   Duration get_poll_interval() const { return static_cast<int64_t>(options_.get("divisor", 10)) * 500us; }

@@ -65,9 +65,44 @@ On one ideal link (`RatePacerTest`) the median queue falls from 2.1 to 0.16 ms, 
   window's queue, so a third of the inbound links never showed a full one. The mean delay, with a steady rate, finds more of them.
 - One run without pacing projected 142/158 s. It did not recur after unrelated changes, and its cause was not examined.
 
+## Threads that wait for a core
+
+[On real processes](../measurements/rebuild-latency-by-stage.md), estimates were 10 to 15% too low. A thread that waits for a core delays pieces as a queue would, and a probe corrected only half of an error, after which probes became rare.
+
+- Unless every piece of the last sample was delayed, a measurement is now at least the peak of the recent rate.
+- A probe that finds over 3% more is taken whole, and the next follows after 0.25 s.
+- A probe of a capacity that has been confirmed twice ends after one sample, if that agrees. At the real rate, three samples every 4 s were 1.5% of the time, which is enough to set a p99. Only a unit test covers that.
+
+`model_links` in `experiments/rebuild` has only the links, and pauses each process at random. Projected seconds for three seeds:
+
+| Paused; mean pause | Never | 20%; 1.5 ms | 30%; 2.5 ms |
+|---|---|---|---|
+| Before | 105, 102, 102 | 112, 128, 115 | 158, 143, 197 |
+| **Now** | **98, 97, 99** | **115, 115, 120** | **142, 137, 155** |
+| No pacing | 91, 92, 90 | 111, 109, 109 | 121, 129, 125 |
+| A prototype of the new rules | | 117, 115, 115 | 140, 133, 130 |
+| That, with 2.5 ms of catching up instead of 0.5 | | 108, 111, 109 | 129, 128, 127 |
+
+The remaining loss is the slots of late threads. Catching up returns it, but as a burst: a link that is always behind is not paced. It was left at 0.5 ms, because a rebuild's time counts only if the clients' p99 holds.
+
+An earlier form of that model paused each of two bulk threads by itself, for 30% and 2.5 ms, and also timed the slowest of 12 small requests. One or two seeds each:
+
+| Option | Projected, s | p99, ms | Verdict |
+|---|---|---|---|
+| Before | 142 | 2.1 | |
+| No pacing | 120 | 2.1 | |
+| No pacing, and twice the window | 113 | 4.0 | |
+| Told the capacity | 124 | 1.5 | The bound for any estimator |
+| That, and 2.7 times the window | 110 | 4.3 | Little better than no pacing |
+| The peak rate, and twice the window while paced | 111 | 3.7 | Real windows already have that size, for their threads |
+| Pace only after a standing queue | 120 | 2.1 | It never paced |
+| Raise the rate by 3% per sample until a standing queue, with three times the window | 115; 133 without pauses | 5.7 | Failed |
+
+The last was the wrong guess of above, made again. With a large window the grants gather at the busiest sender, so even the fastest incoming piece is late, and the receiver lowers a rate that was right.
+
 ## Open
 
-- No real cluster has confirmed the gain. On a host with 4 runnable threads per core, `bench.single_node` moved 0.1 GB/s. A rebuild under `tc` ended without an error there, and was limited by the processors.
+- On real processes, pacing lowered the p99 of writes from 22.5 to 13.6 ms and cost 5% of the rate, in one failure each. A rebuild under `tc` ended without an error on a busy host, and was limited by the processors.
 - The thread delay of 5 ms is reasoned, not measured: a link-bound node should report 1 to 2.5 ms, and a processor-bound one 10 ms or more.
 - A link that becomes about 10% slower may keep its old estimate, and then has the window's queue, as without pacing.
 - Disks are not paced.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 namespace strew {
@@ -21,6 +20,11 @@ constexpr uint32_t kRemeasurementSampleCount = 6;
 constexpr uint32_t kProbeSampleCount = 3;
 // Rates that differ by less than this fraction count as the same capacity.
 constexpr double kRateTolerance = 0.1;
+// The error of a probe's rate, as a fraction.
+constexpr double kProbeTolerance = 0.03;
+// A stalled thread moves bytes from one sample to the next, so the peak is that of a mean of about this many.
+constexpr double kSmoothedSampleCount = 3;
+constexpr double kPeakDecayPerSample = 0.998;
 
 constexpr Duration kMinCapacityProbeInterval = 250ms;
 constexpr Duration kMaxCapacityProbeInterval = 4s;
@@ -48,6 +52,8 @@ void RatePacer::record_client_bytes(size_t size_bytes) {
 void RatePacer::record_sample(const Sample& sample) {
   if (utilization_ == 0) return;
   const bool was_paced = std::exchange(has_delayed_piece_, false);
+  smoothed_bytes_per_second_ += (sample.bytes_per_second - smoothed_bytes_per_second_) / kSmoothedSampleCount;
+  peak_bytes_per_second_ = std::max(kPeakDecayPerSample * peak_bytes_per_second_, smoothed_bytes_per_second_);
   if (remaining_probe_samples_ > 0) return record_probe_sample(sample);
 
   // A delayed piece shows that the window was not the limit. The queue is then a peer's.
@@ -62,24 +68,39 @@ void RatePacer::record_sample(const Sample& sample) {
   run_.add_sample(sample);
   const uint32_t required_count = capacity_ == 0 ? kFirstMeasurementSampleCount : kRemeasurementSampleCount;
   if (bottleneck != Bottleneck::kUnknown && run_.sample_count >= required_count) {
-    start_pacing(sample.end_time, bottleneck == Bottleneck::kLink ? run_.mean_bytes_per_second : 0,
-                 kMinCapacityProbeInterval);
+    finish_measurement(sample);
   } else if (was_paced && sample.end_time >= next_probe_time_) {
     remaining_probe_samples_ = kProbeSampleCount;
     run_ = {};
   }
 }
 
-// The first sample does not count: it fills the queue, and empties the token bucket of a shaper. A probe may lack work,
-// so it never lowers the capacity, and confirms it only if it ends with a queue.
+void RatePacer::finish_measurement(const Sample& sample) {
+  if (run_.bottleneck != Bottleneck::kLink) return start_pacing(sample.end_time, 0, kMinCapacityProbeInterval);
+  // The peak may be that of a link that was faster.
+  const double min_capacity = sample.has_standing_queue ? 0 : peak_bytes_per_second_;
+  start_pacing(sample.end_time, std::max(run_.mean_bytes_per_second, min_capacity), kMinCapacityProbeInterval);
+}
+
+// The rate of the first sample is too high: it empties the token bucket of a shaper. A probe may lack work, so it
+// confirms the capacity only if it ends with a queue, and lowers it by no more than its own error.
 void RatePacer::record_probe_sample(const Sample& sample) {
-  if (remaining_probe_samples_-- < kProbeSampleCount) run_.add_sample(sample);
+  const bool has_queue = sample.bottleneck == Bottleneck::kLink;
+  if (remaining_probe_samples_-- < kProbeSampleCount) {
+    run_.add_sample(sample);
+  } else if (probe_interval_ == kMaxCapacityProbeInterval && has_queue &&
+             sample.bytes_per_second < (1 + kRateTolerance) * capacity_) {
+    return start_pacing(sample.end_time, capacity_, probe_interval_);
+  }
   if (remaining_probe_samples_ > 0) return;
-  const double rate = std::max(run_.mean_bytes_per_second, capacity_);
-  const bool is_link_faster = rate > (1 + kRateTolerance) * capacity_;
-  const int interval_factor = sample.bottleneck == Bottleneck::kLink ? kProbeIntervalFactor : 1;
-  start_pacing(sample.end_time, is_link_faster ? 0 : std::midpoint(rate, capacity_),
-               std::min(interval_factor * probe_interval_, kMaxCapacityProbeInterval));
+  const double rate = run_.mean_bytes_per_second;
+  if (rate > (1 + kProbeTolerance) * capacity_) {
+    const bool is_link_faster = rate > (1 + kRateTolerance) * capacity_;
+    return start_pacing(sample.end_time, is_link_faster ? 0 : rate, kMinCapacityProbeInterval);
+  }
+  const bool may_lower = sample.has_standing_queue && rate > (1 - kProbeTolerance) * capacity_;
+  start_pacing(sample.end_time, may_lower ? rate : std::max(rate, capacity_),
+               std::min((has_queue ? kProbeIntervalFactor : 1) * probe_interval_, kMaxCapacityProbeInterval));
 }
 
 // A capacity of 0 stops pacing until the next measurement.
@@ -88,6 +109,7 @@ void RatePacer::start_pacing(TimePoint now, double capacity, Duration probe_inte
   probe_interval_ = probe_interval;
   next_probe_time_ = now + probe_interval;
   next_start_time_ = now + kQueueDrainTime;
+  remaining_probe_samples_ = 0;
   run_ = {};
 }
 

@@ -2,9 +2,10 @@
 // client request is behind them (journal/design/link-pacing.md). It does no I/O and reads no clock.
 //
 // - The capacity is the rate of consecutive samples in which the link had a queue and a steady rate. Until then
-//   nothing is paced.
+//   nothing is paced. Threads that wait for a core look like such a queue, so unless every piece was delayed, the
+//   capacity is at least the highest recent rate.
 // - A paced link does not show that it could be faster, so a probe suspends pacing for a few samples. Probes become
-//   rare while they confirm the capacity.
+//   rare and short while they confirm the capacity.
 // - A link that has become slower has a standing queue again, which the window bounds until it is measured.
 #pragma once
 
@@ -26,6 +27,7 @@ class RatePacer {
     TimePoint end_time;
     double bytes_per_second = 0;  // Including client bytes.
     Bottleneck bottleneck = Bottleneck::kUnknown;
+    bool has_standing_queue = false;  // Even the fastest piece was delayed.
   };
 
   // utilization is the fraction of the capacity that client and background bytes use together. 0 disables pacing.
@@ -53,11 +55,14 @@ class RatePacer {
     double mean_bytes_per_second = 0;
   };
 
+  void finish_measurement(const Sample& sample);
   void record_probe_sample(const Sample& sample);
   void start_pacing(TimePoint now, double capacity, Duration probe_interval);
 
   double utilization_;
   double capacity_ = 0;  // In bytes per second, or 0 while nothing is paced.
+  double smoothed_bytes_per_second_ = 0;
+  double peak_bytes_per_second_ = 0;  // The decaying maximum of smoothed_bytes_per_second_.
   Duration probe_interval_{};
   TimePoint next_probe_time_;
   uint32_t remaining_probe_samples_ = 0;

@@ -130,7 +130,8 @@ void WindowEstimator::finish_sample(TimePoint now) {
   double target_bytes = rate * target_seconds;
   // Even the fastest piece takes its threads some time.
   const Duration max_unqueued_delay = (settings_.target_delay + std::min(thread_delay, settings_.target_delay)) / 2;
-  if (sample_.min_latency - base_latency < max_unqueued_delay) {
+  const bool has_standing_queue = sample_.min_latency - base_latency >= max_unqueued_delay;
+  if (!has_standing_queue) {
     target_bytes += std::min(rate * to_seconds(thread_delay), static_cast<double>(settings_.max_thread_delay_bytes));
   }
   // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity. A paced
@@ -154,7 +155,7 @@ void WindowEstimator::finish_sample(TimePoint now) {
     const double gain = target_bytes > window_bytes_ || is_oversized ? kFastGain : kShrinkGain;
     set_window_bytes(std::lerp(window_bytes_, std::min(target_bytes, 2 * window_bytes_), gain));
   }
-  pacer_.record_sample({now, rate, find_bottleneck(rate)});
+  pacer_.record_sample({now, rate, find_bottleneck(rate), has_standing_queue});
   confirmation_time_ = now;
   start_sample(now);
 }

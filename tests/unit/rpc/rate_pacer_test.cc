@@ -198,6 +198,57 @@ TEST(RatePacerTest, UnsteadyRateIsNotTakenForACapacity) {
   }
 }
 
+// A pacer with a utilization of 1, whose rate is therefore its capacity.
+struct ScriptedPacer {
+  void record_samples(int count, double bytes_per_second, RatePacer::Bottleneck bottleneck,
+                      bool has_standing_queue = false) {
+    for (int index = 0; index < count; ++index) {
+      pacer.record_sample({now += 10ms, bytes_per_second, bottleneck, has_standing_queue});
+    }
+  }
+
+  // Runs paced samples until a probe has ended, and returns the probe's sample count. The link serves bytes_per_second.
+  int run_next_probe(double bytes_per_second) {
+    for (int probe_sample_count = 0;;) {
+      pacer.reserve_start_time(now, kTransferBytes);
+      if (pacer.reserve_start_time(now, kTransferBytes) == now) {
+        ++probe_sample_count;
+        record_samples(1, bytes_per_second, RatePacer::Bottleneck::kLink, true);
+      } else if (probe_sample_count > 0) {
+        return probe_sample_count;
+      } else {
+        record_samples(1, pacer.get_bytes_per_second(), RatePacer::Bottleneck::kUnknown);
+      }
+    }
+  }
+
+  RatePacer pacer{1};
+  TimePoint now;
+};
+
+TEST(RatePacerTest, OnlyAStandingQueueGivesACapacityBelowTheRecentRate) {
+  for (const bool has_standing_queue : {false, true}) {
+    ScriptedPacer script;
+    script.record_samples(20, kCapacity, RatePacer::Bottleneck::kUnknown);
+    script.record_samples(3, 0.7 * kCapacity, RatePacer::Bottleneck::kLink, has_standing_queue);
+    EXPECT_NEAR(script.pacer.get_bytes_per_second() / kCapacity, has_standing_queue ? 0.7 : 1, 0.01);
+  }
+}
+
+TEST(RatePacerTest, OneProbeCorrectsACapacityThatIs8PercentTooLow) {
+  ScriptedPacer script;
+  script.record_samples(3, 0.92 * kCapacity, RatePacer::Bottleneck::kLink);
+  script.run_next_probe(kCapacity);
+  EXPECT_DOUBLE_EQ(script.pacer.get_bytes_per_second(), kCapacity);
+}
+
+TEST(RatePacerTest, ProbesOfAConfirmedCapacityTakeOneSample) {
+  ScriptedPacer script;
+  script.record_samples(3, kCapacity, RatePacer::Bottleneck::kLink);
+  for (const int expected_sample_count : {3, 3, 1, 1})
+    EXPECT_EQ(script.run_next_probe(kCapacity), expected_sample_count);
+}
+
 TEST(RatePacerTest, NothingIsPacedWhileTheProcessorsAreTheLimit) {
   PacedLink link;
   link.start_transfers(Priority::kRepair1Lost);
