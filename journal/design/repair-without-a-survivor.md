@@ -28,6 +28,17 @@ No format, kernel or message changes, and a unit test checks the bytes and the c
 
 A hedge profits too: the quarters that it has already read are a part of the new plan.
 
+## Measured
+
+`bench.slow_machine --faults frozen --lost-mib 400 --seconds 5 --during 3`: 24 machines of real processes, limited by their emulated links, on a busy host. The two versions ran side by side, and every answer was right.
+The later one also has other changes of the repair path, which left the healthy time as it was.
+
+| | 5774243 | With this change |
+|---|---|---|
+| Healthy, s | 36.0, 36.6, 35.4 | 35.7, 38.5, 37.5 |
+| One machine stopped, s | 62.1, 61.2, 64.3 | 45.6, 49.7, 45.5 |
+| **Ratio** | 1.73, 1.67, 1.82 | **1.28, 1.29, 1.21** |
+
 ## Wrong guess
 
 That the two layers of a pair would have to be solved as one system of 8 equations, with a new kernel. They are triangular.
