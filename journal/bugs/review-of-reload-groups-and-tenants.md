@@ -18,6 +18,8 @@ the code read the diffs, and built the states below on real processes. No person
 | Tenants | By reading: a tenant can fill the trash up to the cluster's limit of volumes, retain unbounded space behind clones, and escape its I/O limits by a clone. | The first is fixed. [The manual](../../docs/tenants.md) states the others. |
 | Space | In one of 8 runs of the model below, 12 MB were still in use 60 s after the deletion of all volumes. Sweep pauses for 100 times its last scan, which was probably slow on this host. | Not confirmed, and it did not repeat. The kept test waits until no fragment is left. |
 | Test harness | io_uring closes a killed process's listener after its exit. The harness probed only the first of its 100 ports, so the next test's cluster could fail to start. | Fixed: `test_reserve_ports.py` |
+| Reload test | A test expected a probe for a connection that could be younger than 100 ms, and timed out on a fast run. | Fixed: it sleeps first. |
+| Acceptance run | Seed 28201 broke no promise, but missed its coverage of two single rebuilds. Two other clusters shared its 2 cores, so it had no status sample for 12 s around the first. | Run it alone. |
 
 ## Read and tried without a finding
 

@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from pathlib import Path
 
 import nbd
@@ -86,6 +87,7 @@ def test_client_whose_write_waits_for_itself_does_not_block_a_reload(cluster):
         client.send_request(READ, 0, 32 * MIB)
         client.socket.recv(1, socket.MSG_PEEK)
         write_volume(cluster, "disk", make_data("foreign"))
+        time.sleep(0.2)  # A connection that is younger than kMaxConfirmationAge (100 ms) is not probed.
         client.send_write(MIB, make_data("probed"))
         wait_until(lambda: get_volume(cluster, "disk")["writes"]["longest_wait_seconds"] > 0.5, "the write waits")
         reload_gateway(cluster)
