@@ -263,6 +263,7 @@ def create_parser() -> argparse.ArgumentParser:
             ("cold-rate", 8, "writes of 4 MiB per second; a failing disk's machine gets an eighth of all hosts' bytes"),
             ("cold-mib", 1024, "what this host writes into the ranges of the failing disks"),
             ("iops", 6000, "of this host"), ("bandwidth-divisor", 0, "of the reference hardware; 0 is unthrottled"),
+            ("timeout", START_TIMEOUT_SECONDS, "the seconds for which a step waits for a count of the stand-ins"),
             ("fault-time", 0, "a Unix time"), ("end-time", 0, "a Unix time")):
         parser.add_argument(f"--{name}", type=int, default=default, help=description)
     return parser

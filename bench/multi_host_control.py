@@ -103,7 +103,7 @@ class ControlHost(HostProcesses):
             return
         try:
             wait_until(lambda: self.read_stand_in_counts()[event] >= expected_count,
-                       f"the count of {event} is {expected_count}", START_TIMEOUT_SECONDS)
+                       f"the count of {event} is {expected_count}", self.options.timeout)
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {dict(self.read_stand_in_counts())}") from None
         print(f"{event}={expected_count} after {time.time() - start_time:.1f} s", flush=True)

@@ -102,6 +102,21 @@ One host cannot run 9,000 stand-ins beside the controllers without starving one 
 | At 1,000 machines, with TLS and etcd on disks: is the leader's thread below 0.5, does the leader change in 5 s, do all volumes serve 60 s after a power cut, and does ten times the request rate cost only time? | 3 controllers of 8 cores, 20 hosts of 50 nodes and 16 of 500 gateways. Fewer hosts would share their links for the disk table. |
 | Do real gateways keep every acknowledged write through a rack's loss, a machine's rebuild beside GC, and a power cut that drops unsynced writes? | 3 controllers, 24 nodes in 8 racks, and 4 hosts of 8 gateways |
 
+## 1,000 machines on 39 VMs
+
+One run, with the changes above: TLS, 3 etcd members on disks, 4.8 million ranges, and 200,000 volumes with one snapshot and roots of 256 bytes. That state has 355 MB instead of 2.3 GB,
+because its 15 copies cross links of 35 MB/s. The controllers had 8 cores, which also ran etcd and the tunnels.
+
+| | Measured | Target | Where the time went |
+|---|---|---|---|
+| First start | The map took 124 s, its copies 160 s, and the gateways 107 s | | |
+| The leader's thread, steady | 0.74, and 1.31 cores in all | 0.5 | Node heartbeats 19%, gateway heartbeats 11%, the ticks 10%, a scan of the map 5%, the control log 4%. The rest is flat. |
+| Change of leader | 5.5 s to the first gateway, 8.8 s to the last | 5 | 2.2 s for the election, and 2.5 s to index the standby's copy. The first scan of the map then competes with the heartbeats. |
+| Ten times the request rate | No gateway was fenced and no machine suspected. A failed disk's repair began after 10 s. | Only time | |
+| Power cut | Not served after 215 s | 60 | 9 s to the election and 37 s for the load. Then [most clients could not connect](../bugs/busy-leader-accepted-no-connection.md). |
+
 ## Open
 
+- A standby keeps decoded records, but not their indexes, and each new leader counts and assesses all 4.8 million ranges again. A change of leader in 5 s needs both kept current.
+- A cold load runs on the main thread: 21 s for that state on a standby, and 37 s beside 9,000 clients' handshakes. The full state of 2.3 GB was not measured.
 - The threads of a gateway still have a disk table each, of about 3 MB.

@@ -28,6 +28,10 @@ constexpr size_t kProofBytes = sizeof(Secret);
 constexpr char kTlsIdentity[] = "strew";
 // A peer that stops within its TLS handshake delays the connections to others by no more than this.
 constexpr Duration kTlsSlotTimeout = 1s;
+// A client may still be waiting for a slot of its own.
+constexpr Duration kServerTlsSlotTimeout = 100ms;
+// Below the client's timeout, so that an overloaded server computes no keys for clients that have given up.
+constexpr Duration kServerTlsQueueTimeout = 2s;
 
 Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   const Buffer buffer = Buffer::allocate(size);
@@ -189,7 +193,9 @@ Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* sock
   co_return greetings;
 }
 
-Task<> hold_tls_slot(Semaphore::Permit /*permit*/) { co_await sleep_for(kTlsSlotTimeout); }
+Task<> hold_tls_slot(Semaphore::Permit /*permit*/, Duration timeout) { co_await sleep_for(timeout); }
+
+Task<Result<Semaphore::Permit>> acquire_tls_slot(Semaphore& slots) { co_return co_await slots.acquire(); }
 
 }  // namespace
 
@@ -208,7 +214,7 @@ Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique
                                    limits.proof_deadline));
   if (!greetings.has_flag(kRequiresTls)) co_return greetings.key;
   TaskScope slot(co_await get_executor());
-  if (limits.tls_slots != nullptr) slot.spawn(hold_tls_slot(co_await limits.tls_slots->acquire()));
+  if (limits.tls_slots != nullptr) slot.spawn(hold_tls_slot(co_await limits.tls_slots->acquire(), kTlsSlotTimeout));
   const Secret tls_key = greetings.derive_value("tls");
   CO_RETURN_IF_ERROR(
       co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_client(kTlsIdentity, tls_key),
@@ -222,7 +228,18 @@ Task<Result<AuthenticatedClient>> authenticate_as_server(Runtime& runtime, std::
       const Greetings greetings,
       co_await await_with_deadline(exchange_proofs_as_server(runtime, socket.get(), key), limits.proof_deadline));
   const AuthenticatedClient client{static_cast<Channel>(greetings.client.data()[kChannelOffset]), greetings.key};
+  if (limits.is_proven != nullptr) *limits.is_proven = true;
   if (!greetings.has_flag(kRequiresTls)) co_return client;
+  TaskScope slot(co_await get_executor());
+  if (limits.tls_slots != nullptr) {
+    Result<Semaphore::Permit> permit =
+        co_await await_with_deadline(acquire_tls_slot(*limits.tls_slots), runtime.now() + kServerTlsQueueTimeout);
+    if (!permit) {
+      runtime.count_event("rpc.handshake_shed");
+      co_return make_error(ErrorCode::kBusy, "too many TLS handshakes are waiting");
+    }
+    slot.spawn(hold_tls_slot(std::move(*permit), kServerTlsSlotTimeout));
+  }
   const auto find_key = [tls_key = greetings.derive_value("tls")](std::string_view /*identity*/) { return tls_key; };
   CO_RETURN_IF_ERROR(co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_server(find_key),
                                                   runtime.now() + limits.tls_timeout));

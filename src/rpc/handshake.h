@@ -29,8 +29,10 @@ struct HandshakeLimits {
   TimePoint proof_deadline = kNoDeadline;
   // A client counts it from when it has a slot. A server's includes that wait, which costs it no processor time.
   Duration tls_timeout = 30s;
-  // Bounds a client's concurrent TLS handshakes. Only a peer that has just answered takes a slot. Null for no bound.
+  // Bounds the concurrent TLS handshakes. Only a peer that has just proved its key takes a slot. Null for no bound.
   std::shared_ptr<Semaphore> tls_slots;
+  // A server sets it once the client has proved its key. May be null.
+  std::shared_ptr<std::atomic<bool>> is_proven;
 };
 
 // Returns derive_peer_key for the server's gateway key, which a client with a gateway key cannot compute itself.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kAcceptBackoff = 100ms;
 constexpr Duration kMinLogInterval = 100ms;
+// With P-384 they take 130 ms, by which they delay each step of the cheap proofs of the other clients.
+constexpr size_t kMaxServerTlsHandshakesPerThread = 32;
 
 }  // namespace
 
@@ -66,20 +68,28 @@ Task<> RpcServer::serve_connection(AuthenticatedSocket client) {
 
 Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std::unique_ptr<Socket> socket) {
   if (handshakes_.size() >= settings_.max_handshakes) {
-    runtime_.count_event("rpc.handshake_evicted");
-    handshakes_.extract(handshakes_.begin()).mapped()->set();
+    // A client that has the key keeps its turn. Otherwise a crowd would evict each of its members before its end.
+    if (const PendingHandshake oldest = handshakes_.extract(handshakes_.begin()).mapped(); !*oldest.is_proven) {
+      runtime_.count_event("rpc.handshake_evicted");
+      oldest.ended->set();
+    }
   }
   Event ended;
   const uint64_t handshake_id = next_handshake_id_++;
-  handshakes_.emplace(handshake_id, &ended);
+  const auto is_proven = std::make_shared<std::atomic<bool>>(false);
+  handshakes_.emplace(handshake_id, PendingHandshake{&ended, is_proven});
   const ScopeExit unregister([&] { handshakes_.erase(handshake_id); });
 
   Result<AuthenticatedSocket> result = make_error(ErrorCode::kTimeout, "the handshake was evicted");
   TaskScope scope(runtime_);
   scope.spawn([&]() -> Task<> {
     result = co_await runtime_.choose_bulk_thread().run(
-        [this, owned = std::move(socket)]() mutable -> Task<Result<AuthenticatedSocket>> {
-          const HandshakeLimits limits{.proof_deadline = runtime_.now() + settings_.handshake_timeout};
+        [this, is_proven, owned = std::move(socket)]() mutable -> Task<Result<AuthenticatedSocket>> {
+          std::shared_ptr<Semaphore>& slots = tls_slots_[Executor::get_current_thread_index()];
+          if (slots == nullptr) slots = std::make_shared<Semaphore>(kMaxServerTlsHandshakesPerThread);
+          const HandshakeLimits limits{.proof_deadline = runtime_.now() + settings_.handshake_timeout,
+                                       .tls_slots = slots,
+                                       .is_proven = is_proven};
           CO_ASSIGN_OR_RETURN(const AuthenticatedClient client,
                               co_await authenticate_as_server(runtime_, owned, key_, limits));
           co_await owned->release_thread();

@@ -55,6 +55,11 @@ class RpcServer {
  private:
   using Dispatcher = std::function<Task<>(std::shared_ptr<ServerConnection>, Frame&)>;
 
+  struct PendingHandshake {
+    Event* ended;  // Setting it ends the handshake.
+    std::shared_ptr<std::atomic<bool>> is_proven;
+  };
+
   struct AuthenticatedSocket {
     std::unique_ptr<Socket> socket;
     Channel channel;
@@ -117,7 +122,8 @@ class RpcServer {
   RpcSettings settings_;
   RequestBudget budget_{settings_.request_memory_bytes};
   std::map<uint16_t, Dispatcher> dispatchers_;
-  std::map<uint64_t, Event*> handshakes_;  // By age. Setting the event ends the handshake.
+  std::map<uint64_t, PendingHandshake> handshakes_;  // By age.
+  std::array<std::shared_ptr<Semaphore>, kMaxThreadCount> tls_slots_;
   uint64_t next_handshake_id_ = 0;
   size_t bulk_connection_count_ = 0;
   size_t foreground_connection_count_ = 0;

@@ -65,6 +65,16 @@ bool narrow_end(wire::JournalRecord& record, const wire::DecideJournalRequest& r
   return true;
 }
 
+// Stops once the result is known. After a power loss each tick asks this of every lane.
+bool has_enough_members(const wire::Lane& lane, size_t min_count, const auto& predicate) {
+  size_t count = 0;
+  for (size_t remaining_count = lane.members_size(); const wire::Lane::Member& member : lane.members()) {
+    if (count >= min_count || count + remaining_count-- < min_count) break;
+    if (predicate(member)) ++count;
+  }
+  return count >= min_count;
+}
+
 }  // namespace
 
 JournalTable::JournalTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
@@ -515,7 +525,7 @@ bool JournalTable::reaches_write_quorum(const Journal& journal) const {
     return reports_renewal(disks_.find_disk(DiskId{member.disk()})->machine, journal.get_id());
   };
   return std::ranges::any_of(journal.record.lanes(), [&](const wire::Lane& lane) {
-    return std::cmp_greater_equal(std::ranges::count_if(lane.members(), is_reached), kWriteQuorum);
+    return has_enough_members(lane, kWriteQuorum, is_reached);
   });
 }
 
@@ -530,7 +540,7 @@ bool JournalTable::has_lost_lease(const Journal& journal) const {
            !reports_renewal(machine, journal.get_id());
   };
   return std::ranges::all_of(journal.record.lanes(), [&](const wire::Lane& lane) {
-    return std::cmp_greater_equal(std::ranges::count_if(lane.members(), denies_lease), kLeaseFenceQuorum);
+    return has_enough_members(lane, kLeaseFenceQuorum, denies_lease);
   });
 }
 

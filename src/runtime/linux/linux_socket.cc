@@ -243,8 +243,12 @@ class ListenerTable::LinuxListener final : public Listener {
     const ScopeExit end_accept([&] { request_ = nullptr; });
     while (true) {
       while (table_.is_paused(entry_->first)) co_await table_.resumed_.wait();
-      io_uring_prep_accept(request.allocate_entry(), socket_->get(), nullptr, nullptr, SOCK_CLOEXEC);
-      const int result = co_await request;
+      int result = accept_queued_connection();
+      if (result < 0) {
+        direct_accept_count_ = 0;
+        io_uring_prep_accept(request.allocate_entry(), socket_->get(), nullptr, nullptr, SOCK_CLOEXEC);
+        result = co_await request;
+      }
       if (result >= 0) {
         FileDescriptor socket(result);
         enlarge_unix_send_buffer(socket);
@@ -262,6 +266,19 @@ class ListenerTable::LinuxListener final : public Listener {
   int get_descriptor() const { return socket_->get(); }
 
  private:
+  static constexpr size_t kMaxDirectAcceptCount = 1024;
+
+  // The ring accepts one connection per iteration of the loop. A busy loop would then reach each connection of a long
+  // queue only after its client has given up (journal/bugs/busy-leader-accepted-no-connection.md). Returns -1 if none
+  // is queued. Nothing else accepts from this socket, so the call does not block.
+  int accept_queued_connection() {
+    pollfd entry{.fd = socket_->get(), .events = POLLIN};
+    if (++direct_accept_count_ > kMaxDirectAcceptCount || ::poll(&entry, 1, 0) != 1 || entry.revents != POLLIN)
+      return -1;
+    return ::accept4(socket_->get(), nullptr, nullptr, SOCK_CLOEXEC);
+  }
+
+  size_t direct_accept_count_ = 0;  // Since the last suspension.
   ListenerTable& table_;
   IoRing& ring_;
   std::shared_ptr<FileDescriptor> socket_;

@@ -236,6 +236,46 @@ TEST_F(RpcTest, IdleHandshakesDoNotLockOutAClient) {
   EXPECT_EQ(simulator.get_event_count("rpc.handshake_evicted"), 1);
 }
 
+TEST_F(RpcTest, ClientThatHasProvedItsKeyIsNotEvictedFromItsTlsHandshake) {
+  start_server({.max_handshakes = 2});
+  ClusterKey key = kKey;
+  key.encryption = Encryption::kAlways;
+  const auto slots = std::make_shared<Semaphore>(1);
+  client_process.spawn([&]() -> Task<> {
+    const Semaphore::Permit permit = co_await slots->acquire();
+    co_await sleep_for(500ms);
+    const auto first = co_await client_process.connect(kAddress);
+    const auto second = co_await client_process.connect(kAddress);
+    co_await sleep_for(500ms);
+  });
+  EXPECT_TRUE(client_process.run([&]() -> Task<Result<>> {
+    std::unique_ptr<Socket> socket = (co_await client_process.connect(kAddress)).value();
+    const HandshakeLimits limits{.tls_slots = slots};
+    CO_RETURN_IF_ERROR(co_await authenticate_as_client(client_process, socket, key, Channel::kForeground, limits));
+    co_return {};
+  }));
+  EXPECT_EQ(simulator.get_event_count("rpc.handshake_evicted"), 0);
+}
+
+TEST_F(RpcTest, ServerShedsATlsHandshakeBeforeItsClientTimesOut) {
+  ClusterKey key = kKey;
+  key.encryption = Encryption::kAlways;
+  const std::unique_ptr<Listener> listener = server_process.listen(kAddress).value();
+  RpcClient client(client_process, key);
+  TaskScope calls(client_process);
+  calls.spawn(client.call(kEcho, server_address, text_request));
+  std::unique_ptr<Socket> socket = server_process.run(listener->accept()).value();
+  const HandshakeLimits limits{.tls_slots = std::make_shared<Semaphore>(1)};
+  server_process.spawn([slots = limits.tls_slots]() -> Task<> {
+    const Semaphore::Permit permit = co_await slots->acquire();
+    co_await sleep_until(kNoDeadline);
+  });
+  EXPECT_TRUE(
+      has_error(server_process.run(authenticate_as_server(server_process, socket, key, limits)), ErrorCode::kBusy));
+  EXPECT_LT(simulator.get_time(), RpcSettings().handshake_timeout);
+  EXPECT_EQ(server_process.get_event_count("rpc.tls_started"), 0);
+}
+
 TEST_F(RpcTest, MalformedFrameCostsOnlyItsConnection) {
   start_server();
   ASSERT_TRUE(call(kEcho));

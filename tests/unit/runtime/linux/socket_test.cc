@@ -160,6 +160,21 @@ TEST_F(SocketTest, AddressIsFreeAfterACancelledAccept) {
   expect_transfer({create_random_buffer(10)});
 }
 
+TEST_F(SocketTest, QueuedConnectionsAreAcceptedInOneIterationOfTheLoop) {
+  constexpr size_t kConnectionCount = 20;
+  connect_pair();
+  std::vector<std::unique_ptr<Socket>> sockets;
+  while (sockets.size() < kConnectionCount) sockets.push_back(get_value(run(runtime->connect(port.get_address()))));
+  size_t accepted_count = 0;
+  TaskScope scope(*runtime);
+  scope.spawn([&]() -> Task<> {
+    while (co_await listener->accept()) ++accepted_count;
+  });
+  run([]() -> Task<> { co_await yield_to_io(); }());
+  // The kernel may queue a connection only after its connect has returned.
+  EXPECT_GE(accepted_count, kConnectionCount / 2);
+}
+
 TEST_F(SocketTest, CompletesMoreOperationsAtOnceThanTheRingHolds) {
   constexpr size_t kOperationCount = 3000;
   connect_pair();
