@@ -18,5 +18,6 @@ nearest to its end, and keys were computed for clients that had given up.
 | A client that has proved its key is not evicted. | The limit is against peers without the key. |
 | A thread of a server computes 32 TLS handshakes at a time, and drops one that has waited for 2 s. | The proofs stay fast, and every key is computed for a client that still waits. |
 | The leader stops counting a lane's renewals once the result is known. | Each tick looked up 36 members of each of 8,000 silent journals. It is now 9. |
+| A gateway that starts has 32 pages of the map in flight instead of 8. | The first one needed 66 s for the map. Every page waits for an iteration of the leader. |
 
 Each of the first three has a unit test. Their effect at 1,000 machines is not measured. On 4 cores of a host with a load average of 100, the power loss at 200 machines still did not end.

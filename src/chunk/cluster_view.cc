@@ -12,6 +12,8 @@ namespace strew {
 namespace {
 
 constexpr size_t kMaxPagesInFlight = 8;
+// After a power loss all gateways fetch the same pages in the same order, so the leader's latency sets their pace.
+constexpr size_t kMaxFirstLoadPagesInFlight = 32;
 constexpr Duration kSharedLoadPollInterval = 10ms;
 
 }  // namespace
@@ -127,7 +129,7 @@ Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewRespon
   TaskScope fetches(runtime_);
   for (uint64_t index = feed_.get_range_version() / version_count; index < complete_version / version_count; ++index) {
     fetches.spawn(fetch_page(index));
-    co_await fetches.join(kMaxPagesInFlight - 1);
+    co_await fetches.join((is_loaded() ? kMaxPagesInFlight : kMaxFirstLoadPagesInFlight) - 1);
   }
   co_await fetches.join();
   feed_.skip_ranges(complete_version);
