@@ -36,6 +36,9 @@ It is below the index lookup and inside the read barrier. So nothing is ever inv
 
 The ranges of the "different" blocks overlap, so they gain too, and now take 1.0 to 1.1 s. Against that time the ratio is 0.7. The client, 48 Python threads, took 0.5 s with a warm cache.
 
+`bench.boot_storm` gives each clone blocks that no other reads or reads ahead, and uses fio, which checks them. The different blocks then take 4.3, 4.4 and 4.5 s, and the same ones 0.8, 0.6 and 1.3 s,
+on a busy host. So the ratio of 0.7 was that of the overlap. The cache has not changed.
+
 ## Left
 
 Each gateway thread has its own cache. 1,600 gateways that start on one image at the same instant still read its first fragment 1,600 times, which is 3 s of one disk. After it they are spread in time. That was not measured.

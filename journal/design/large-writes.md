@@ -81,6 +81,25 @@ Old and new ran at the same time on the same cores, with a barrier before each r
 - A large read requests a round once half of those in flight lack one, or when it has its data. With one or two in flight that is at once, as before. The rule of the barrier is unchanged: the round starts after the read arrived.
 - With the lock, the allocator's other users no longer check and then act. Each takes its sectors in one call that may fail.
 
+## Beside the peer
+
+Strew and Vitastor 3.2.3 alternated on 5 cores, at a load average of 125 to 145, with 4 s per row and stock fio. Strew had 2 gateways and disks of 600 MiB. Vitastor had 64 placement groups and no checksums,
+and is not aged, since it writes in place. Strew's aged rows follow one pass of random 4 KiB writes. The host's load differed between the two halves of a pair, so the first pair flatters Strew.
+
+| IOPS | Strew | Vitastor | Per CPU second: Strew | Vitastor |
+|---|---|---|---|---|
+| 1 MiB writes, fresh | 1,350; 1,013; 995 | 1,102; 1,225; 1,417 | 319; 231; 247 | 241; 261; 298 |
+| The same, aged | 288; 360; 387 | | 75; 85; 95 | |
+| 1 MiB reads, fresh | 2,319; 1,614; 1,885 | 1,973; 1,895; 2,284 | 527; 362; 441 | 430; 445; 545 |
+| The same, aged | 1,126; 966; 982 | | 229; 216; 221 | |
+| 4 KiB random reads | 44,400; 48,900; 51,600 | 31,000; 33,600; 44,200 | 13,200; 13,600; 15,400 | 7,000; 7,600; 9,600 |
+| 4 KiB random writes | 26,000; 27,800; 32,100 | 3,660; 4,210; 5,570 | 7,300; 7,100; 8,200 | 730; 850; 1,100 |
+| Depth 1, reads | 2,440; 2,700; 2,080 | 1,830; 1,300; 2,170 | | |
+| Depth 1, writes | 1,670; 1,890; 1,590 | 280; 230; 390 | | |
+
+**GC is the largest gap.** Random writes spread each chunk over its whole volume, so a sequential pass empties no chunk until its end. In another run GC moved 0.55 to 0.69 blocks per block written, and each cost
+more than a client's. By calculation even the best victims need about 0.5 over a whole pass, and 1 at its start, which is all that these 4 s cover. Only [chunks that hold a band of addresses](aged-reads.md#decrypting-in-place-and-reads-of-several-mib) would avoid that.
+
 ## Tried or considered, and not adopted
 
 | Option | Outcome |
