@@ -8,11 +8,11 @@ install(FILES ${benchmark_modules} DESTINATION usr/share/strew/bench)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY default DESTINATION etc)
 install(FILES strew.bash DESTINATION usr/share/bash-completion/completions RENAME strew)
-install(FILES strew.toml.sample prometheus-alerts.yml DESTINATION usr/share/strew)
+install(FILES strew.toml.sample prometheus-alerts.yml grafana-dashboard.json DESTINATION usr/share/strew)
 install(FILES ../README.md ../CHANGELOG.md ../LICENSE copyright DESTINATION usr/share/doc/strew)
 # The manual links to all of these by relative paths.
 install(DIRECTORY ../docs ../journal DESTINATION usr/share/doc/strew)
-install(FILES prometheus-alerts.yml DESTINATION usr/share/doc/strew/packaging)
+install(FILES prometheus-alerts.yml grafana-dashboard.json DESTINATION usr/share/doc/strew/packaging)
 
 function(install_compressed name destination)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${name})

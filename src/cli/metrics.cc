@@ -78,6 +78,11 @@ constexpr auto kVolumeMetrics = std::to_array<FieldMetric>({
     {"connection_count", "strew_volume_connections", "Open client connections."},
     {"is_io_current", "strew_volume_io_current", "0 while the figures of one of its clients are missing or old."},
 });
+constexpr auto kVolumeThrottleMetrics = std::to_array<FieldMetric>({
+    {"throttled_seconds", "strew_volume_throttled_seconds_total", "Time in which an I/O limit delayed a request."},
+    {"mean_throttle_wait_seconds", "strew_volume_mean_throttle_wait_seconds",
+     "Mean wait for an I/O limit, over the last second."},
+});
 constexpr auto kVolumeUsageMetrics = std::to_array<FieldMetric>({
     {"live_bytes", "strew_volume_live_bytes", "Written and not trimmed, before coding."},
     {"stored_bytes", "strew_volume_stored_bytes",
@@ -87,6 +92,7 @@ constexpr auto kVolumeUsageMetrics = std::to_array<FieldMetric>({
 constexpr auto kVolumeIoMetrics = std::to_array<FieldMetric>({
     {"request_count", "strew_volume_requests_total", "Successful client requests."},
     {"total_bytes", "strew_volume_bytes_total", "Bytes of successful client requests."},
+    {"total_latency_seconds", "strew_volume_latency_seconds_total", "Sum of the latencies of those requests."},
     {"requests_per_second", "strew_volume_requests_per_second", "Client requests, over the last second."},
     {"bytes_per_second", "strew_volume_bytes_per_second", "Client bytes, over the last second."},
     {"mean_latency_seconds", "strew_volume_mean_latency_seconds", "Mean client latency, over the last second."},
@@ -262,6 +268,9 @@ std::string format_volume_metrics(const std::string& volumes_json) {
     if (std::string tenant = get_text(volume, "tenant"); !tenant.empty())
       labels.push_back({"tenant", std::move(tenant)});
     metrics.add_fields(volume, kVolumeMetrics, labels);
+    const bool has_limit = get_count(volume, "iops_limit") + get_count(volume, "bandwidth_limit_bytes") > 0;
+    if (has_limit || to_number(get_field(volume, "throttled_seconds")) > 0)
+      metrics.add_fields(volume, kVolumeThrottleMetrics, labels);
     if (get_field(volume, "is_usage_current") == true) metrics.add_fields(volume, kVolumeUsageMetrics, labels);
     for (const auto& [operation, field] : kOperations) {
       metrics.add_fields(get_field(volume, field), kVolumeIoMetrics, add_label(labels, "operation", operation));

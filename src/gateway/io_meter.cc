@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/latency_buckets.h"
+#include "protocol/volume_traffic.h"
 
 namespace strew {
 namespace {
@@ -144,6 +145,20 @@ std::unique_ptr<Session> IoMeter::meter_session(VolumeId volume, std::unique_ptr
   return std::make_unique<MeteredSession>(*this, volume, std::move(session));
 }
 
+void IoMeter::record_throttle_delay(VolumeId volume, Duration delay) {
+  VolumeClients& clients = volumes_.at(volume);
+  const TimePoint now = runtime_.now();
+  clients.throttling.advance_to(now);
+  clients.throttling.end_time = std::max(clients.throttling.end_time, now + delay);
+  if (!std::exchange(clients.is_active, true)) active_volumes_.insert(volume);
+}
+
+void IoMeter::record_admission(VolumeId volume, Duration wait) {
+  Throttling& throttling = volumes_.at(volume).throttling;
+  throttling.total_wait += wait;
+  ++throttling.admission_count;
+}
+
 void IoMeter::record_refusal(std::string cause) {
   refusal_cause_ = std::move(cause);
   refusal_time_ = runtime_.now();
@@ -171,6 +186,11 @@ void IoMeter::close_window() {
     const bool had_problem = has_problem(clients.report);
     clients.is_active = take_rates(clients.reads, *clients.report.mutable_reads());
     clients.is_active |= take_rates(clients.writes, *clients.report.mutable_writes());
+    const Throttling throttling = std::exchange(clients.throttling, {now, clients.throttling.end_time});
+    clients.report.set_throttled_ratio(std::min(1.0, to_seconds(throttling.throttled_time) / seconds));
+    clients.report.set_mean_throttle_wait_seconds(
+        to_seconds(throttling.total_wait) / static_cast<double>(std::max<uint64_t>(throttling.admission_count, 1)));
+    clients.is_active |= throttling.throttled_time + throttling.total_wait > Duration() || throttling.end_time > now;
     if (clients.is_active) active_volumes_.insert(id);
     (had_problem || has_problem(clients.report) ? unreported_volumes_ : volumes_with_new_rates_).insert(id);
     if (!clients.is_active && clients.report.connection_count() == 0) volumes_.erase(id);
@@ -197,16 +217,22 @@ void IoMeter::fill_heartbeat(wire::GatewayHeartbeatRequest& request, bool includ
   }
 }
 
-void IoMeter::add_traffic(VolumeId volume, const VolumeClients& clients) {
+void IoMeter::add_traffic(VolumeId volume, VolumeClients& clients) {
   const Counts& reads = clients.reads.counts;
   const Counts& writes = clients.writes.counts;
-  if (reads.request_count + writes.request_count == 0) return;
-  wire::VolumeTraffic& traffic = unreported_traffic_[volume];
-  traffic.set_volume(std::to_underlying(volume));
-  traffic.set_read_count(traffic.read_count() + reads.request_count);
-  traffic.set_read_bytes(traffic.read_bytes() + reads.size_bytes);
-  traffic.set_write_count(traffic.write_count() + writes.request_count);
-  traffic.set_written_bytes(traffic.written_bytes() + writes.size_bytes);
+  clients.throttling.advance_to(runtime_.now());
+  if (reads.request_count + writes.request_count == 0 && clients.throttling.throttled_time == Duration()) return;
+  wire::VolumeTraffic traffic;
+  traffic.set_read_count(reads.request_count);
+  traffic.set_read_bytes(reads.size_bytes);
+  traffic.set_read_latency_us(reads.latency / 1us);
+  traffic.set_write_count(writes.request_count);
+  traffic.set_written_bytes(writes.size_bytes);
+  traffic.set_write_latency_us(writes.latency / 1us);
+  traffic.set_throttled_us(clients.throttling.throttled_time / 1us);
+  wire::VolumeTraffic& total = unreported_traffic_[volume];
+  total.set_volume(std::to_underlying(volume));
+  add_volume_traffic(total, traffic);
 }
 
 void IoMeter::take_traffic(wire::GatewayHeartbeatRequest& request) {

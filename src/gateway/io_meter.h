@@ -18,6 +18,10 @@ class IoMeter {
 
   // Returns a session that counts what it passes on. It is destroyed before the meter.
   std::unique_ptr<Session> meter_session(VolumeId volume, std::unique_ptr<Session> session);
+  // Both require a metered session of the volume. The first is called when its limits begin to delay a request, and the
+  // second when they admit one, with all of the time since its arrival.
+  void record_throttle_delay(VolumeId volume, Duration delay);
+  void record_admission(VolumeId volume, Duration wait);
   // Called when a client connection cannot be accepted.
   void record_refusal(std::string cause);
   // Adds the volumes whose figures have changed, so that an idle one causes no traffic.
@@ -46,16 +50,30 @@ class IoMeter {
     uint64_t recent_failure_count = 0;
     TimePoint last_failure_time;
   };
+  struct Throttling {
+    // Adds the part of the latest delays that has passed to throttled_time.
+    void advance_to(TimePoint now) {
+      throttled_time += std::max(std::min(now, end_time) - std::exchange(counted_time, now), Duration());
+    }
+
+    TimePoint counted_time;
+    TimePoint end_time;  // Of the latest delay.
+    // These are of the current window.
+    Duration throttled_time{};
+    Duration total_wait{};
+    uint64_t admission_count = 0;
+  };
   struct VolumeClients {
     wire::VolumeClients report;  // With the rates of the previous window.
     Requests reads;
     Requests writes;
+    Throttling throttling;
     bool is_active = false;
   };
 
   void close_window();
   // Called once for each window of a volume, at its end.
-  void add_traffic(VolumeId volume, const VolumeClients& clients);
+  void add_traffic(VolumeId volume, VolumeClients& clients);
 
   Runtime& runtime_;
   wire::GatewayIoTotals totals_;

@@ -116,7 +116,7 @@ def test_page_shows_markup_as_text_and_nothing_without_the_token(cluster, data_d
         assert page.get_values("img") == []
 
     with open_cluster_page(cluster, data_directory, "wrong") as page:
-        wait_for_text(page, "#error", "bearer token is missing or does not match")
+        wait_for_text(page, "#error", r"^The token is wrong or revoked\. Enter another one\.\Z")
         assert page.get_values("#login", "hidden") == [False] and "node0" not in page.get_text("body")
 
 

@@ -12,11 +12,21 @@ const MIN_SHOWN_WAIT_SECONDS = 1;
 const WINDOW_SAMPLE_COUNT = 5;
 const LARGE_DISK_COUNT = 400;
 const MAX_TOKEN_LENGTH = 1024;
+const MAX_MATCH_COUNT = 50;
+// What to do about a reply with each status.
+const ADVICE_BY_STATUS = {
+  401: "The token is wrong or revoked. Enter another one.",
+  403: "The token is limited to a tenant. Enter one for the whole cluster.",
+  503: "No controller leads. Run strew status for the cause.",
+};
+const UNREACHABLE_ADVICE = "This controller does not answer. Open the page at another one.";
 
 const samples = [];
 const cellsByDiskId = new Map();
+const groupsByMachineName = new Map();
 let drawnLayout = "";
 let pollError = null;
+let selectedVolumeName = "";
 
 const getElement = (id) => document.getElementById(id);
 
@@ -39,10 +49,15 @@ async function fetchResource(name) {
     headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (response.status === 401) sessionStorage.removeItem("token");
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  if (response.ok) return response.json();
+  if ([401, 403].includes(response.status)) sessionStorage.removeItem("token");
+  const body = await response.json().catch(() => ({}));
+  throw Object.assign(new Error(body.error), {status: response.status});
+}
+
+function formatAdvice(error) {
+  if (!error?.status) return UNREACHABLE_ADVICE;
+  return ADVICE_BY_STATUS[error.status] ?? `The controller answers with status ${error.status}. See its log.`;
 }
 
 // Sums the growth of the gateways' counters. A gateway that has restarted within the window is left out,
@@ -80,30 +95,103 @@ function formatSymptom(reports) {
   return waitSeconds >= MIN_SHOWN_WAIT_SECONDS ? `waiting for ${Math.floor(waitSeconds)} s` : "";
 }
 
-function createRow(className, texts) {
-  const row = createElement("tr", className);
-  row.append(...texts.map((text) => createElement("td", "", text)));
-  return row;
+function formatSeconds(seconds) {
+  return seconds < 1 ? `${(1000 * seconds).toFixed(2)} ms` : `${seconds.toFixed(1)} s`;
+}
+
+function formatThrottling(volume) {
+  if (!volume.throttled_ratio) return "";
+  return `at its limit ${Math.round(100 * volume.throttled_ratio)}%, waits ${formatSeconds(volume.mean_throttle_wait_seconds)}`;
+}
+
+// Each row has texts and a className. With isLink, its first text is a volume's name. The elements are reused, so that
+// a poll loses neither a click nor a selection.
+function drawTable(id, rows) {
+  const table = getElement(id);
+  while (table.rows.length > rows.length) table.deleteRow(-1);
+  rows.forEach(({texts, className = "", isLink = false}, rowIndex) => {
+    const row = table.rows[rowIndex] ?? table.insertRow();
+    row.className = className;
+    while (row.cells.length > texts.length) row.deleteCell(-1);
+    texts.forEach((text, index) => {
+      const cell = row.cells[index] ?? row.insertCell();
+      if (cell.textContent === text) return;
+      cell.replaceChildren(isLink && index === 0 ? Object.assign(createElement("a", "volume", text), {href: "#"}) : text);
+    });
+  });
 }
 
 function drawVolumes(topVolumes) {
   for (const id of ["busiest", "slowest"]) {
-    getElement(id).replaceChildren(...topVolumes[id].map((volume) => {
-      const symptom = formatSymptom([volume]);
-      return createRow(symptom ? "failing" : "", [
+    drawTable(id, topVolumes[id].map((volume) => {
+      const [symptom, throttling] = [formatSymptom([volume]), formatThrottling(volume)];
+      return {isLink: true, className: symptom ? "failing" : throttling ? "partial" : "", texts: [
         volume.name, `${Math.round(volume.requests_per_second)} IOPS`, `${formatBytes(volume.bytes_per_second)}/s`,
-        symptom || `mean ${(1000 * volume.mean_latency_seconds).toFixed(2)} ms`]);
+        symptom || throttling || `mean ${formatSeconds(volume.mean_latency_seconds)}`]};
     }));
   }
   for (const note of document.querySelectorAll(".ranking-note")) {
     note.textContent = topVolumes.is_partial ? " (partial)" : "";
   }
   const rows = topVolumes.unreported.map(
-      (volume) => createRow("", [volume.name, `no report from ${volume.gateways.join(", ")}`]));
+      (volume) => ({isLink: true, texts: [volume.name, `no report from ${volume.gateways.join(", ")}`]}));
   const omittedCount = topVolumes.unreported_count - rows.length;
-  if (omittedCount) rows.push(createRow("", [`and ${omittedCount} more`]));
-  getElement("unreported").replaceChildren(...rows);
+  if (omittedCount) rows.push({texts: [`and ${omittedCount} more`]});
+  drawTable("unreported", rows);
   getElement("unreported-section").hidden = rows.length === 0;
+}
+
+async function refreshMatches() {
+  const getSearch = () => getElement("search").value.trim();
+  const search = getSearch();
+  const volumes = await fetchResource(`volumes?${new URLSearchParams({search, limit: MAX_MATCH_COUNT + 1})}`);
+  if (search !== getSearch()) return;  // Replies can overtake each other.
+  drawTable("matches", volumes.slice(0, MAX_MATCH_COUNT).map(
+      (volume) => ({isLink: true, texts: [volume.name, formatBytes(volume.size_bytes), volume.tenant]})));
+  const hasMore = volumes.length > MAX_MATCH_COUNT;
+  setText("matches-note", hasMore ? `These are the first ${MAX_MATCH_COUNT}.` : volumes.length ? "" : "No volume matches.");
+}
+
+function formatRates(volume, operation) {
+  const rates = volume[operation];
+  if (!volume.is_io_current) return "unknown";
+  return formatSymptom([rates]) || (!rates.requests_per_second ? "idle" : `${Math.round(rates.requests_per_second)} IOPS, ` +
+      `${formatBytes(rates.bytes_per_second)}/s, mean ${formatSeconds(rates.mean_latency_seconds)}`);
+}
+
+function listDetails(volume) {
+  const limits = [volume.iops_limit && `${volume.iops_limit} IOPS`,
+                  volume.bandwidth_limit_bytes && `${formatBytes(volume.bandwidth_limit_bytes)}/s`, formatThrottling(volume)];
+  const connections = volume.connection_count && `${volume.connection_count} on ${volume.client_gateways.join(", ")}`;
+  return [
+    ["Size", `${formatBytes(volume.size_bytes)}, ${formatBytes(volume.live_bytes)} written` +
+        (volume.is_usage_current ? "" : " (outdated)")],
+    ["Tenant", volume.tenant],
+    ["Gateway", volume.gateway],
+    ["Connections", connections],
+    ["Clients", volume.clients.join("; ")],
+    ["Reads", formatRates(volume, "reads")],
+    ["Writes", formatRates(volume, "writes")],
+    ["Limits", limits.filter(Boolean).join(", ")],
+    ["Clone of", volume.parent_volume && `${volume.parent_volume}@${volume.parent_snapshot}`],
+    ["Snapshots", volume.snapshot_count && `${volume.snapshot_count}, which alone hold ${formatBytes(volume.snapshot_bytes)}`],
+  ].map(([label, text]) => ({texts: [label, text || "none"]}));
+}
+
+async function refreshDetails() {
+  const name = selectedVolumeName;
+  if (!name) return;
+  const requests = ["volumes", "snapshots"].map((collection) => fetchResource(`${collection}/${encodeURIComponent(name)}`));
+  const [volume, snapshots] = await Promise.all(requests).catch((error) => {
+    if (error.status !== 404) throw error;
+    return [null, []];
+  });
+  if (name !== selectedVolumeName) return;
+  setText("volume-name", volume ? name : `${name} no longer exists`);
+  drawTable("details", volume ? listDetails(volume) : []);
+  drawTable("snapshots", snapshots.reverse().map((snapshot) => ({texts: [
+    snapshot.name, new Date(1000 * snapshot.created_unix_seconds).toLocaleString(), formatBytes(snapshot.live_bytes)]})));
+  getElement("volume-section").hidden = false;
 }
 
 function drawClients(first, last, seconds, unreportedCount) {
@@ -162,6 +250,12 @@ function drawStatus(status, diskCount) {
   getElement("problems").replaceChildren(...status.problems.map((problem) => createElement("li", "problem", problem)));
 }
 
+// Returns the domain that all names end with, or an empty string.
+function findCommonDomain(names) {
+  const domain = names[0]?.match(/^[^.]+(\.\D.*)$/)?.[1] ?? "";
+  return names.every((name) => name.endsWith(domain) && name !== domain) ? domain : "";
+}
+
 // Cells are created again only when the set of disks changes, so that a tooltip stays open across polls.
 function createCells(disks) {
   const layout = JSON.stringify(disks.map((disk) => [disk.id, disk.machine, disk.rack]));
@@ -169,16 +263,28 @@ function createCells(disks) {
   drawnLayout = layout;
   cellsByDiskId.clear();
   const compare = new Intl.Collator("en", {numeric: true}).compare;
-  const machines = new Map();
+  const domain = findCommonDomain(disks.map((disk) => disk.machine));
+  groupsByMachineName.clear();
   for (const disk of [...disks].sort((a, b) => compare(a.rack, b.rack) || compare(a.machine, b.machine))) {
-    if (!machines.has(disk.machine)) {
-      machines.set(disk.machine, createElement("div", "machine"));
-      machines.get(disk.machine).append(createElement("span", "name", disk.machine), createElement("div", "disks"));
+    if (!groupsByMachineName.has(disk.machine)) {
+      const group = createElement("div", "machine");
+      const label = disk.machine.slice(0, disk.machine.length - domain.length);
+      group.append(createElement("span", "name", label), createElement("div", "disks"));
+      groupsByMachineName.set(disk.machine, group);
     }
-    cellsByDiskId.set(disk.id, machines.get(disk.machine).lastChild.appendChild(createElement("div", "disk")));
+    cellsByDiskId.set(disk.id, groupsByMachineName.get(disk.machine).lastChild.appendChild(createElement("div", "disk")));
   }
   getElement("machines").className = disks.length > LARGE_DISK_COUNT ? "large" : "";
-  getElement("machines").replaceChildren(...machines.values());
+  getElement("machines").replaceChildren(...groupsByMachineName.values());
+}
+
+function drawMachines(machines) {
+  for (const machine of machines) {
+    const group = groupsByMachineName.get(machine.name);
+    if (!group) continue;
+    group.classList.toggle("maintenance", machine.is_in_maintenance);
+    group.title = `${machine.name}: ${machine.state}${machine.is_in_maintenance ? ", in maintenance" : ""}`;
+  }
 }
 
 function drawDisks(first, last, seconds) {
@@ -207,15 +313,16 @@ function drawHealth() {
   const ageMs = performance.now() - (last?.timeMs ?? 0);
   const isStale = Boolean(pollError) || (ageMs > MAX_DATA_AGE_MS && Boolean(sessionStorage.getItem("token")));
   const age = last ? ` The data below is ${Math.floor(ageMs / 1000)} s old.` : "";
-  setText("error", isStale ? `No current data: ${pollError?.message ?? "the controller does not answer"}.${age}` : "");
+  setText("error", isStale ? formatAdvice(pollError) + age : "");
+  getElement("error").title = pollError?.message ?? "";
   document.body.className = isStale ? "stale" : "";
   const health = isStale ? "unknown" : last?.health;
   Object.assign(getElement("health"), {textContent: health, className: health, hidden: !last});
 }
 
 async function refreshPage() {
-  const [status, repair, disks, gateways, topVolumes] =
-      await Promise.all(["status", "repair", "disks", "gateways", "top-volumes"].map(fetchResource));
+  const [status, repair, disks, gateways, topVolumes, machines] =
+      await Promise.all(["status", "repair", "disks", "gateways", "top-volumes", "machines"].map(fetchResource));
   // The window must not reach back across an outage.
   if (pollError || performance.now() - samples.at(-1)?.timeMs > MAX_DATA_AGE_MS) samples.length = 0;
   const health = status.unknown_fields.includes("health") ? "unknown" : status.health;
@@ -228,7 +335,18 @@ async function refreshPage() {
   drawVolumes(topVolumes);
   drawRepair(repair);
   drawDisks(first, last, seconds);
+  drawMachines(machines);
   document.querySelector("main").hidden = false;
+  refreshVolumes();
+}
+
+// A leader that reports the status may still refuse these requests, and their failure must not hide the status.
+function refreshVolumes() {
+  refreshMatches().catch((error) => {
+    drawTable("matches", []);
+    setText("matches-note", error.status === 503 ? "The leader cannot list volumes now." : formatAdvice(error));
+  });
+  refreshDetails().catch(() => { getElement("volume-section").hidden = true; });
 }
 
 async function pollCluster() {
@@ -248,6 +366,16 @@ function storeToken(token) {
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(getElement("token").value.trim());
+});
+
+getElement("search").addEventListener("input", refreshVolumes);
+
+document.addEventListener("click", async (event) => {
+  if (!event.target.matches("a.volume")) return;
+  event.preventDefault();
+  selectedVolumeName = event.target.textContent;
+  await refreshDetails();
+  getElement("volume-section").scrollIntoView({block: "nearest"});
 });
 
 // A browser never sends the fragment to the server.

@@ -5,6 +5,7 @@
 #include "cli/recover_command.h"
 #include "cli/status_commands.h"
 #include "cli/syntax/command_groups.h"
+#include "cli/top_command.h"
 #include "cli/verify_command.h"
 
 namespace strew {
@@ -16,6 +17,19 @@ void add_inspection_commands(CommandLine& cli) {
                   cli.bind_config(show_status, cli.get_format()));
   cli.add_command(cli.get_root(), "df", "Show what the space is used for",
                   cli.bind_config(show_space, cli.get_format()));
+  auto& top_options = cli.get_options<TopOptions>();
+  CLI::App& top =
+      cli.add_command(cli.get_root(), "top", "Show the I/O of the busiest volumes, every second on a terminal",
+                      cli.bind_config(show_top_volumes, top_options, cli.get_format()));
+  top.add_option("--sort", top_options.sort_key, "iops, bandwidth, latency or throttled")
+      ->type_name("KEY")
+      ->capture_default_str();
+  top.add_option("--limit", top_options.row_count, "The number of volumes")
+      ->transform(make_decimal_validator())
+      ->type_name("N")
+      ->capture_default_str();
+  top.add_option("--tenant", top_options.tenant, "Only this tenant's volumes")->type_name("TENANT");
+  top.add_flag("--once", top_options.is_single_sample, "Print one sample, also on a terminal");
   CLI::App& repair = cli.add_group("repair", "Inspect repair");
   cli.add_command(repair, "status", "Show the progress of repair",
                   cli.bind_config(show_repair_status, watch, cli.get_format()))

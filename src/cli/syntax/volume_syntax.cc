@@ -29,10 +29,12 @@ void add_volume_list_options(CommandLine& cli, CLI::App& list) {
     list.add_option_function<std::string>("--" + name, store, description)->type_name(type);
   };
   add_parameter("prefix", "TEXT", "Only the names that start with this");
+  add_parameter("search", "TEXT", "Only the names that contain this, in any case");
   add_parameter("after", "NAME", "Only the names that sort after this");
   add_parameter("gateway", "NAME", "Only the volumes that this gateway serves");
   add_parameter("tenant", "TENANT", "Only this tenant's volumes");
-  add_parameter("sort", "KEY", "name, or the highest iops, bandwidth, latency or stored first [default: name]");
+  add_parameter("sort", "KEY",
+                "name, or the highest iops, bandwidth, latency, throttled or stored first [default: name]");
   add_parameter("offset", "N", "Skip this many volumes");
   add_parameter("limit", "N", "List at most this many volumes");
 }

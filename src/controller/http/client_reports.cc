@@ -38,6 +38,20 @@ struct RateSum {
   uint64_t recent_failure_count = 0;
 };
 
+// Gateways get equal shares of a limit, so the worst one stands for all.
+Throttling find_worst_throttling(const std::map<std::string, wire::VolumeClients>& gateways) {
+  Throttling worst;
+  for (const auto& [name, clients] : gateways) {
+    worst.ratio = std::max(worst.ratio, clients.throttled_ratio());
+    worst.mean_wait_seconds = std::max(worst.mean_wait_seconds, clients.mean_throttle_wait_seconds());
+  }
+  return worst;
+}
+
+Json describe_throttling(const Throttling& throttling) {
+  return {{"throttled_ratio", throttling.ratio}, {"mean_throttle_wait_seconds", throttling.mean_wait_seconds}};
+}
+
 RateSum sum_gateway_rates(const std::map<std::string, wire::VolumeClients>& gateways) {
   RateSum sum;
   for (const auto& [name, clients] : gateways) {
@@ -130,10 +144,17 @@ Json ClientReports::describe_clients(VolumeId volume) const {
     reads.add(clients.reads());
     writes.add(clients.writes());
   }
-  return {{"connection_count", connection_count},
-          {"client_gateways", names},
-          {"reads", reads.describe()},
-          {"writes", writes.describe()}};
+  Json description = describe_throttling(get_throttling(volume));
+  description.update({{"connection_count", connection_count},
+                      {"client_gateways", names},
+                      {"reads", reads.describe()},
+                      {"writes", writes.describe()}});
+  return description;
+}
+
+Throttling ClientReports::get_throttling(VolumeId volume) const {
+  const auto found = clients_.find(volume);
+  return found != clients_.end() ? find_worst_throttling(found->second) : Throttling();
 }
 
 wire::IoRates ClientReports::sum_rates(VolumeId volume) const {
@@ -143,28 +164,39 @@ wire::IoRates ClientReports::sum_rates(VolumeId volume) const {
   rates.set_requests_per_second(sum.requests_per_second);
   rates.set_bytes_per_second(sum.bytes_per_second);
   rates.set_mean_latency_seconds(sum.get_mean_latency_seconds());
+  rates.set_longest_wait_seconds(sum.longest_wait_seconds);
   return rates;
 }
 
 Json ClientReports::describe_top_volumes(const VolumeCatalog& catalog) const {
-  using Entry = std::pair<const VolumeCatalog::Volume*, RateSum>;
+  struct Entry {
+    const VolumeCatalog::Volume* volume;
+    RateSum sum;
+    Throttling throttling;
+  };
   std::vector<Entry> entries;
   for (const auto& [id, gateways] : clients_) {
     const RateSum sum = sum_gateway_rates(gateways);
-    if (sum.requests_per_second == 0 && sum.longest_wait_seconds == 0 && sum.recent_failure_count == 0) continue;
-    if (const VolumeCatalog::Volume* volume = catalog.find_volume(id)) entries.emplace_back(volume, sum);
+    const Throttling throttling = find_worst_throttling(gateways);
+    if (sum.requests_per_second + sum.longest_wait_seconds + throttling.ratio == 0 && sum.recent_failure_count == 0)
+      continue;
+    if (const VolumeCatalog::Volume* volume = catalog.find_volume(id)) entries.push_back({volume, sum, throttling});
   }
   const auto list_top = [&](auto get_rank) {
     const auto top = entries | std::views::take(kTopVolumeCount);
-    std::ranges::partial_sort(entries, top.end(), std::greater(),
-                              [&](const Entry& entry) { return get_rank(entry.second); });
+    std::ranges::partial_sort(entries, top.end(), std::greater(), get_rank);
     Json rows = Json::array();
-    for (const auto& [volume, sum] : top) rows.emplace_back(sum.describe())["name"] = volume->get_record().name();
+    for (const Entry& entry : top) {
+      Json& row = rows.emplace_back(entry.sum.describe());
+      row.update(describe_throttling(entry.throttling));
+      row["name"] = entry.volume->get_record().name();
+    }
     return rows;
   };
-  const auto get_request_rate = [](const RateSum& sum) { return sum.requests_per_second; };
-  const auto get_slowness = [](const RateSum& sum) {
-    return std::pair(sum.recent_failure_count > 0, std::max(sum.get_mean_latency_seconds(), sum.longest_wait_seconds));
+  const auto get_request_rate = [](const Entry& entry) { return entry.sum.requests_per_second; };
+  const auto get_slowness = [](const Entry& entry) {
+    const double latency_seconds = std::max(entry.sum.get_mean_latency_seconds(), entry.sum.longest_wait_seconds);
+    return std::pair(entry.sum.recent_failure_count > 0, latency_seconds + entry.throttling.mean_wait_seconds);
   };
   Json unreported = Json::array();
   size_t unreported_count = 0;

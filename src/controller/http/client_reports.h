@@ -9,6 +9,12 @@
 
 namespace strew::api {
 
+// As in wire::VolumeClients.
+struct Throttling {
+  double ratio = 0;
+  double mean_wait_seconds = 0;
+};
+
 // A copy, so it stays valid while the state changes. Silent gateways are left out.
 class ClientReports {
  public:
@@ -22,6 +28,8 @@ class ClientReports {
   Json describe_clients(VolumeId volume) const;
   // Of reads and writes together.
   wire::IoRates sum_rates(VolumeId volume) const;
+  Throttling get_throttling(VolumeId volume) const;
+  bool has_report(VolumeId volume) const { return clients_.contains(volume); }
   // Returns the `busiest` volumes by requests and the `slowest` by latency. Failures rank above any latency.
   // The `unreported` volumes cannot be ranked.
   Json describe_top_volumes(const VolumeCatalog& catalog) const;

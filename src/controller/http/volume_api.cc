@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kVolumesPerYield = 1000;
 constexpr size_t kVolumesPerPage = 5000;
 
+double convert_microseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
+
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
   return {{"snapshot_count", std::ranges::distance(SnapshotCatalog::list_snapshots(volume))},
@@ -42,10 +44,13 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   description["clients"] = ClientCatalog::list_clients(volume);
   description.update(describe_lineage(state, volume));
   description.update(clients.describe_clients(VolumeId{record.id()}));
-  description["reads"].update(
-      {{"request_count", volume.traffic.read_count()}, {"total_bytes", volume.traffic.read_bytes()}});
-  description["writes"].update(
-      {{"request_count", volume.traffic.write_count()}, {"total_bytes", volume.traffic.written_bytes()}});
+  description["reads"].update({{"request_count", volume.traffic.read_count()},
+                               {"total_bytes", volume.traffic.read_bytes()},
+                               {"total_latency_seconds", convert_microseconds(volume.traffic.read_latency_us())}});
+  description["writes"].update({{"request_count", volume.traffic.write_count()},
+                                {"total_bytes", volume.traffic.written_bytes()},
+                                {"total_latency_seconds", convert_microseconds(volume.traffic.write_latency_us())}});
+  description["throttled_seconds"] = convert_microseconds(volume.traffic.throttled_us());
   return description;
 }
 

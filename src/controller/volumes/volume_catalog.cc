@@ -8,6 +8,7 @@
 #include "protocol/control_epoch.h"
 #include "protocol/volume_fence.h"
 #include "protocol/volume_name.h"
+#include "protocol/volume_traffic.h"
 
 namespace strew {
 namespace {
@@ -435,15 +436,9 @@ double VolumeCatalog::compute_garbage_fraction() const {
 void VolumeCatalog::add_traffic(const wire::VolumeTraffic& traffic) {
   const auto found = volumes_.find(VolumeId{traffic.volume()});
   if (found == volumes_.end()) return;
-  const auto add_to_total = [&](wire::VolumeTraffic& total) {
-    total.set_read_count(total.read_count() + traffic.read_count());
-    total.set_read_bytes(total.read_bytes() + traffic.read_bytes());
-    total.set_write_count(total.write_count() + traffic.write_count());
-    total.set_written_bytes(total.written_bytes() + traffic.written_bytes());
-  };
-  add_to_total(found->second.traffic);
+  add_volume_traffic(found->second.traffic, traffic);
   if (const std::string& tenant = found->second.durable.tenant(); !tenant.empty())
-    add_to_total(tenants_.get_traffic(tenant));
+    add_volume_traffic(tenants_.get_traffic(tenant), traffic);
 }
 
 wire::ListJournalVolumesResponse VolumeCatalog::list_volumes(JournalId journal, VolumeId after) const {

@@ -5,8 +5,8 @@ namespace {
 
 class LimitedSession final : public Session {
  public:
-  LimitedSession(std::unique_ptr<Session> session, RoutedSession& routed)
-      : session_(std::move(session)), routed_(routed) {}
+  LimitedSession(std::unique_ptr<Session> session, RoutedSession& routed, IoMeter& meter)
+      : session_(std::move(session)), routed_(routed), meter_(meter) {}
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
   wire::KeptSession save_session() const override { return session_->save_session(); }
@@ -55,18 +55,19 @@ class LimitedSession final : public Session {
 
   template <typename T>
   Task<T> run_after_admission(Task<T> request, uint64_t size_bytes) {
-    co_await routed_.wait_for_admission(size_bytes);
+    co_await routed_.wait_for_admission(size_bytes, meter_);
     co_return co_await request;
   }
 
   std::unique_ptr<Session> session_;
   RoutedSession& routed_;
+  IoMeter& meter_;
 };
 
 }  // namespace
 
-std::unique_ptr<Session> limit_session(std::unique_ptr<Session> session, RoutedSession& routed) {
-  return std::make_unique<LimitedSession>(std::move(session), routed);
+std::unique_ptr<Session> limit_session(std::unique_ptr<Session> session, RoutedSession& routed, IoMeter& meter) {
+  return std::make_unique<LimitedSession>(std::move(session), routed, meter);
 }
 
 }  // namespace strew

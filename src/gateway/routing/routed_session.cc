@@ -368,7 +368,8 @@ Task<Result<>> RoutedSession::write_local_after_probe(OwnedVolume& owned, WriteR
   co_return result;
 }
 
-Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
+Task<> RoutedSession::wait_for_admission(uint64_t size_bytes, IoMeter& meter) {
+  const VolumeId volume{route_->record.id()};
   const TimePoint start_time = runtime_.now();
   const Semaphore::Permit slots = co_await route_->reservation_slots.acquire(1 + size_bytes / kReservationSlotBytes);
   // A failed reservation releases the whole queue, or each request would wait for the timeouts of all before it.
@@ -383,8 +384,10 @@ Task<> RoutedSession::wait_for_admission(uint64_t size_bytes) {
   } else if (*delay > Duration::zero()) {
     runtime_.count_event("limits.request_delayed");
     throttled_until_ = runtime_.now() + *delay + kThrottledPeriod;
+    meter.record_throttle_delay(volume, *delay);
     co_await router_.get_stop_event().wait(runtime_.now() + *delay);
   }
+  if (delay) meter.record_admission(volume, runtime_.now() - start_time);
 }
 
 Task<Result<Duration>> RoutedSession::reserve_request(Destination destination, uint64_t size_bytes) {

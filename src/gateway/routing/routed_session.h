@@ -51,8 +51,8 @@ class RoutedSession final : public Session {
     return route_->local != nullptr ? route_->local->get_limiter().has_limits() : route_->has_limits;
   }
   bool is_throttled() const override { return has_limits() && runtime_.now() < throttled_until_; }
-  // Waits until the volume's limits admit a request of size_bytes.
-  Task<> wait_for_admission(uint64_t size_bytes);
+  // Waits until the volume's limits admit a request of size_bytes. meter has a session of the volume.
+  Task<> wait_for_admission(uint64_t size_bytes, IoMeter& meter);
 
  private:
   // Runs attempt(destination, deadline) until it returns anything but kNotOwner.

@@ -229,7 +229,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   auto session = std::make_unique<RoutedSession>(*this, route, record, export_name == record.name());
   CO_RETURN_IF_ERROR(co_await session->open_at_owner(deadline));
   RoutedSession& routed = *session;
-  co_return limit_session(meter_.meter_session(VolumeId{route->record.id()}, std::move(session)), routed);
+  co_return limit_session(meter_.meter_session(VolumeId{route->record.id()}, std::move(session)), routed, meter_);
 }
 
 Task<Result<>> VolumeRouter::look_up_owner(Route& route) {

@@ -16,14 +16,15 @@ PAGE_SCRIPT = """Object.fromEntries(["health", "problems", "reads", "writes"].ma
 
 
 @contextlib.contextmanager
-def run_prometheus(cluster):
-    """Yields the URL of its alerts."""
+def run_prometheus(cluster, extra_jobs=()):
+    """Yields the URL of its alerts. Each of `extra_jobs` is a name and a metrics path."""
     config_path = cluster.directory / "prometheus.json"
     config_path.write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(REPOSITORY_ROOT / "packaging" / "prometheus-alerts.yml")],
-        "scrape_configs": [{"job_name": "strew", "authorization": {"credentials": cluster.api_token},
-                            "static_configs": [{"targets": cluster.cluster_settings["api_addresses"]}]}]}))
+        "scrape_configs": [{"job_name": name, "metrics_path": path, "authorization": {"credentials": cluster.api_token},
+                            "static_configs": [{"targets": cluster.cluster_settings["api_addresses"]}]}
+                           for name, path in (("strew", "/metrics"), *extra_jobs)]}))
     with reserve_ports(1) as port, cluster.get_log_path("prometheus").open("w") as log, subprocess.Popen(
             ["prometheus", f"--config.file={config_path}", f"--storage.tsdb.path={cluster.directory / 'prometheus'}",
              f"--web.listen-address=127.0.0.1:{port}"], stderr=log) as process:
