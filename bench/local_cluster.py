@@ -125,7 +125,7 @@ class ApiClient:
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
             with contextlib.suppress(OSError, http.client.HTTPException), \
-                    contextlib.closing(self._create_connection()) as connection:
+                    contextlib.closing(self.create_connection()) as connection:
                 connection.request("GET", path, headers=self._headers)
                 response = connection.getresponse()
                 if response.status == http.HTTPStatus.OK:
@@ -135,14 +135,14 @@ class ApiClient:
         raise TimeoutError(f"no controller answered GET {path} within {timeout_seconds} s")
 
     def post(self, path: str, body: JsonObject) -> Any:
-        with contextlib.closing(self._create_connection()) as connection:
+        with contextlib.closing(self.create_connection()) as connection:
             connection.request("POST", path, json.dumps(body), self._headers | {"Content-Type": "application/json"})
             response = connection.getresponse()
             if response.status >= http.HTTPStatus.BAD_REQUEST:
                 raise CommandError(f"POST {path} with {body} failed: {response.read().decode()}")
             return json.load(response)
 
-    def _create_connection(self) -> http.client.HTTPConnection:
+    def create_connection(self) -> http.client.HTTPConnection:
         if self._context:
             return http.client.HTTPSConnection(self._addresses[0], timeout=60, context=self._context)
         return http.client.HTTPConnection(self._addresses[0], timeout=60)

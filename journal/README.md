@@ -40,6 +40,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Large requests on several threads](design/large-writes.md)
 - [Tokens, a key ring and gateway keys](design/revocable-credentials.md)
 - [Tenants](design/tenants.md)
+- [A volume's time at its I/O limit](design/time-at-the-limit.md)
 - [The data key outlives the cluster key](design/data-key.md)
 - [Erasure coding kernels and the fragment format](design/erasure_coding.md)
 - [Failure detection](design/failure-detection.md)
@@ -101,6 +102,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Measurements
 
+- [Commands with 40,000 volumes, and open API connections](measurements/operator-commands.md)
 - [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [Where a request's milliseconds go during a rebuild](measurements/rebuild-latency-by-stage.md)
 - [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md)

@@ -22,6 +22,8 @@ constexpr size_t kMaxUnsentBytes = 512 * kMiB;
 constexpr size_t kSendSliceBytes = 256 * kKiB;
 // For receiving a request, and for sending each slice of its response.
 constexpr Duration kClientTimeout = 10s;
+// Between two requests. It is above the usual intervals of Prometheus.
+constexpr Duration kIdleConnectionTimeout = 75s;
 constexpr Duration kLogInterval = 10s;
 // Each request has its own connection. With P-384 a handshake takes 4 ms, and one thread would allow 240 a second.
 constexpr size_t kHttpsHandshakeThreadCount = 3;
@@ -67,17 +69,33 @@ std::string find_header_value(const std::string& header, const std::string& name
   return header.substr(value_index, header.find("\r\n", value_index) - value_index);
 }
 
+struct ReceivedRequest {
+  std::string bytes;
+  bool is_last = true;
+};
+
+// Whether the next request certainly starts after body_bytes, and the client expects the connection to stay open.
+bool is_connection_reusable(const std::string& header, size_t body_bytes) {
+  // The names are searched anywhere, so that an odd spelling of a field closes the connection too.
+  const size_t length_index = header.find("content-length");
+  const bool is_length_certain =
+      length_index == std::string::npos ||
+      (length_index == header.rfind("content-length") &&
+       absl::StripAsciiWhitespace(find_header_value(header, "content-length")) == std::to_string(body_bytes));
+  return is_length_certain && !header.contains("transfer-encoding") &&
+         header.substr(0, header.find("\r\n")).ends_with(" http/1.1") &&
+         !find_header_value(header, "connection").contains("close");
+}
+
 // Finds only the end of the request. The router validates it.
-Task<Result<std::string>> receive_request(Socket& socket) {
-  StreamReader reader(socket);
+Task<Result<ReceivedRequest>> receive_request(StreamReader& reader) {
   size_t end_index = std::string_view::npos;
-  while (end_index == std::string_view::npos) {
-    const size_t searched_bytes = reader.get_buffered().size();
+  for (size_t searched_bytes = 0; end_index == std::string_view::npos; searched_bytes = reader.get_buffered().size()) {
     CO_RETURN_IF_ERROR(co_await reader.fill(searched_bytes + 1));
     const std::string_view text = to_string_view(reader.get_buffered()).substr(0, kMaxHeaderBytes);
     end_index = text.find(kHeaderEnd, searched_bytes - std::min(searched_bytes, kHeaderEnd.size()));
     const bool is_oversized = end_index == std::string_view::npos && text.size() == kMaxHeaderBytes;
-    if (is_oversized || !absl::ascii_isupper(text.front())) co_return std::string(text);
+    if (is_oversized || !absl::ascii_isupper(text.front())) co_return ReceivedRequest{std::string(text)};
   }
   std::string header(to_string_view(reader.get_buffered().first(end_index + kHeaderEnd.size())));
   absl::AsciiStrToLower(&header);
@@ -87,10 +105,14 @@ Task<Result<std::string>> receive_request(Socket& socket) {
     body_bytes = 0;
   }
   if (body_bytes > 0 && find_header_value(header, "expect").contains("100-continue")) {
-    CO_RETURN_IF_ERROR(co_await socket.send({Buffer::copy_from(to_bytes("HTTP/1.1 100 Continue\r\n\r\n"))}));
+    CO_RETURN_IF_ERROR(
+        co_await reader.get_socket().send({Buffer::copy_from(to_bytes("HTTP/1.1 100 Continue\r\n\r\n"))}));
   }
   CO_RETURN_IF_ERROR(co_await reader.fill(header.size() + body_bytes));
-  co_return std::string(to_string_view(reader.get_buffered().first(header.size() + body_bytes)));
+  ReceivedRequest request{std::string(to_string_view(reader.get_buffered().first(header.size() + body_bytes))),
+                          !is_connection_reusable(header, body_bytes)};
+  reader.consume(request.bytes.size());
+  co_return request;
 }
 
 // Closing a socket that has unread input resets the connection, which may discard the response.
@@ -188,10 +210,18 @@ class HttpConnectionSet {
       CO_ASSIGN_OR_RETURN(tls_socket, co_await apply_timeout(accept_tls(std::move(owned_transport))));
     }
     Socket& socket = tls_socket ? *tls_socket : transport;
-    CO_ASSIGN_OR_RETURN(std::string request, co_await apply_timeout(receive_request(socket)));
-    client.unlink();
-    CO_ASSIGN_OR_RETURN(std::string response, co_await route_on_thread(std::move(request), socket, transport));
-    CO_RETURN_IF_ERROR(co_await send_response(client, socket, std::move(response)));
+    StreamReader reader(socket);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(ReceivedRequest request, co_await apply_timeout(receive_request(reader)));
+      if (client.ended.is_set()) co_return {};
+      const bool is_last = request.is_last;
+      client.unlink();
+      CO_ASSIGN_OR_RETURN(std::string response, co_await route_on_thread(std::move(request), socket, transport));
+      CO_RETURN_IF_ERROR(co_await send_response(client, socket, std::move(response)));
+      if (is_last) break;
+      if (reader.get_buffered().empty()) reader.release_buffer();
+      CO_RETURN_IF_ERROR(co_await await_with_deadline(reader.fill(1), runtime_.now() + kIdleConnectionTimeout));
+    }
     if (tls_socket) CO_RETURN_IF_ERROR(co_await apply_timeout(tls_socket->shut_down()));
     co_return co_await apply_timeout(wait_for_peer_close(transport));
   }
@@ -208,15 +238,16 @@ class HttpConnectionSet {
   }
 
   // Returns the part of the response that no probe has sent.
-  Task<Result<std::string>> route_on_thread(std::string request, Socket& socket, const Socket& transport) {
+  Task<Result<std::string>> route_on_thread(ReceivedRequest request, Socket& socket, const Socket& transport) {
     const auto response = std::make_shared<PendingResponse>(runtime_.get_mailbox());
     std::jthread thread;
     try {
       thread = std::jthread([this, response, request = std::move(request), host = transport.get_peer_identity()] {
-        response->mailbox->post([response, bytes = router_.route_request(request, host, response)]() mutable {
-          response->bytes = std::move(bytes);
-          response->changed.notify_all();
-        });
+        response->mailbox->post(
+            [response, bytes = router_.route_request(request.bytes, request.is_last, host, response)]() mutable {
+              response->bytes = std::move(bytes);
+              response->changed.notify_all();
+            });
       });
     } catch (const std::system_error& error) {
       evict_client(0, "no thread can be started");
@@ -282,14 +313,17 @@ class HttpConnectionSet {
 
 }  // namespace
 
-std::string HttpRouter::route_request(std::string_view request, std::string_view peer_host,
+// The library only announces these.
+HttpRouter::HttpRouter() { set_keep_alive_timeout(kIdleConnectionTimeout / 1s).set_keep_alive_max_count(INT32_MAX); }
+
+std::string HttpRouter::route_request(std::string_view request, bool is_last, std::string_view peer_host,
                                       std::shared_ptr<HttpPeer> peer) {
   current_peer = std::move(peer);
   const ScopeExit forget_peer([] { current_peer.reset(); });
   std::string response;
   MemoryStream stream(request, response, peer_host);
   bool is_closed = false;
-  process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+  process_request(stream, /*close_connection=*/is_last, is_closed, nullptr);
   return response;
 }
 

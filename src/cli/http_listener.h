@@ -5,7 +5,7 @@
 //   request nor for a slow client.
 // - Connections and unsent responses are bounded. At either limit, the connection that has waited longest for its
 //   client is closed.
-// - A connection carries one request.
+// - A connection carries one request at a time. It is closed after one whose end is not certain.
 #pragma once
 
 #include <httplib.h>
@@ -33,8 +33,12 @@ class HttpPeer {
 // Only its handlers are used. It opens no socket.
 class HttpRouter : public httplib::Server {
  public:
+  HttpRouter();
+
   // Returns the bytes of the response, or none if request is empty.
-  std::string route_request(std::string_view request, std::string_view peer_host, std::shared_ptr<HttpPeer> peer);
+  // The response announces is_last.
+  std::string route_request(std::string_view request, bool is_last, std::string_view peer_host,
+                            std::shared_ptr<HttpPeer> peer);
   // For a handler.
   static std::shared_ptr<HttpPeer> get_current_peer();
 };

@@ -4,6 +4,7 @@
 
 #include "cli/api_client.h"
 #include "cli/quantities.h"
+#include "cli/volume_commands.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
@@ -72,7 +73,7 @@ Result<> roll_back_volume(const Config& config, const SnapshotOptions& options, 
 Result<> clone_volume(const Config& config, const SnapshotOptions& options, OutputFormat format) {
   Json body = {{"name", options.clone_name.value_or(options.snapshot_name)}};
   if (options.clone_tenant) body["tenant"] = *options.clone_tenant;
-  if (options.clone_name) return print_reply(call_snapshot(config, options, "POST", "/clones", body), format);
+  if (options.clone_name) return print_changed_volume(call_snapshot(config, options, "POST", "/clones", body), format);
   // With two arguments, the second is the name of the clone.
   RETURN_IF_ERROR(validate_volume_reference(options.volume_name));
   if (call_snapshot(config, options, "GET", "", nullptr)) {
@@ -80,7 +81,7 @@ Result<> clone_volume(const Config& config, const SnapshotOptions& options, Outp
                       options.snapshot_name, options.volume_name);
   }
   const std::string path = fmt::format("/v1/volumes/{}/clones", options.volume_name);
-  return print_reply(ApiClient(config).call("POST", path, body), format);
+  return print_changed_volume(ApiClient(config).call("POST", path, body), format);
 }
 
 }  // namespace strew

@@ -2,6 +2,7 @@
 
 #include "cli/api_client.h"
 #include "cli/quantities.h"
+#include "cli/volume_commands.h"
 #include "protocol/volume_name.h"
 
 namespace strew {
@@ -25,7 +26,7 @@ Result<> restore_trash_entry(const Config& config, const TrashOptions& options, 
   RETURN_IF_ERROR(validate_volume_reference(name));
   Json body = Json::object();
   if (options.new_name) body["name"] = *options.new_name;
-  return print_reply(ApiClient(config).call("POST", fmt::format("/v1/trash/{}/restore", name), body), format);
+  return print_changed_volume(ApiClient(config).call("POST", fmt::format("/v1/trash/{}/restore", name), body), format);
 }
 
 Result<> purge_trash(const Config& config, const TrashOptions& options, OutputFormat format) {

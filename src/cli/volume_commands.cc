@@ -26,12 +26,23 @@ Result<Json> make_limit_fields(const VolumeOptions& options) {
 
 }  // namespace
 
+Result<> print_changed_volume(const Result<Json>& reply, OutputFormat format) {
+  if (!reply || format == OutputFormat::kJson) return print_reply(reply, format);
+  Json summary = Json::object();
+  for (const char* name : {"name", "id", "size_bytes", "export_name", "tenant", "iops_limit", "bandwidth_limit_bytes",
+                           "waits_without_limit", "parent_volume", "parent_snapshot"}) {
+    const Json& value = get_field(*reply, name);
+    if (!value.is_null() && value != "" && value != false) summary[name] = value;
+  }
+  return print_reply(summary, format);
+}
+
 Result<> create_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_volume_size(options.size));
   ASSIGN_OR_RETURN(Json body, make_limit_fields(options));
   body.update({{"name", options.name}, {"size_bytes", size_bytes}});
   if (options.tenant) body["tenant"] = *options.tenant;
-  return print_reply(ApiClient(config).call("POST", "/v1/volumes", body), format);
+  return print_changed_volume(ApiClient(config).call("POST", "/v1/volumes", body), format);
 }
 
 Result<> list_volumes(const Config& config, const VolumeOptions& options, OutputFormat format) {
@@ -73,32 +84,32 @@ Result<> resize_volume(const Config& config, const VolumeOptions& options, Outpu
     size_bytes += get_count(volume, "size_bytes");
     name = get_text(volume, "export_name");  // Another volume may get the name meanwhile.
   }
-  return print_reply(api.call_for_volume("PATCH", "volumes", name, {{"size_bytes", size_bytes}}), format);
+  return print_changed_volume(api.call_for_volume("PATCH", "volumes", name, {{"size_bytes", size_bytes}}), format);
 }
 
 Result<> limit_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json body, make_limit_fields(options));
   if (body.empty()) return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or --wait-without-limit");
   ApiClient api(config);
-  return print_reply(api.call_for_volume("PATCH", "volumes", options.name, body), format);
+  return print_changed_volume(api.call_for_volume("PATCH", "volumes", options.name, body), format);
 }
 
 Result<> fence_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(validate_volume_reference(options.name));
-  return print_reply(ApiClient(config).call("POST", fmt::format("/v1/volumes/{}/fence", options.name), Json::object()),
-                     format);
+  return print_changed_volume(
+      ApiClient(config).call("POST", fmt::format("/v1/volumes/{}/fence", options.name), Json::object()), format);
 }
 
 Result<> rename_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(validate_volume_reference(options.name));
   const std::string path = fmt::format("/v1/volumes/{}/rename", options.name);
-  return print_reply(ApiClient(config).call("POST", path, {{"name", options.new_name}}), format);
+  return print_changed_volume(ApiClient(config).call("POST", path, {{"name", options.new_name}}), format);
 }
 
 Result<> assign_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(validate_volume_reference(options.name));
   const std::string path = fmt::format("/v1/volumes/{}/assign", options.name);
-  return print_reply(ApiClient(config).call("POST", path, {{"tenant", options.tenant.value_or("")}}), format);
+  return print_changed_volume(ApiClient(config).call("POST", path, {{"tenant", options.tenant.value_or("")}}), format);
 }
 
 Result<> flatten_volume(const Config& config, const VolumeOptions& options, OutputFormat format) {
@@ -115,7 +126,7 @@ Result<> flatten_volume(const Config& config, const VolumeOptions& options, Outp
     }
     RETURN_IF_ERROR(reply);
     if (get_field(*reply, "is_complete") == true) {
-      return print_reply(api.get("/v1/volumes/" + get_text(*reply, "export_name")), format);
+      return print_changed_volume(api.get("/v1/volumes/" + get_text(*reply, "export_name")), format);
     }
     reply_time = std::chrono::steady_clock::now();
     progress.report(fmt::format("Copied {}", format_size(get_count(*reply, "copied_bytes"))));

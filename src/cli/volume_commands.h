@@ -23,6 +23,9 @@ struct VolumeOptions {
   bool is_permanent = false;
 };
 
+// As a table, it leaves out the usage, the I/O and what is not set.
+Result<> print_changed_volume(const Result<Json>& reply, OutputFormat format);
+
 Result<> create_volume(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> list_volumes(const Config& config, const VolumeOptions& options, OutputFormat format);
 Result<> show_volume(const Config& config, const VolumeOptions& options, OutputFormat format);

@@ -99,9 +99,10 @@ def test_client_benchmark_reports_row(run_benchmark, name, options, expected_row
 @pytest.mark.parametrize("name, options, expected_text", [
     ("boot_storm", "--clones 3 --read-mib 1 --runs 1", "Ratio: "),
     ("busy_neighbor", "--disk-mib 256 --seconds 1", "Neighbors: p99"),
+    ("command_latency", "--disk-mib 256 --volumes 100 --tenants 2 --rounds 1", " tenant list"),
     ("many_volumes", f"{SMALL_CLIENT_OPTIONS} --volumes 0 --catalog-volumes 100", "With 100 volumes"),
     ("overload", "--gateways 2 --depths 1 8 --seconds 1", "Small writes: p99"),
-], ids=["boot_storm", "busy_neighbor", "many_volumes", "overload"])
+], ids=["boot_storm", "busy_neighbor", "command_latency", "many_volumes", "overload"])
 def test_benchmark_prints_figures(run_benchmark, name, options, expected_text):
     assert expected_text in run_benchmark(name, options, has_results=False)[0]
 
