@@ -75,6 +75,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Snapshots and clones](design/snapshots.md)
 - [The Cinder driver](design/cinder-driver.md)
 - [The trash, and deletion with clones](design/trash.md)
+- [Sending snapshots to a second site](design/second-site.md)
 - [Takeover, lanes and forwarding](design/takeover.md). **Partly superseded** by [read-confirmation](design/read-confirmation.md)
 - [The client path](design/client-path.md)
 - [The commit rule as a state machine, and a barrier around reads](design/commit-state.md)

@@ -34,7 +34,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3, python3-libnbd, python3-libvirt")
 # Not recommended, because Debian starts etcd on installation and most machines need none.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, bash-completion, qemu-utils")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, bash-completion, libnbd-bin, qemu-utils")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 include(CPack)

@@ -14,22 +14,6 @@ namespace {
 constexpr char kKeyFileName[] = "keys.psk";
 constexpr char kCaFileName[] = "ca-cert.pem";
 
-// Prefers the gateway that serves the volume, and otherwise spreads volumes over the gateways that are up.
-Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name) {
-  std::vector<Json> candidates;
-  for (const Json& gateway : gateways) {
-    const std::string name = get_text(gateway, "name");
-    if (name == requested_name) return gateway;
-    if (!requested_name.empty() || get_field(gateway, "is_up") != true) continue;
-    if (name == get_text(volume, "gateway")) return gateway;
-    candidates.push_back(gateway);
-  }
-  if (!requested_name.empty()) return make_error(ErrorCode::kNotFound, "there is no gateway '{}'", requested_name);
-  if (candidates.empty()) return make_error(ErrorCode::kUnavailable, "no gateway is up");
-  const Json& id = get_field(volume, "id");
-  return candidates[id.is_number_unsigned() ? id.get<uint64_t>() % candidates.size() : 0];
-}
-
 // role is "client" or "server".
 Result<> write_certificate_files(const Path& directory, const std::string& role, const TlsCredentials& credentials) {
   RETURN_IF_ERROR(write_text_file(directory / kCaFileName, credentials.ca_pem));
@@ -46,6 +30,37 @@ Result<std::string> read_username(const Path& key_path, const Json& volume) {
 }
 
 }  // namespace
+
+Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name) {
+  std::vector<Json> candidates;
+  for (const Json& gateway : gateways) {
+    const std::string name = get_text(gateway, "name");
+    if (name == requested_name) return gateway;
+    if (!requested_name.empty() || get_field(gateway, "is_up") != true) continue;
+    if (name == get_text(volume, "gateway")) return gateway;
+    candidates.push_back(gateway);
+  }
+  if (!requested_name.empty()) return make_error(ErrorCode::kNotFound, "there is no gateway '{}'", requested_name);
+  if (candidates.empty()) return make_error(ErrorCode::kUnavailable, "no gateway is up");
+  const Json& id = get_field(volume, "id");
+  return candidates[id.is_number_unsigned() ? id.get<uint64_t>() % candidates.size() : 0];
+}
+
+Result<VolumeCredential> obtain_credential(const Config& config, ApiClient& api, const std::string& export_name,
+                                           bool should_issue) {
+  RETURN_IF_ERROR(Result<>(config.key_status));
+  ASSIGN_OR_RETURN(const Json reply,
+                   api.call_for_volume("POST", "credentials", export_name, {{"only_if_none", !should_issue}}));
+  const Json& usernames = get_field(reply, "usernames");
+  const auto credential = VolumeCredential::parse_username(
+      usernames.empty() || !usernames.back().is_string() ? "" : usernames.back().get<std::string>());
+  if (!credential) return make_error(ErrorCode::kUnavailable, "the controller's reply has no valid username");
+  return *credential;
+}
+
+std::string format_key_line(const Config& config, const VolumeCredential& credential) {
+  return fmt::format("{}:{}\n", credential.get_username(), encode_secret(credential.derive_key(config.cluster_key)));
+}
 
 Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_view export_name,
                                    std::string_view username, const Path& key_path) {
@@ -98,21 +113,15 @@ Result<> write_volume_credentials(const Config& config, const AccessOptions& opt
   if (options.directory.empty()) return print_reply(reply, format);
   RETURN_IF_ERROR(Result<>(config.key_status));
   ASSIGN_OR_RETURN(const Path directory, create_directory_tree(options.directory));
-  ASSIGN_OR_RETURN(reply, api.call_for_volume("POST", "credentials", get_text(reply, "export_name"),
-                                              {{"only_if_none", !options.should_issue}}));
-  const Json& usernames = get_field(reply, "usernames");
-  const auto credential = VolumeCredential::parse_username(
-      usernames.empty() || !usernames.back().is_string() ? "" : usernames.back().get<std::string>());
-  if (!credential) return make_error(ErrorCode::kUnavailable, "the controller's reply has no valid username");
-  const std::string username = credential->get_username();
+  ASSIGN_OR_RETURN(const VolumeCredential credential,
+                   obtain_credential(config, api, get_text(reply, "export_name"), options.should_issue));
+  const std::string username = credential.get_username();
   ASSIGN_OR_RETURN(TlsCredentials certificate,
-                   derive_client_authority(credential->choose_cluster_key(config.cluster_key.get_keys()))
+                   derive_client_authority(credential.choose_cluster_key(config.cluster_key.get_keys()))
                        .issue_credentials({.common_name = username, .is_client = true}));
   ASSIGN_OR_RETURN(certificate.ca_pem, load_server_authorities(config));
   RETURN_IF_ERROR(write_certificate_files(directory, "client", certificate));
-  RETURN_IF_ERROR(
-      write_text_file(directory / kKeyFileName,
-                      fmt::format("{}:{}\n", username, encode_secret(credential->derive_key(config.cluster_key)))));
+  RETURN_IF_ERROR(write_text_file(directory / kKeyFileName, format_key_line(config, credential)));
   print_object(format,
                {{"username", username}, {"export_name", get_text(reply, "export_name")}, {"directory", directory}});
   return {};

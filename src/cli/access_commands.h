@@ -3,8 +3,10 @@
 // Invariant: keys go only into files that their owner alone can read, and never to the output.
 #pragma once
 
+#include "cli/api_client.h"
 #include "cli/config.h"
 #include "cli/output.h"
+#include "protocol/volume_credential.h"
 
 namespace strew {
 
@@ -26,6 +28,13 @@ Result<> revoke_volume_credentials(const Config& config, const AccessOptions& op
 Result<> print_ca_certificate(const Config& config, OutputFormat format);
 Result<> write_etcd_certificate(const Config& config, const std::string& output_directory, OutputFormat format);
 
+// Prefers the gateway that serves the volume, and otherwise spreads volumes over the gateways that are up.
+Result<Json> choose_gateway(const Json& gateways, const Json& volume, const std::string& requested_name);
+// Returns the volume's newest credential, and issues one if it has none or if should_issue.
+Result<VolumeCredential> obtain_credential(const Config& config, ApiClient& api, const std::string& export_name,
+                                           bool should_issue);
+// Returns the content of a PSK file.
+std::string format_key_line(const Config& config, const VolumeCredential& credential);
 // nbd_address is "host:port" or "unix:PATH", after "tls:" if the gateway requires TLS. The other two may be empty.
 Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_view export_name,
                                    std::string_view username = "", const Path& key_path = {});

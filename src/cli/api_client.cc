@@ -16,6 +16,7 @@ constexpr Duration kPingTimeout = 2s;
 // Unlike the status, a leader on an outdated etcd refuses it.
 constexpr char kLeaderProbePath[] = "/v1/repair";
 constexpr long kHttpOk = 200;
+constexpr long kHttpNotFound = 404;
 constexpr long kHttpServiceUnavailable = 503;
 
 const std::string& get_user_name() {
@@ -30,6 +31,7 @@ Result<Json> parse_response(const HttpRequest& request, const HttpResponse& resp
   Json body = Json::parse(response.body, nullptr, false);
   if (response.status == kHttpOk && !body.is_discarded()) return body;
   const std::string message = get_text(body, "error");
+  if (!message.empty() && response.status == kHttpNotFound) return make_error(ErrorCode::kNotFound, "{}", message);
   if (!message.empty())
     return make_error(response.status == kHttpServiceUnavailable ? ErrorCode::kUnavailable : ErrorCode::kConflict, "{}",
                       message);
@@ -68,7 +70,7 @@ bool ApiClient::select_connected_controller() {
     const Result<Json> reply =
         send(addresses_[address_index_], {.url = kLeaderProbePath, .timeout = kPingTimeout}).result;
     // It is the leader that refuses a tenant's token.
-    if (reply || has_error(reply, ErrorCode::kConflict)) return true;
+    if (reply || has_error(reply, ErrorCode::kConflict) || has_error(reply, ErrorCode::kNotFound)) return true;
     address_index_ = (address_index_ + 1) % addresses_.size();
   }
   address_index_ = (address_index_ + 1) % addresses_.size();

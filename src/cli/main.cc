@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
   strew::add_trash_commands(cli);
   strew::add_loss_commands(cli);
   strew::add_snapshot_commands(cli);
+  strew::add_transfer_commands(cli);
   strew::add_disk_commands(cli);
   strew::add_machine_commands(cli);
   strew::add_placement_commands(cli);

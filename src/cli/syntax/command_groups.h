@@ -14,6 +14,9 @@ void add_snapshot_commands(CommandLine& cli);
 void add_trash_commands(CommandLine& cli);
 void add_loss_commands(CommandLine& cli);
 
+// transfer_syntax.cc. It extends the groups of volumes and snapshots.
+void add_transfer_commands(CommandLine& cli);
+
 // membership_syntax.cc
 void add_disk_commands(CommandLine& cli);
 void add_machine_commands(CommandLine& cli);

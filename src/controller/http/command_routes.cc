@@ -83,7 +83,7 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"POST", "/v1/volumes/VOLUME/rename", {"name"}, kVolume, handle_rename_request},
       {"POST", "/v1/volumes/VOLUME/flatten", {}, kVolume, handle_flatten_request, /*accepts_earlier_export_name=*/true},
       {"POST", "/v1/volumes/VOLUME/clones", {"name", "tenant"}, kNone, handle_volume_clone_request},
-      {"POST", "/v1/snapshots/VOLUME", {"name"}, kVolume, handle_snapshot_creation},
+      {"POST", "/v1/snapshots/VOLUME", {"name", "origin"}, kVolume, handle_snapshot_creation},
       {"DELETE", "/v1/snapshots/VOLUME/SNAPSHOT", {}, kVolume, handle_snapshot_deletion},
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/rollback", {"force"}, kVolume, handle_rollback_request},
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name", "tenant"}, kNone, handle_clone_request},

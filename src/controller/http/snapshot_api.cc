@@ -19,6 +19,7 @@ using Volume = VolumeCatalog::Volume;
 
 // A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
 constexpr Duration kOwnerTimeout = 2500ms;
+constexpr size_t kMaxOriginBytes = 128;
 
 // Without the deleted clones.
 std::set<std::string> list_clone_names(const ControlState& state, const Volume& volume,
@@ -31,11 +32,26 @@ std::set<std::string> list_clone_names(const ControlState& state, const Volume& 
   return names;
 }
 
+// Two snapshots with the same origin have the same content, in any cluster.
+std::string get_origin(const Volume& volume, const stored::Snapshot& snapshot) {
+  if (!snapshot.origin().empty()) return snapshot.origin();
+  return fmt::format("{}-{}-{:x}-{}", volume.get_id(), snapshot.created_unix_seconds(), snapshot.request_id(),
+                     snapshot.name());
+}
+
+Result<std::string> get_origin_field(const Json& body) {
+  const Json origin = body.value("origin", Json(""));
+  if (origin.is_string() && origin.get_ref<const std::string&>().size() <= kMaxOriginBytes)
+    return origin.get<std::string>();
+  return make_error(ErrorCode::kInvalidArgument, "origin must be a string of at most {} bytes", kMaxOriginBytes);
+}
+
 Json describe_snapshot(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
   return {{"volume", volume.get_record().name()},
           {"name", snapshot.name()},
           {"export_name", volume.get_record().export_name() + kSnapshotSeparator +
                               add_snapshot_suffix(snapshot.name(), snapshot.request_id())},
+          {"origin", get_origin(volume, snapshot)},
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
@@ -137,10 +153,13 @@ Result<Json> store_snapshots(ControlState& state, Command& command, const std::s
                              std::vector<stored::Snapshot> snapshots) {
   const std::vector<const Volume*> volumes = command.list_volumes();
   STREW_CHECK(volumes.size() == snapshots.size());
+  ASSIGN_OR_RETURN(const std::string origin, get_origin_field(command.get_body()));
+  if (!origin.empty() && volumes.size() > 1) return make_error(ErrorCode::kInvalidArgument, "a group has no origin");
   Json descriptions = Json::array();
   for (size_t index = 0; index < volumes.size(); ++index) {
     stored::Snapshot& snapshot = snapshots[index];
     snapshot.set_name(name);
+    snapshot.set_origin(origin);
     snapshot.set_request_id(command.get_request().request_id());
     snapshot.set_created_unix_seconds(command.get_request().unix_seconds());
     if (volumes.size() > 1) snapshot.set_group_size(volumes.size());

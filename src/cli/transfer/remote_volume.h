@@ -1,0 +1,58 @@
+// One volume, as the commands that copy content see it.
+//
+// Invariant: every request names the volume by its export name. So it fails after a fence, and never reaches another
+// volume that has taken the name.
+#pragma once
+
+#include "cli/api_client.h"
+#include "cli/transfer/nbd_client.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace strew {
+
+class RemoteVolume {
+ public:
+  // Without a gateway_name, the gateway is chosen as by `volume uri`.
+  struct Site {
+    const Config& config;
+    std::string gateway_name;
+    ApiClient api{config};
+  };
+
+  static Result<RemoteVolume> find(Site& site, const std::string& name);
+  static Result<RemoteVolume> create(Site& site, const std::string& name, uint64_t size_bytes);
+
+  std::string get_name() const { return get_text(description_, "name"); }
+  uint64_t get_size_bytes() const { return get_count(description_, "size_bytes"); }
+
+  // Clients that may be reconnecting and attached hosts count too. It waits for the reports of recent disconnects.
+  Result<> check_unused();
+  Result<> rename(const std::string& new_name);
+  Result<> resize(uint64_t size_bytes);
+  Result<> fence();
+  Result<> remove(bool is_permanent);
+
+  Result<Json> list_snapshots();
+  Result<Json> get_snapshot(const std::string& name);
+  Result<> create_snapshot(const std::string& name, const std::string& origin = "");
+  Result<> delete_snapshot(const std::string& name);
+  // It also fences the volume, and this object follows the new export name.
+  Result<> roll_back(const std::string& snapshot_name);
+
+  // Of the volume itself if snapshot_name is empty. The URI is valid while this object exists.
+  Result<std::string> get_uri(const std::string& snapshot_name = "");
+  Result<NbdClient> connect(const std::string& snapshot_name = "", const std::string& base_name = "");
+
+ private:
+  RemoteVolume(Site& site, Json description) : site_(&site), description_(std::move(description)) {}
+
+  Result<Json> call(const std::string& method, std::string_view collection, const std::string& suffix = "",
+                    const Json& body = nullptr);
+  Result<> update(Result<Json> description);
+
+  Site* site_;
+  Json description_;
+  std::vector<FileDescriptor> key_files_;
+};
+
+}  // namespace strew

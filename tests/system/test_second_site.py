@@ -1,0 +1,226 @@
+"""`snapshot send` and `receive`, `volume import` and `export`, and the commands of docs/second-site.md."""
+
+import itertools
+import os
+import random
+import signal
+import struct
+import subprocess
+
+import pytest
+
+from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
+from manual import read_shell_block, run_shell_block
+from support import assert_refused, run_tool
+from volume_content import open_volume, read_volume
+from volume_io import write_volume
+
+MAGIC_BYTES = 8
+FRAME_FIELDS = struct.Struct("<QQQ")
+CHECKSUM_BYTES = 8
+
+
+def make_command(cluster, *arguments):
+    return [cluster.binary, "--config", cluster.config_path, *arguments]
+
+
+def write_randomly(cluster, name, generator):
+    with open_volume(cluster, name) as handle:
+        for _ in range(12):
+            size_bytes = generator.choice([512, 4 * KIB, 68 * KIB, MIB])
+            offset = generator.randrange(0, handle.get_size() - size_bytes + 1, 512)
+            if generator.random() < 0.3:
+                handle.zero(size_bytes, offset)
+            else:
+                handle.pwrite(generator.randbytes(size_bytes), offset)
+
+
+def send_snapshot(cluster, name, snapshot_name, base_name=None):
+    options = ["--from", base_name] if base_name else []
+    return subprocess.check_output(make_command(cluster, "snapshot", "send", f"{name}@{snapshot_name}", *options))
+
+
+def take_and_send_snapshot(cluster, name, snapshot_name, base_name=None):
+    cluster.run_command("snapshot", "create", name, snapshot_name)
+    return send_snapshot(cluster, name, snapshot_name, base_name)
+
+
+def try_receive(cluster, name, stream, *options, wrapper=()):
+    command = [*wrapper, *make_command(cluster, "snapshot", "receive", name, *options)]
+    return subprocess.run(command, input=stream, capture_output=True)
+
+
+def receive_stream(cluster, name, stream, *options):
+    result = try_receive(cluster, name, stream, *options)
+    assert result.returncode == 0, result.stderr
+
+
+def list_snapshot_names(cluster, name):
+    return [snapshot["name"] for snapshot in cluster.api.get(f"/v1/snapshots/{name}")]
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.api.get("/v1/volumes")]
+
+
+def get_state(cluster, name):
+    return list_volume_names(cluster), list_snapshot_names(cluster, name), read_volume(cluster, name)
+
+
+def split_frames(stream):
+    frames, position = [], MAGIC_BYTES
+    while position < len(stream):
+        frame_type, _, size_bytes = FRAME_FIELDS.unpack_from(stream, position)
+        end = position + FRAME_FIELDS.size + (size_bytes if frame_type <= 2 else 0) + CHECKSUM_BYTES
+        frames.append(stream[position:end])
+        position = end
+    return frames
+
+
+def prepare_increment(cluster):
+    """Copies volume source to volume copy, and returns an incremental stream that also grows it."""
+    generator = random.Random(2)
+    cluster.create_volume("source", 4 * MIB + 512)
+    write_randomly(cluster, "source", generator)
+    write_volume(cluster, "source", b"x" * 512, 4 * MIB)
+    receive_stream(cluster, "copy", take_and_send_snapshot(cluster, "source", "first"))
+    cluster.run_command("volume", "resize", "source", "--size", "8M")
+    write_randomly(cluster, "source", generator)
+    write_volume(cluster, "source", generator.randbytes(2 * MIB), 3 * MIB)
+    return take_and_send_snapshot(cluster, "source", "second", "first")
+
+
+def test_second_cluster_follows_trims_resizes_and_rollbacks_and_sends_back(start_cluster, tmp_path):
+    source, remote = start_cluster(), start_cluster(settings=("local.nbd_transport=tls",))
+    generator = random.Random(1)
+    source.create_volume("vm1", 16 * MIB)
+    for heading in ("The first copy", "Each later copy"):
+        write_randomly(source, "vm1", generator)
+        block = f"REMOTE={remote.config_path}\n" + read_shell_block("second-site.md", heading)
+        result = run_shell_block(source, block, tmp_path)
+        assert result.returncode == 0, result.stderr
+        assert read_volume(remote, "vm1") == read_volume(source, "vm1")
+
+    base_name = "tuesday"
+    for name, change in {"resized": ("volume", "resize", "vm1", "--size", "24M"),
+                         "reverted": ("snapshot", "rollback", "vm1", "tuesday")}.items():
+        source.run_command(*change)
+        write_randomly(source, "vm1", generator)
+        receive_stream(remote, "vm1", take_and_send_snapshot(source, "vm1", name, base_name))
+        assert get_state(remote, "vm1") == get_state(source, "vm1")
+        base_name = name
+    assert len(take_and_send_snapshot(source, "vm1", "unchanged", base_name)) < MIB
+
+    write_randomly(remote, "vm1", generator)
+    write_randomly(source, "vm1", generator)
+    stream, state = take_and_send_snapshot(remote, "vm1", "returned", base_name), get_state(source, "vm1")
+    assert b"has changed since snapshot reverted" in try_receive(source, "vm1", stream).stderr
+    assert b"truncated" in try_receive(source, "vm1", stream[:-1], "--force").stderr
+    assert get_state(source, "vm1") == state
+    receive_stream(source, "vm1", stream, "--force")
+    assert read_volume(source, "vm1") == read_volume(remote, "vm1")
+
+
+def test_truncated_damaged_or_mismatched_stream_changes_nothing(cluster):
+    stream = prepare_increment(cluster)
+    frames, state = split_frames(stream), get_state(cluster, "copy")
+    assert len(frames) > 4
+
+    def assert_stream_refused(expected_text, bad_stream, name="copy"):
+        result = try_receive(cluster, name, bad_stream)
+        assert result.returncode == 1 and expected_text in result.stderr, result.stderr
+        assert get_state(cluster, "copy") == state
+
+    for size_bytes in (0, 20, len(stream) // 2, len(stream) - len(frames[-1])):
+        assert_stream_refused(b"truncated", stream[:size_bytes])
+    for index in (50, len(stream) // 2, len(stream) - 1):
+        assert_stream_refused(b"damaged", stream[:index] + bytes([stream[index] ^ 1]) + stream[index + 1:])
+    assert_stream_refused(b"damaged", b"".join([stream[:MAGIC_BYTES], *frames[:2], *frames[3:]]))
+    assert_stream_refused(b"one at a time", stream + stream)
+    assert_stream_refused(b"not a stream", b"QFI\xfb" + bytes(100))
+    assert_stream_refused(b"does not have the stream's base", stream, "other")
+    full_stream = send_snapshot(cluster, "source", "second")
+    assert_stream_refused(b"exists", full_stream)
+    assert_stream_refused(b"truncated", full_stream[:-1], "other")
+    with open_volume(cluster, "copy"):
+        assert_stream_refused(b"client", stream)
+    cluster.run_command("snapshot", "delete", "source", "first")
+    assert_refused(cluster, "first", "snapshot", "send", "source", "second", "--from", "first")
+    cluster.run_command("snapshot", "create", "source", "first")
+    assert_refused(cluster, "not an older snapshot", "snapshot", "send", "source", "second", "--from", "first")
+    assert_stream_refused(b"does not have the stream's base", take_and_send_snapshot(cluster, "source", "x", "first"))
+
+    for _ in range(2):
+        receive_stream(cluster, "copy", stream)
+        assert read_volume(cluster, "copy") == read_volume(cluster, "source")
+    assert list_snapshot_names(cluster, "copy") == ["first", "second"]
+
+
+def test_receiver_that_is_killed_at_each_step_leaves_the_old_or_the_new_content(cluster):
+    stream = prepare_increment(cluster)
+    old_content, new_content = read_volume(cluster, "copy"), read_volume(cluster, "source")
+    full_stream, seen_states = send_snapshot(cluster, "source", "first"), set()
+    # A request to the API takes two calls, with its ping, and each NBD message at least one.
+    for call_number in itertools.count(2, 4):
+        wrapper = ["strace", "-o", os.devnull, "-e", f"inject=sendto:signal=KILL:when={call_number}"]
+        result = try_receive(cluster, "copy", stream, wrapper=wrapper)
+        assert result.returncode in (0, -signal.SIGKILL), result.stderr
+        was_staged = "copy" not in list_volume_names(cluster)
+        receive_stream(cluster, "copy", b"", "--abort")
+        names, snapshot_names, content = get_state(cluster, "copy")
+        assert names == ["copy", "source"]
+        seen_states.add((was_staged, *snapshot_names))
+        if snapshot_names == ["first"]:
+            assert content.rstrip(b"\0") == old_content.rstrip(b"\0")
+            continue
+        assert snapshot_names == ["first", "second"] and content == new_content
+        if result.returncode == 0:
+            break
+        cluster.run_command("volume", "delete", "copy", "--force", "--permanent")
+        receive_stream(cluster, "copy", full_stream)
+    assert seen_states >= {(False, "first"), (True, "first"), (False, "first", "second")}
+
+
+def test_later_receiver_undoes_and_stops_an_earlier_one(cluster):
+    stream, old_content = prepare_increment(cluster), read_volume(cluster, "copy")
+    with subprocess.Popen(make_command(cluster, "snapshot", "receive", "copy"), stdin=subprocess.PIPE) as earlier:
+        earlier.stdin.write(stream[:-1])
+        earlier.stdin.flush()
+        wait_until(lambda: "copy.receiving.new" in list_volume_names(cluster), "the earlier receiver writes")
+        write_volume(cluster, "copy.receiving", b"partial content".ljust(512))
+        cluster.run_command("snapshot", "create", "copy.receiving", "nightly")
+        receive_stream(cluster, "copy", b"", "--abort")
+        assert read_volume(cluster, "copy") == old_content
+        write_randomly(cluster, "copy", random.Random(3))
+        state = get_state(cluster, "copy")
+        earlier.communicate(stream[-1:])
+    assert earlier.returncode == 1
+    assert get_state(cluster, "copy") == state
+
+
+@pytest.mark.parametrize("transport", ["tcp", "tls"])
+def test_images_are_imported_and_exported(start_cluster, tmp_path, transport):
+    cluster = start_cluster(settings=(f"local.nbd_transport={transport}",))
+    raw_path, content = tmp_path / "a b:c.img", bytes(8 * MIB) + random.Random(4).randbytes(MIB + 512)
+    raw_path.write_bytes(content)
+    run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw_path, tmp_path / "debian.qcow2")
+    result = run_shell_block(cluster, read_shell_block("second-site.md", "Image files"), tmp_path)
+    assert result.returncode == 0, result.stderr
+    run_tool("qemu-img", "compare", "-f", "qcow2", "-F", "raw", tmp_path / "vm2.qcow2", raw_path)
+    assert list_snapshot_names(cluster, "vm2") == []
+
+    cluster.run_command("volume", "import", "vm3", raw_path)
+    cluster.run_command("snapshot", "create", "vm3", "first")
+    write_randomly(cluster, "vm3", random.Random(5))
+    cluster.run_command("volume", "export", "vm3@first", tmp_path / "vm3.raw")
+    assert (tmp_path / "vm3.raw").read_bytes() == content + bytes(-len(content) % BLOCK_BYTES)
+    assert (tmp_path / "vm3.raw").stat().st_blocks * 512 < 4 * MIB
+
+    run_tool("qemu-img", "create", "-f", "qcow2", "-F", "qcow2", "-b", "vm2.qcow2", tmp_path / "overlay.qcow2")
+    assert_refused(cluster, "refers to another file", "volume", "import", "vm4", tmp_path / "overlay.qcow2")
+    assert_refused(cluster, "No such file", "volume", "import", "vm4", tmp_path / "missing")
+    assert_refused(cluster, "exists", "volume", "import", "vm3", raw_path)
+    assert_refused(cluster, "exists", "volume", "export", "vm3", raw_path)
+    cluster.run_command("volume", "import", "vm4", tmp_path / "overlay.qcow2", "--format", "qcow2")
+    assert read_volume(cluster, "vm4") == read_volume(cluster, "vm2")
+    assert list_volume_names(cluster) == ["vm2", "vm3", "vm4"] and raw_path.read_bytes() == content
