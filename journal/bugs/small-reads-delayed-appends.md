@@ -18,3 +18,6 @@ added half as much again. An append then waited for up to 14 ms, and a write nee
 A limit from the window alone would also apply to a disk without pieces, whose window is never measured and stays at 24 KiB.
 
 **Open.** A disk that serves only small requests still lets 256 KiB of them bypass the scheduler.
+
+**Reverted.** With the limit, `OverloadOfOneGatewayTest.SmallRequestsKeepTheirThroughput/Disks` served 3.9 to 4.4 MiB/s at a depth of 3,200, and without it 4.9 to 5.3, with 4 seeds each.
+Why was not examined. So such a burst delays appends again, and the test that found it misses its limit for about a sixth of the seeds. A limit that applies only while large client reads are queued has not been tried.

@@ -13,9 +13,6 @@ namespace {
 // A piece waits for a loop iteration at its grant and at its completion, and a loop delay is half of one.
 constexpr int kLoopDelaysPerPiece = 4;
 
-// The reconstruction of a large read arrives as a burst of small ones, which journal appends must not wait for.
-constexpr size_t kBypassWindowCount = 2;
-
 // A write has one span.
 Task<Result<>> start_transfer(Device& device, Operation operation, DeviceSpans spans, BufferChain data,
                               WriteMode mode) {
@@ -62,17 +59,10 @@ Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, B
   return transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);
 }
 
-// Only pieces measure the device, so without them its speed is unknown.
-size_t DiskScheduler::get_bypass_backlog_limit() const {
-  if (piece_count_ == 0) return settings_.max_bypass_backlog_bytes;
-  return std::min(std::max(kBypassWindowCount * scheduler_.get_window_bytes(), settings_.max_bypass_bytes),
-                  settings_.max_bypass_backlog_bytes);
-}
-
 Task<Result<>> DiskScheduler::transfer_small_request(Operation operation, DeviceSpans spans, BufferChain data,
                                                      IoOwner owner, WriteMode mode) {
   const size_t size = get_total_size(data);
-  const bool may_bypass = (small_request_bytes_ += size) <= get_bypass_backlog_limit();
+  const bool may_bypass = (small_request_bytes_ += size) <= settings_.max_bypass_backlog_bytes;
   const ScopeExit end_request([&] { small_request_bytes_ -= size; });
   if (may_bypass) co_return co_await submit(operation, std::move(spans), std::move(data), {}, mode);
   co_return co_await transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);

@@ -30,7 +30,7 @@ struct DiskSchedulerSettings {
   uint32_t slow_operation_count = 3;
   Duration slow_expiry = 30s;
   // A volume's I/O of up to this size, which covers 32 KiB of data, bypasses the queue while all such I/O in progress
-  // is within max_bypass_backlog_bytes. While pieces are in flight, it must also be within two windows.
+  // is within max_bypass_backlog_bytes.
   size_t max_bypass_bytes = 40 * kKiB;
   size_t max_bypass_backlog_bytes = 256 * kKiB;
 };
@@ -79,7 +79,6 @@ class DiskScheduler {
                         WriteMode mode);
   Task<Result<>> time_operation(Task<Result<>> task, Operation operation, size_t size_bytes,
                                 TrafficScheduler::Permit permit, WriteMode mode);
-  size_t get_bypass_backlog_limit() const;
   Duration get_transfer_allowance(size_t size_bytes) const;
 
   Runtime& runtime_;

@@ -98,19 +98,6 @@ TEST_F(SchedulerTest, JournalAppendsShortenTheQueue) {
   EXPECT_LT(measure_max_client_latency_ms(40), 0.8 * idle_latency_ms);
 }
 
-TEST_F(SchedulerTest, JournalAppendWaitsForOnlyOneReadOfABurstBesideLargeTransfers) {
-  constexpr size_t kReadBytes = 36 * kKiB;  // 1.5 ms of the disk.
-  disk_scheduler.record_journal_append();
-  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
-  simulator.run_for(500ms);
-  for (int count = 0; count < 7; ++count) {
-    load.spawn(disk_scheduler.read(0, buffer.slice(0, kReadBytes), {wire::TRAFFIC_CLIENT, 1}));
-  }
-  const TimePoint start_time = process.now();
-  ASSERT_TRUE(process.run(disk_scheduler.write(0, {buffer.slice(0, kBlockBytes)}, wire::TRAFFIC_CLIENT)));
-  EXPECT_LT(process.now() - start_time, 3500us);
-}
-
 TEST_F(SchedulerTest, WindowShrinksWhenTheDeviceSlowsDown) {
   model_device.bandwidth = 10 * kDiskRate;
   start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
