@@ -67,6 +67,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Rebuild time and client latency](design/rebuild-speed.md)
 - [Resuming guests](design/resuming-guests.md)
 - [A gateway reload that keeps its connections](design/gateway-reload.md)
+- [Maintenance of racks and hypervisors](design/fleet-maintenance.md)
 - [Scheduling background work on disks and links](design/scheduler.md)
 - [Several latency threads in a node, without a hop](design/latency-threads.md)
 - [Reading around a machine at half the speed](design/slow-senders.md)

@@ -29,10 +29,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A {{ $labels.operation }} on gateway {{ $labels.gateway }} has waited for over 10 s."}
       - alert: StrewGatewayDown
-        expr: max by (gateway) (strew_gateway_up{gateway!~".*/.*"}) == 0
+        expr: max by (gateway) (strew_gateway_has_volumes - strew_gateway_up) == 1
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "Gateway {{ $labels.gateway }} is silent. Restart it, or run `strew gateway remove`."}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is silent, and no other has taken over all of its volumes."}
       - alert: StrewConnectionsRefused
         expr: max by (gateway) (strew_gateway_refusing_connections) == 1
         labels: {severity: critical}
@@ -75,6 +75,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Machine {{ $labels.machine }} is silent, and will be rebuilt after its grace period."}
+      - alert: StrewGatewaySilent
+        expr: max by (gateway) (strew_gateway_up{gateway!~".*/.*"} + strew_gateway_in_maintenance) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is silent. Restart it, or run `strew gateway maintain`."}
       - alert: StrewMaintenanceNotEnded
         expr: max by (machine) (strew_machine_in_maintenance) == 1
         for: 4h

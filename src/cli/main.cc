@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   strew::add_transfer_commands(cli);
   strew::add_disk_commands(cli);
   strew::add_machine_commands(cli);
+  strew::add_rack_commands(cli);
   strew::add_placement_commands(cli);
   strew::add_upgrade_commands(cli);
   strew::add_tenant_commands(cli);

@@ -63,12 +63,57 @@ Result<> change_machine(const Config& config, const MembershipOptions& options, 
   return print_reply(ApiClient(config).call("PATCH", make_machine_path(options.machine_name), body), format);
 }
 
-// Returns an empty text if the machine can be stopped.
-std::string describe_stop_objection(const Json& machine) {
-  if (get_field(machine, "can_stop") == true) return "";
-  const Json& objections = get_field(machine, "stop_objections");
-  return fmt::format("machine {} {}: {}", get_text(machine, "name"), kUnsafeStopText,
+// kind is "machine" or "rack", here and in the next functions.
+std::string make_stop_path(std::string_view kind, const MembershipOptions& options) {
+  return fmt::format("/v1/{}s/{}", kind, escape_url_component(options.machine_name));
+}
+
+// Returns an empty text if the subject can be stopped.
+std::string describe_stop_objection(std::string_view kind, const Json& subject) {
+  if (get_field(subject, "can_stop") == true) return "";
+  const Json& objections = get_field(subject, "stop_objections");
+  return fmt::format("{} {} {}: {}", kind, get_text(subject, "name"), kUnsafeStopText,
                      objections.is_array() && !objections.empty() ? serialize_json(objections.front()) : "");
+}
+
+// Returns an empty text unless a machine in maintenance has yet to restart.
+std::string find_unrestarted_machine(const Json& subject) {
+  if (const Json& names = get_field(subject, "unrestarted_machines"); names.is_array()) {
+    return !names.empty() && names.front().is_string() ? names.front().get<std::string>() : "";
+  }
+  const bool is_awaited =
+      get_field(subject, "is_in_maintenance") == true && get_field(subject, "has_restarted") == false;
+  return is_awaited ? get_text(subject, "name") : "";
+}
+
+Result<> check_stop(const Config& config, std::string_view kind, const MembershipOptions& options,
+                    OutputFormat format) {
+  ApiClient api(config);
+  const std::string path = make_stop_path(kind, options);
+  const auto describe_wait = [&](const Json& subject) {
+    const std::string name = find_unrestarted_machine(subject);
+    if (name.empty()) return describe_stop_objection(kind, subject);
+    return fmt::format("machine {} has not restarted since its maintenance began", name);
+  };
+  Result<Json> subject = api.get(path);
+  if (subject && options.wait) subject = poll_resource(api, path, describe_wait);
+  RETURN_IF_ERROR(print_reply(subject, format));
+  const std::string objection = describe_stop_objection(kind, *subject);
+  if (objection.empty()) return {};
+  return make_error(ErrorCode::kConflict, "{}", objection);
+}
+
+Result<> request_maintenance(const Config& config, std::string_view kind, const MembershipOptions& options,
+                             OutputFormat format) {
+  ApiClient api(config);
+  const std::string path = make_stop_path(kind, options);
+  if (options.wait) RETURN_IF_ERROR(api.get(path));
+  while (true) {
+    if (options.wait) RETURN_IF_ERROR(poll_resource(api, path, std::bind_front(describe_stop_objection, kind)));
+    const Result<Json> reply = api.call("PATCH", path, {{"is_in_maintenance", true}, {"force", options.force}});
+    // A new objection may have arisen since the poll.
+    if (reply || !options.wait || !reply.error().message.contains(kUnsafeStopText)) return print_reply(reply, format);
+  }
 }
 
 Result<> run_rebalance(const Config& config, const std::string& path, const MembershipOptions& options,
@@ -185,20 +230,7 @@ Result<> list_machines(const Config& config, OutputFormat format) {
 }
 
 Result<> check_machine_stop(const Config& config, const MembershipOptions& options, OutputFormat format) {
-  ApiClient api(config);
-  const std::string path = make_machine_path(options.machine_name);
-  const auto describe_wait = [&](const Json& machine) {
-    if (get_field(machine, "is_in_maintenance") == true && get_field(machine, "has_restarted") == false) {
-      return fmt::format("machine {} has not restarted since its maintenance began", options.machine_name);
-    }
-    return describe_stop_objection(machine);
-  };
-  Result<Json> machine = api.get(path);
-  if (machine && options.wait) machine = poll_resource(api, path, describe_wait);
-  RETURN_IF_ERROR(print_reply(machine, format));
-  const std::string objection = describe_stop_objection(*machine);
-  if (objection.empty()) return {};
-  return make_error(ErrorCode::kConflict, "{}", objection);
+  return check_stop(config, "machine", options, format);
 }
 
 Result<> wait_for_machine_restart(const Config& config, const MembershipOptions& options, OutputFormat format) {
@@ -216,15 +248,26 @@ Result<> wait_for_machine_restart(const Config& config, const MembershipOptions&
 }
 
 Result<> begin_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {
-  ApiClient api(config);
-  const std::string path = make_machine_path(options.machine_name);
-  if (options.wait) RETURN_IF_ERROR(api.get(path));
-  while (true) {
-    if (options.wait) RETURN_IF_ERROR(poll_resource(api, path, describe_stop_objection));
-    const Result<Json> reply = api.call("PATCH", path, {{"is_in_maintenance", true}, {"force", options.force}});
-    // A new objection may have arisen since the poll.
-    if (reply || !options.wait || !reply.error().message.contains(kUnsafeStopText)) return print_reply(reply, format);
-  }
+  return request_maintenance(config, "machine", options, format);
+}
+
+Result<> list_racks(const Config& config, OutputFormat format) {
+  ASSIGN_OR_RETURN(const Json racks, ApiClient(config).get("/v1/racks"));
+  print_rows(format, racks, {"name", "is_in_maintenance", "machines"});
+  return {};
+}
+
+Result<> check_rack_stop(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  return check_stop(config, "rack", options, format);
+}
+
+Result<> begin_rack_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  return request_maintenance(config, "rack", options, format);
+}
+
+Result<> end_rack_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {
+  return print_reply(ApiClient(config).call("PATCH", make_stop_path("rack", options), {{"is_in_maintenance", false}}),
+                     format);
 }
 
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format) {

@@ -1,4 +1,4 @@
-// The `strew disk` and `strew machine` commands, through the HTTP API.
+// The `strew disk`, `strew machine` and `strew rack` commands, through the HTTP API.
 #pragma once
 
 #include <string>
@@ -37,6 +37,11 @@ Result<> check_machine_stop(const Config& config, const MembershipOptions& optio
 Result<> wait_for_machine_restart(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> begin_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> end_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> list_racks(const Config& config, OutputFormat format);
+// As their counterparts for a machine. options.machine_name is the rack's label.
+Result<> check_rack_stop(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> begin_rack_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
+Result<> end_rack_maintenance(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> drain_machine(const Config& config, const MembershipOptions& options, OutputFormat format);
 Result<> fail_machine(const Config& config, const MembershipOptions& options, OutputFormat format);
 

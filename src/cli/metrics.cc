@@ -65,6 +65,8 @@ constexpr auto kDiskIoMetrics = std::to_array<FieldMetric>({
 });
 constexpr auto kGatewayMetrics = std::to_array<FieldMetric>({
     {"is_up", "strew_gateway_up", "1 if the gateway sends heartbeats."},
+    {"has_volumes", "strew_gateway_has_volumes", "1 if its journal has volumes. A takeover ends that."},
+    {"is_in_maintenance", "strew_gateway_in_maintenance", "1 after `strew gateway maintain`."},
     {"is_io_current", "strew_gateway_io_current", "1 if its client figures are from the last second."},
     {"is_refusing_connections", "strew_gateway_refusing_connections", "1 if it refused one in the last 5 s."},
     {"connection_count", "strew_gateway_connections", "Open client connections."},

@@ -20,6 +20,7 @@ void add_transfer_commands(CommandLine& cli);
 // membership_syntax.cc
 void add_disk_commands(CommandLine& cli);
 void add_machine_commands(CommandLine& cli);
+void add_rack_commands(CommandLine& cli);
 void add_placement_commands(CommandLine& cli);
 void add_upgrade_commands(CommandLine& cli);
 

@@ -66,6 +66,26 @@ void add_machine_commands(CommandLine& cli) {
   add_named("fail", "Rebuild a silent machine's data now, also during a mass silence", fail_machine);
 }
 
+void add_rack_commands(CommandLine& cli) {
+  auto& membership_options = cli.get_options<MembershipOptions>();
+  CLI::App& rack = cli.add_group("rack", "Maintain all storage machines of a rack at once");
+  const auto add_named = [&](const char* name, const char* description, auto function) -> CLI::App& {
+    CLI::App& command =
+        cli.add_command(rack, name, description, cli.bind_config(function, membership_options, cli.get_format()));
+    command.add_option("NAME", membership_options.machine_name, "A name from `strew rack list`")
+        ->transform(make_label_transform())
+        ->required();
+    return command;
+  };
+  cli.add_command(rack, "list", "List the racks", cli.bind_config(list_racks, cli.get_format()));
+  add_named("check-stop", "Succeed only if all of its machines can be stopped safely now", check_rack_stop)
+      .add_flag("--wait", membership_options.wait, "Wait until they can and, in maintenance, until all have restarted");
+  CLI::App& maintain = add_named("maintain", "Begin the maintenance of its machines", begin_rack_maintenance);
+  maintain.add_flag("--force", membership_options.force, "Also if they cannot be stopped safely");
+  maintain.add_flag("--wait", membership_options.wait, "Wait until they can be stopped safely")->excludes("--force");
+  add_named("resume", "End the maintenance of its machines", end_rack_maintenance);
+}
+
 void add_placement_commands(CommandLine& cli) {
   auto& membership_options = cli.get_options<MembershipOptions>();
   CLI::App& placement = cli.add_group("placement", "Manage the placement map");

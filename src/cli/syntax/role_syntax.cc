@@ -29,12 +29,18 @@ void add_gateway_commands(CommandLine& cli, CLI::App& gateway) {
       ->add_option("NAME", key_options.gateway_name, "A name from `strew key status`")
       ->transform(make_label_transform())
       ->required();
-  cli.add_command(gateway, "remove", "Forget a retired gateway",
-                  cli.bind_config(remove_gateway, gateway_name, cli.get_format()))
-      .preparse_callback(make_listen_optional)
-      ->add_option("NAME", gateway_name, "A name from `strew gateway list`")
-      ->transform(make_label_transform())
-      ->required();
+  const auto add_named = [&](const char* name, const char* description, CommandLine::Action action) {
+    cli.add_command(gateway, name, description, std::move(action))
+        .preparse_callback(make_listen_optional)
+        ->add_option("NAME", gateway_name, "A name from `strew gateway list`")
+        ->transform(make_label_transform())
+        ->required();
+  };
+  add_named("maintain", "Begin maintenance: the gateway's silence no longer lowers health or raises a warning",
+            cli.bind_config(set_gateway_maintenance, gateway_name, cli.create_value(true), cli.get_format()));
+  add_named("resume", "End maintenance",
+            cli.bind_config(set_gateway_maintenance, gateway_name, cli.create_value(false), cli.get_format()));
+  add_named("remove", "Forget a retired gateway", cli.bind_config(remove_gateway, gateway_name, cli.get_format()));
 }
 
 }  // namespace

@@ -73,7 +73,9 @@ Json describe_status(const ControlState& state) {
 // A tenant needs the addresses for URIs, and does not see the traffic of others.
 Json describe_gateways(const ControlState& state, bool is_for_tenant) {
   std::map<std::string, const JournalTable::Journal*> up_journals;
+  std::set<std::string> owner_names;
   for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (state.catalog.has_volumes(id)) owner_names.insert(journal.record.gateway_name());
     if (state.journals.is_gateway_up(journal)) up_journals[journal.record.gateway_name()] = &journal;
   }
   Json gateways = Json::array();
@@ -84,6 +86,8 @@ Json describe_gateways(const ControlState& state, bool is_for_tenant) {
                         {"nvme_address", gateway.nvme_address()},
                         {"address", gateway.address()},
                         {"is_up", is_up},
+                        {"has_volumes", owner_names.contains(name)},
+                        {"is_in_maintenance", gateway.is_in_maintenance()},
                         {"is_io_current", is_up && has_current_clients(state, *up_journals.at(name))}});
     if (is_for_tenant) gateways.back().erase("address");
     if (!is_up || is_for_tenant) continue;

@@ -1,5 +1,7 @@
 #include "controller/http/command.h"
 
+#include "controller/http/maintenance_api.h"
+
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -190,6 +192,10 @@ std::vector<std::string> Command::list_object_keys() const {
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));
+  if (route_.pattern.starts_with(kRackPathPrefix)) {
+    for (const MachineId id : list_rack_machines(state_, parameters_.name))
+      keys.push_back(fmt::format("machine/{}", id));
+  }
   if (request_.method() == "PATCH" && route_.scope == Scope::kVolume) {
     keys.push_back(fmt::format("limits/{}", get_volume_id()));
     if (!body_.contains("size_bytes")) return keys;

@@ -10,6 +10,7 @@
 #include "controller/http/key_api.h"
 #include "controller/http/limits_api.h"
 #include "controller/http/loss_api.h"
+#include "controller/http/maintenance_api.h"
 #include "controller/http/membership_api.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/tenant_api.h"
@@ -107,6 +108,8 @@ const std::vector<CommandRoute>& get_command_routes() {
        {"is_in_maintenance", "is_failed", "is_draining", "force"},
        kMembership,
        handle_machine_change},
+      {"PATCH", "/v1/racks/NAME", {"is_in_maintenance", "force"}, kMembership, handle_rack_change},
+      {"PATCH", "/v1/gateways/NAME", {"is_in_maintenance"}, kMembership, handle_gateway_change},
       {"POST", "/v1/rebalance", {}, kMembership, handle_rebalance_request},
       {"POST", "/v1/placement/rebalance", {}, kMembership, handle_placement_rebalance_request},
       {"POST", "/v1/upgrade/finalize", {}, kNone, handle_upgrade_finalization},

@@ -31,7 +31,8 @@ std::string describe_names(std::string_view first_name, size_t count) {
 
 class HealthAssessment {
  public:
-  explicit HealthAssessment(const ControlState& state) : state_(state) {}
+  HealthAssessment(const ControlState& state, AbsentClients absent_clients)
+      : state_(state), absent_clients_(absent_clients) {}
 
   HealthReport assess() {
     if (const Result<> current = state_.store.check_current(); !current) {
@@ -357,20 +358,28 @@ class HealthAssessment {
       if (state_.catalog.has_volumes(id)) needed_names.insert(journal.record.gateway_name());
     }
     std::optional<std::map<std::string, size_t>> volume_counts;
+    bool is_any_expected = false;
     for (const auto& [name, gateway] : state_.journals.get_gateways()) {
+      if (gateway.is_in_maintenance()) {
+        add_problem(Health::kOk, "gateway {} is in maintenance and {}: end it with `strew gateway resume`", name,
+                    up_names.contains(name) ? "running" : "silent");
+      }
       // NAME/N is a further thread of NAME, which may have restarted with fewer.
-      if (up_names.contains(name) || (name.contains('/') && !needed_names.contains(name))) continue;
+      const bool has_volumes = needed_names.contains(name);
+      if (up_names.contains(name) || (!has_volumes && (name.contains('/') || gateway.is_in_maintenance()))) continue;
+      const bool is_expected = has_volumes || absent_clients_ == AbsentClients::kCounted;
+      is_any_expected |= is_expected;
       if (!volume_counts) volume_counts = count_disconnected_volumes();
       const size_t volume_count = (*volume_counts)[name];
-      const bool is_needed = volume_count > 0 || needed_names.contains(name) || (up_names.empty() && has_any_volume());
+      const bool is_needed = is_expected && (volume_count > 0 || has_volumes || (up_names.empty() && has_any_volume()));
       add_problem(
           is_needed ? Health::kDegraded : Health::kOk,
-          "gateway {} is silent{}: restart it, check its route to the controllers, or run `strew gateway remove` if it "
-          "is retired",
+          "gateway {} is silent{}: restart it, check its route to the controllers, or run `strew gateway maintain`, or "
+          "`strew gateway remove` if it is retired",
           name,
           volume_count > 0 ? fmt::format(", and its clients of {} volumes have not reconnected", volume_count) : "");
     }
-    if (up_names.empty() && has_any_volume() && !state_.journals.get_gateways().empty()) {
+    if (up_names.empty() && has_any_volume() && is_any_expected) {
       // The nodes report the lease renewals of a gateway that is cut off only from the controllers.
       const auto is_serving = [&](const auto& entry) {
         return entry.second.is_open() && state_.journals.reaches_write_quorum(entry.second);
@@ -478,6 +487,7 @@ class HealthAssessment {
   }
 
   const ControlState& state_;
+  AbsentClients absent_clients_;
   const PlacementSummary summary_ = state_.placement.get_summary();
   const bool is_awaiting_machines_ = is_awaiting_machines(state_);
   HealthReport report_;
@@ -493,6 +503,8 @@ std::string_view format_as(Health health) {
   return kNames.at(std::to_underlying(health));
 }
 
-HealthReport assess_health(const ControlState& state) { return HealthAssessment(state).assess(); }
+HealthReport assess_health(const ControlState& state, AbsentClients absent_clients) {
+  return HealthAssessment(state, absent_clients).assess();
+}
 
 }  // namespace strew

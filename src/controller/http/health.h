@@ -28,6 +28,9 @@ struct HealthReport {
   bool is_tolerated_failure_count_known = false;
 };
 
-HealthReport assess_health(const ControlState& state);
+// With kIgnored, a silent gateway is only a notice once no volume is left in its journal.
+enum class AbsentClients : uint8_t { kCounted, kIgnored };
+
+HealthReport assess_health(const ControlState& state, AbsentClients absent_clients = AbsentClients::kCounted);
 
 }  // namespace strew

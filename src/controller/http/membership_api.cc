@@ -4,8 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
-#include "controller/http/client_reports.h"
-#include "controller/http/health.h"
+#include "controller/http/maintenance_api.h"
+#include "controller/http/stop_check.h"
 #include "controller/repair/repair_assessment.h"
 #include "controller/repair/repair_planning.h"
 #include "protocol/space_reserve.h"
@@ -18,8 +18,6 @@ using LaneIndexes = std::map<DiskId, std::vector<int>>;
 
 constexpr std::string_view kDiskPathPrefix = "/v1/disks/";
 constexpr std::string_view kMachinePathPrefix = "/v1/machines/";
-constexpr Duration kNodeConfirmationTimeout = 1500ms;
-constexpr Duration kConfirmationPollInterval = 50ms;
 constexpr size_t kMaxDevicePathBytes = 512;
 constexpr int kMaxAddedDeviceCount = 256;
 constexpr size_t kMaxQuotedMachineNameBytes = 200;
@@ -210,61 +208,6 @@ Json describe_machines(const ControlState& state) {
   return machines;
 }
 
-bool is_machine_needed(const ControlState& state, const Machine& machine) {
-  return std::ranges::any_of(machine.disks, [&](DiskId id) {
-    const DiskEntry& disk = *state.disks.find_disk(id);
-    return disk.state != wire::DISK_FAILED && (!disk.is_draining || state.is_disk_needed(id));
-  });
-}
-
-// Health shows a stop only after suspect_timeout, in which a script could stop several machines. So this waits for a
-// fresh report of every up disk, and returns one that has none.
-Task<std::optional<DiskId>> find_unconfirmed_disk(const ControlState& state) {
-  const Duration start_time = state.detector.get_observed_time();
-  const auto is_unconfirmed = [&](const auto& entry) {
-    const DiskEntry& disk = entry.second;
-    return is_reachable(disk) && !state.detector.is_disk_present_since(disk.id, start_time);
-  };
-  for (Duration waited{};; waited += kConfirmationPollInterval) {
-    const auto disk = std::ranges::find_if(state.disks.get_disks(), is_unconfirmed);
-    if (disk == state.disks.get_disks().end()) co_return std::nullopt;
-    if (waited >= kNodeConfirmationTimeout) co_return disk->first;
-    co_await sleep_for(kConfirmationPollInterval);
-  }
-}
-
-// A stop is safe if it leaves every range and lane with 11 of 12 disks, so that one more may fail with no refused
-// write. Machines are never erased from the registry, so the reference stays valid.
-Task<std::vector<std::string>> list_stop_objections(const ControlState& state, const Machine& machine) {
-  if (!is_machine_needed(state, machine)) co_return {};
-  const Duration start_time = state.detector.get_observed_time();
-  const std::optional<DiskId> unconfirmed_disk = co_await find_unconfirmed_disk(state);
-  const std::optional<std::string> unconfirmed_gateway = co_await find_unconfirmed_gateway(state, start_time);
-  HealthReport report = assess_health(state);
-  report.problems.resize(report.fault_count);
-  for (const auto& [id, other] : state.registry.get_machines()) {
-    if (&other == &machine || !is_machine_needed(state, other)) continue;
-    if (other.record.is_in_maintenance())
-      report.problems.push_back(fmt::format("machine {} is in maintenance", other.record.name()));
-    if (state.slowness.has_failing_link(id))
-      report.problems.push_back(fmt::format("machine {}: {}", other.record.name(), state.slowness.get_cause(id)));
-  }
-  for (const auto& [id, journal] : state.journals.get_journals()) {
-    if (!state.journals.is_gateway_up(journal) || !journal.report || journal.report->unusable_machine_count() == 0)
-      continue;
-    report.problems.push_back(fmt::format("gateway {} can write to only {} machines", journal.record.gateway_name(),
-                                          kFragmentCount - journal.report->unusable_machine_count()));
-  }
-  if (unconfirmed_gateway)
-    report.problems.push_back(fmt::format("gateway {} has stopped reporting", *unconfirmed_gateway));
-  if (unconfirmed_disk) {
-    const MachineEntry& disk_machine = state.disks.get_machine(state.disks.find_disk(*unconfirmed_disk)->machine);
-    report.problems.push_back(
-        fmt::format("machine {} has stopped reporting disk {}", disk_machine.name, *unconfirmed_disk));
-  }
-  co_return report.problems;
-}
-
 struct MachineChange {
   std::optional<bool> is_draining;
   std::optional<bool> is_in_maintenance;
@@ -343,13 +286,16 @@ std::string get_disk_state_name(const ControlState& state, const DiskEntry& disk
 Task<Result<Json>> handle_membership_query(ControlState& state, const wire::ApiRequest& request) {
   const std::string& path = request.path();
   if (path == "/v1/machines") co_return describe_machines(state);
+  if (path == "/v1/racks") co_return describe_racks(state);
+  if (path.starts_with(kRackPathPrefix))
+    co_return co_await handle_rack_query(state, path.substr(kRackPathPrefix.size()));
   if (path.starts_with(kDiskPathPrefix)) {
     CO_ASSIGN_OR_RETURN(const DiskEntry* disk, get_disk(state, path.substr(kDiskPathPrefix.size())));
     co_return describe_single_disk(state, *disk);
   }
   if (!path.starts_with(kMachinePathPrefix)) co_return make_route_error(request);
   CO_ASSIGN_OR_RETURN(const Machine* machine, get_machine(state, path.substr(kMachinePathPrefix.size())));
-  const std::vector<std::string> objections = co_await list_stop_objections(state, *machine);
+  const std::vector<std::string> objections = co_await list_stop_objections(state, {MachineId{machine->record.id()}});
   Json description = describe_machine(*machine);
   description["can_stop"] = objections.empty();
   description["stop_objections"] = objections;
@@ -387,7 +333,7 @@ Task<Result<Json>> handle_machine_change(ControlState& state, Command& command) 
   }
   if (change.is_in_maintenance == true && !machine->record.is_in_maintenance() && force != true &&
       !command.is_applied()) {
-    const std::vector<std::string> objections = co_await list_stop_objections(state, *machine);
+    const std::vector<std::string> objections = co_await list_stop_objections(state, {MachineId{machine->record.id()}});
     if (!objections.empty()) {
       co_return make_error(ErrorCode::kConflict, "machine {} cannot be stopped safely: {}", machine->record.name(),
                            objections.front());

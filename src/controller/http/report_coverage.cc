@@ -41,7 +41,7 @@ std::set<std::string> list_unreported_gateways(const ControlState& state) {
   }
   // A journal is deleted after its takeover. NAME/N is a further thread of NAME, which may have restarted with fewer.
   for (const auto& [name, gateway] : state.journals.get_gateways()) {
-    if (!name.contains('/') && !reported_threads.contains(name)) names.insert(name);
+    if (!name.contains('/') && !gateway.is_in_maintenance() && !reported_threads.contains(name)) names.insert(name);
   }
   return names;
 }

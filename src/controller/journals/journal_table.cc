@@ -463,6 +463,14 @@ Result<> JournalTable::remove_gateway(const std::string& name) {
   return {};
 }
 
+Result<> JournalTable::set_gateway_maintenance(const std::string& name, bool is_in_maintenance) {
+  if (!gateways_.contains(name) || name.contains('/'))
+    return make_error(ErrorCode::kNotFound, "there is no gateway {:?}", truncate_text(name, kMaxTextBytes));
+  gateways_.at(name).set_is_in_maintenance(is_in_maintenance);
+  store_.stage_put(kGatewayPrefix + name, gateways_.at(name));
+  return {};
+}
+
 void JournalTable::migrate_gateway(const std::string& name) {
   stored::Gateway& gateway = gateways_.at(name);
   if (gateway.address().empty()) {

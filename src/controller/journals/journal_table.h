@@ -66,6 +66,7 @@ class JournalTable {
   void add_dependent_volume(JournalId journal, VolumeId volume) { dependent_volumes_[journal].insert(volume); }
   // Forgets a gateway that is not up, and its further threads. It registers again at its next heartbeat or start.
   Result<> remove_gateway(const std::string& name);
+  Result<> set_gateway_maintenance(const std::string& name, bool is_in_maintenance);
   // Stores an existing record of an earlier release as migrated. One without an address is erased instead.
   void migrate_gateway(const std::string& name);
 

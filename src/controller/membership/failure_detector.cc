@@ -189,13 +189,15 @@ bool FailureDetector::is_machine_silent(MachineId id) {
 void FailureDetector::update_mass_silence() {
   size_t machine_count = 0;
   size_t silent_count = 0;
-  size_t late_count = 0;  // The machines behind one partition do not become silent in the same tick.
+  size_t unplanned_count = 0;  // The silent machines that are not in maintenance.
+  size_t late_count = 0;       // The machines behind one partition do not become silent in the same tick.
   for (const auto& [id, machine] : registry_.get_machines()) {
     const auto is_failed = [&](DiskId disk) { return registry_.get_disks().at(disk).is_failed(); };
     if (std::ranges::all_of(machine.disks, is_failed)) continue;
     ++machine_count;
     if (is_machine_silent(id)) {
       ++silent_count;
+      if (!machine.record.is_in_maintenance()) ++unplanned_count;
     } else if (observed_time_ - machines_[id].answered_at.value_or(observed_time_) >= settings_.suspect_timeout / 2) {
       ++late_count;
     }
@@ -203,7 +205,7 @@ void FailureDetector::update_mass_silence() {
   if (silent_count > 0 && silent_count + late_count >= std::max<size_t>(kDataFragmentCount, machine_count / 2 + 1)) {
     majority_silence_at_ = observed_time_;
   }
-  const bool is_mass_silence = silent_count > kMassSilenceMachineCount && silent_count * 10 > machine_count;
+  const bool is_mass_silence = unplanned_count > kMassSilenceMachineCount && unplanned_count * 10 > machine_count;
   if (is_mass_silence && !is_mass_silence_) {
     runtime_.count_event("controller.mass_silence");
     runtime_.get_logger().warn("mass_silence silent_count={} machine_count={}", silent_count, machine_count);

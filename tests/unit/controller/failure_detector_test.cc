@@ -97,6 +97,17 @@ TEST_F(FailureDetectorTest, MassSilenceFailsNothingAndRestartsTheGracePeriod) {
   EXPECT_EQ(count_events("disk_failed"), 4);
 }
 
+TEST_F(FailureDetectorTest, MachinesInMaintenanceAreNoMassSilence) {
+  controller_settings.machine_grace_period = 30s;
+  start_cluster(18, 1);
+  for (const char* path : {"/v1/machines/n0", "/v1/machines/n1"}) {
+    ASSERT_TRUE(call_api("PATCH", path, {{"is_in_maintenance", true}, {"force", true}}));
+  }
+  for (int index = 0; index < 5; ++index) nodes[index].process->cut_power();
+  simulator.run_for(40s);
+  EXPECT_EQ(count_events("disk_failed"), 3);
+}
+
 TEST_F(FailureDetectorTest, MachineCutOffOnlyFromTheControllersStaysUp) {
   controller_settings.machine_grace_period = controller_settings.disk_grace_period = 20s;
   start_cluster();
