@@ -62,11 +62,17 @@ std::string format_key_line(const Config& config, const VolumeCredential& creden
   return fmt::format("{}:{}\n", credential.get_username(), encode_secret(credential.derive_key(config.cluster_key)));
 }
 
+Result<NbdEndpoint> parse_nbd_endpoint(std::string_view nbd_address) {
+  const bool has_tls = nbd_address.starts_with(kTlsAddressPrefix) && !parse_address(nbd_address);
+  ASSIGN_OR_RETURN(Address address, parse_address(nbd_address.substr(has_tls ? kTlsAddressPrefix.size() : 0)));
+  return NbdEndpoint{std::move(address), has_tls};
+}
+
 Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_view export_name,
                                    std::string_view username, const Path& key_path) {
-  const bool has_tls = nbd_address.starts_with(kTlsAddressPrefix) && !parse_address(nbd_address);
+  ASSIGN_OR_RETURN(const NbdEndpoint endpoint, parse_nbd_endpoint(nbd_address));
+  const auto& [address, has_tls] = endpoint;
   if (has_tls) nbd_address.remove_prefix(kTlsAddressPrefix.size());
-  ASSIGN_OR_RETURN(const Address address, parse_address(nbd_address));
   if (!has_tls && !username.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the gateway at {} runs without --nbd-tls, and takes no credentials",
                       nbd_address);

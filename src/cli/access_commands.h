@@ -7,6 +7,7 @@
 #include "cli/config.h"
 #include "cli/output.h"
 #include "protocol/volume_credential.h"
+#include "runtime/linux/address.h"
 
 namespace strew {
 
@@ -35,7 +36,14 @@ Result<VolumeCredential> obtain_credential(const Config& config, ApiClient& api,
                                            bool should_issue);
 // Returns the content of a PSK file.
 std::string format_key_line(const Config& config, const VolumeCredential& credential);
-// nbd_address is "host:port" or "unix:PATH", after "tls:" if the gateway requires TLS. The other two may be empty.
+
+struct NbdEndpoint {
+  Address address;
+  bool has_tls = false;
+};
+// nbd_address is "host:port" or "unix:PATH", after "tls:" if the gateway requires TLS.
+Result<NbdEndpoint> parse_nbd_endpoint(std::string_view nbd_address);
+// username and key_path may be empty.
 Result<std::string> format_nbd_uri(std::string_view nbd_address, std::string_view export_name,
                                    std::string_view username = "", const Path& key_path = {});
 // As write_etcd_certificate, and returns what that prints.

@@ -8,6 +8,7 @@
 
 #include "base/scope_exit.h"
 #include "chunk/shared_map.h"
+#include "cli/vhost_registrations.h"
 #include "gateway/nvme/nvme_server.h"
 #include "gateway/vhost/socket_directory.h"
 #include "gateway/vhost/vhost_connection.h"
@@ -146,7 +147,7 @@ Task<bool> GatewayThreads::move_connection(size_t thread_index, std::string expo
   co_return true;
 }
 
-Task<> GatewayThreads::serve_thread(size_t thread_index, std::string vhost_directory) {
+Task<> GatewayThreads::serve_thread(size_t thread_index, std::string vhost_directory, std::string state_directory) {
   Member& member = members_[thread_index];
   std::map<std::string, TaskScope> connections;
   TaskScope steps(*member.runtime);
@@ -157,11 +158,17 @@ Task<> GatewayThreads::serve_thread(size_t thread_index, std::string vhost_direc
     member.steps = nullptr;
   });
   resume_kept_connections(member, vhost_directory);
+  const auto store_registrations = [&](vhost::Registrations registrations) {
+    return run_on_thread(member.mailbox, [state_directory, copy = std::move(registrations)] {
+      return state_directory.empty() ? Result<>() : store_vhost_registrations(state_directory, copy);
+    });
+  };
   std::optional<vhost::SocketDirectory> sockets;
   if (thread_index == 0 && !vhost_directory.empty()) {
     sockets.emplace(*member.runtime, vhost_directory,
                     /*requires_user=*/static_cast<bool>(settings_.front().nbd.tls_context),
-                    std::bind_front(&GatewayThreads::assign_vhost_connection, this, vhost_directory));
+                    std::bind_front(&GatewayThreads::assign_vhost_connection, this, vhost_directory),
+                    store_registrations);
   }
   // By then the gateway has opened its listeners too.
   co_await yield_to_io();

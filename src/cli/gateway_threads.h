@@ -40,7 +40,7 @@ class GatewayThreads {
   }
   // Serves the thread's kept connections, its vhost-user connections and the steps of run_on_all, until it is
   // cancelled. The first thread accepts vhost-user connections, unless vhost_directory is empty.
-  Task<> serve_thread(size_t thread_index, std::string vhost_directory);
+  Task<> serve_thread(size_t thread_index, std::string vhost_directory, std::string state_directory);
   // For the first thread. Runs step on all threads at once, and returns an error of any.
   Task<Result<>> run_on_all(Step step);
 

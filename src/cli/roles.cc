@@ -20,6 +20,7 @@
 #include "cli/key_file.h"
 #include "cli/key_watcher.h"
 #include "cli/node_state.h"
+#include "cli/vhost_registrations.h"
 #include "controller/controller.h"
 #include "erasure/self_test.h"
 #include "gateway/vhost/socket_directory.h"
@@ -303,7 +304,7 @@ class GatewayProcess {
                                         [this] { return reload_certificates(); }));
     }
     TaskScope vhost_scope(**runtime);
-    vhost_scope.spawn(threads_.serve_thread(index, options_.vhost_directory));
+    vhost_scope.spawn(threads_.serve_thread(index, options_.vhost_directory, options_.state_directory));
     const auto shut_down = [&] {
       vhost_scope.cancel_all();
       return gateway.shut_down();
@@ -411,6 +412,8 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   RETURN_IF_ERROR(configure_nvme(settings.nvme, options));
   if (!options.vhost_directory.empty()) {
     RETURN_IF_ERROR(vhost::SocketDirectory::create_directory(options.vhost_directory));
+    if (!options.state_directory.empty())
+      RETURN_IF_ERROR(restore_vhost_registrations(options.state_directory, options.vhost_directory));
   }
   ASSIGN_OR_RETURN(std::vector<GatewaySettings> threads, split_gateway_settings(settings, config.gateway_thread_count));
   if (options.checked_cluster_version) {

@@ -93,9 +93,8 @@ Result<> wait_until_listening(const SocketAddress& address, const Path& path) {
 
 }  // namespace
 
-Result<> configure_volume_socket(const Config& config, const VhostOptions& options, OutputFormat format) {
+Result<Json> create_volume_socket(const Config& config, const VhostOptions& options) {
   ASSIGN_OR_RETURN(const Path directory, choose_directory(config, options));
-  if (options.should_remove) return remove_socket(config, directory, options.volume_name);
   ASSIGN_OR_RETURN(const Json volume, ApiClient(config).call_for_volume("GET", "volumes", options.volume_name));
   const std::string export_name = get_text(volume, "export_name");
   RETURN_IF_ERROR(validate_volume_reference(export_name));
@@ -109,10 +108,19 @@ Result<> configure_volume_socket(const Config& config, const VhostOptions& optio
   ASSIGN_OR_RETURN(const std::vector<SocketAddress> resolved, resolve_address(address, NameLookup::kDisabled));
   RETURN_IF_ERROR(register_export(vhost::get_registration_path(directory, export_name), options.user));
   RETURN_IF_ERROR(wait_until_listening(resolved.front(), path));
+  return Json{{"path", path}, {"export_name", export_name}};
+}
+
+Result<> configure_volume_socket(const Config& config, const VhostOptions& options, OutputFormat format) {
+  if (options.should_remove) {
+    ASSIGN_OR_RETURN(const Path directory, choose_directory(config, options));
+    return remove_socket(config, directory, options.volume_name);
+  }
+  ASSIGN_OR_RETURN(const Json socket, create_volume_socket(config, options));
   if (format == OutputFormat::kJson) {
-    print_object(format, {{"path", path}, {"export_name", export_name}});
+    print_object(format, socket);
   } else {
-    fmt::print("{}\n", path.native());
+    fmt::print("{}\n", get_text(socket, "path"));
   }
   return {};
 }

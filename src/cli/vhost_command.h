@@ -14,8 +14,10 @@ struct VhostOptions {
   bool should_remove = false;
 };
 
-// Registers the volume's export, waits until the gateway listens, and prints the socket's path. It removes the sockets
-// of the volume's earlier exports.
+// Registers the volume's export, waits until the gateway listens, and returns its path and export_name. It removes the
+// sockets of the volume's earlier exports.
+Result<Json> create_volume_socket(const Config& config, const VhostOptions& options);
+// Removes the socket, or creates it and prints its path.
 Result<> configure_volume_socket(const Config& config, const VhostOptions& options, OutputFormat format);
 
 }  // namespace strew

@@ -60,12 +60,32 @@ def initramfs_path(kernel_path, data_directory):
                             for index, module in enumerate(MODULES_IN_LOAD_ORDER)})
 
 
-class Guest:
+class Console:
+    def __init__(self, output, commands):
+        self._output = output
+        self._commands = commands
+        self.allows_io_errors = False
+
+    def read_console_until(self, event):
+        """Returns the rest of the guest's line for `event`."""
+        for line in self._output:
+            print(line, end="")
+            assert "Kernel panic" not in line and (self.allows_io_errors or "I/O error" not in line)
+            if match := re.search(f"GUEST {event}(.*)", line):
+                return match.group(1).strip()
+        pytest.fail(f"QEMU exited before the guest reported {event!r}")
+
+    def run_shell(self, command):
+        print(command, file=self._commands, flush=True)
+        return self.read_console_until("output")
+
+
+class Guest(Console):
     """The console and the QMP monitor of one QEMU process."""
 
     def __init__(self, process, monitor):
+        super().__init__(process.stdout, process.stdin)
         self.process = process
-        self.allows_io_errors = False
         self._monitor = monitor
         self._monitor.readline()
         self.run_command("qmp_capabilities")
@@ -82,19 +102,6 @@ class Guest:
 
     def wait_until_running(self):
         wait_until(lambda: self.get_run_state() == "running", "the guest runs")
-
-    def read_console_until(self, event):
-        """Returns the rest of the guest's line for `event`."""
-        for line in self.process.stdout:
-            print(line, end="")
-            assert "Kernel panic" not in line and (self.allows_io_errors or "I/O error" not in line)
-            if match := re.search(f"GUEST {event}(.*)", line):
-                return match.group(1).strip()
-        pytest.fail(f"QEMU exited before the guest reported {event!r}")
-
-    def run_shell(self, command):
-        print(command, file=self.process.stdin, flush=True)
-        return self.read_console_until("output")
 
     def wait_for_completed_writes(self, size_bytes=2 * MIB):
         """As wait_for_writes, by the guest's counters. QEMU has none for a vhost-user disk."""

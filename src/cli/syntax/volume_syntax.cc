@@ -1,6 +1,7 @@
 #include "cli/access_commands.h"
 #include "cli/argument_forms.h"
 #include "cli/attachment_commands.h"
+#include "cli/disk_xml_command.h"
 #include "cli/loss_commands.h"
 #include "cli/snapshot_commands.h"
 #include "cli/syntax/command_groups.h"
@@ -102,6 +103,23 @@ void add_socket_command(CommandLine& cli, CLI::App& volume) {
   socket.add_option("--user", vhost_options.user, "Admit only the QEMU of this Unix user, by name or ID")
       ->type_name("USER")
       ->excludes("--remove");
+
+  auto& xml_options = cli.get_options<DiskXmlOptions>();
+  CLI::App& xml = cli.add_command(volume, "xml", "Print a volume's disk element for libvirt",
+                                  cli.bind_config(print_disk_xml, xml_options, cli.get_format()));
+  xml.add_option("NAME", xml_options.socket.volume_name, "The name of the volume")->required();
+  xml.add_option("--target", xml_options.target_name, "The disk's name in the domain")
+      ->type_name("NAME")
+      ->capture_default_str();
+  xml.add_option("--gateway", xml_options.socket.gateway_name,
+                 "As for `volume uri`, or with --vhost for `volume socket`")
+      ->type_name("NAME");
+  xml.add_flag("--vhost", xml_options.uses_vhost, "Use vhost-user instead of NBD, and create the socket here");
+  xml.add_option("--directory", xml_options.socket.directory, "As for `volume socket`")
+      ->type_name("DIR")
+      ->needs("--vhost")
+      ->excludes("--gateway");
+  xml.add_option("--user", xml_options.socket.user, "As for `volume socket`")->type_name("USER")->needs("--vhost");
 }
 
 }  // namespace

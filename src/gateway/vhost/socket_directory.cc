@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <fstream>
-#include <set>
 
 #include "protocol/volume_name.h"
 #include "runtime/linux/file_descriptor.h"
@@ -43,11 +42,12 @@ Result<> SocketDirectory::create_directory(const std::filesystem::path& path) {
 }
 
 SocketDirectory::SocketDirectory(Runtime& runtime, std::filesystem::path path, bool requires_user,
-                                 ConnectionHandler handler)
+                                 ConnectionHandler handler, RegistrationStore store)
     : runtime_(runtime),
       path_(std::move(path)),
       requires_user_(requires_user),
       handler_(std::move(handler)),
+      store_(std::move(store)),
       tasks_(runtime) {
   tasks_.spawn(watch_registrations());
 }
@@ -56,6 +56,7 @@ SocketDirectory::SocketDirectory(Runtime& runtime, std::filesystem::path path, b
 Task<> SocketDirectory::watch_registrations() {
   std::filesystem::file_time_type scanned_time;
   TimePoint rescan_time = TimePoint::min();
+  std::optional<Registrations> stored;
   for (bool is_first = true;; is_first = false) {
     if (!is_first) co_await sleep_for(kPollInterval);
     std::error_code ignored_error;
@@ -64,28 +65,49 @@ Task<> SocketDirectory::watch_registrations() {
     if (!has_changed && runtime_.now() < rescan_time) continue;
     // A second change within one tick of the kernel's clock has the same modification time.
     rescan_time = runtime_.now() + (has_changed ? Duration::zero() : kRescanInterval);
-    if (const Result<> updated = update_listeners(); !updated) {
-      runtime_.get_logger().warn("vhost_socket_not_created cause={:?}", updated.error().message);
+    const Result<Registrations> registrations = read_registrations();
+    // The sockets of the first scan listen before the gateway counts as started. A second scan follows it.
+    if (registrations && !is_first && *registrations != stored) {
+      const Result<> result = co_await store_(*registrations);
+      if (result) stored = *registrations;
+      if (!result) runtime_.get_logger().warn("vhost_sockets_not_stored cause={:?}", result.error().message);
     }
+    const Result<> updated = registrations ? update_listeners(*registrations) : std::unexpected(registrations.error());
+    if (!updated) runtime_.get_logger().warn("vhost_socket_not_created cause={:?}", updated.error().message);
   }
 }
 
-Result<> SocketDirectory::update_listeners() {
-  std::set<std::string> names;
+// An earlier release may have created an empty file that the gateway cannot read.
+Result<std::string> SocketDirectory::read_user_id(const std::string& export_name) const {
+  const std::filesystem::path path = get_registration_path(path_, export_name);
+  if (std::error_code error; std::filesystem::file_size(path, error) == 0) return "";
+  std::ifstream file(path);
+  std::string user_id;
+  if (!(file >> user_id)) return make_system_error(ErrorCode::kIo, "read a user ID from", path.native());
+  return user_id;
+}
+
+Result<Registrations> SocketDirectory::read_registrations() const {
+  Registrations registrations;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
     if (entry->path().extension() != kRegistrationExtension) continue;
     const std::string name = entry->path().stem();
-    if (name.contains(kExportSeparator) && validate_volume_reference(name)) names.insert(name);
+    if (!name.contains(kExportSeparator) || !validate_volume_reference(name)) continue;
+    registrations[name] = read_user_id(name).value_or("0");  // An unreadable one admits no further user.
   }
   if (error) return make_system_error(ErrorCode::kIo, "list", path_.native(), error.value());
+  return registrations;
+}
+
+Result<> SocketDirectory::update_listeners(const Registrations& registrations) {
   std::erase_if(listeners_, [&](const auto& entry) {
-    if (names.contains(entry.first)) return false;
+    if (registrations.contains(entry.first)) return false;
     ::unlink(get_socket_path(path_, entry.first).c_str());
     return true;
   });
   Result<> result;
-  for (const std::string& name : names) {
+  for (const auto& [name, user_id] : registrations) {
     if (listeners_.contains(name)) continue;
     auto listener = runtime_.listen("unix:" + get_socket_path(path_, name).native());
     if (listener) {
@@ -105,14 +127,8 @@ Result<> SocketDirectory::check_peer_user(const std::string& export_name, const 
     return make_system_error(ErrorCode::kIo, "identify", "the peer");
   }
   if (peer.uid == 0 || peer.uid == ::geteuid()) return {};
-  const std::filesystem::path path = get_registration_path(path_, export_name);
-  // An earlier release may have created an empty file that the gateway cannot read.
-  if (std::error_code error; !requires_user_ && std::filesystem::file_size(path, error) == 0) return {};
-  std::ifstream file(path);
-  if (!file) return make_system_error(ErrorCode::kIo, "open", path.native());
-  std::string user_id;
-  file >> user_id;
-  if (user_id == std::to_string(peer.uid)) return {};
+  ASSIGN_OR_RETURN(const std::string user_id, read_user_id(export_name));
+  if (user_id.empty() ? !requires_user_ : user_id == std::to_string(peer.uid)) return {};
   return make_error(ErrorCode::kUnauthenticated, "user {} has no access: run `strew volume socket {} --user {}`",
                     peer.uid, export_name, peer.uid);
 }

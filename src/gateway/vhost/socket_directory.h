@@ -20,18 +20,26 @@ std::filesystem::path get_socket_path(const std::filesystem::path& directory, co
 // What the guest sees. Neither a fence nor a rename changes it.
 std::string get_serial_number(const std::string& export_name);
 
+// The user ID of each export name. It is empty if the registration has none.
+using Registrations = std::map<std::string, std::string>;
+
 class SocketDirectory {
  public:
+  using RegistrationStore = std::function<Task<Result<>>(Registrations)>;
   using ConnectionHandler = std::function<Task<>(std::string export_name, std::unique_ptr<Socket>)>;
 
   // Creates the directory if its parent lacks it. Only the owner can then register exports.
   static Result<> create_directory(const std::filesystem::path& path);
   // With requires_user, a registration without a user ID admits only root and the user of the gateway.
-  SocketDirectory(Runtime& runtime, std::filesystem::path path, bool requires_user, ConnectionHandler handler);
+  // After the start, store gets each change before a new socket listens.
+  SocketDirectory(Runtime& runtime, std::filesystem::path path, bool requires_user, ConnectionHandler handler,
+                  RegistrationStore store);
 
  private:
   Task<> watch_registrations();
-  Result<> update_listeners();
+  Result<Registrations> read_registrations() const;
+  Result<std::string> read_user_id(const std::string& export_name) const;
+  Result<> update_listeners(const Registrations& registrations);
   Result<> check_peer_user(const std::string& export_name, const Socket& socket) const;
   Task<> accept_connections(std::string export_name, std::unique_ptr<Listener> listener);
 
@@ -39,6 +47,7 @@ class SocketDirectory {
   std::filesystem::path path_;
   bool requires_user_;
   ConnectionHandler handler_;
+  RegistrationStore store_;
   std::map<std::string, TaskScope> listeners_;  // By export name.
   TaskScope tasks_;
 };
