@@ -78,3 +78,9 @@ copied on the bulk thread, which leaves the total over all threads at about 1,04
 - A migration with `downtime-limit` 0 does converge: a guest that waits for its disk dirties no page. The dirty-log test now lowers
   the bandwidth once most pages have been sent.
   Without the marks for data pages, the destination then has wrong data in its page cache, and the test fails.
+
+## The used ring's flags
+
+The log state and the tag generation were first in the upper 15 bits of the used ring's flags. Linux ignores those, but virtio requires 0 or 1, and a driver
+that compares the field with 0 would never kick. They are now in `avail_event`, which is unused without `EVENT_IDX`. That field is not stored together with the index,
+which the crash tests, with a crash after each store, show to be harmless. A successor combines both fields, so it continues the requests of 0.2.0.

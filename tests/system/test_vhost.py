@@ -1,5 +1,6 @@
 """The vhost-user frontend, with strew_load as the client. test_qemu_guest.py has the tests with a guest."""
 
+import struct
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from bench.fault_injection import kill_and_restart
 from bench.load_generator import MIXED_LOAD, LoadGenerator
 from bench.local_cluster import MIB, CommandError, wait_until
+from guest_steps import open_device
 from support import assert_fully_redundant, assert_refused
+from vhost_bridge import receive_bytes
 
 
 def create_load(cluster, *gateways):
@@ -44,6 +47,16 @@ def test_no_request_fails_without_a_write_quorum(start_cluster):
         run.wait_for_increase("write_count")
         run.stop()
     load.verify_volumes()
+
+
+def test_write_to_the_configuration_is_refused_by_a_reply(cluster):
+    cluster.create_volume("disk", MIB)
+    device = open_device(cluster, "disk")
+    set_config, version_and_needs_reply = 25, 1 | 8
+    device.connection.sendall(struct.pack("<6IB", set_config, version_and_needs_reply, 13, 32, 1, 0, 1))
+    message_type, status = struct.unpack("<I8xQ", receive_bytes(device.connection, 20))
+    assert message_type == set_config and status != 0
+    assert device.read_size() == MIB
 
 
 def test_fence_ends_the_connection_and_changes_the_socket(cluster):

@@ -116,6 +116,8 @@ class DeviceConnection final : private frontend::ReloadPause::Participant {
         co_return send_reply(message, uint64_t{kMaxQueueCount});
       case MessageType::kGetConfig:
         co_return co_await send_config(message);
+      case MessageType::kSetConfig:  // No field is writable.
+        co_return (message.header.flags & kNeedsReplyFlag) != 0 ? send_reply(message, uint64_t{1}) : Result<>();
       case MessageType::kSetBackendChannel:
         client_.backend_channel = take_descriptor(message);
         co_return {};

@@ -31,6 +31,7 @@ enum class MessageType : uint32_t {
   kSetRingEnable = 18,
   kSetBackendChannel = 21,
   kGetConfig = 24,
+  kSetConfig = 25,
   // Not part of vhost-user. A ConnectionHolder sends them before and after its copy of QEMU's configuration.
   kBeginHandover = 0x5354'0001,  // It has QEMU's connection, and HandoverState as its payload.
   kFinishHandover = 0x5354'0002,

@@ -17,10 +17,12 @@ constexpr uint64_t kMaxChainBytes = INT32_MAX;
 constexpr uint16_t kNoInterruptFlag = 1;
 // VIRTQ_USED_F_NO_NOTIFY. It is set while the entry at the used index is being completed, and so has no tag.
 constexpr uint32_t kCompletingFlag = 1;
+// The next bits are in the used ring's avail_event field, which a driver ignores without VIRTIO_F_EVENT_IDX. Releases
+// up to 0.2.0 had them in the flags, where virtio allows only 0 and 1.
 constexpr int kLogStateShift = 1;
 constexpr uint32_t kLogStateMask = 3;
 constexpr uint32_t kRenumberedFlag = 8;
-// The flags have the low bits of the stored tag generation. Its high bits are added to the ring index in each tag.
+// The field has the low bits of the stored tag generation. Its high bits are added to the ring index in each tag.
 constexpr int kGenerationShift = 4;
 constexpr uint32_t kLowGenerationLimit = 1U << (16 - kGenerationShift);
 static_assert(kLowGenerationLimit << 16 == WriteTag::kGenerationLimit);
@@ -85,7 +87,8 @@ Result<Virtqueue> Virtqueue::open(const GuestMemory& memory, const RingAddresses
   Virtqueue queue(memory, size, random_seed);
   ASSIGN_OR_RETURN(queue.descriptors_, memory.find_area(addresses.descriptors, sizeof(RingDescriptor) * size, 16));
   ASSIGN_OR_RETURN(queue.available_, memory.find_area(addresses.available, sizeof(uint16_t) * (2 + size), 2));
-  ASSIGN_OR_RETURN(queue.used_, memory.find_area(addresses.used, sizeof(uint32_t) * (1 + 2 * size), 4));
+  ASSIGN_OR_RETURN(queue.used_,
+                   memory.find_area(addresses.used, sizeof(uint32_t) * (1 + 2 * size) + sizeof(uint16_t), 4));
   queue.client_key_ = hash_pair(queue.used_.inode, addresses.used);
   queue.recover_pending();
   return queue;
@@ -104,19 +107,32 @@ uint32_t Virtqueue::load_used_word(size_t word_index) const {
   return std::atomic_ref(reinterpret_cast<uint32_t*>(used_.data.get())[word_index]).load();
 }
 
-void Virtqueue::store_used_word(size_t word_index, uint32_t value) {
-  const uint64_t guest_address = used_.guest_address + word_index * sizeof(value);
+std::atomic_ref<uint16_t> Virtqueue::get_state_field() const {
+  return std::atomic_ref(reinterpret_cast<uint16_t*>(used_.data.get())[2 * (1 + size_t{2} * size_)]);
+}
+
+template <typename T>
+void Virtqueue::store_used_field(std::atomic_ref<T> field, size_t word_index, T value) {
+  const uint64_t guest_address = used_.guest_address + word_index * sizeof(uint32_t);
   // The first mark covers a crash before the second.
   memory_->mark_dirty(guest_address, sizeof(value));
-  std::atomic_ref(reinterpret_cast<uint32_t*>(used_.data.get())[word_index]).store(value, std::memory_order_release);
+  field.store(value, std::memory_order_release);
   memory_->mark_dirty(guest_address, sizeof(value));
   if (store_observer_) store_observer_();
 }
 
+void Virtqueue::store_used_word(size_t word_index, uint32_t value) {
+  store_used_field(std::atomic_ref(reinterpret_cast<uint32_t*>(used_.data.get())[word_index]), word_index, value);
+}
+
+// The state may precede the index: it changes with that only when the last request completes, which needs none of it.
 void Virtqueue::store_used_header(uint32_t flags) {
-  if (has_renumbered_request_) flags |= kRenumberedFlag;
-  if (!pending_.empty()) flags |= stored_generation_ % kLowGenerationLimit << kGenerationShift;
-  store_used_word(0, flags | uint32_t{std::to_underlying(log_state_)} << kLogStateShift | uint32_t{used_index_} << 16);
+  uint16_t state = std::to_underlying(log_state_) << kLogStateShift;
+  if (has_renumbered_request_) state |= kRenumberedFlag;
+  if (!pending_.empty()) state |= stored_generation_ % kLowGenerationLimit << kGenerationShift;
+  if (get_state_field().load(std::memory_order_relaxed) != state)
+    store_used_field(get_state_field(), 1 + size_t{2} * size_, state);
+  store_used_word(0, flags | uint32_t{used_index_} << 16);
 }
 
 void Virtqueue::set_log_state(LogState state) {
@@ -144,8 +160,10 @@ void Virtqueue::store_tag_generation(uint32_t generation) {
 }
 
 void Virtqueue::recover_pending() {
-  const uint32_t header = load_used_word(0);
+  uint32_t header = load_used_word(0);
   used_index_ = header >> 16;
+  // A driver need not initialize the field.
+  if (has_served_requests()) header |= get_state_field().load() & ~kCompletingFlag;
   log_state_ = static_cast<LogState>(header >> kLogStateShift & kLogStateMask);
   const uint16_t outstanding_count = load_available_word(1) - used_index_;
   // During a swap the first entry has no tag, but the second has one.

@@ -69,8 +69,8 @@ struct DescriptorChain {
   GuestBuffers writable;
 };
 
-// Whether QEMU is certain to learn of all pages that the device has written. It is kept in unused bits of the used
-// ring's flags, so it migrates with the guest.
+// Whether QEMU is certain to learn of all pages that the device has written. It is kept in the used ring's
+// avail_event field, so it migrates with the guest.
 enum class LogState : uint8_t {
   kComplete = 0,
   kUnread = 1,  // A migration is running, and the log may have marks that QEMU has not read.
@@ -129,6 +129,9 @@ class Virtqueue {
   uint32_t make_pending_tag(uint16_t ring_index) const;
   void publish_completion(uint16_t head);
   void store_used_header(uint32_t flags);
+  std::atomic_ref<uint16_t> get_state_field() const;
+  template <typename T>
+  void store_used_field(std::atomic_ref<T> field, size_t word_index, T value);
   uint16_t load_available_word(size_t word_index) const;
   uint32_t load_used_word(size_t word_index) const;
   void store_used_word(size_t word_index, uint32_t value);

@@ -20,7 +20,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 TEST(VirtqueueTest, EachRequestCompletesOnceAndRestartsInOrderWithCrashesAfterAnyStore) {
-  using UsedRing = std::array<uint32_t, 1 + 2 * TestDriver::kQueueSize>;
+  using UsedRing = std::array<uint32_t, 2 + 2 * TestDriver::kQueueSize>;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   GuestMemory memory;
   TestDriver driver(memory, UINT16_MAX - 1000);
@@ -67,7 +67,7 @@ TEST(VirtqueueTest, EachRequestCompletesOnceAndRestartsInOrderWithCrashesAfterAn
 }
 
 TEST(VirtqueueTest, RequestIdsAreUniqueAndSurviveACrashAfterAnyStore) {
-  using UsedRing = std::array<uint32_t, 1 + 2 * TestDriver::kQueueSize>;
+  using UsedRing = std::array<uint32_t, 2 + 2 * TestDriver::kQueueSize>;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   GuestMemory memory;
   TestDriver driver(memory);
@@ -139,7 +139,7 @@ TEST(VirtqueueTest, OvertakenRequestKeepsTheStableBitsOfItsId) {
 }
 
 TEST(VirtqueueTest, RecoveredTagGenerationIsNeverLaterThanThatOfTheFirstAttempt) {
-  using UsedRing = std::array<uint32_t, 1 + 2 * TestDriver::kQueueSize>;
+  using UsedRing = std::array<uint32_t, 2 + 2 * TestDriver::kQueueSize>;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   GuestMemory memory;
   TestDriver driver(memory);
@@ -178,14 +178,52 @@ TEST(VirtqueueTest, RecoveredTagGenerationIsNeverLaterThanThatOfTheFirstAttempt)
   EXPECT_GT(exact_count, 5'000);
 }
 
+TEST(VirtqueueTest, UsedFlagsAreZeroOrOneAndThoseOfAnEarlierReleaseAreRecovered) {
+  constexpr uint64_t kEventFieldAddress = TestDriver::kAddresses.used + 4 + uint64_t{8} * TestDriver::kQueueSize;
+  GuestMemory memory;
+  TestDriver driver(memory);
+  driver.store_value(kEventFieldAddress, uint16_t{UINT16_MAX});
+  Virtqueue queue = driver.open_queue();
+  EXPECT_EQ(queue.get_log_state(), LogState::kComplete);
+  queue.set_store_observer([&] { EXPECT_LE(driver.load_value<uint16_t>(TestDriver::kAddresses.used), 1); });
+  for (const uint16_t head : {0, 1}) {
+    driver.submit_request(head, VIRTIO_BLK_T_OUT);
+    ASSERT_EQ(queue.take_available(7), head);
+  }
+  queue.set_log_state(LogState::kUnread);
+  queue.complete_request(0, 1);
+
+  driver.store_value(TestDriver::kAddresses.used, driver.load_value<uint16_t>(kEventFieldAddress));
+  driver.store_value(kEventFieldAddress, uint16_t{0});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    const Virtqueue successor = driver.open_queue();
+    EXPECT_EQ(successor.get_tag_generation(1), 7);
+    EXPECT_EQ(successor.get_log_state(), LogState::kUnread);
+    EXPECT_EQ(driver.load_value<uint16_t>(TestDriver::kAddresses.used), 0);
+  }
+}
+
+TEST(VirtqueueTest, StateFieldIsMarkedDirtyOnItsOwnPage) {
+  GuestMemory memory;
+  ASSERT_TRUE(memory.add_region({0, 32 * kKiB, 0, 0}, create_memory_file(32 * kKiB).get()));
+  // The used ring of 1,024 entries starts in page 5, and its last field is in page 7.
+  Virtqueue queue = Virtqueue::open(memory, {0, 20 * kKiB, 16 * kKiB}, kMaxQueueSize).value();
+  const FileDescriptor log_file = create_memory_file(4096);
+  ASSERT_TRUE(memory.set_log(log_file.get(), 0, 4096));
+  queue.set_log_state(LogState::kUnread);
+  uint8_t marks = 0;
+  ASSERT_EQ(::pread(log_file.get(), &marks, 1, 0), 1);
+  EXPECT_EQ(marks, 1 << 5 | 1 << 7);
+}
+
 TEST(GuestMemoryTest, RefusesMemoryThatCouldFaultAndRingsOutsideIt) {
   GuestMemory memory;
   EXPECT_THAT(memory.add_region({0, 4096, 0, 0}, create_memory_file(4096, 0).get()).error().message,
               HasSubstr("memory-backend-memfd"));
   EXPECT_FALSE(memory.add_region({0, 4096, 0, 1}, create_memory_file(4096).get()));
   ASSERT_TRUE(memory.add_region({0, 4096, 0, 0}, create_memory_file(4096).get()));
-  EXPECT_TRUE(Virtqueue::open(memory, {0, 4028, 256}, 8));
-  EXPECT_FALSE(Virtqueue::open(memory, {0, 4032, 256}, 8));
+  EXPECT_TRUE(Virtqueue::open(memory, {0, 4024, 256}, 8));
+  EXPECT_FALSE(Virtqueue::open(memory, {0, 4028, 256}, 8));
   EXPECT_FALSE(Virtqueue::open(memory, {0, 1026, 256}, 8));
   EXPECT_FALSE(Virtqueue::open(memory, {0, 1024, 256}, 0));
 }
