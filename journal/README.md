@@ -257,6 +257,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [One lost index chunk made a whole volume unreadable](bugs/lost-segment-list-made-a-volume-unreadable.md)
 - [One silent disk hid the proven losses of a volume](bugs/silent-disk-hid-a-proven-loss.md)
 - [One vhost-user client could hang its gateway](bugs/vhost-blocking-eventfd.md)
+- [A hung flush kept a crashed node's port and disks](bugs/hung-flush-kept-the-node-down.md)
 - [One vhost-user client crashed the gateway](bugs/vhost-queue-stop-without-a-log.md)
 - [One volume's waiting requests blocked other volumes](bugs/request-memory-per-volume.md)
 - [Only 64 undecodable chunks of a range reached their owners](bugs/undecodable-chunks-beyond-the-list.md)

@@ -1,12 +1,14 @@
 // The entry point of the strew binary. syntax/ declares the commands, and docs/cli.md describes them.
 #include "cli/syntax/command_groups.h"
 #include "gateway/vhost/connection_holder.h"
+#include "runtime/linux/device_helper.h"
 #include "runtime/linux/process_setup.h"
 
 int main(int argument_count, char** arguments) {
   if (argument_count == 3 && arguments[1] == strew::vhost::kHolderCommand) {
     return strew::vhost::run_connection_holder(static_cast<int>(std::strtol(arguments[2], nullptr, 10)));
   }
+  if (argument_count == 2 && arguments[1] == strew::kDeviceHelperCommand) strew::run_device_helper();
   strew::raise_resource_limits();
   strew::CommandLine cli;
   // In the order of the help text.

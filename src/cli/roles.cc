@@ -375,6 +375,7 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(const auto runtime, create_runtime<EmulatedRuntime>(config, settings.name, options));
   delay_page_release();
   is_block_cache_enabled = true;
+  runtime->enable_device_helpers();
   TaskScope key_watch(*runtime);
   key_watch.spawn(watch_key_file(*runtime, config, settings.data_key_store));
   Node node(*runtime, std::move(settings));

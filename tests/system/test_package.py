@@ -30,6 +30,8 @@ def test_unpacked_package_runs_a_cluster_and_completes_commands(data_directory):
 
     gateway_unit = (root / "lib/systemd/system/strew-gateway.service").read_text()
     assert "Type=notify" in gateway_unit and re.search("^Wants=.*strew-resume-guests", gateway_unit, re.MULTILINE)
+    assert "ExecReload=/bin/kill -HUP $MAINPID" in gateway_unit and "OOMScoreAdjust=-" in gateway_unit
+    assert "TimeoutStopSec=15" in (root / "lib/systemd/system/strew-node.service").read_text()
     resume_unit = (root / "lib/systemd/system/strew-resume-guests.service").read_text()
     usage = run_tool(root / re.search(r"ExecStart=/(\S+)", resume_unit).group(1), "--help")
     assert all(option in usage for option in re.findall(r"--[\w-]+", resume_unit))

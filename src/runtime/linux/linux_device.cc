@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
+#include "runtime/linux/device_helper.h"
 #include "runtime/linux/file_descriptor.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -39,8 +40,14 @@ struct FileUser {
 };
 
 struct OpenFile {
+  int run_blocking_command(DeviceCommand command) const {
+    const std::optional<int> result = helper.run_blocking_command(command);
+    return result ? *result : command.execute(descriptor.get());
+  }
+
   std::string path;
   FileDescriptor descriptor;
+  DeviceHelper helper;
   struct statx identity{};
   std::atomic<uint64_t> size_bytes = 0;
   bool is_in_memory = false;
@@ -67,7 +74,7 @@ Result<FileDescriptor> open_exclusively(const std::string& path) {
   return make_error(ErrorCode::kBusy, "{} is mounted or in use by another process", path);
 }
 
-Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
+Result<std::shared_ptr<OpenFile>> open_file(const std::string& path, bool uses_helper) {
   auto file = std::make_shared<OpenFile>();
   file->path = path;
   ASSIGN_OR_RETURN(file->descriptor, open_exclusively(path));
@@ -81,6 +88,12 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   if (!is_regular && !S_ISBLK(file->identity.stx_mode)) {
     return make_error(ErrorCode::kIo, "{} is neither a regular file nor a block device", path);
   }
+  if (int sector_bytes = 0; !is_regular && ::ioctl(descriptor, BLKSSZGET, &sector_bytes) == 0 &&
+                            std::cmp_greater(sector_bytes, kBlockBytes)) {
+    return make_error(ErrorCode::kIo, "{} has logical sectors of {} bytes, and the limit is {}", path, sector_bytes,
+                      kBlockBytes);
+  }
+  if (!is_regular && uses_helper) RETURN_IF_ERROR(file->helper.start_process(descriptor));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, get_current_size(*file, file->identity));
   file->size_bytes = size_bytes / kBlockBytes * kBlockBytes;
   file->is_in_memory = is_regular && file_system.f_type == TMPFS_MAGIC;
@@ -90,7 +103,8 @@ Result<std::shared_ptr<OpenFile>> open_file(const std::string& path) {
   }
   // A write that an earlier process left unfinished may be readable from a cache, and must be durable before it is
   // read.
-  if (::fdatasync(descriptor) != 0) return make_system_error(ErrorCode::kIo, "sync", path);
+  if (const int result = file->run_blocking_command({}); result != 0)
+    return make_system_error(ErrorCode::kIo, "sync", path, -result);
   // Pages whose writeback failed are marked clean, so only eviction keeps a buffered read from returning them.
   ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   return file;
@@ -148,9 +162,12 @@ class LinuxDevice final : public Device {
     FileUser& user = get_user(co_await get_executor());
     IoRing::Request request(*user.ring, file_);
     request->permit = co_await user.operation_slots.acquire();
-    io_uring_prep_fsync(request.allocate_entry(), file_->descriptor.get(), IORING_FSYNC_DATASYNC);
-    const int result = co_await request;
-    if (result < 0) co_return make_system_error(ErrorCode::kIo, "sync", file_->path, -result);
+    std::optional<int> result = co_await file_->helper.run_command({});
+    if (!result) {
+      io_uring_prep_fsync(request.allocate_entry(), file_->descriptor.get(), IORING_FSYNC_DATASYNC);
+      result = co_await request;
+    }
+    if (*result < 0) co_return make_system_error(ErrorCode::kIo, "sync", file_->path, -*result);
     co_return {};
   }
 
@@ -209,8 +226,8 @@ class LinuxDevice final : public Device {
   // meanwhile.
   Task<int> discard_blocks(uint64_t offset, uint64_t size_bytes) {
     auto& runtime = static_cast<LinuxRuntime&>(co_await get_executor());
-    co_return co_await run_on_thread(runtime.get_mailbox(), [file = file_, interval = std::array{offset, size_bytes}] {
-      return ::ioctl(file->descriptor.get(), BLKDISCARD, interval.data()) == 0 ? 0 : -errno;
+    co_return co_await run_on_thread(runtime.get_mailbox(), [file = file_, offset, size_bytes] {
+      return file->run_blocking_command({offset, size_bytes});
     });
   }
 
@@ -297,9 +314,11 @@ class LinuxDevice final : public Device {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path) {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenFile> file,
-                      co_await run_on_thread(std::move(mailbox), [path] { return open_file(path); }));
+Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path,
+                                                        bool uses_helper) {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenFile> file, co_await run_on_thread(std::move(mailbox), [path, uses_helper] {
+                        return open_file(path, uses_helper);
+                      }));
   co_return std::make_unique<LinuxDevice>(std::move(file));
 }
 

@@ -14,6 +14,8 @@
 namespace strew {
 
 // Returns kBusy if another process holds the device, and kIo for every other failure.
-Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path);
+// With uses_helper, a block device gets a DeviceHelper.
+Task<Result<std::unique_ptr<Device>>> open_linux_device(std::shared_ptr<Mailbox> mailbox, std::string path,
+                                                        bool uses_helper);
 
 }  // namespace strew

@@ -171,7 +171,7 @@ Task<Result<std::unique_ptr<Socket>>> LinuxRuntime::connect(std::string address)
 }
 
 Task<Result<std::unique_ptr<Device>>> LinuxRuntime::open_device(std::string path) {
-  return open_linux_device(mailbox_, std::move(path));
+  return open_linux_device(mailbox_, std::move(path), uses_device_helpers_);
 }
 
 }  // namespace strew
