@@ -36,9 +36,13 @@ def install_binary(path, source):
     path.with_suffix(".new").replace(path)
 
 
+def get_installed_path(cluster, name):
+    return cluster.directory.parent / f"strew-{name}"
+
+
 def restart_from_installed_binary(cluster, name):
     """Returns the path of a copy of the program, from which the process then runs."""
-    path = cluster.directory.parent / f"strew-{name}"
+    path = get_installed_path(cluster, name)
     install_binary(path, cluster.binary)
     dataclasses.replace(cluster, binary=path).restart_processes([name], signal.SIGTERM)
     return path

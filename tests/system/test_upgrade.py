@@ -6,6 +6,7 @@ import signal
 import socketserver
 import struct
 import threading
+import time
 
 import pytest
 
@@ -13,10 +14,16 @@ from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import BLOCK_BYTES, MIB, ClusterShape, run_local_cluster, wait_until
 from history import HistoryRecorder, find_violations
 from inspection import find_disk, wait_for_disk_state, wait_for_problem
+from manual import read_shell_block, run_shell_block
+from reload_steps import get_installed_path, install_binary, reload_gateway, restart_from_installed_binary
 from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load
 from volume_content import open_volume
 
 CONTENDED_BLOCK_COUNT = 256
+RELOAD_COMMAND = """
+[ "${*:2}" = "systemctl reload strew-gateway" ] &&
+  kill -HUP "$(strew local list "$(dirname "$STREW_CONFIG")" --json | jq ".[] | select(.name == \\"$1\\") | .pid")"
+"""
 
 
 def get_next_release(cluster):
@@ -29,14 +36,24 @@ def get_max_versions(cluster):
             for name in group["names"]}
 
 
-def restart_in_turn(cluster, names, expected_max_version):
+def upgrade_in_turn(cluster, names, expected_max_version):
+    """Gives each process the binary of `cluster`, as the manual says."""
     for name in names:
         if name.startswith("node"):
             cluster.run_command("machine", "maintain", name, "--wait")
-        cluster.restart_processes([name], signal.SIGTERM)
+        if name.startswith("gateway"):
+            install_binary(get_installed_path(cluster, name), cluster.binary)
+            reload_gateway(cluster, name)
+        else:
+            cluster.restart_processes([name], signal.SIGTERM)
         wait_until(lambda: get_max_versions(cluster).get(name) == expected_max_version, f"{name} has registered")
         if name.startswith("node"):
             cluster.run_command("machine", "resume", name)
+
+
+def run_manual_commands(cluster, heading, replaced_tools=None):
+    result = run_shell_block(cluster, read_shell_block("upgrades.md", heading), cluster.directory, replaced_tools)
+    assert result.returncode == 0, result.stderr
 
 
 def test_cluster_of_one_build_has_nothing_to_finalize(cluster):
@@ -52,42 +69,60 @@ def test_cluster_of_one_build_has_nothing_to_finalize(cluster):
 def test_upgrade_rollback_and_finalization_cause_no_client_error(start_cluster):
     old = start_cluster(machine_count=13, gateway_count=2)
     new = get_next_release(old)
-    names = [name for role in ("controller", "node", "gateway") for name in old.get_pids(role)]
+    for name in old.get_pids("gateway"):
+        restart_from_installed_binary(old, name)
+    old.wait_for_health("ok")
+    names = [name for role in ("controller", "node") for name in old.get_pids(role)]
     first_half = ["controller0", "controller1", *(f"node{index}" for index in range(6)), "gateway0"]
     load = create_filled_load(old, 2, 16 * MIB)
     uris = [old.create_volume("contended", CONTENDED_BLOCK_COUNT * BLOCK_BYTES, "gateway0"),
             old.get_uri("contended", "gateway1")]
     recorder = HistoryRecorder(uris, CONTENDED_BLOCK_COUNT, 1)
-    with load.start("--reconnect", "--rate", 200, *MIXED_LOAD, allow_errors=True) as run, recorder:
-        restart_in_turn(new, first_half, 2)
-        wait_for_problem(old, "the upgrade to cluster version 2 is not finalized")
-        assert_refused(new, "gateway gateway1, node node10", "upgrade", "finalize")
+    with recorder:
+        with load.start("--rate", 200, *MIXED_LOAD) as run:  # An error or a closed connection fails it.
+            upgrade_in_turn(new, first_half, 2)
+            wait_for_problem(old, "the upgrade to cluster version 2 is not finalized")
+            assert_refused(new, "gateway gateway1, node node10", "upgrade", "finalize")
+            run.stop()
 
-        handle = connect_nbd(old.create_volume("journaled", MIB, "gateway0"))
-        handle.pwrite(b"from the new gateway", 0)
-        old.kill_processes(["gateway0"])
-        with open_volume(old, "journaled", "gateway1") as handle:
-            assert handle.pread(20, 0) == b"from the new gateway"
-        new.start_processes(["gateway0"])
-        disk_id = find_disk(old, "node0")["id"]
-        old.inject_fault(disk_id, "fail")
-        wait_for_disk_state(old, disk_id, "failed")
-        old.wait_for_health("ok")
-        old.inject_fault(disk_id, "resume")
+        # A crash closes connections. QEMU repeats those requests.
+        with load.start("--reconnect", "--rate", 200, *MIXED_LOAD, allow_errors=True) as run:
+            run.wait_for_increase("write_count")
+            handle = connect_nbd(old.create_volume("journaled", MIB, "gateway0"))
+            handle.pwrite(b"from the new gateway", 0)
+            crash_time = time.monotonic()
+            old.kill_processes(["gateway0"])
+            with open_volume(old, "journaled", "gateway1") as handle:
+                assert handle.pread(20, 0) == b"from the new gateway"
+            dataclasses.replace(old, binary=get_installed_path(old, "gateway0")).start_processes(["gateway0"])
+            old.wait_for_health("ok")
+            run.wait_for_increase("write_count")
+            assert run.stop()["total"]["errors"].keys() <= {"read disconnected", "write disconnected"}
+        recovery_time = time.monotonic()
 
-        restart_in_turn(old, reversed(first_half), 1)
-        wait_until(lambda: old.query_object("upgrade", "status")["target_version"] == 1, "all are rolled back")
-        restart_in_turn(new, names, 2)
-        wait_until(lambda: new.query_object("upgrade", "status")["can_finalize"], "all are upgraded")
-        assert new.query_object("upgrade", "finalize")["active_version"] == 2
-        run.wait_for_increase("write_count")
-        report = run.stop()
-    # A restarted gateway closes its connections. QEMU repeats those requests.
-    assert report["total"]["errors"].keys() <= {"read disconnected", "write disconnected"}
+        with load.start("--rate", 200, *MIXED_LOAD) as run:
+            disk_id = find_disk(old, "node0")["id"]
+            old.inject_fault(disk_id, "fail")
+            wait_for_disk_state(old, disk_id, "failed")
+            old.wait_for_health("ok")
+            old.inject_fault(disk_id, "resume")
+
+            upgrade_in_turn(old, reversed(first_half), 1)
+            wait_until(lambda: old.query_object("upgrade", "status")["target_version"] == 1, "all are rolled back")
+            upgrade_in_turn(new, names, 2)
+            for name in old.get_pids("gateway"):
+                install_binary(get_installed_path(new, name), new.binary)
+            run_manual_commands(new, "Reloading a gateway", {"ssh": RELOAD_COMMAND})
+            wait_until(lambda: new.query_object("upgrade", "status")["can_finalize"], "all are upgraded")
+            run_manual_commands(new, "Finalizing")
+            assert new.query_object("upgrade", "status")["active_version"] == 2
+            run.wait_for_increase("write_count")
+            run.stop()
     for uri in uris:
         recorder.read_all_blocks(uri)
     assert find_violations(recorder.operations) == []
-    assert {operation.error for operation in recorder.operations} <= {"", "disconnected"}
+    assert [operation for operation in recorder.operations if operation.error and not (
+        operation.error == "disconnected" and crash_time < operation.end_time < recovery_time)] == []
     assert sum(not operation.error for operation in recorder.operations) > 100
     assert_fully_redundant(new)
     load.verify_volumes()
