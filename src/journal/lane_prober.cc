@@ -46,7 +46,8 @@ Task<> LaneProber::refresh_switched_lanes() {
     const std::shared_ptr<Lane> lane = lanes_.get_active();
     if (!lane->is_probe_skipped) continue;
     co_await probe_lane(lane);
-    co_await probe_lane(lane);
+    // The lane may have been retired meanwhile, and no takeover would fence it.
+    if (lane == lanes_.get_active()) co_await probe_lane(lane);
   }
 }
 
