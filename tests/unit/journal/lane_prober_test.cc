@@ -13,13 +13,13 @@
 namespace strew {
 namespace {
 
-constexpr uint32_t kLaneCount = kPreferredLaneCount + 1;
+constexpr uint32_t kProbedLaneCount = kPreferredLaneCount + 1;
 
 uint32_t get_disk_id(uint64_t lane_id, size_t index) { return lane_id * kFragmentCount + index; }
 
 wire::JournalRecord make_journal_record() {
   wire::JournalRecord record;
-  for (uint64_t lane_id = 1; lane_id <= kLaneCount; ++lane_id) {
+  for (uint64_t lane_id = 1; lane_id <= kProbedLaneCount; ++lane_id) {
     wire::Lane& lane = *record.add_lanes();
     lane.set_id(lane_id);
     for (size_t index = 0; index < kFragmentCount; ++index) lane.add_members()->set_disk(get_disk_id(lane_id, index));
