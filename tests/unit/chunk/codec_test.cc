@@ -205,6 +205,47 @@ TEST_P(CodecTest, FlippedBitInASourceNeverGivesAWrongResult) {
   EXPECT_GT(detected_count, 100);
 }
 
+// Every target with every set of up to 3 further unreadable fragments, intact and with one flipped bit in a source.
+TEST_P(CodecTest, RebuildsOneFragmentWhileOthersAreUnreadable) {
+  std::mt19937 random(1);
+  size_t case_count = 0;
+  size_t detected_count = 0;
+  for (const uint16_t block_count : {150, 512}) {
+    encode(block_count);
+    for (unsigned lost = 1; lost < 1U << kFragmentCount; ++lost) {
+      for (size_t target = 0; std::popcount(lost) <= 4 && target < kFragmentCount; ++target) {
+        if (!FragmentSet(lost)[target]) continue;
+        std::vector<uint8_t> candidates;
+        for (uint8_t index = 0; index < kFragmentCount; ++index) {
+          if (!FragmentSet(lost)[index]) candidates.push_back(index);
+        }
+        std::ranges::shuffle(candidates, random);
+        const DecodePlan plan =
+            codec.plan_decode(chunk, candidates, 1U << target, get_whole_fragment_run(chunk)).value();
+        ASSERT_TRUE((plan.sources & FragmentSet(lost)).none());
+        // Format 1 checks the result with a ninth source.
+        const size_t max_source_count = kDataFragmentCount + (chunk.format == ChunkFormat::kVersion1 ? 1 : 0);
+        ASSERT_LE(plan.count_source_blocks(), max_source_count * chunk.get_fragment_blocks());
+        const StoredFragments inputs = read_sources(plan);
+        ASSERT_TRUE(std::ranges::equal(codec.decode_blocks(plan, inputs).value()[target], fragments[target]))
+            << block_count << " " << lost << " " << target;
+
+        const Buffer& source =
+            inputs[*std::ranges::find_if(candidates, [&](uint8_t index) { return plan.sources[index]; })];
+        uint8_t& byte = source.data()[random() % source.size()];
+        byte ^= 1;
+        const Result<StoredFragments> outputs = codec.decode_blocks(plan, inputs);
+        byte ^= 1;
+        ASSERT_TRUE(has_error(outputs, ErrorCode::kCorrupt) ||
+                    std::ranges::equal((*outputs)[target], fragments[target]));
+        ++case_count;
+        detected_count += !outputs;
+      }
+    }
+  }
+  EXPECT_GT(detected_count, case_count / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codes, CodecTest,
                          testing::Combine(testing::Values(Code::kReedSolomon, Code::kClay),
                                           testing::Values(ChunkFormat::kVersion1, ChunkFormat::kVersion2,
