@@ -128,6 +128,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 - [What the first full test run found after encryption, the trash and NVMe/TCP](bugs/failures-after-encryption-and-the-trash.md)
 - [Two side effects of the faster takeovers](bugs/side-effects-of-faster-takeovers.md)
+- [A scrub stayed on an executor that could not reach a member](bugs/scrub-stayed-on-a-partitioned-executor.md)
 - [The hedge budget never refilled](bugs/hedge-budget-never-refilled.md)
 - [Status counted what it had not verified](bugs/status-before-a-first-answer.md)
 - [`loss list` omitted a new clone of a damaged snapshot](bugs/clone-of-a-damaged-snapshot-was-not-listed.md)

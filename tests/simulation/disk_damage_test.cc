@@ -204,5 +204,18 @@ TEST_F(ScrubDamageTest, FailedScrubsAreRepeatedByTheNextLeaderBeforeTheNextPass)
   EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 
+// The controller hears every node, but half of the possible executors never reach the damaged disk.
+TEST_F(ScrubDamageTest, ScrubThatMissesAMemberMovesToAnotherExecutor) {
+  write_chunks();
+  for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+    if (const std::optional<uint64_t> offset = find_data_sector(0, chunk_index)) get_disk(0).flip_bit(*offset);
+  }
+  ASSERT_FALSE(verify_chunks(cluster));
+  for (size_t index = 1; index <= 6; ++index)
+    simulator.get_network().partition(cluster.get_node(0).process, cluster.get_node(index).process);
+  simulator.run_for(4 * kScrubPeriod);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
 }  // namespace
 }  // namespace strew

@@ -252,7 +252,11 @@ size_t RepairCoordinator::count_max_lost_fragments() const {
 PlacementSummary RepairCoordinator::get_summary() const {
   const RepairTotals& totals = queue_.get_totals();
   const ScanResult& scan = scanner_.get_result();
-  size_t max_unavailable_count = scan.max_silent_count;
+  // The next scan may wait for a plan's measurements, for seconds after the disks have returned.
+  const size_t unreachable_count = std::ranges::count_if(context_.disk_table.get_disks(), [&](const auto& entry) {
+    return !is_reachable(entry.second) && context_.placement.is_disk_referenced(entry.first);
+  });
+  size_t max_unavailable_count = std::min<size_t>(scan.max_silent_count, unreachable_count);
   for (size_t count = max_unavailable_count; count <= kFragmentCount; ++count) {
     if (totals.by_unavailable_count[count] != 0) max_unavailable_count = count;
   }

@@ -298,8 +298,11 @@ void RepairQueue::add_interval_damage(Interval interval, const RangeDamage& dama
     add_damage(range, damage, record_id);
 }
 
-void RepairQueue::add_scrub(const Range& range) {
-  update_item(range, [](RepairItem& item) { item.is_scrub_due = true; });
+void RepairQueue::add_scrub(const Range& range, uint32_t attempt_index) {
+  update_item(range, [&](RepairItem& item) {
+    item.is_scrub_due = true;
+    item.scrub_attempt_index = attempt_index;
+  });
 }
 
 void RepairQueue::add_copies(const Range& range, const Layout& targets, uint64_t stored_bytes) {

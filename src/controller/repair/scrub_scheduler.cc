@@ -89,8 +89,8 @@ void ScrubScheduler::start_scrub(RingPosition first, PendingScrub& pending) {
                            (item->phase != RepairPhase::kDelayed || item->is_degraded);
   if (awaits_item || assess_range(range, context_.disks).silent.any()) return;
   if (pending.attempt_count > 0) context_.runtime.count_event("repair.scrub_repeated");
-  pending.retry_time = context_.runtime.now() + 1s * (1 << std::min(pending.attempt_count++, kMaxBackoffExponent));
-  queue_.add_scrub(range);
+  pending.retry_time = context_.runtime.now() + 1s * (1 << std::min(pending.attempt_count, kMaxBackoffExponent));
+  queue_.add_scrub(range, pending.attempt_count++);
 }
 
 void ScrubScheduler::record_result(const wire::ReconcileRequest& request, const wire::ReconcileResponse& response) {
