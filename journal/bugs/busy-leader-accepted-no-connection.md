@@ -20,4 +20,4 @@ nearest to its end, and keys were computed for clients that had given up.
 | The leader stops counting a lane's renewals once the result is known. | Each tick looked up 36 members of each of 8,000 silent journals. It is now 9. |
 | A gateway that starts has 32 pages of the map in flight instead of 8. | The first one needed 66 s for the map. Every page waits for an iteration of the leader. |
 
-Each of the first three has a unit test. Their effect at 1,000 machines is not measured. On 4 cores of a host with a load average of 100, the power loss at 200 machines still did not end.
+Each of the first three has a unit test. At 1,000 machines clients now connect, but [the power loss still does not end](../design/thousand-machines.md#the-second-run). On 4 cores of a host with a load average of 100, the power loss at 200 machines still did not end.

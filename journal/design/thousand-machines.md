@@ -115,6 +115,26 @@ because its 15 copies cross links of 35 MB/s. The controllers had 8 cores, which
 | Ten times the request rate | No gateway was fenced and no machine suspected. A failed disk's repair began after 10 s. | Only time | |
 | Power cut | Not served after 215 s | 60 | 9 s to the election and 37 s for the load. Then [most clients could not connect](../bugs/busy-leader-accepted-no-connection.md). |
 
+### The second run
+
+f49414f3, whose listeners drain their queues, on 39 other VMs. One run. The thread was at 0.77 again, so its load is not the connections'. A stopped leader's successor had loaded its term after 4.7 s; the time until the last gateway was not captured.
+
+| | First run | Second run |
+|---|---|---|
+| First start, until 8,000 gateways serve | 107 s | 167 s. The leader lost its term in that burst. |
+| Failed connects per 500 gateways in that start | About 4,000 | About 900 |
+| Power cut: the term is loaded | 48 s | 42 s |
+| Journals opened | 1,700 after 150 s | 6,600 after 185 s |
+| Guests served when the run was stopped | Not all, after 215 s | 2%, on the two hosts that were read, after about 190 s |
+
+**The accept queue was a cause, but not the only one.** Clients now connect, and the leader is what fails. The first one registered all 1,000 nodes, called thousands of disks silent, opened no journal, and resigned 39 s after its load with "too few nodes
+answered for 10 s". The second opened 130 journals a second, slowed to 25, and lost its term after 108 s. Each change of leader starts the storm again.
+
+Each host of 500 gateways had sent over 730,000 volume lookups for 12,500 guests, or about 60,000 a second in all, beside 8,000 heartbeats. The likely cause is that those lookups starve the nodes' heartbeats on the leader's one thread. That is inferred from
+counters: this run has no profile. The next step is to make a gateway without a journal send no lookups for its own volumes, and to answer node heartbeats ahead of all else.
+
+Real gateways through a rack's loss, a machine's rebuild and a power cut have run only on loopback.
+
 ## Open
 
 - A standby keeps decoded records, but not their indexes, and each new leader counts and assesses all 4.8 million ranges again. A change of leader in 5 s needs both kept current.

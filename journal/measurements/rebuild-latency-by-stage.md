@@ -60,6 +60,28 @@ Lower priorities were **rejected**. They gained nothing on one node (below), and
 
 Here the disk decides. Each gets 3,300 appends per second, so most wait for two commits, each behind a window of 1.1 ms. Two of three estimates of the link were also 10% too low.
 
+## Further options
+
+Another such VM, with prototypes behind switches, and one failure of 1.5 GB for each figure. The unchanged code ranged from 141 to 162 s, and its writes' p99 from 13 to 24 ms, so **no option left the noise during the rebuild.**
+
+| `quarter-rate` | Projected, s | Writes' p99, ms | The same before the fault |
+|---|---|---|---|
+| Unchanged | 162, 144, 141 | 13.1, 17.9, 24.1 | 4.7, 4.9, 4.6 |
+| A capacity of at least the peak rate | 149, 140 | 21.0, 17.9 | 4.7, 4.9 |
+| A small batch waits at most 2 ms for the one in flight | 145, 150 | 17.4, 28.2 | 4.6, 4.6 |
+| That, and 3+9 for dense batches | 168, 147 | 25.6, 18.4 | 12.8, **2.9** |
+| All three | 143 | 13.8 | **3.1** |
+| All three, and smaller windows for links and disks | 140 | 11.0 | **3.1** |
+
+The prototype of the peak rule paced incoming links at 396 to 452 MB/s, although they carry 312, so it hardly paced them. Whether the rule that was merged does the same has not been measured.
+
+| `node`, 3,000 IOPS | Repair, GB/s | Append p99, ms | Busiest thread |
+|---|---|---|---|
+| Unchanged | 1.01, 1.03 | 4.8, 5.0 | 0.70, 0.71 |
+| The peak rule, smaller disk windows, and 6 latency threads | 1.05 | 4.3 | **0.54** |
+| That, at 95% of the link | 1.09 | 4.9 | 0.53 |
+| 5 latency threads and 5 bulk threads | 0.94 | 10.7 | 0.60 |
+
 ## What followed
 
 [The pacer's estimate](../design/link-pacing.md#threads-that-wait-for-a-core) was changed.

@@ -118,6 +118,26 @@ Neither has a tail worth moving: the last tenth of the bytes takes 10% and 18% o
 | Its CPU s/GB | 3.15, 3.17, 3.14 | 2.62, 2.52, 2.59 |
 | Its append p99, ms | 13.2, 15.3, 13.3 | 5.9, 5.3, 5.8 |
 
+### After the cheaper GMAC and larger batches
+
+51fcdf03 alternated with f58c9f2 on another such VM, without the sampler. Runs are in order, and every answer was right. [By stage](rebuild-latency-by-stage.md) has where a request's time goes in `quarter-rate`.
+
+| | f58c9f2 | 51fcdf03 |
+|---|---|---|
+| Time that the VM waited for its host, s | 65, 18, 14 | 10, 8, 18 |
+| `full-rate`, projected, s | 446, 422, 416 | 322, 331, 347 |
+| Its transfer over the links' limit of 0.51 s | 5.1, 4.8, 4.7 | 3.7, 3.8, 4.0 |
+| Cores of the nodes; idle cores | 18.0 to 19.9; 6.3 to 7.4 | 20.6 to 20.8; 5.8 to 6.5 |
+| GB read per CPU second of the nodes | 0.19 | 0.22 to 0.23 |
+| Median read; write, ms | 5.2; 10.8, 2.5; 6.0, 3.3; 7.3 | 3.6; 6.9, 4.6; 8.4, 4.1; 7.6 |
+| Worst second's p99 of reads; writes, ms | 38; 55, 12; 18, 18; 26 | **37; 52, 44; 64, 23; 32** |
+| `node --unthrottled`, GB/s | 1.94, 1.85, 1.84 | 2.73, 2.98, 2.62 |
+| Its CPU s/GB | 3.03, 3.20, 3.21 | 2.30, 2.14, 2.35 |
+| Its append p99, ms | 2.7, 24.8, 18.7 | 6.4, 5.9, 6.6 |
+
+The median time is 0.78 of 0.2.0's, after 0.90 above. [The estimates](../design/repair-processor-cost.md) from a busy host, 260 s and 3.1 GB/s, were too hopeful. **The median p99 is twice that of 0.2.0.** The changes were not timed one by one.
+Larger batches keep a bulk thread busy for longer, and single runs with forced batches of 4 and 7 chunks had p99s of 19 to 41 ms for reads, so they are the first suspect. Reads that wait for a due batch, and the pacer's higher estimate, are the others.
+
 ## Mistakes
 
 The runs took 530 core-hours, of which the table needed about 120. The scripts had been checked with one gateway host and 14 nodes, which showed neither the memory of a gateway
