@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdio>
 #include <ctime>
+#include <fstream>
 
 #include "base/scope_exit.h"
 #include "cli/files.h"
@@ -20,8 +21,11 @@
 namespace strew {
 namespace {
 
+// Of `qemu-img check`, for clusters that are allocated and unused.
+constexpr int kLeakedClustersExitCode = 3;
+
 // Returns the program's standard output. Ctrl-C ends only the program, so that the caller cleans up.
-Result<std::string> run_program(std::vector<std::string> arguments) {
+Result<std::string> run_program(std::vector<std::string> arguments, int tolerated_exit_code = 0) {
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
@@ -39,7 +43,8 @@ Result<std::string> run_program(std::vector<std::string> arguments) {
   int status = -1;
   waitpid(pid, &status, 0);
   (void)std::signal(SIGINT, previous_handler);
-  if (status != 0) return make_error(ErrorCode::kUnavailable, "{} failed", arguments[0]);
+  if (status != 0 && status != W_EXITCODE(tolerated_exit_code, 0))
+    return make_error(ErrorCode::kUnavailable, "{} failed", arguments[0]);
   return read_text_file(fmt::format("/dev/fd/{}", output.get()));
 }
 
@@ -58,6 +63,44 @@ std::string get_absolute_path(const std::string& path) {
   return std::filesystem::absolute(path, ignored_error);
 }
 
+// qemu-img reports a compressed file as raw.
+Result<> check_uncompressed(const std::string& path) {
+  using namespace std::string_view_literals;
+  constexpr std::array kMagicNumbers{std::pair("gzip", "\x1f\x8b\x08"sv), std::pair("xz", "\xfd\x37zXZ\0"sv),
+                                     std::pair("zstd", "\x28\xb5\x2f\xfd"sv), std::pair("bzip2", "BZh"sv),
+                                     std::pair("zip", "PK\3\4"sv)};
+  std::string prefix(8, '\0');
+  std::ifstream(path, std::ios::binary).read(prefix.data(), std::ssize(prefix));
+  for (const auto& [compressor, magic_number] : kMagicNumbers) {
+    if (!prefix.starts_with(magic_number)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{} is compressed with {}: decompress it, or give --format raw",
+                      path, compressor);
+  }
+  return {};
+}
+
+// QEMU reads zeros for the clusters that a truncated file lacks.
+Result<> check_qcow2_chain(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string text,
+                   run_program({"qemu-img", "info", "--output=json", "--backing-chain", "-f", "qcow2", path}));
+  for (const Json& image : Json::parse(text, nullptr, /*allow_exceptions=*/false)) {
+    if (get_text(image, "format") != "qcow2") continue;
+    const std::string file_path = get_text(image, "filename");
+    if (run_program({"qemu-img", "check", "-f", "qcow2", file_path}, kLeakedClustersExitCode)) continue;
+    return make_error(ErrorCode::kCorrupt,
+                      "{} is truncated or damaged: copy it again, or after a crash of QEMU run `qemu-img check -r all`",
+                      file_path);
+  }
+  return {};
+}
+
+// NFS, among others, has no RENAME_NOREPLACE. After a link, the caller removes source_path.
+Result<> rename_without_replacing(const std::string& source_path, const std::string& path) {
+  if (renameat2(AT_FDCWD, source_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) return {};
+  if (errno == EINVAL && link(source_path.c_str(), path.c_str()) == 0) return {};
+  return make_system_error(ErrorCode::kConflict, "create", path);
+}
+
 Result<Json> inspect_image(const std::string& path, const std::string& file_format) {
   std::vector<std::string> arguments{"qemu-img", "info", "--output=json", path};
   if (!file_format.empty()) arguments.insert(arguments.end(), {"-f", file_format});
@@ -72,6 +115,8 @@ Result<Json> inspect_image(const std::string& path, const std::string& file_form
     return make_error(ErrorCode::kInvalidArgument,
                       "{} refers to another file: give --format qcow2 to read that too, or --format raw", path);
   }
+  if (file_format.empty()) RETURN_IF_ERROR(check_uncompressed(path));
+  if (detected == "qcow2") RETURN_IF_ERROR(check_qcow2_chain(path));
   return image;
 }
 
@@ -86,8 +131,7 @@ Result<> write_image(RemoteVolume& volume, const std::string& snapshot_name, con
   RETURN_IF_ERROR(
       run_program({"qemu-img", "create", "-f", file_format, partial_path, get_text(snapshot, "size_bytes")}));
   RETURN_IF_ERROR(copy_content({uri, "[", "qemu-nbd", "-f", file_format, partial_path, "]"}));
-  if (renameat2(AT_FDCWD, partial_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0)
-    return make_system_error(ErrorCode::kConflict, "create", path);
+  RETURN_IF_ERROR(rename_without_replacing(partial_path, path));
   const FileDescriptor directory(open(Path(path).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (fsync(directory.get()) != 0) return make_system_error(ErrorCode::kUnavailable, "sync the directory of", path);
   return {};
@@ -121,6 +165,8 @@ Result<> import_volume(const Config& config, const TransferOptions& options, Out
 }
 
 Result<> export_volume(const Config& config, const TransferOptions& options, OutputFormat format) {
+  if (options.file_path == "-")
+    return make_error(ErrorCode::kInvalidArgument, "an image needs a file: `strew snapshot send` writes to a pipe");
   const std::string path = get_absolute_path(options.file_path);
   if (is_present(path)) return make_error(ErrorCode::kConflict, "{} exists: choose a new name", options.file_path);
   std::string file_format = options.file_format;
