@@ -139,7 +139,7 @@ TEST_F(FullClusterTest, DeletionFreesSpaceBesideDistinctBasesThatShareSegments) 
   for (size_t index = 0; index < 40; ++index) expect_content(fmt::format("volume0@daily{}", index), sector_values);
 }
 
-// The last assertion is a known issue of README.md, and is expected to fail.
+// The last assertion is a row of docs/known-issues.md, and is expected to fail.
 TEST_F(FullClusterTest, CrashInACompactionLeavesOneCopyOfEachBlock) {
   write_sparse_chunks();
   create_snapshot("daily");

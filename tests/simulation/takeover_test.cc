@@ -1,5 +1,6 @@
 // Takeovers with exact numbers of slices. The cluster has 12 disks, so every lane contains all of them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -618,6 +619,15 @@ TEST_F(RepeatedWriteTest, RepeatWhoseTagWasDroppedChangesNothing) {
   EXPECT_TRUE(repeat_write(1, 'b', intact));
 }
 
+// A row of docs/known-issues.md: the repeat is expected to fail.
+TEST_F(RepeatedWriteTest, RepeatOfAnOverwrittenWriteSucceedsAfterItsTagWasDropped) {
+  const ClientWriteAttempt attempt = make_attempt();
+  ASSERT_TRUE(write_block(0, 'b', attempt));
+  ASSERT_TRUE(write_blocks(0, 0, 'c'));
+  add_tags(AppliedWrites::kMaxTagCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeat_write(0, 'b', attempt)), "repeat_write");
+}
+
 TEST_F(RepeatedWriteTest, UnappliedWriteRunsAfterATakeoverAlthoughOlderTagsWereDropped) {
   add_tags(AppliedWrites::kMaxTagCount + 1);
   const ClientWriteAttempt local = make_attempt(0);
@@ -786,6 +796,14 @@ TEST_P(UndecidedRepeatTest, RepeatFailsIfAnOverwriteHasEndedTheDecision) {
   ASSERT_TRUE(write_blocks(0, 0, 'c', 4));
   EXPECT_TRUE(has_error(repeat_write(), ErrorCode::kIo));
   EXPECT_EQ(read_values(0), "cccc");
+}
+
+// A row of docs/known-issues.md: both repeats are expected to fail.
+TEST_P(UndecidedRepeatTest, RepeatSucceedsAfterAnOverwriteByAnotherClient) {
+  for (const size_t block_count : {1, 4}) {
+    ASSERT_TRUE(write_blocks(0, 0, 'c', block_count));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeat_write()), "repeat_write");
+  }
 }
 
 TEST_P(UndecidedRepeatTest, RepeatWaitsIfAnOverwriteInALaterJournalIsUndecided) {

@@ -5,8 +5,10 @@ import struct
 import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
+from cluster_control import poll_until
 from cluster_image import describe_content, read_expected_content, run_restored_image
 from inspection import fetch_metrics, find_disk, wait_for_disk_state, wait_for_problem
+from known_defect import assert_promise, mark_known_defect
 from support import assert_fully_redundant, assert_refused
 from volume_content import hash_snapshot, open_volume
 
@@ -88,6 +90,17 @@ def test_blocks_that_only_snapshots_hold_are_encrypted_without_a_command(strew_b
         assert list_disks_with_plaintext(cluster) == []
         for name in ("clay", "reed-solomon"):
             assert hash_snapshot(cluster, name, "first") == expected_content[name]["snapshots"]["first"]
+
+
+@pytest.mark.long
+@mark_known_defect("the index of a clone names the chunks of its parent, so those cannot move")
+def test_snapshot_with_a_clone_is_encrypted_without_a_command(strew_binary, data_directory):
+    with run_restored_image("0.1.0", strew_binary, data_directory / "cluster") as cluster:
+        start_migration(cluster)
+        assert_fully_redundant(cluster)
+        remove_failed_disks(cluster)
+        assert_promise(poll_until(lambda: cluster.api.get("/v1/status")["plaintext_bytes"] == 0, 120),
+                       "plaintext_bytes is not 0 after 120 s")
 
 
 @pytest.mark.slow

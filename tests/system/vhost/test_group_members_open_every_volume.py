@@ -8,7 +8,7 @@ import pytest
 
 from bench.local_cluster import MIB
 from guest_steps import get_socket_path
-from known_defect import assert_promise
+from known_defect import assert_promise, mark_known_defect
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the clients run as other users")
 
@@ -47,6 +47,12 @@ def test_gateway_with_tls_admits_only_the_named_user(start_cluster):
     assert_promise(list_admitted_users(cluster) == [], "a member of the group has opened the volume")
     cluster.run_command("volume", "socket", "vm", "--user", FIRST_USER)
     assert list_admitted_users(cluster) == [FIRST_USER]
+
+
+@mark_known_defect("without TLS, only the group limits the access to a socket")
+def test_default_gateway_admits_no_unnamed_user(start_cluster):
+    cluster = start_with_package_umask(start_cluster, "unix")
+    assert_promise(list_admitted_users(cluster) == [], "a member of the group has opened the volume")
 
 
 def test_named_user_excludes_the_rest_of_the_group(start_cluster):
