@@ -19,7 +19,8 @@ DURATION ?= 750
 FUZZ_SECONDS ?= 600
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 BENCHMARK_TARGETS := $(addprefix bench-,aging boot-storm busy-neighbor cloud-load command-latency control-plane \
-	encryption fleet-load many-volumes overload peer-table rebalance slow-machine snapshots stalls takeover)
+	encryption fleet-load interfaces many-volumes overload peer-table rebalance second-site slow-machine snapshots \
+	stalls takeover)
 
 # The reduced suite takes about an hour on 2 cores. docs/testing.md lists what it leaves out.
 SUITE ?= $(shell test $(JOBS) -ge 8 && echo full || echo reduced)

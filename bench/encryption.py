@@ -40,7 +40,7 @@ def measure_mode(mode: str, common_options: argparse.Namespace) -> Iterator[Json
 def print_summary(rows: list[JsonObject]) -> None:
     print("\nIOPS of each run; median CPU us per request in gateways and nodes; median of the mean latency in ms")
     for name in WORKLOAD_NAMES:
-        for mode in MODES:
+        for mode in dict.fromkeys(row["mode"] for row in rows):
             runs = [row for row in rows if (row["name"], row["mode"]) == (name, mode)]
             cpu_us = statistics.median(row["cpu_us_per_request"]["gateway"] + row["cpu_us_per_request"]["node"]
                                        for row in runs)
@@ -52,12 +52,13 @@ def main() -> None:
     parser = create_client_parser(__doc__, gateway_count=4)
     parser.add_argument("--cores", type=int, default=14, help="for the daemons and the client together")
     parser.add_argument("--runs", type=int, default=3, help="of each mode, in alternation")
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
     parser.set_defaults(seconds=5, disk_mib=1024)
     options = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
     rows: list[JsonObject] = []
     for run_index in range(options.runs):
-        for mode in MODES:
+        for mode in options.modes:
             print(f"Run {run_index + 1}: {mode}", flush=True)
             rows.extend(measure_mode(mode, options))
     print_summary(rows)

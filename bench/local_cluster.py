@@ -194,12 +194,12 @@ class LocalCluster:
         return dict(json.loads(self.run_command(*arguments, "--json")))
 
     def start(self) -> None:
-        transport_options = ["--nbd-transport", self.shape.nbd_transport] if self.shape.nbd_transport else []
+        transport_settings = [f"local.nbd_transport={self.shape.nbd_transport}"] if self.shape.nbd_transport else []
         self.run_command("local", "up", self.directory, "--machines", self.shape.machine_count,
                          "--disks-per-machine", self.shape.disks_per_machine,
                          "--disk-size", self.shape.disk_size_bytes, "--gateways", self.shape.gateway_count,
-                         "--base-port", self.base_port, *transport_options,
-                         *(f"--set={setting}" for setting in self.shape.settings))
+                         "--base-port", self.base_port,
+                         *(f"--set={setting}" for setting in (*transport_settings, *self.shape.settings)))
 
     def stop(self) -> None:
         self.run_command("local", "down", self.directory)

@@ -169,7 +169,7 @@ def create_double_size_disks(directory: Path, shape: ClusterShape) -> None:
 
 def run_main_job(profile: Profile, options: argparse.Namespace, directory: Path) -> list[Rebuild]:
     shape = ClusterShape(profile.machines, profile.disks_per_machine, profile.disk_mib * MIB, profile.gateways,
-                         ("cluster.encryption=always", *options.set))
+                         (*(["cluster.encryption=always"] if options.tls else []), *options.set))
     print(f"Processor: {os.cpu_count()} x {read_processor_name()}")
     print(f"Starting {profile.machines} machines x {profile.disks_per_machine} disks at "
           f"1/{profile.bandwidth_divisor or 1} of the bandwidth in {directory}", flush=True)
@@ -195,6 +195,8 @@ def parse_options(arguments: list[str]) -> tuple[Profile, argparse.Namespace]:
                         help="a disk returns errors, a disk goes silent, or a whole machine dies")
     parser.add_argument("--mixed-weights", action="store_true", help="double the size of every second disk")
     parser.add_argument("--tc", action="store_true", help="shape the links with tc; run it under `unshare --net`")
+    parser.add_argument("--no-tls", dest="tls", action="store_false",
+                        help="only to compare with a version that has no TLS; it gives no headline figure")
     parser.add_argument("--breakdown", action="store_true",
                         help="show where each rebuild's time went; the sampling costs processor time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32),

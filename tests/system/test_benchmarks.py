@@ -100,9 +100,11 @@ def test_client_benchmark_reports_row(run_benchmark, name, options, expected_row
     ("boot_storm", "--clones 3 --read-mib 1 --runs 1", "Ratio: "),
     ("busy_neighbor", "--disk-mib 256 --seconds 1", "Neighbors: p99"),
     ("command_latency", "--disk-mib 256 --volumes 100 --tenants 2 --rounds 1", " tenant list"),
+    ("interfaces", "--disk-mib 256 --volume-mib 16 --seconds 1", "write_nvme"),
     ("many_volumes", f"{SMALL_CLIENT_OPTIONS} --volumes 0 --catalog-volumes 100", "With 100 volumes"),
     ("overload", "--gateways 2 --depths 1 8 --seconds 1", "Small writes: p99"),
-], ids=["boot_storm", "busy_neighbor", "command_latency", "many_volumes", "overload"])
+    ("second_site", "--disk-mib 256 --volume-mib 64", "incremental: "),
+], ids=["boot_storm", "busy_neighbor", "command_latency", "interfaces", "many_volumes", "overload", "second_site"])
 def test_benchmark_prints_figures(run_benchmark, name, options, expected_text):
     assert expected_text in run_benchmark(name, options, has_results=False)[0]
 
