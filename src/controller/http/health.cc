@@ -144,7 +144,9 @@ class HealthAssessment {
           get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) + kMaxFragmentBlocks * kBlockBytes;
       if (disk.used_bytes + required_bytes <= disk.capacity_bytes) machines_with_space.insert(disk.machine);
     }
-    if (!summary_.has_map) {
+    if (!summary_.has_map && reachable_machines.size() >= state_.settings.initial_machine_count) {
+      add_problem(Health::kUnavailable, "the cluster is starting: the first placement map is not ready yet");
+    } else if (!summary_.has_map) {
       add_problem(Health::kUnavailable, "the cluster starts once {} machines have an up disk; {} have: start the nodes",
                   state_.settings.initial_machine_count, reachable_machines.size());
     } else if (reachable_machines.size() < kDataFragmentCount) {
