@@ -44,3 +44,9 @@ and is waited for.
 
 Single runs on a 32-core VM shared with other work, at a load average of about 50 for the last two. At 980 machines,
 spawning takes about 5 s, and most of the rest passes while the leader builds and stores the first map.
+
+## Sparse or prewritten disk files
+
+The first durable write to a hole also commits the file system's allocation, which a block device does not need. `local up --prewrite` fills the files with zeros to avoid that.
+It is off, because the default cluster would then take 32 GiB. On a busy VM's ext4, its gain was within the noise: 500 random `O_DSYNC` writes of 4 KiB took a mean of 0.68, 1.08 and 1.01 ms
+to a sparse file, and 0.69, 1.25 and 0.59 ms to a prewritten one.

@@ -46,6 +46,8 @@ struct Config {
   ControllerSettings controller;
   GatewaySettings gateway;
   uint64_t gateway_memory_bytes = 0;  // 0 leaves each budget at its default.
+  // Further threads serve further volumes on further cores, but each has a journal and memory of its own. Raise it when
+  // a gateway's core is saturated (journal/design/client-path.md).
   uint32_t gateway_thread_count = 1;
   uint32_t gateway_copy_thread_count = 2;
   uint32_t gateway_extra_poll_count = 4;

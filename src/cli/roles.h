@@ -20,6 +20,8 @@ struct RoleOptions {
   // Node.
   std::vector<std::string> disk_paths;
   bool force_format = false;
+  // Records the CPU time of each iteration of the main thread. It is off because that costs a system call each. Turn it
+  // on to find stalls in a benchmark (journal/measurements/node-benchmark.md).
   bool profiles_iterations = false;
   std::string rack;
   std::string runtime_directory;  // Empty for none.

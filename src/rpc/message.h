@@ -23,8 +23,8 @@ struct ClusterKey {
 
   Secret fixed_key{};  // Only without a ring.
   Encryption encryption = Encryption::kRemote;
-  // TLS also encrypts payloads that are ciphertext. That gives recorded traffic forward secrecy against a later theft
-  // of the data key. It is off because it makes a repair 5 to 15% costlier (journal/design/encryption-at-rest.md).
+  // TLS also encrypts ciphertext, so a later theft of the data key opens no recorded traffic. Turn it on if the network
+  // may be recorded. It is off because it makes a repair 5 to 15% costlier (journal/design/encryption-at-rest.md).
   bool has_double_encryption = false;
   KeyRing* ring = nullptr;  // It outlives every user of this object.
 };

@@ -10,6 +10,8 @@ namespace strew {
 struct LocalOptions {
   std::string directory;
   LocalCluster::Overrides overrides;
+  // Spares the first write of each sector the file system's allocation. It is off because the files then take their
+  // whole size. Turn it on to measure on a real file system (journal/design/emulated-hardware.md).
   bool prewrite_disks = false;
   std::vector<std::string> process_names;
   std::optional<std::string> disk_bandwidth;
