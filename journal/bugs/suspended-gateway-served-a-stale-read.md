@@ -15,7 +15,7 @@ My first version lacked that condition. An independent test found that an old la
 `test_past_read_latency_disables_reconstruction.py`.
 
 **Cost.** 24 messages for each round, and a read takes at least the round trip to the eighth fastest member. An isolated gateway stops answering reads at once, not after its lease.
-[Measured](../../docs/performance.md#cost-of-confirmed-reads-and-markers) together with the other fixes, 4 KiB reads lose 37% of their throughput. [Measured](rolled-back-disks-discarded-a-write.md),
+[Measured](../measurements/performance-0.2.0.md#cost-of-confirmed-reads-and-markers) together with the other fixes, 4 KiB reads lose 37% of their throughput. [Measured](rolled-back-disks-discarded-a-write.md),
 4 KiB reads take 60% longer at depth 1, and have a third less throughput at depth 32.
 
 **Tests:** `AnswersNothingFromMemoryAfterItIsReplaced`, `test_suspended_gateway_serves_a_stale_read.py`, and `confirmed_reads` in the model.

@@ -48,7 +48,7 @@ losses that overlap. Five losses can also leave a stripe unreadable. It costs av
 It is still a regression in one case: with 5 holders down and every stripe readable, release 0.1.0 could elect a leader and repair. Now that takes
 a fifth holder's return or `strew recover --force`.
 
-## Changed by the reviewer
+## Changed in a review
 
 A second model has read these. The first is a real relaxation, and records a defect that remains: status can report a possible loss within the
 fault bound. The second is stricter. The third still fails on any unreadable block that is not listed.

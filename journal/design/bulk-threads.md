@@ -26,7 +26,7 @@ Sockets and devices take the ring of whichever thread uses them, so a connection
 ## Steps
 
 Idle VM, `full-rate` with 1.5 to 2 GiB lost. "Plain" is the projection of one failure, fixed costs included. Rows are different
-sandboxes, whose speed differs, and each row also contains the unrelated changes of that hour.
+VMs, whose speed differs, and each row also contains the unrelated changes of that hour.
 
 | Code | Failures | Plain | Worst second's p99, reads and writes |
 |---|---|---|---|

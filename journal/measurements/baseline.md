@@ -1,13 +1,13 @@
 # The baseline
 
-The tag `baseline` marks the first whole version: commit `46b77334fbf089df95ec2e5fe5c148ee7b0e4a18`. It has Reed-Solomon
+The baseline is the first whole version: commit `46b77334fbf089df95ec2e5fe5c148ee7b0e4a18`. It has Reed-Solomon
 only, one thread per gateway, and each volume's whole index in memory. It is for measuring, not for use: most bugs in
 [bugs.md](../bugs/bugs.md) were fixed after it.
 
 To measure it, build that commit and pass its binary to today's benchmarks:
 
 ```
-/usr/bin/python3 -m bench.rebuild --strew BASELINE/build/bin/strew --profile small
+/usr/bin/python3 -m bench.rebuild --strew BASELINE/build/bin/strew --profile small --no-tls
 ```
 
 ## Client path

@@ -94,3 +94,44 @@ It serves 13,500 appends and 400 reads per second over 1,600 connections. The ru
 The latencies include the queues of the emulated disks and link. On the VM that was half as fast, the appends alone saturated the main thread (0.92 cores).
 Single runs there reached 0.32 GB/s, and 0.38 GB/s with `--unthrottled --cores 8` (**target 3: missed**). A run of 60 s, Reed-Solomon and a real file system
 have no published figures.
+
+## Client path
+
+This section and the next are from 2613cfb, before reads were confirmed and batches marked, which cost 4 KiB reads 37% of their throughput and 4 KiB writes 24%.
+
+`make bench-encryption BENCH_OPTIONS="--seconds 3"` runs 16 nodes, 4 gateways and the client on 14 cores, with 8 volumes and NBD on TCP.
+The cluster is 10% full, so GC has little to do, and random writes are faster than in its steady state. Each cell is the median of three
+measurements of 3 s, with the worst in parentheses. The figures per core include the client.
+
+| With internal TLS, as between machines | Before 0.2.0 | 0.1.0 | Gain |
+|---|---|---|---|
+| 4 KiB random reads, 8 x depth 32, 1,000 IOPS | 237 (230) | 197 (188) | 1.20 |
+| The same per core | 18.0 (17.5) | 14.9 (14.1) | 1.21 |
+| 4 KiB random writes, 8 x depth 32, 1,000 IOPS | 136 (134) | 97 (96) | 1.40 |
+| The same per core | 11.1 (10.9) | 8.7 (8.7) | 1.27 |
+| 4 KiB read at depth 1, mean ms | 0.24 (0.25) | 0.26 (0.29) | 1.08 |
+| 4 KiB write at depth 1, mean ms | 0.45 (0.45) | 0.48 (0.49) | 1.07 |
+| 1 MiB sequential reads, GB/s | 2.64 (2.59) | 2.42 (2.25) | 1.09 |
+| 1 MiB sequential writes, GB/s | 1.72 (1.53) | 1.13 (1.03) | 1.53 |
+
+| Without TLS | Before 0.2.0 | 0.1.0 | Gain |
+|---|---|---|---|
+| 4 KiB random reads, 1,000 IOPS | 281 (258) | 244 (221) | 1.15 |
+| 4 KiB random writes, 1,000 IOPS | 167 (160) | 155 (151) | 1.08 |
+| 4 KiB read at depth 1, mean ms | 0.22 (0.23) | 0.23 (0.24) | 1.05 |
+| 4 KiB write at depth 1, mean ms | 0.41 (0.42) | 0.40 (0.44) | 0.99 |
+| 1 MiB sequential reads, GB/s | 3.41 (3.28) | 3.97 (3.80) | **0.86: slower** |
+| 1 MiB sequential writes, GB/s | 2.25 (2.08) | 2.25 (2.17) | 1.00 |
+
+Gains between 0.9 and 1.1 are within the variation of the runs.
+
+## Encryption
+
+The CPU time of gateways and nodes per request with internal TLS, over that without, from the same runs. The target of 1.2 is **missed** in every row.
+
+| | Before 0.2.0 | 0.1.0 |
+|---|---|---|
+| 4 KiB random reads | 1.22 | 1.32 |
+| 4 KiB random writes | 1.25 | 1.68 |
+| 1 MiB sequential reads | 1.38 | 1.76 |
+| 1 MiB sequential writes | 1.32 | 1.73 |

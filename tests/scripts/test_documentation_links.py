@@ -1,4 +1,4 @@
-"""Every relative link of the manual names an existing file and heading."""
+"""Every relative link of the manual and the journal names an existing file and heading."""
 
 import re
 from pathlib import Path
@@ -17,7 +17,8 @@ def is_valid_link(page, path, anchor):
 
 
 def test_links_resolve():
-    links = [(page, *match) for page in [ROOT / "README.md", *ROOT.glob("docs/**/*.md")]
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
+    links = [(page, *match) for page in pages
              for match in re.findall(r"\]\((?!\w+://)([^)#]*)#?([^)]*)\)", page.read_text())]
     assert len(links) > 50
     assert [link for link in links if not is_valid_link(*link)] == []
