@@ -50,7 +50,7 @@ inline void choose_thread_counts(NodeSettings& settings, uint32_t core_count, ui
     settings.bulk_thread_count = std::clamp<uint32_t>(worker_core_count, 1, kMaxDefaultBulkThreadCount);
   }
   if (settings.latency_thread_count == 0) {
-    settings.latency_thread_count = std::clamp<uint32_t>((worker_core_count + 1) / 2, 1, kMaxLatencyThreadCount);
+    settings.latency_thread_count = std::clamp<uint32_t>(worker_core_count, 2, kMaxLatencyThreadCount + 1) - 1;
   }
 }
 

@@ -129,7 +129,8 @@ TEST(LatencyThreadTest, DefaultThreadCountsFollowTheCores) {
   };
   EXPECT_THAT(choose_counts({}, 1, 1), testing::Pair(1, 1));
   EXPECT_THAT(choose_counts({}, 3, 1), testing::Pair(2, 1));
-  EXPECT_THAT(choose_counts({}, 8, 1), testing::Pair(7, 4));
+  EXPECT_THAT(choose_counts({}, 4, 1), testing::Pair(3, 2));
+  EXPECT_THAT(choose_counts({}, 8, 1), testing::Pair(7, 6));
   EXPECT_THAT(choose_counts({}, 64, 1), testing::Pair(8, 8));
   EXPECT_THAT(choose_counts({}, 32, 12), testing::Pair(2, 1));
   EXPECT_THAT(choose_counts({.bulk_thread_count = 3}, 64, 1), testing::Pair(3, 2));
