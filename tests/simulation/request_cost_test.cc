@@ -22,6 +22,11 @@ class RequestCostTest : public SessionFixture {
  protected:
   RequestCostTest() : SessionFixture(make_request_cost_settings()) {}
 
+  static Duration draw_arrival_gap(std::mt19937& random, double requests_per_second) {
+    const std::chrono::duration<double> gap(std::exponential_distribution(requests_per_second)(random));
+    return std::chrono::ceil<Duration>(gap);
+  }
+
   static Task<> run_request(Session& session, load::Request request) {
     const uint64_t offset = request.first_block * kBlockBytes;
     if (request.is_write) {
@@ -45,8 +50,7 @@ TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
     std::mt19937 random(1);
     TaskScope requests(gateway);
     for (int count = 0; count < kRequestCount; ++count) {
-      const std::chrono::duration<double> gap(std::exponential_distribution(kRequestsPerSecond)(random));
-      co_await sleep_for(std::chrono::ceil<Duration>(gap));
+      co_await sleep_for(draw_arrival_gap(random, kRequestsPerSecond));
       requests.spawn(
           run_request(*session, generator.generate_request(cluster.get_settings().volume_bytes / kBlockBytes, 0)));
     }
@@ -57,6 +61,44 @@ TEST_F(RequestCostTest, CloudRequestTakesFewSmallRpcs) {
   const double renewals = divide_by_requests(monitor.get_request_count(kRenewLease.number) - initial_renewal_count);
   fmt::print("appends_per_request={:.2f} renewals_per_request={:.2f}\n", appends, renewals);
   EXPECT_LT(appends + renewals, 11);
+}
+
+// The busiest volume of bench.cloud_load bursts at this rate. With free processors, only windows and timers can delay
+// it.
+TEST_F(RequestCostTest, BurstsOfTheCloudLoadKeepTheP99Under10Milliseconds) {
+  constexpr double kRequestsPerSecond = 20'000;
+  constexpr uint64_t kLinkBytesPerSecond = 1'250'000'000;
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = open_session(gateway, 0).value();
+  const uint64_t block_count = cluster.get_settings().volume_bytes / kBlockBytes;
+  ASSERT_TRUE(gateway.run(session->write(0, make_block('a', block_count))));
+  simulator.get_network().set_link_conditions(gateway, {.bytes_per_second = kLinkBytesPerSecond});
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    simulator.get_network().set_link_conditions(node.process, {.bytes_per_second = kLinkBytesPerSecond});
+    SimulatedCluster::get_disk(node, 0).set_faults({.bytes_per_second = 250'000'000});
+  }
+  std::vector<Duration> latencies;
+  gateway.run([&]() -> Task<> {
+    load::RequestGenerator generator(load::make_cloud_workload(), 1);
+    std::mt19937 random(1);
+    TaskScope requests(gateway);
+    for (int burst = 0; burst < 10; ++burst) {
+      co_await sleep_for(1s);
+      for (const TimePoint end_time = gateway.now() + 20ms; gateway.now() < end_time;) {
+        requests.spawn([&, start_time = gateway.now()]() -> Task<> {
+          co_await run_request(*session, generator.generate_request(block_count, 0));
+          latencies.push_back(gateway.now() - start_time);
+        });
+        co_await sleep_for(draw_arrival_gap(random, kRequestsPerSecond));
+      }
+    }
+    co_await requests.join();
+  });
+  ASSERT_GT(latencies.size(), 3000);
+  std::ranges::sort(latencies);
+  const Duration p99 = latencies[latencies.size() * 99 / 100];
+  fmt::print("p99_ms={:.2f}\n", 1000 * to_seconds(p99));
+  EXPECT_LT(p99, 10ms);
 }
 
 TEST_F(RequestCostTest, DeepQueueOfLargeWritesFillsItsChunks) {
