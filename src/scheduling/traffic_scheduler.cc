@@ -80,6 +80,11 @@ void TrafficScheduler::set_piece_floor(size_t size) {
   estimator_.set_piece_floor(size);
 }
 
+size_t TrafficScheduler::get_window_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return estimator_.get_window_bytes();
+}
+
 TrafficScheduler::Activity TrafficScheduler::get_activity() const {
   const std::scoped_lock lock(mutex_);
   Activity activity{.in_flight_bytes = in_flight_bytes_,

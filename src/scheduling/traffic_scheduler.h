@@ -106,6 +106,7 @@ class TrafficScheduler {
   void record_client_bytes(size_t size);
 
   void set_piece_floor(size_t size);
+  size_t get_window_bytes() const;
   Activity get_activity() const;
 
  private:

@@ -13,6 +13,9 @@ namespace {
 // A piece waits for a loop iteration at its grant and at its completion, and a loop delay is half of one.
 constexpr int kLoopDelaysPerPiece = 4;
 
+// The reconstruction of a large read arrives as a burst of small ones, which journal appends must not wait for.
+constexpr size_t kBypassWindowCount = 2;
+
 // A write has one span.
 Task<Result<>> start_transfer(Device& device, Operation operation, DeviceSpans spans, BufferChain data,
                               WriteMode mode) {
@@ -55,14 +58,29 @@ Task<Result<>> DiskScheduler::transfer(Operation operation, DeviceSpans spans, B
     if (get_total_size(data) <= settings_.max_bypass_bytes) {
       return transfer_small_request(operation, std::move(spans), std::move(data), owner, mode);
     }
+    return transfer_large_request(operation, std::move(spans), std::move(data), owner, mode);
   }
   return transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);
+}
+
+Task<Result<>> DiskScheduler::transfer_large_request(Operation operation, DeviceSpans spans, BufferChain data,
+                                                     IoOwner owner, WriteMode mode) {
+  ++large_request_count_;
+  const ScopeExit end_request([&] { --large_request_count_; });
+  co_return co_await transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);
+}
+
+// Beside background work alone, the lower limit would cost an overloaded disk 18% of its small requests.
+size_t DiskScheduler::get_bypass_backlog_limit() const {
+  if (large_request_count_ == 0) return settings_.max_bypass_backlog_bytes;
+  return std::min(std::max(kBypassWindowCount * scheduler_.get_window_bytes(), settings_.max_bypass_bytes),
+                  settings_.max_bypass_backlog_bytes);
 }
 
 Task<Result<>> DiskScheduler::transfer_small_request(Operation operation, DeviceSpans spans, BufferChain data,
                                                      IoOwner owner, WriteMode mode) {
   const size_t size = get_total_size(data);
-  const bool may_bypass = (small_request_bytes_ += size) <= settings_.max_bypass_backlog_bytes;
+  const bool may_bypass = (small_request_bytes_ += size) <= get_bypass_backlog_limit();
   const ScopeExit end_request([&] { small_request_bytes_ -= size; });
   if (may_bypass) co_return co_await submit(operation, std::move(spans), std::move(data), {}, mode);
   co_return co_await transfer_in_pieces(operation, std::move(spans), std::move(data), owner, mode);

@@ -30,7 +30,7 @@ struct DiskSchedulerSettings {
   uint32_t slow_operation_count = 3;
   Duration slow_expiry = 30s;
   // A volume's I/O of up to this size, which covers 32 KiB of data, bypasses the queue while all such I/O in progress
-  // is within max_bypass_backlog_bytes.
+  // is within max_bypass_backlog_bytes. Beside larger I/O of a volume, it must also be within two windows.
   size_t max_bypass_bytes = 40 * kKiB;
   size_t max_bypass_backlog_bytes = 256 * kKiB;
 };
@@ -75,6 +75,9 @@ class DiskScheduler {
                                     WriteMode mode);
   Task<Result<>> transfer_small_request(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
                                         WriteMode mode);
+  Task<Result<>> transfer_large_request(Operation operation, DeviceSpans spans, BufferChain data, IoOwner owner,
+                                        WriteMode mode);
+  size_t get_bypass_backlog_limit() const;
   Task<Result<>> submit(Operation operation, DeviceSpans spans, BufferChain data, TrafficScheduler::Permit permit,
                         WriteMode mode);
   Task<Result<>> time_operation(Task<Result<>> task, Operation operation, size_t size_bytes,
@@ -98,6 +101,7 @@ class DiskScheduler {
   std::atomic<size_t> completed_bytes_ = 0;
   std::atomic<uint32_t> consecutive_slow_count_ = 0;
   std::atomic<size_t> small_request_bytes_ = 0;
+  std::atomic<size_t> large_request_count_ = 0;
 };
 
 }  // namespace strew

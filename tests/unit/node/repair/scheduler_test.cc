@@ -98,6 +98,28 @@ TEST_F(SchedulerTest, JournalAppendsShortenTheQueue) {
   EXPECT_LT(measure_max_client_latency_ms(40), 0.8 * idle_latency_ms);
 }
 
+TEST_F(SchedulerTest, BurstOfSmallReadsBypassesTwoWindowsOnlyBesideLargeClientRequests) {
+  constexpr size_t kReadBytes = 36 * kKiB;  // 1.5 ms of the disk.
+  const auto measure_append_behind_burst = [&](IoOwner large_owner) {
+    TaskScope reads(process);
+    disk_scheduler.record_journal_append();
+    for (int count = 0; count < 40; ++count) {
+      reads.spawn(disk_scheduler.read(0, buffer.slice(0, kFragmentBytes), large_owner));
+    }
+    simulator.run_for(500ms);
+    for (int count = 0; count < 7; ++count) {
+      reads.spawn(disk_scheduler.read(0, buffer.slice(0, kReadBytes), {wire::TRAFFIC_CLIENT, 1}));
+    }
+    const TimePoint start_time = process.now();
+    EXPECT_TRUE(process.run(disk_scheduler.write(0, {buffer.slice(0, kBlockBytes)}, wire::TRAFFIC_CLIENT)));
+    const Duration latency = process.now() - start_time;
+    process.run(reads.join());
+    return latency;
+  };
+  EXPECT_LT(measure_append_behind_burst({wire::TRAFFIC_CLIENT, 2}), 3500us);
+  EXPECT_GT(measure_append_behind_burst(wire::TRAFFIC_GC), 10ms);
+}
+
 TEST_F(SchedulerTest, WindowShrinksWhenTheDeviceSlowsDown) {
   model_device.bandwidth = 10 * kDiskRate;
   start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
