@@ -20,4 +20,16 @@ A limit from the window alone would also apply to a disk without pieces, whose w
 **Open.** A disk that serves only small requests still lets 256 KiB of them bypass the scheduler.
 
 **Reverted.** With the limit, `OverloadOfOneGatewayTest.SmallRequestsKeepTheirThroughput/Disks` served 3.9 to 4.4 MiB/s at a depth of 3,200, and without it 4.9 to 5.3, with 4 seeds each.
-Why was not examined. So such a burst delays appends again, and the test that found it misses its limit for about a sixth of the seeds. A limit that applies only while large client reads are queued has not been tried.
+Why was not examined. Such a burst then delayed appends again.
+
+**Second fix.** The limit applies only while the disk has a volume's large request in progress, and no longer beside flushes, GC or repair alone. The overload test has no large request, so the limit does not touch it.
+By then the miss rate was far above the estimate of a sixth: the vote failed for 3 of 8 first seeds, so any change of a message could have failed CI.
+
+| `--gtest_random_seed` 10, 20, ... 80 | Before | After |
+|---|---|---|
+| Seeds that miss a limit | 32 of 68 | 0 of 24 |
+| Slowest write beside large reads: lowest, median, highest | 12.2, 19.1, 38.2 ms | 5.0, 6.5, 16.4 ms |
+| Highest p99 | 19.7 ms | 7.2 ms |
+| Large reads | 159 to 220 MiB/s | 161 to 219 MiB/s |
+
+The vote runs more seeds after a miss, which is why the counts differ.
