@@ -60,7 +60,7 @@ def record_local_run(binary, output_directory, scale_mib, seed, run_schedule, se
         stack.callback(cluster.try_command, "local", "down", cluster.directory)
         cluster.start()
         cluster = stack.enter_context(apply_test_frontend(cluster))
-        injector = FaultInjector(cluster, stack.enter_context(fault_log_path.open("w")), seed)
+        injector = FaultInjector(cluster, stack.enter_context(fault_log_path.open("w")), record_path, seed)
         try:
             with record_monitors(cluster, record_path):
                 record_schedule(injector, build_recorder_command(cluster, record_path, scale_mib), run_schedule)

@@ -10,9 +10,11 @@ from dataclasses import asdict
 from pathlib import Path
 
 from bench.local_cluster import MIB, open_processes, wait_until
-from tests.system.acceptance.record import Fault
+from tests.system.acceptance.record import FAULT_MARGIN_SECONDS, Fault
+from tests.system.acceptance.repair_rules import COUNTER_DELAY_SECONDS
 
 RECOVERY_TIMEOUT_SECONDS = 900
+MIN_SAMPLING_SECONDS = 5
 
 
 def measure_seconds(function, *arguments):
@@ -22,9 +24,9 @@ def measure_seconds(function, *arguments):
 
 
 class FaultInjector:
-    def __init__(self, cluster, log_file, seed):
+    def __init__(self, cluster, log_file, record_path, seed):
         self.cluster, self.random = cluster, random.Random(seed)
-        self._log_file = log_file
+        self._log_file, self._record_path = log_file, record_path
 
     def choose_processes(self, role, count):
         return self.random.sample(sorted(self.cluster.get_pids(role)), count)
@@ -111,6 +113,26 @@ class FaultInjector:
         wait_until(lambda: self.cluster.api.get("/v1/repair")["rebalance_state"] == "idle", "the rebalance has ended",
                    RECOVERY_TIMEOUT_SECONDS)
         self.wait_for_redundancy()
+
+    def wait_for_samples(self):
+        """Separates two phases by the samples that repair_rules.find_episodes needs. A sample can take seconds."""
+        def wait_for_sample(min_start):
+            """Returns the end of the first sample with idle repair that starts after `min_start`."""
+            line = ""
+            while time.time() < start + RECOVERY_TIMEOUT_SECONDS:
+                line += record_file.readline()
+                if not line.endswith("\n"):
+                    time.sleep(0.1)
+                    continue
+                event, line = json.loads(line), ""
+                if event["type"] == "sample" and event["start"] > min_start and event["repair_state"] == "idle":
+                    return event["end"]
+            raise TimeoutError(f"no sample with idle repair within {RECOVERY_TIMEOUT_SECONDS} s")
+
+        start = time.time()
+        with self._record_path.open() as record_file:
+            end = wait_for_sample(wait_for_sample(start) + COUNTER_DELAY_SECONDS)
+        time.sleep(max(end + FAULT_MARGIN_SECONDS, start + MIN_SAMPLING_SECONDS, now := time.time()) - now)
 
     def change_membership(self, *arguments):
         with self.log_fault(arguments[1], ["cluster"], role="operator"):

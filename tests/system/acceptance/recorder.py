@@ -17,6 +17,8 @@ from tests.system.acceptance.session import History, Session
 from tests.system.acceptance.snapshot_workload import SnapshotWorkload
 
 DISK_FIELDS = ("id", "machine", "state", "weight", "used_bytes", "repair_read_bytes", "repair_written_bytes")
+TIMER_SECONDS = 0.01
+MIN_RECORDED_DELAY_SECONDS = 0.1
 
 
 async def record_sample(session):
@@ -47,6 +49,15 @@ async def record_samples(session, is_stopped):
         await asyncio.sleep(0.5)
 
 
+async def record_own_delays(session, is_stopped):
+    """While the recorder's event loop is late, it receives no reply, so the recorded latencies include that delay."""
+    while not is_stopped():
+        start = session.get_time() + TIMER_SECONDS
+        await asyncio.sleep(TIMER_SECONDS)
+        if (end := session.get_time()) - start > MIN_RECORDED_DELAY_SECONDS:
+            session.append_event("recorder_delay", start=start, end=end)
+
+
 async def record_load(session, histories, duration_seconds):
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
@@ -57,7 +68,7 @@ async def record_load(session, histories, duration_seconds):
         await workload.fill_history(session, session.begin_history(history), gateway)
     print("load_started", flush=True)
     asyncio.get_running_loop().call_later(duration_seconds, stop.set)
-    await asyncio.gather(record_samples(session, stop.is_set),
+    await asyncio.gather(record_samples(session, stop.is_set), record_own_delays(session, stop.is_set),
                          *workload.create_clients(session, histories, stop.is_set),
                          SnapshotWorkload(session, histories["mixed"]).run_cycles(stop.is_set),
                          SnapshotWorkload(session, histories["contended"]).run_capture_cycles(stop.is_set))
@@ -111,7 +122,7 @@ def main():
     parser.add_argument("--rescan", action="store_true", help="only read all volumes again, and extend the record")
     arguments = parser.parse_args()
     gateways = dict(gateway.split("=") for gateway in arguments.gateway)
-    with arguments.record.open("a" if arguments.rescan else "w") as record_file:
+    with arguments.record.open("a" if arguments.rescan else "w", buffering=1) as record_file:
         session = Session([arguments.binary, "--config", arguments.config], gateways, record_file)
         asyncio.run(record_run(session, arguments))
 

@@ -132,5 +132,9 @@ def check_rebuild_latency(record, report):
                            if episode.faults[0].start < request.start < episode.restored.end)
         p99_seconds = latencies[len(latencies) * 99 // 100] if latencies else float("inf")
         report.figures[f"client p99 (s) in the rebuild of disk {episode.faults[0].disk_id}"] = round(p99_seconds, 3)
+        # This explains a miss on an overloaded test machine, and does not excuse it.
+        report.figures[f"delay (s) of the recorder in the rebuild of disk {episode.faults[0].disk_id}"] = round(sum(
+            delay.end - delay.start for delay in record.events["recorder_delay"]
+            if episode.faults[0].start < delay.end and delay.start < episode.restored.end), 3)
         if p99_seconds >= 1:
             report.add_violation("F3 rebuild starves clients", f"p99 is {p99_seconds} s after {episode.faults}")

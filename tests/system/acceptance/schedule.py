@@ -5,8 +5,6 @@ import time
 
 # Longer than the gateway's write timeout.
 REFUSAL_SECONDS = 25
-# Lets the recorder sample the disks' counters between two phases.
-SAMPLING_SECONDS = 5
 
 
 def stop_four_machines(injector, refusal_seconds, has_takeover):
@@ -32,13 +30,13 @@ def add_machines(injector, count):
 def measure_disk_faults(injector, fault, disk_count, seconds):
     """Nothing else happens meanwhile, so that the checker can attribute the moved bytes."""
     injector.wait_for_rebalance()
-    time.sleep(SAMPLING_SECONDS)
+    injector.wait_for_samples()
     with contextlib.ExitStack() as stack:
         for machine in injector.choose_processes("node", disk_count):
             stack.enter_context(injector.impair_disk(injector.choose_disk(machine), fault))
             time.sleep(seconds)
     injector.wait_for_redundancy()
-    time.sleep(SAMPLING_SECONDS)
+    injector.wait_for_samples()
     injector.replace_unused_disks()
 
 
