@@ -80,17 +80,23 @@ def check_refusals(operations, windows):
 
 
 def check_snapshot_order(operations):
-    """A snapshot that has a write also has each write that was acknowledged before that one was sent."""
+    """A snapshot that has a write also has each write that was acknowledged before that one was sent.
+
+    The snapshots of a group, which have the same start and end, count as one.
+    """
     writes = [operation for operation in operations if operation.kind == "write"]
     writes_by_id = {write.runs[0][1]: write for write in writes}
+    snapshots = [operation for operation in operations if operation.kind == "snapshot"]
     violations = []
-    for snapshot in (operation for operation in operations if operation.kind == "snapshot"):
+    for snapshot in snapshots:
         write_ids = expand_runs(snapshot.runs)
-        included = [writes_by_id[write_id] for _, write_id in snapshot.runs if write_id in writes_by_id]
+        included = [writes_by_id[write_id] for member in snapshots
+                    if (member.start, member.end) == (snapshot.start, snapshot.end)
+                    for _, write_id in member.runs if write_id in writes_by_id]
         newest_start = max((write.start for write in included), default=0)
         # Writes that ended before the command started are covered by the linearizability check.
         for write in writes:
-            if write.error or not snapshot.start <= write.end < newest_start:
+            if write.volume != snapshot.volume or write.error or not snapshot.start <= write.end < newest_start:
                 continue
             covered_ids = numpy.unique(write_ids[write.first_sector:write.first_sector + count_sectors(write)])
             stored = [writes_by_id[write_id] for write_id in covered_ids.tolist() if write_id in writes_by_id]
@@ -118,8 +124,7 @@ def check_coverage(volume, operations):
 
 
 def check_volume(volume, operations):
-    return (check_contents(operations) + check_linearizability(operations) + check_snapshot_order(operations)
-            + check_coverage(volume, operations))
+    return check_contents(operations) + check_linearizability(operations) + check_coverage(volume, operations)
 
 
 def check_history(operations, windows, faults=(), gateway_names=None):
@@ -132,7 +137,8 @@ def check_history(operations, windows, faults=(), gateway_names=None):
     with concurrent.futures.ProcessPoolExecutor(min(4, len(operations_by_volume))) as executor:
         results = executor.map(check_volume, operations_by_volume.keys(), operations_by_volume.values())
         violations = [violation for result in results for violation in result]
-    return violations + check_refusals(operations, windows) + check_errors(operations, windows, faults, gateway_names)
+    return (violations + check_snapshot_order(operations) + check_refusals(operations, windows)
+            + check_errors(operations, windows, faults, gateway_names))
 
 
 def print_report(operations, violations):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -29,20 +30,29 @@ def wait_until(predicate, describe_failure, timeout_seconds=240):
 
 
 class Cluster:
-    def __init__(self, binary, directory):
+    def __init__(self, release, binary, directory):
+        """The processes run from `binary`, which is a copy of `release` until an upgrade replaces it."""
+        self.current_release, self.next_release = release, release.with_name("strew_next_release")
         self.binary = binary
         self.directory = Path(directory)
         self.paused_names = set()
         self.stopped_names = set()
         self.faulty_disk_paths = set()
+        self.install_release(release)
 
-    def try_command(self, *arguments):
+    def install_release(self, release):
+        """Replaces the binary as a package manager does, which restarts nothing."""
+        Path(shutil.copy(release, self.binary.with_suffix(".new"))).replace(self.binary)
+        self.installed_release = release
+
+    def try_command(self, *arguments, token=None):
+        variables = {"STREW_CONFIG": str(self.directory / "strew.toml")} | ({"STREW_TOKEN": token} if token else {})
         return subprocess.run(
             [str(argument) for argument in (self.binary, *arguments)], capture_output=True, text=True,
-            env={**os.environ, "STREW_CONFIG": str(self.directory / "strew.toml")}, timeout=COMMAND_TIMEOUT_SECONDS)
+            env=os.environ | variables, timeout=COMMAND_TIMEOUT_SECONDS)
 
-    def run_command(self, *arguments):
-        result = self.try_command(*arguments)
+    def run_command(self, *arguments, token=None):
+        result = self.try_command(*arguments, token=token)
         if result.returncode:
             raise CheckFailure(f"command: {result.args} exited with {result.returncode}: {result.stderr[-2000:]}")
         return result.stdout

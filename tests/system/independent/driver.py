@@ -18,10 +18,13 @@ from tests.system.independent import checker
 from tests.system.independent.cluster import CheckFailure, Cluster
 from tests.system.independent.harness import REPOSITORY_ROOT, Harness
 from tests.system.independent.history_file import load_history
+from tests.system.independent.nvme_scenarios import NVME_SCENARIOS
+from tests.system.independent.operator_scenarios import OPERATOR_SCENARIOS
 from tests.system.independent.scenarios import FAULT_SCENARIOS
 from tests.system.independent.snapshot_scenarios import SNAPSHOT_SCENARIOS, verify_snapshots
+from tests.system.independent.volume_scenarios import VOLUME_SCENARIOS
 
-SCENARIOS = FAULT_SCENARIOS + 2 * SNAPSHOT_SCENARIOS
+SCENARIOS = FAULT_SCENARIOS + 2 * SNAPSHOT_SCENARIOS + VOLUME_SCENARIOS + OPERATOR_SCENARIOS + NVME_SCENARIOS
 SCENARIOS_BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 
@@ -76,8 +79,9 @@ def main(argument_list=None):
     history_directory.mkdir(parents=True)
     code = arguments.code or ("reed-solomon", "clay")[arguments.seed % 2]
     machine_count = arguments.machines or (12, 16, 13)[arguments.seed % 3]
-    with tempfile.TemporaryDirectory(prefix="strew-check-", dir=arguments.cluster_parent_directory) as directory:
-        cluster = Cluster(arguments.binary.resolve(), directory)
+    with tempfile.TemporaryDirectory(prefix="strew-check-", dir=arguments.cluster_parent_directory) as directory, \
+            tempfile.TemporaryDirectory(prefix="bin-", dir=output_directory.resolve()) as binary_directory:
+        cluster = Cluster(arguments.binary.resolve(), Path(binary_directory) / "strew", directory)
         harness = Harness(cluster, history_directory, arguments.seed)
         harness.log(f"seed={arguments.seed} code={code} machines={machine_count} cluster={directory} "
                     f"output={output_directory}")

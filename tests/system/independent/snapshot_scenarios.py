@@ -86,18 +86,24 @@ def verify_snapshots(harness):
             harness.report_violation(f"snapshot: {snapshot.name} of volume {snapshot.volume} has changed")
 
 
-def create_snapshot(harness, volume):
+def create_group_snapshot(harness, volumes):
+    """Returns one Snapshot for each volume. The checker recognizes a group by its equal start and end."""
     name = harness.generate_name("snapshot")
-    harness.log(f"create snapshot {name} of {volume}")
-    with crash_concurrently(harness, volume):
+    harness.log(f"create snapshot {name} of {volumes}")
+    with crash_concurrently(harness, volumes[0]):
         start = time.monotonic()
-        run_until_effective(harness.cluster, ("snapshot", "create", volume, name),
-                            lambda: has_snapshot(harness.cluster, volume, name))
+        run_until_effective(harness.cluster, ("snapshot", "create", ",".join(volumes), name),
+                            lambda: all(has_snapshot(harness.cluster, volume, name) for volume in volumes))
         end = time.monotonic()
-    snapshot = Snapshot(volume, name, read_snapshot(harness, volume, name))
-    harness.history.append(Operation(volume, "snapshot", 0, snapshot.runs, start, end))
-    harness.snapshots.append(snapshot)
-    return snapshot
+    snapshots = [Snapshot(volume, name, read_snapshot(harness, volume, name)) for volume in volumes]
+    for snapshot in snapshots:
+        harness.history.append(Operation(snapshot.volume, "snapshot", 0, snapshot.runs, start, end))
+    harness.snapshots += snapshots
+    return snapshots
+
+
+def create_snapshot(harness, volume):
+    create_group_snapshot(harness, [volume])
 
 
 def choose_snapshot(harness):
@@ -137,27 +143,34 @@ def fence_stopped_clients(harness, volume):
         wait_until(lambda: not list_clients(), lambda: f"volume {volume} lists closed clients: {list_clients()}", 10)
 
 
+def restore_snapshots(harness, snapshots):
+    """Rolls back to one snapshot, or to those of one group."""
+    cluster, volumes = harness.cluster, [snapshot.volume for snapshot in snapshots]
+    harness.recover()
+    arguments = ("snapshot", "rollback", ",".join(volumes), snapshots[0].name)
+    if cluster.try_command(*arguments).returncode == 0:
+        harness.report_violation(f"snapshot: volumes {volumes} were rolled back under load")
+    harness.stop_load(volumes)
+    runs_by_volume = {}
+    for volume, _, runs in snapshots:
+        fence_stopped_clients(harness, volume)
+        sector_count = cluster.query("volume", "show", volume)["size_bytes"] // SECTOR_SIZE
+        runs_by_volume[volume] = [*runs, [sector_count - len(expand_runs(runs)), ZERO_ID]]
+    harness.log(f"roll back {volumes} to {snapshots[0].name}")
+    with crash_concurrently(harness, volumes[0]):
+        start = time.monotonic()
+        cluster.retry_command(*arguments)
+        end = time.monotonic()
+        for volume, runs in runs_by_volume.items():
+            harness.history.append(Operation(volume, "restore", 0, runs, start, end))
+        harness.start_load()
+    harness.read_all_volumes()
+
+
 def roll_back_volume(harness):
     """A rollback is refused under load. Otherwise it restores the snapshot, and zeros beyond the snapshot's size."""
-    cluster = harness.cluster
     with harness.record_window("volume rollback", [DISCONNECTED]):
-        snapshot = choose_snapshot(harness)
-        harness.recover()
-        arguments = ("snapshot", "rollback", snapshot.volume, snapshot.name)
-        if cluster.try_command(*arguments).returncode == 0:
-            harness.report_violation(f"snapshot: volume {snapshot.volume} was rolled back under load")
-        harness.stop_load([snapshot.volume])
-        fence_stopped_clients(harness, snapshot.volume)
-        added_sector_count = (cluster.query("volume", "show", snapshot.volume)["size_bytes"] // SECTOR_SIZE
-                              - len(expand_runs(snapshot.runs)))
-        harness.log(f"roll back {snapshot.volume} to {snapshot.name}")
-        with crash_concurrently(harness, snapshot.volume):
-            start = time.monotonic()
-            cluster.retry_command(*arguments)
-            runs = [*snapshot.runs, [added_sector_count, ZERO_ID]]
-            harness.history.append(Operation(snapshot.volume, "restore", 0, runs, start, time.monotonic()))
-            harness.start_load()
-        harness.read_all_volumes()
+        restore_snapshots(harness, [choose_snapshot(harness)])
         harness.recover()
     verify_snapshots(harness)
 

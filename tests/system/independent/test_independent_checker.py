@@ -143,6 +143,15 @@ def test_snapshot_that_skips_an_earlier_write_is_rejected():
     assert not checker.check_snapshot_order(writes + [make_read([[8, 2], [8, 1]], 2, 9, kind="snapshot")])
 
 
+@pytest.mark.parametrize("first_id, other_start, is_valid", [(1, 2, False), (2, 2, True), (1, 2.5, True)],
+                         ids=["group_lacks_write", "group_has_write", "separate_snapshots"])
+def test_snapshots_of_a_group_need_one_instant(first_id, other_start, is_valid):
+    operations = [make_write(1, 0, 1), make_write(2, 3, 4), make_read(first_id, 2, 9, kind="snapshot"),
+                  *(dataclasses.replace(operation, volume="other")
+                    for operation in (make_write(3, 5, 6), make_read(3, other_start, 9, kind="snapshot")))]
+    assert (checker.check_snapshot_order(operations) == []) == is_valid
+
+
 def check_rebuild(written_counts, eligible_machines):
     """Each machine has one disk. `eligible_machines` has one entry for each lost fragment."""
     before = [{"id": index, "machine": index, "weight": 1, "state": "up", "repair_written_bytes": MIB}
